@@ -235,7 +235,7 @@ def run(args):
         "median_transfer_kib": shuffle["median_transfer_bytes"] >> 10,
         "busiest_to_median": round(max(received) / median, 2) if median else None,
         "read_again_percent": round(100 * redone["input_bytes"] / report["input"]["bytes"], 2),
-        "backup_attempts": redone["backup_attempts"],
+        "speculative_attempts": redone.get("speculative_attempts", redone.get("backup_attempts")),
         "lost": len(redone["lost_workers"]),
         "workers_up": len(workers),
         "peak_mib": round(max(worker["peak_rss_bytes"] for worker in workers) / 2**20, 1),

@@ -28,7 +28,7 @@ impl Cluster {
     fn start() -> Self {
         let worker = |at: u64| {
             let (address, label) = (at.to_string(), at.to_string());
-            let me = Member { id: WorkerId(0), address, label, memory: MEMORY_CAP, cores: 1 };
+            let me = Member { id: WorkerId(0), address, failure_domain: label, memory: MEMORY_CAP, cores: 1 };
             let config = Config::new(me, (0..3).map(|peer| peer.to_string()).collect(), at);
             let mut control = Control::new(config, None, Duration::ZERO);
             let vitals = Vitals { device: at, free_disk: ByteCount(1 << 40), ..Vitals::default() };
@@ -64,8 +64,8 @@ impl Cluster {
                 None
             }
             Action::Write(_) => Some((at, Event::Written)),
-            Action::Start { task: task @ Task { job, attempt, .. }, .. } => {
-                let sealed = Sealed::new(&task, task.covers.clone(), Vec::new(), TaskStats::default());
+            Action::Start { task: task @ TaskDescription { job, attempt, .. }, .. } => {
+                let sealed = TaskOutput::new(&task, task.coverage.clone(), Vec::new(), TaskStats::default());
                 Some((at, Event::AttemptEnded { job, attempt, result: Ok(sealed) }))
             }
             _ => None,
@@ -97,9 +97,9 @@ pub fn conversations() -> Vec<Vec<u8>> {
     let put = [upload, Request::Publish { id, name: "t".into(), manifest: manifest() }];
     let open = Request::Open { what: Readable::Table("t".into()), reader };
     let read = (4..12).map(|version| submit(version, Some(Version(version)), Vec::new()));
-    let file = |location| InputFile { location, size: ByteCount(3000), cuts: vec![1000] };
-    let path = file(Location::Path { path: "/t".into(), modified_ns: 1 });
-    let stored = file(Location::Stored { id: FileId(1), holders: vec![WorkerId(1), WorkerId(2)] });
+    let file = |location| InputFile { location, size: ByteCount(3000), split_offsets: vec![1000] };
+    let path = file(FileLocation::Path { path: "/t".into(), modified_ns: 1 });
+    let stored = file(FileLocation::Stored { id: FileId(1), holders: vec![WorkerId(1), WorkerId(2)] });
     let job = JobId(2);
     let asked = [Request::Watch(job), Request::Open { what: Readable::Result(job), reader }, Request::Jobs];
     let ended = [Request::Cancel(job), Request::Release(job), Request::Abandon(id), Request::Cluster];
@@ -116,29 +116,29 @@ pub fn conversations() -> Vec<Vec<u8>> {
 }
 
 fn submit(id: u64, reads: Option<Version>, files: Vec<InputFile>) -> Request {
-    let grid = vec![Level { parts: 2, fan_in: 2, batch_pieces: 3 }];
+    let grid = vec![MergeLevel { parts: 2, fan_in: 2, batch_pieces: 3 }];
     let exchange = |ranges, merges| Exchange {
         name: "group".into(),
         ranges,
         merges,
-        merges_on_reducers: false,
+        is_reduce_side_merge: false,
         is_splittable: false,
     };
     let plan = JobPlan {
         sql: "SELECT".into(),
-        input: Input {
-            format: Format::Csv,
+        input: JobInput {
+            format: InputFormat::Csv,
             files: files.into_iter().collect(),
             split_size: ByteCount(1000),
-            folders: Default::default(),
+            partition_columns: Default::default(),
         },
         exchanges: vec![exchange(4, grid), exchange(1, Vec::new())],
-        program: Default::default(),
+        physical_plan: Default::default(),
         result_schema: Default::default(),
-        destination: Destination { table: Some("totals".into()), copies: 3 },
+        destination: OutputDestination { table: Some("totals".into()), replicas: 3 },
         grouping_sets: 1,
-        disk: ByteCount(100),
-        expected: Default::default(),
+        peak_disk: ByteCount(100),
+        estimates: Default::default(),
     };
     Request::Submit(Submission {
         id: JobId(id),

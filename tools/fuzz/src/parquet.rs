@@ -19,7 +19,7 @@ use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
 use parquet::basic::Type;
 use tidewater_datasource::{PathOpener, PruningFn, InputTable, cast_to_schema, build_input, resolve_table, scan};
-use tidewater_types::{ByteCount, Format, Splits};
+use tidewater_types::{ByteCount, InputFormat, InputSplits};
 
 /// A few bytes can stand for billions of rows, so longer columns of fuzzed files are not compared.
 const MAX_FUZZED_ROWS: usize = 20_000;
@@ -112,10 +112,10 @@ fn count_equal(values: &ArrayRef, value: &ArrayRef) -> usize {
 
 fn open(path: &Path) -> Result<InputTable, String> {
     let mut source = resolve_table(&path.to_string_lossy()).map_err(|failure| failure.message)?;
-    if source.format != Format::Parquet {
+    if source.format != InputFormat::Parquet {
         return Err("it is not a Parquet file".into());
     }
-    let own_columns = source.schema.fields().len() - source.folders.columns.len();
+    let own_columns = source.schema.fields().len() - source.folders.names.len();
     source.schema = Arc::new(source.schema.project(&Vec::from_iter(0..own_columns)).expect("a prefix"));
     Ok(source)
 }
@@ -128,7 +128,7 @@ fn read_column(
 ) -> Result<ArrayRef, String> {
     let schema = Arc::new(source.schema.project(&[column]).expect("a column of the file"));
     let input = build_input(source, ByteCount::mib(1 << 20), &PathOpener).map_err(|failure| failure.message)?;
-    let mut batches = scan(&input, Splits::of(&input).get(&input, 0), schema.clone(), 0, Arc::new(PathOpener));
+    let mut batches = scan(&input, InputSplits::new(&input).get(&input, 0), schema.clone(), 0, Arc::new(PathOpener));
     if let Some(predicate) = predicate {
         batches = batches.with_pruning(predicate);
     }

@@ -10,7 +10,7 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterVersion};
 use tidewater_datasource::{PathOpener, cast_to_schema, build_input, decode_schema, encode_schema, resolve_table};
-use tidewater_types::{ByteCount, FileId, Manifest, Splits, StoredFile, WorkerId};
+use tidewater_types::{ByteCount, FileId, TableManifest, InputSplits, StoredFile, WorkerId};
 
 use crate::encode;
 
@@ -25,12 +25,12 @@ fn rows(types: &[DataType]) -> RecordBatch {
     RecordBatch::try_from_iter(types.iter().enumerate().map(column)).expect("columns of one length")
 }
 
-pub fn manifest() -> Manifest {
+pub fn manifest() -> TableManifest {
     let zoned = DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into()));
     let schema = rows(&[DataType::Utf8, DataType::Decimal128(38, 2), zoned]).schema();
     let holders = vec![WorkerId(1), WorkerId(2), WorkerId(3)];
     let file = |id| StoredFile { id: FileId(id), size: ByteCount(3000), rows: 40, holders: holders.clone() };
-    Manifest { schema: encode_schema(&schema), files: vec![file(1), file(2)] }
+    TableManifest { schema: encode_schema(&schema), files: vec![file(1), file(2)] }
 }
 
 pub fn manifests() -> Vec<Vec<u8>> {
@@ -39,7 +39,7 @@ pub fn manifests() -> Vec<Vec<u8>> {
 
 /// One client publishes a manifest, and others, the gateway among them, make what they can of it.
 pub fn open(input: &[u8]) {
-    let Ok(manifest) = postcard::from_bytes::<Manifest>(input) else { return };
+    let Ok(manifest) = postcard::from_bytes::<TableManifest>(input) else { return };
     let _ = (manifest.rows(), manifest.size());
     if let Ok(schema) = decode_schema(&manifest.schema) {
         encode_schema(&schema);
@@ -52,7 +52,7 @@ pub fn scan(input: &[u8]) {
     file.write_all(input).expect("room on the disk");
     let Ok(source) = resolve_table(&file.path().to_string_lossy()) else { return };
     let Ok(input) = build_input(&source, ByteCount::mib(1), &PathOpener) else { return };
-    let split = Splits::of(&input).get(&input, 0);
+    let split = InputSplits::new(&input).get(&input, 0);
     let batches = tidewater_datasource::scan(&input, split, source.schema.clone(), 0, Arc::new(PathOpener));
     for batch in batches.map_while(Result::ok).take(MAX_BATCHES) {
         batch.columns().iter().for_each(|column| column.to_data().validate_full().expect("a valid array"));

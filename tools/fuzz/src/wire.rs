@@ -8,9 +8,9 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
 use tempfile::TempDir;
-use tidewater_rpc::{Arrival, Credentials, Dialer, Identity, Listener, Service, credentials};
+use tidewater_rpc::{IncomingConnection, Credentials, Dialer, PeerIdentity, RpcListener, Service, credentials};
 use tidewater_shuffle::{StoredRun, RunStore};
-use tidewater_storage::{Store, StoreConfig};
+use tidewater_storage::{ReplicaStore, ReplicaStoreConfig};
 use tidewater_types::{ByteCount, Coverage, FileId, StageId};
 use tokio::runtime::Runtime;
 
@@ -26,7 +26,7 @@ const HELLO_BYTES: usize = 33;
 struct Worker {
     runtime: Runtime,
     folder: TempDir,
-    store: Arc<Store>,
+    store: Arc<ReplicaStore>,
     open: SocketAddr,
     secured: SocketAddr,
 }
@@ -34,11 +34,11 @@ struct Worker {
 static WORKER: LazyLock<Worker> = LazyLock::new(|| {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().expect("threads");
-    let (folder, dialer) = (tempfile::tempdir().expect("a folder"), Dialer::new(Identity::UNKNOWN, None));
+    let (folder, dialer) = (tempfile::tempdir().expect("a folder"), Dialer::new(PeerIdentity::UNKNOWN, None));
     let runs = RunStore::new(1 << 20);
     let run = run::write(Path::new(""), 1 << 20, 40);
     runs.insert(JOB, ATTEMPT, StoredRun { run, stage: StageId(0), covers: Coverage::one(0) });
-    let store = Store::new(StoreConfig {
+    let store = ReplicaStore::new(ReplicaStoreConfig {
         folder: folder.path().join("files"),
         memory: ByteCount::mib(1),
         dialer: dialer.clone(),
@@ -46,9 +46,9 @@ static WORKER: LazyLock<Worker> = LazyLock::new(|| {
         on_change: Box::new(drop),
     })
     .expect("a store");
-    credentials::make(&folder.path().join("keys"), &[]).expect("credentials");
+    credentials::generate(&folder.path().join("keys"), &[]).expect("credentials");
     let listen = |dialer| {
-        let listener = Listener::bind(([127, 0, 0, 1], 0).into()).expect("a port");
+        let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).expect("a port");
         let (address, runs, store) = (listener.address().expect("a port"), runs.clone(), store.clone());
         runtime.spawn(
             listener.serve(dialer, move |it| drop(tokio::spawn(serve(it, runs.clone(), store.clone())))),
@@ -60,11 +60,11 @@ static WORKER: LazyLock<Worker> = LazyLock::new(|| {
 });
 
 fn secured(folder: &TempDir) -> Dialer {
-    let credentials = Credentials::of_worker(&folder.path().join("keys")).expect("credentials");
-    Dialer::secured(Identity::UNKNOWN, None, Some(credentials))
+    let credentials = Credentials::for_worker(&folder.path().join("keys")).expect("credentials");
+    Dialer::with_credentials(PeerIdentity::UNKNOWN, None, Some(credentials))
 }
 
-async fn serve(arrival: Arrival, runs: Arc<RunStore>, store: Arc<Store>) {
+async fn serve(arrival: IncomingConnection, runs: Arc<RunStore>, store: Arc<ReplicaStore>) {
     let Ok(mut connection) = arrival.open() else { return };
     match connection.service() {
         Service::Shuffle => runs.serve(connection).await,
@@ -90,7 +90,7 @@ fn send_input(input: &[u8]) -> Vec<u8> {
         [HANDSHAKE, rest @ ..] => exchange(WORKER.secured, rest),
         _ => exchange(WORKER.open, input.get(1..).unwrap_or_default()),
     };
-    WORKER.store.inventory().iter().for_each(|held| WORKER.store.delete(held.tag.id).expect("a copy to go"));
+    WORKER.store.inventory().iter().for_each(|held| WORKER.store.delete(held.meta.id).expect("a copy to go"));
     answer
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewater_control::protocol::{LEASE, Readable, Reader, Reply, Request, Submission, Upload, Version};
-use tidewater_types::{ByteCount, Failure, JobId, JobState, Manifest, StoredFile, WorkerId};
+use tidewater_types::{ByteCount, Failure, JobId, JobState, TableManifest, StoredFile, WorkerId};
 
 use crate::engine::Reach;
 use crate::executor::Sim;
@@ -28,7 +28,7 @@ pub struct Client {
 
 /// A version that is open.
 pub struct Opened {
-    pub manifest: Manifest,
+    pub manifest: TableManifest,
     version: Version,
     reader: Reader,
     safe_until: Duration,
@@ -153,7 +153,7 @@ impl Client {
                 },
             )
         };
-        let is_large = submission.plan.disk > workload::SMALL_JOB_DISK;
+        let is_large = submission.plan.peak_disk > workload::SMALL_JOB_DISK;
         let reply = self.ask(Request::Submit(submission)).await;
         if let Reply::Refused(failure) = &reply {
             let has_lapsed = input.as_ref().is_some_and(|opened| self.sim.now() >= opened.safe_until);
@@ -295,7 +295,7 @@ impl Client {
         let change = self.sim.world().begin_change(id, Some(table.into()), Some(contents));
         let is_whole = files.iter().all(|file| file.holders.len() >= 2);
         let copysets: Vec<_> = files.iter().map(|file| file.holders.clone()).collect();
-        let manifest = Manifest { schema: change.as_schema(), files };
+        let manifest = TableManifest { schema: change.as_schema(), files };
         match self.ask(Request::Publish { id, name: table.into(), manifest }).await {
             Reply::Refused(_) if !is_whole => _ = self.ask(Request::Abandon(id)).await,
             // Unlike a job, an upload cannot make a file again when its holders die.

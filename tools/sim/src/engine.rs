@@ -13,8 +13,8 @@ use std::time::Duration;
 use rand::Rng;
 use tidewater_control::Event;
 use tidewater_types::{
-    ByteCount, Coverage, Failure, FileId, Fragment, JobPlan, Location, Probe, Ranges, Resource, Sealed,
-    Source, SourceList, Splits, Stage, StoredFile, Task, TaskError, TaskStats, WorkerId,
+    ByteCount, Coverage, Failure, FileId, Fragment, JobPlan, FileLocation, ResourceProbe, HashRanges, Resource, TaskOutput,
+    RunSource, SourceList, InputSplits, StageKind, StoredFile, TaskDescription, TaskError, TaskStats, WorkerId,
 };
 
 use crate::executor::Sim;
@@ -34,7 +34,7 @@ pub enum Errand {
     WriteLog,
     Attempt {
         plan: Arc<JobPlan>,
-        task: Task,
+        task: TaskDescription,
         cancel: Rc<Cell<bool>>,
     },
     Fetch(StoredFile),
@@ -43,11 +43,11 @@ pub enum Errand {
     Scrub,
     /// Measures the load, for as long as the process lives.
     MeasureLoad,
-    Probe(Probe),
+    Probe(ResourceProbe),
 }
 
 pub struct Run {
-    ranges: Ranges,
+    ranges: HashRanges,
     covers: Coverage,
     content: Content,
 }
@@ -152,8 +152,8 @@ impl Hand {
         world.tell(self.pid.at, Event::FetchEnded(file.id));
     }
 
-    async fn attempt(&self, plan: &JobPlan, task: &Task) {
-        let Task { job, attempt, stage, ranges, covers, .. } = task;
+    async fn attempt(&self, plan: &JobPlan, task: &TaskDescription) {
+        let TaskDescription { job, attempt, stage, ranges, coverage: covers, .. } = task;
         let at = self.pid.at;
         self.sim
             .world()
@@ -171,7 +171,7 @@ impl Hand {
         world.tell(at, Event::AttemptEnded { job: *job, attempt: *attempt, result });
     }
 
-    async fn compute(&self, plan: &JobPlan, task: &Task) -> Result<Sealed, TaskError> {
+    async fn compute(&self, plan: &JobPlan, task: &TaskDescription) -> Result<TaskOutput, TaskError> {
         let stage = plan.stage(task.stage);
         self.check_size(plan, task)?;
         self.work(plan).await?;
@@ -182,7 +182,7 @@ impl Hand {
             self.sim.sleep(POLL).await;
         }
         let (covers, mut content) = match stage {
-            Stage::Map => (task.covers.clone(), self.scan(plan, task).await?),
+            StageKind::Map => (task.coverage.clone(), self.scan(plan, task).await?),
             _ => self.gather(task).await?,
         };
         self.work(plan).await?;
@@ -195,22 +195,22 @@ impl Hand {
         let mut run = Run { ranges: task.ranges, covers: task.output_coverage(stage, &covers), content };
         let is_repartition = matches!(task.fragment, Some(Fragment::Repartition(_)));
         match stage {
-            Stage::Map => (stats.input_rows, stats.kept_rows) = (content.rows, content.rows),
-            Stage::Reduce { exchange } if !is_repartition => {
+            StageKind::Map => (stats.input_rows, stats.kept_rows) = (content.rows, content.rows),
+            StageKind::Reduce { exchange } if !is_repartition => {
                 content = content.reduce(task.ranges.start, plan.exchanges[exchange].ranges);
                 if let Some(Fragment::Reduce(partitioning, buckets)) = &task.fragment {
                     content = content.in_buckets(*partitioning, buckets);
                 }
-                let ranges = Ranges::all(plan.exchanges.get(exchange + 1).map_or(0, |next| next.ranges));
+                let ranges = HashRanges::all(plan.exchanges.get(exchange + 1).map_or(0, |next| next.ranges));
                 run = Run { ranges, content, ..run };
             }
-            Stage::Merge { exchange, level } => {
+            StageKind::Merge { exchange, level } => {
                 let shape = &plan.exchanges[exchange];
                 if task.ranges.count() * shape.merges[level].parts != shape.ranges {
                     self.sim.world().note("merges of unequal parts", task.attempt);
                 }
             }
-            Stage::Reduce { .. } => {}
+            StageKind::Reduce { .. } => {}
         }
         self.count_fragment(task);
         let mut files = Vec::new();
@@ -220,11 +220,11 @@ impl Hand {
         } else {
             self.sim.world().process(self.pid).runs.insert((task.job, task.attempt), run);
         }
-        Ok(Sealed::new(task, covers, files, stats))
+        Ok(TaskOutput::new(task, covers, files, stats))
     }
 
     /// Hands an oversize task back.
-    fn check_size(&self, plan: &JobPlan, task: &Task) -> Result<(), TaskError> {
+    fn check_size(&self, plan: &JobPlan, task: &TaskDescription) -> Result<(), TaskError> {
         let has_limit = task.max_input_bytes.is_some() && !task.sources.is_empty();
         let workers = self.sim.world().scenario.workers;
         let Some(bytes) = workload::oversize_bytes(plan, task, workers).filter(|_| has_limit) else {
@@ -232,10 +232,10 @@ impl Hand {
         };
         let each = ByteCount(bytes.0 / task.sources.len() as u64);
         let bytes_by_holder = task.sources.iter().map(|source| (source.holder, each)).collect();
-        Err(TaskError::Oversize { bytes_by_holder, received: ByteCount(0) })
+        Err(TaskError::InputTooLarge { bytes_by_holder, received: ByteCount(0) })
     }
 
-    fn count_fragment(&self, task: &Task) {
+    fn count_fragment(&self, task: &TaskDescription) {
         let what = match task.fragment {
             Some(Fragment::Merge) => "fragments of merges",
             Some(Fragment::Reduce(it, _)) if it.spreads_values => "fragments that spread values",
@@ -245,11 +245,11 @@ impl Hand {
         self.sim.world().note(what, task.attempt);
     }
 
-    async fn scan(&self, plan: &JobPlan, task: &Task) -> Result<Content, TaskError> {
-        let split = task.covers.iter().next().expect("a map task has a split");
-        let slices = Splits::of(&plan.input).get(&plan.input, split);
+    async fn scan(&self, plan: &JobPlan, task: &TaskDescription) -> Result<Content, TaskError> {
+        let split = task.coverage.iter().next().expect("a map task has a split");
+        let slices = InputSplits::new(&plan.input).get(&plan.input, split);
         for slice in &slices {
-            let Location::Stored { id, holders } = &plan.input.files.get(slice.file).location else {
+            let FileLocation::Stored { id, holders } = &plan.input.files.get(slice.file).location else {
                 continue;
             };
             self.use_disk().await;
@@ -265,7 +265,7 @@ impl Hand {
     }
 
     /// Like the engine, it reports the coverage of the runs that it read, and refuses an overlap.
-    async fn gather(&self, task: &Task) -> Result<(Coverage, Content), TaskError> {
+    async fn gather(&self, task: &TaskDescription) -> Result<(Coverage, Content), TaskError> {
         let (mut covers, mut content) = (Vec::new(), Content::default());
         let mut unread = task.sources.iter().cloned().collect();
         while let Some((at, source)) = self.next_source(task, &mut unread).await? {
@@ -294,9 +294,9 @@ impl Hand {
     /// waits for one while it is suspended.
     async fn next_source(
         &self,
-        task: &Task,
-        unread: &mut VecDeque<Source>,
-    ) -> Result<Option<(usize, Source)>, TaskError> {
+        task: &TaskDescription,
+        unread: &mut VecDeque<RunSource>,
+    ) -> Result<Option<(usize, RunSource)>, TaskError> {
         let mut requested_at = self.sim.now();
         loop {
             let redirects = self.sim.world().process(self.pid).redirects.remove(&(task.job, task.attempt));
@@ -331,9 +331,9 @@ impl Hand {
         }
     }
 
-    async fn save(&self, task: &Task, content: Content) -> Result<StoredFile, TaskError> {
+    async fn save(&self, task: &TaskDescription, content: Content) -> Result<StoredFile, TaskError> {
         let id = self.sim.world().new_file(task.job, content, Some(task.ranges.start));
-        for &peer in &task.copies {
+        for &peer in &task.replica_targets {
             let at = self.dial(peer).await?;
             if self.sim.world().machines[at].full > 0 {
                 return Err(TaskError::Peer { peer, detail: "its disk is full".into() });
@@ -344,7 +344,7 @@ impl Hand {
         let mut world = self.sim.world();
         let me = world.process(self.pid).control.consensus().id().expect("only members have tasks");
         world.store_file(self.pid.at, id, task.job);
-        let holders = [me].into_iter().chain(task.copies.iter().copied()).collect();
+        let holders = [me].into_iter().chain(task.replica_targets.iter().copied()).collect();
         Ok(StoredFile { id, size: workload::FILE_SIZE, rows: content.rows, holders })
     }
 
@@ -412,8 +412,8 @@ impl Hand {
     }
 
     /// Adds the time that slow resources cost a task: this machine's, and those of the peers that it uses.
-    async fn wait_for_slow_resources(&self, plan: &JobPlan, task: &Task) -> Result<(), TaskError> {
-        let peers = task.sources.iter().map(|source| source.holder).chain(task.copies.iter().copied());
+    async fn wait_for_slow_resources(&self, plan: &JobPlan, task: &TaskDescription) -> Result<(), TaskError> {
+        let peers = task.sources.iter().map(|source| source.holder).chain(task.replica_targets.iter().copied());
         let peers: Vec<WorkerId> = peers.collect();
         let is_slowed = |world: &World| {
             let own = world.machines[self.pid.at].slow_resource;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use tidewater_control::protocol::Version;
-use tidewater_types::{FailureKind, FileId, JobId, JobReport, JobState, Manifest};
+use tidewater_types::{FailureKind, FileId, JobId, JobReport, JobState, TableManifest};
 
 use crate::Promise;
 use crate::workload::Content;
@@ -67,7 +67,7 @@ impl ChangeId {
         Bytes::copy_from_slice(&self.0.to_le_bytes())
     }
 
-    fn of(manifest: &Manifest) -> Self {
+    fn of(manifest: &TableManifest) -> Self {
         Self(usize::from_le_bytes(manifest.schema[..].try_into().expect("a schema from a client")))
     }
 }
@@ -106,7 +106,7 @@ impl World {
     /// The failure domains in which a file has a sound copy.
     fn domains_of(&self, file: FileId) -> usize {
         let holders = (0..self.machines.len()).filter(|&at| self.has_sound_copy(at, file));
-        holders.map(|at| &self.machines[at].member.label).collect::<BTreeSet<_>>().len()
+        holders.map(|at| &self.machines[at].member.failure_domain).collect::<BTreeSet<_>>().len()
     }
 
     /// A fault has just destroyed a copy.
@@ -227,7 +227,7 @@ impl World {
     }
 
     /// A client has opened a result, by its name or by its job.
-    pub fn check_version(&mut self, version: Version, manifest: &Manifest) -> ChangeId {
+    pub fn check_version(&mut self, version: Version, manifest: &TableManifest) -> ChangeId {
         let id = ChangeId::of(manifest);
         let files: Vec<&FileFacts> = manifest.files.iter().map(|file| &self.ledger.files[&file.id]).collect();
         let ranges = files.chunk_by(|a, b| a.range.is_some() && a.range == b.range);
@@ -268,7 +268,7 @@ impl World {
     }
 
     /// Some client may be reading these files, so each must be in two places but for the faults.
-    pub fn check_copies(&mut self, manifest: &Manifest) {
+    pub fn check_copies(&mut self, manifest: &TableManifest) {
         for file in &manifest.files {
             let (domains, facts) = (self.domains_of(file.id), &self.ledger.files[&file.id]);
             if domains + facts.harms.min(1) < 2 && !facts.may_be_lost() {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rand::Rng;
 use tidewater_consensus::{Config, Consensus, Saved, Write, WriteId};
 use tidewater_control::{Action, Control, CrashCause, Event, Ticket, Vitals};
-use tidewater_types::{AttemptId, ByteCount, FileId, JobId, Member, Resource, RunMove, WorkerId};
+use tidewater_types::{AttemptId, ByteCount, FileId, JobId, Member, Resource, RunRedirect, WorkerId};
 
 use crate::engine::{Errand, Run};
 use crate::marker::Marker;
@@ -88,7 +88,7 @@ pub struct Process {
     pub dead: BTreeSet<WorkerId>,
     pub relocated: BTreeMap<FileId, Vec<WorkerId>>,
     /// The moves that each attempt has been told of and has not yet applied.
-    pub redirects: BTreeMap<(JobId, AttemptId), Vec<Arc<[RunMove]>>>,
+    pub redirects: BTreeMap<(JobId, AttemptId), Vec<Arc<[RunRedirect]>>>,
 }
 
 impl World {
@@ -101,7 +101,7 @@ impl World {
             member: Member {
                 id: WorkerId(0),
                 address: at.to_string(),
-                label,
+                failure_domain: label,
                 memory: ByteCount::mib(memory),
                 cores,
             },

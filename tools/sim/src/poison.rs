@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewater_control::{CrashCause, Event};
-use tidewater_types::{JobId, JobPlan, Task};
+use tidewater_types::{JobId, JobPlan, TaskDescription};
 
 use crate::Promise;
 use crate::executor::Sim;
@@ -39,9 +39,9 @@ impl World {
     }
 
     /// Called half way through each attempt. Returns the machines that crash there.
-    pub fn victims_of(&mut self, at: usize, plan: &JobPlan, task: &Task) -> Vec<usize> {
+    pub fn victims_of(&mut self, at: usize, plan: &JobPlan, task: &TaskDescription) -> Vec<usize> {
         let is_poisoned = self.ledger.jobs.get(&task.job).is_some_and(|job| job.is_poisoned);
-        let is_first = task.key().position == 0 && task.covers.iter().next() == Some(0);
+        let is_first = task.key().position == 0 && task.coverage.iter().next() == Some(0);
         let poisoned_stage = task.job.0 as usize % plan.stages().count();
         let poison = self.scenario.poison;
         match poison {

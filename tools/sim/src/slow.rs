@@ -15,7 +15,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tidewater_control::Event;
 use tidewater_control::protocol::{Reply, Request};
-use tidewater_types::{Load, Probe, Resource, Usage};
+use tidewater_types::{WorkerLoad, ResourceProbe, Resource, Utilization};
 
 use crate::clients::Client;
 use crate::executor::Sim;
@@ -98,7 +98,7 @@ async fn check_recovery(sim: &Sim) {
 async fn slow_machines(sim: &Sim) -> Option<Vec<(usize, Resource)>> {
     let Reply::Cluster(cluster) = Client::new(sim.clone()).ask(Request::Cluster).await else { return None };
     let slow = cluster.workers.iter().filter_map(|worker| Some((worker.member.id, worker.slowness?)));
-    Some(slow.map(|(id, slowness)| (sim.world().homes[&id], slowness.measure.resource())).collect())
+    Some(slow.map(|(id, slowness)| (sim.world().homes[&id], slowness.metric.resource())).collect())
 }
 
 pub async fn measure_load(sim: &Sim, pid: Pid) {
@@ -111,10 +111,10 @@ pub async fn measure_load(sim: &Sim, pid: Pid) {
     }
 }
 
-pub async fn probe(sim: &Sim, pid: Pid, probe: &Probe) {
+pub async fn probe(sim: &Sim, pid: Pid, probe: &ResourceProbe) {
     sim.sleep(WINDOW).await;
     let mut world = sim.world();
-    let capacity = world.capacity_of(pid.at, probe.measure.resource());
+    let capacity = world.capacity_of(pid.at, probe.metric.resource());
     let rate = (capacity * world.random.random_range(90..=100) / 100).min(probe.max_rate);
     world.tell(pid.at, Event::Probed { rate });
 }
@@ -137,7 +137,7 @@ impl World {
         if self.machines[at].slow_resource == Some(resource) { healthy / SLOWDOWN } else { healthy }
     }
 
-    fn load_of(&mut self, at: usize, now: Duration) -> Load {
+    fn load_of(&mut self, at: usize, now: Duration) -> WorkerLoad {
         let period = now.as_millis() / QUEUE_PERIOD.as_millis();
         let present: Vec<usize> = self.present().collect();
         let slow: Vec<usize> =
@@ -153,16 +153,16 @@ impl World {
         let mut usage = |resource, busy_percent: u8| {
             let share = if is_short_of_its_share && own == Some(resource) { 5..=20 } else { 60..=100 };
             let rate = self.capacity_of(at, resource) * self.random.random_range(share) / 100;
-            Usage { busy_percent, rate: Some(rate), throughput: rate * u64::from(busy_percent) / 100 }
+            Utilization { busy_percent, rate: Some(rate), throughput: rate * u64::from(busy_percent) / 100 }
         };
         let processor = usage(Resource::Processor, if own == Some(Resource::Disk) { 20 } else { 100 });
         let disk = usage(Resource::Disk, if own == Some(Resource::Disk) { 100 } else { 60 });
         let inbound = usage(Resource::Link, if is_overloaded { 100 } else { 30 });
         let is_bottleneck = bottleneck == Some(at);
-        Load {
+        WorkerLoad {
             processor,
             disk,
-            inbound: if bottleneck.is_some() && !is_overloaded { Usage::default() } else { inbound },
+            inbound: if bottleneck.is_some() && !is_overloaded { Utilization::default() } else { inbound },
             sent_bytes_per_second: if is_bottleneck {
                 self.capacity_of(at, Resource::Link)
             } else {
@@ -173,7 +173,7 @@ impl World {
                 .iter()
                 .rfind(|&(_, &home)| !is_bottleneck && bottleneck == Some(home))
                 .map(|(&id, _)| id),
-            ..Load::default()
+            ..WorkerLoad::default()
         }
     }
 }

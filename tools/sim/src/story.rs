@@ -129,7 +129,7 @@ impl World {
 
     /// Every file is back to all its copies, where the manifest says, and no two share a domain.
     fn missing_copy(&self, file: &StoredFile) -> Option<String> {
-        let label = |at: usize| &self.machines[at].member.label;
+        let label = |at: usize| &self.machines[at].member.failure_domain;
         let domains = self.present().map(label).collect::<BTreeSet<_>>().len();
         let holders = file.holders.iter().map(|holder| self.homes[holder]);
         let sound: Vec<_> = holders.filter(|&at| self.has_sound_copy(at, file.id)).map(label).collect();

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tidewater_types::{
-    ByteCount, Destination, Exchange, Format, Input, InputFile, JobPlan, Level, Location, Manifest,
-    Partitioning, Slice, Splits, Task,
+    ByteCount, OutputDestination, Exchange, InputFormat, JobInput, InputFile, JobPlan, MergeLevel, FileLocation, TableManifest,
+    Partitioning, FileSlice, InputSplits, TaskDescription,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -62,8 +62,8 @@ impl Content {
 }
 
 /// The result's schema is different for every submission, so no two give the same answer.
-pub fn map(plan: &JobPlan, slices: &[Slice]) -> Content {
-    let read = |slice: &Slice| {
+pub fn map(plan: &JobPlan, slices: &[FileSlice]) -> Content {
+    let read = |slice: &FileSlice| {
         let place = u64::from(slice.file) << 40 | slice.bytes.start;
         let sum = xxh3_64_with_seed(&place.to_le_bytes(), xxh3_64(&plan.result_schema));
         Content { sum, rows: sum % 1000 }
@@ -73,7 +73,7 @@ pub fn map(plan: &JobPlan, slices: &[Slice]) -> Content {
 
 /// The contents of the result's files, in order.
 pub fn reference(plan: &JobPlan) -> Vec<Content> {
-    let splits = Splits::of(&plan.input);
+    let splits = InputSplits::new(&plan.input);
     let mapped = (0..splits.count()).map(|split| map(plan, &splits.get(&plan.input, split))).collect();
     plan.exchanges.iter().fold(mapped, |pieces: Vec<Content>, exchange| {
         let all: Content = pieces.into_iter().sum();
@@ -92,7 +92,7 @@ pub fn lengthen(plan: &mut JobPlan, times: u64) {
 pub fn allow_splitting(random: &mut SmallRng, plan: &mut JobPlan) {
     plan.exchanges.iter_mut().for_each(|exchange| exchange.is_splittable = true);
     let first = &mut plan.exchanges[0];
-    if first.merges_on_reducers && random.random_bool(0.5) {
+    if first.is_reduce_side_merge && random.random_bool(0.5) {
         first.ranges = first.merges[0].parts * Exchange::BUCKETS_PER_UNEQUAL_PART;
         first.merges[0].batch_pieces *= 3;
         if plan.input.files.iter().all(|file| file.holders().is_empty()) {
@@ -100,13 +100,13 @@ pub fn allow_splitting(random: &mut SmallRng, plan: &mut JobPlan) {
         }
     }
     if random.random_bool(0.5) {
-        plan.program = vec![random.random_range(50..90)].into();
+        plan.physical_plan = vec![random.random_range(50..90)].into();
     }
 }
 
 /// The size of a task's input, if it is one of the few slices of its stage that are oversize. The limit
 /// changes with the cluster, so now and then a later attempt finds another task oversize too.
-pub fn oversize_bytes(plan: &JobPlan, task: &Task, workers: usize) -> Option<ByteCount> {
+pub fn oversize_bytes(plan: &JobPlan, task: &TaskDescription, workers: usize) -> Option<ByteCount> {
     let slice = u64::from(task.stage.0) << 32 | u64::from(task.ranges.start);
     let draw = xxh3_64_with_seed(&slice.to_le_bytes(), xxh3_64(&plan.result_schema));
     let is_hit = |draw: u64| draw.is_multiple_of(4 + workers as u64 / 2);
@@ -115,42 +115,42 @@ pub fn oversize_bytes(plan: &JobPlan, task: &Task, workers: usize) -> Option<Byt
 }
 
 pub fn task_time(plan: &JobPlan) -> Duration {
-    Duration::from_millis(u64::from(plan.program[0]) * 10)
+    Duration::from_millis(u64::from(plan.physical_plan[0]) * 10)
 }
 
 /// A job over `table`, or with none over files that every worker can read.
 pub fn plan(
     random: &mut SmallRng,
     workers: usize,
-    table: Option<&Manifest>,
+    table: Option<&TableManifest>,
     save_as: Option<String>,
 ) -> JobPlan {
     let size = if random.random_bool(0.2) { 1 } else { workers as u32 };
     let files = match table {
         Some(manifest) => (manifest.files.iter())
-            .map(|file| (Location::Stored { id: file.id, holders: file.holders.clone() }, file.size))
+            .map(|file| (FileLocation::Stored { id: file.id, holders: file.holders.clone() }, file.size))
             .collect(),
         None => {
-            let path = Location::Path { path: "scans.parquet".into(), modified_ns: 0 };
+            let path = FileLocation::Path { path: "scans.parquet".into(), modified_ns: 0 };
             vec![(path, ByteCount(FILE_SIZE.0 * u64::from(random.random_range(1..=2 * size))))]
         }
     };
-    let files = files.into_iter().map(|(location, size)| InputFile { location, size, cuts: Vec::new() });
+    let files = files.into_iter().map(|(location, size)| InputFile { location, size, split_offsets: Vec::new() });
     JobPlan {
         sql: "SELECT 1".into(),
-        input: Input {
-            format: Format::Parquet,
-            folders: Default::default(),
+        input: JobInput {
+            format: InputFormat::Parquet,
+            partition_columns: Default::default(),
             files: files.collect(),
             split_size: ByteCount(FILE_SIZE.0 / 2),
         },
         exchanges: (0..random.random_range(1..=2)).map(|_| exchange(random, size)).collect(),
-        program: vec![random.random_range(2..60)].into(),
+        physical_plan: vec![random.random_range(2..60)].into(),
         result_schema: Bytes::new(),
-        expected: Default::default(),
-        destination: Destination { table: save_as, copies: COPIES },
+        estimates: Default::default(),
+        destination: OutputDestination { table: save_as, replicas: COPIES },
         grouping_sets: random.random_range(1..=3),
-        disk: if random.random_bool(0.2) { ByteCount::mib(6_000 * workers as u64) } else { SMALL_JOB_DISK },
+        peak_disk: if random.random_bool(0.2) { ByteCount::mib(6_000 * workers as u64) } else { SMALL_JOB_DISK },
     }
 }
 
@@ -158,26 +158,26 @@ pub fn plan(
 fn exchange(random: &mut SmallRng, workers: u32) -> Exchange {
     let side = workers.isqrt().max(2);
     let shape = random.random_range(0..4);
-    let mut level = |parts| Level { parts, fan_in: side, batch_pieces: random.random_range(2..=4) * side };
+    let mut level = |parts| MergeLevel { parts, fan_in: side, batch_pieces: random.random_range(2..=4) * side };
     let (ranges, merges) = match shape {
         0 if workers <= 200 => (workers + 1, vec![]),
         1 => (1, vec![level(1), level(1)]),
         2 => (2 * side, vec![level(2), level(2 * side)]),
         _ => (side * side, vec![level(side)]),
     };
-    Exchange { name: "group".into(), ranges, merges, merges_on_reducers: false, is_splittable: false }
+    Exchange { name: "group".into(), ranges, merges, is_reduce_side_merge: false, is_splittable: false }
 }
 
 /// It may be planned for one worker fewer than there are, as when the leader takes no tasks.
 pub fn reduce_side_merge(random: &mut SmallRng, workers: u32) -> Exchange {
     let parts = workers - random.random_range(0..=1);
     let fan_in = random.random_range(parts.div_ceil(4)..=parts);
-    let merges = vec![Level { parts, fan_in, batch_pieces: random.random_range(1..=3) * fan_in }];
+    let merges = vec![MergeLevel { parts, fan_in, batch_pieces: random.random_range(1..=3) * fan_in }];
     Exchange {
         name: "group".into(),
         ranges: parts * random.random_range(1..=3),
         merges,
-        merges_on_reducers: true,
+        is_reduce_side_merge: true,
         is_splittable: false,
     }
 }

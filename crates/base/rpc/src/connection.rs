@@ -7,21 +7,21 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_sys::Pages;
+use tidewater_sys::PageBuffer;
 use tidewater_types::WorkerId;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::crowd::{Activity, outstayed};
+use crate::limiter::{LastActive, grace_expired_under_contention};
 use crate::dialer::Pinger;
-use crate::directory::{Directory, death};
-use crate::pace::Meter;
-use crate::socket::Stream;
-use crate::{NetError, Service, Trouble};
+use crate::directory::{Directory, wait_until_dead};
+use crate::rate_limit::TrafficMeter;
+use crate::socket::Transport;
+use crate::{NetError, Service, NetErrorKind};
 
 /// How long a call waits for progress, unless told otherwise. A dead worker is declared so sooner,
 /// so this runs out only for a link that is cut between two living workers.
-pub const PATIENCE: Duration = Duration::from_secs(15);
+pub const IO_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A data connection may be silent only because its peer has a long queue. So the peer is pinged this long
 /// before the deadline, and an answer counts as progress.
@@ -30,13 +30,13 @@ const PING_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(300);
 
 /// How long a server keeps a connection on which nothing is asked.
-pub(crate) const IDLE: Duration = Duration::from_secs(120);
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Less than this is not progress, or a peer could hold on for ever by sending a byte at a time.
 const PROGRESS_BYTES: usize = 16 << 10;
 
 /// Enough that a length and a small message after it take one system call.
-const AHEAD_BYTES: usize = 128;
+const READ_AHEAD_BYTES: usize = 128;
 
 /// A larger frame gets pages of its own. They count only as its bytes really arrive, and go when it does,
 /// where the allocator would keep them beside the next frame's.
@@ -47,20 +47,20 @@ pub const SMALL_FRAME_BYTES: usize = 2 << 10;
 
 #[derive(Debug)]
 pub struct Connection {
-    stream: Stream,
+    stream: Transport,
     service: Service,
     watchdog: Watchdog,
-    sent: Meter,
-    received: Meter,
-    ahead: [u8; AHEAD_BYTES],
+    sent: TrafficMeter,
+    received: TrafficMeter,
+    ahead: [u8; READ_AHEAD_BYTES],
     unread: Range<usize>,
     /// Set while a frame is part way through, and left set if its call fails or is dropped.
-    torn: bool,
+    is_mid_frame: bool,
 }
 
-struct Mapped(Pages);
+struct MappedFrame(PageBuffer);
 
-impl AsRef<[u8]> for Mapped {
+impl AsRef<[u8]> for MappedFrame {
     fn as_ref(&self) -> &[u8] {
         &self.0
     }
@@ -73,28 +73,28 @@ struct Watchdog {
     directory: Option<watch::Receiver<Directory>>,
     /// Only data connections have one.
     pinger: Option<Pinger>,
-    patience: Duration,
+    timeout: Duration,
     deadline: Instant,
     /// Until then a ping may extend the deadline.
     queue_deadline: Instant,
     moved: usize,
-    activity: Activity,
+    activity: LastActive,
 }
 
 impl Watchdog {
-    fn rewind(&mut self) {
+    fn reset(&mut self) {
         let now = Instant::now();
-        self.deadline = now + self.patience;
+        self.deadline = now + self.timeout;
         // A caller that has asked for a short timeout has somewhere else to turn.
-        self.queue_deadline = if self.patience < PATIENCE { now } else { now + MAX_QUEUE_TIME };
+        self.queue_deadline = if self.timeout < IO_TIMEOUT { now } else { now + MAX_QUEUE_TIME };
         self.moved = 0;
-        self.activity.note();
+        self.activity.record_progress();
     }
 
-    fn note(&mut self, moved: usize) {
+    fn record_progress(&mut self, moved: usize) {
         self.moved += moved;
         if self.moved >= PROGRESS_BYTES {
-            self.rewind();
+            self.reset();
         }
     }
 
@@ -105,34 +105,34 @@ impl Watchdog {
                 if timeout_at(self.deadline, pinger.ping(self.peer)).await.is_err() {
                     break;
                 }
-                self.deadline = Instant::now() + self.patience;
-                self.activity.note();
+                self.deadline = Instant::now() + self.timeout;
+                self.activity.record_progress();
             }
             sleep_until(self.deadline).await;
         };
         let outcome = tokio::select! {
             biased;
-            outcome = io => outcome.map_err(Trouble::from),
-            () = death(&mut self.directory, self.peer) => Err(Trouble::Dead),
-            () = silence => Err(Trouble::Silent(self.patience)),
+            outcome = io => outcome.map_err(NetErrorKind::from),
+            () = wait_until_dead(&mut self.directory, self.peer) => Err(NetErrorKind::PeerDead),
+            () = silence => Err(NetErrorKind::TimedOut(self.timeout)),
         };
-        outcome.map_err(|trouble| trouble.with(self.peer))
+        outcome.map_err(|error_kind| error_kind.with(self.peer))
     }
 
     /// Guards one read or write, which moves at least a byte unless the peer has hung up.
     async fn step(
         &mut self,
-        meter: &mut Meter,
+        meter: &mut TrafficMeter,
         io: impl Future<Output = io::Result<usize>>,
     ) -> Result<usize, NetError> {
         let moved = self.guard(io).await?;
-        meter.spend(moved);
-        self.note(moved);
-        if moved == 0 { Err(Trouble::Closed.with(self.peer)) } else { Ok(moved) }
+        meter.consume(moved);
+        self.record_progress(moved);
+        if moved == 0 { Err(NetErrorKind::Closed.with(self.peer)) } else { Ok(moved) }
     }
 
     /// Time spent keeping to our own rate is not held against the peer.
-    async fn allow(&mut self, meter: &mut Meter, wanted: usize) -> usize {
+    async fn allow(&mut self, meter: &mut TrafficMeter, wanted: usize) -> usize {
         let (allowed, waited) = meter.allow(wanted).await;
         self.deadline += waited;
         allowed
@@ -141,27 +141,27 @@ impl Watchdog {
 
 impl Connection {
     pub(crate) fn new(
-        stream: Stream,
+        stream: Transport,
         service: Service,
         peer: WorkerId,
         directory: Option<watch::Receiver<Directory>>,
         pinger: Option<Pinger>,
-        [sent, received]: [Meter; 2],
+        [sent, received]: [TrafficMeter; 2],
     ) -> Self {
-        let (deadline, activity) = (Instant::now(), Activity::default());
-        activity.note();
+        let (deadline, activity) = (Instant::now(), LastActive::default());
+        activity.record_progress();
         let watchdog = Watchdog {
             peer,
             directory,
             pinger,
-            patience: PATIENCE,
+            timeout: IO_TIMEOUT,
             deadline,
             queue_deadline: deadline,
             moved: 0,
             activity,
         };
-        let ahead = [0; AHEAD_BYTES];
-        Self { stream, service, watchdog, sent, received, ahead, unread: 0..0, torn: false }
+        let ahead = [0; READ_AHEAD_BYTES];
+        Self { stream, service, watchdog, sent, received, ahead, unread: 0..0, is_mid_frame: false }
     }
 
     /// The worker at the other end, or [`crate::NOBODY`] for a client.
@@ -174,21 +174,21 @@ impl Connection {
     }
 
     /// Sets how long each later call waits for progress.
-    pub fn set_patience(&mut self, patience: Duration) {
-        self.watchdog.patience = patience;
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.watchdog.timeout = timeout;
     }
 
     /// Whether it stands between frames, with nothing unread.
     pub(crate) fn is_clean(&self) -> bool {
-        !self.torn && self.unread.is_empty() && self.stream.is_reusable()
+        !self.is_mid_frame && self.unread.is_empty() && self.stream.is_reusable()
     }
 
-    pub(crate) fn activity(&self) -> Activity {
+    pub(crate) fn activity(&self) -> LastActive {
         self.watchdog.activity.clone()
     }
 
     /// While this is on, only full packets leave, unless one has waited for a fifth of a second.
-    pub fn gather_packets(&self, is_on: bool) {
+    pub fn set_cork(&self, is_on: bool) {
         // Only a broken socket refuses, and the next call says so.
         let _ = socket2::SockRef::from(&self.stream.tcp).set_tcp_cork(is_on);
     }
@@ -196,13 +196,13 @@ impl Connection {
     /// Sends the parts as one frame.
     pub async fn send(&mut self, parts: &[&[u8]]) -> Result<(), NetError> {
         let size: usize = parts.iter().map(|part| part.len()).sum();
-        let oversize = |_| Trouble::Oversize { size, limit: u32::MAX as usize }.with(self.peer());
+        let oversize = |_| NetErrorKind::FrameTooLarge { size, limit: u32::MAX as usize }.with(self.peer());
         let length = u32::try_from(size).map_err(oversize)?.to_le_bytes();
         let framed: Vec<_> = [&length[..]].into_iter().chain(parts.iter().copied()).collect();
-        self.torn = true;
-        self.watchdog.rewind();
+        self.is_mid_frame = true;
+        self.watchdog.reset();
         self.write_all(&framed, &mut 0).await?;
-        self.torn = false;
+        self.is_mid_frame = false;
         Ok(())
     }
 
@@ -227,7 +227,7 @@ impl Connection {
     }
 
     pub async fn send_message<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), NetError> {
-        let bytes = postcard::to_stdvec(message).map_err(|error| Trouble::from(error).with(self.peer()))?;
+        let bytes = postcard::to_stdvec(message).map_err(|error| NetErrorKind::from(error).with(self.peer()))?;
         self.send(&[&bytes]).await
     }
 
@@ -243,17 +243,17 @@ impl Connection {
             self.fill(&mut (&mut frame).limit(size)).await?;
             frame.into()
         } else {
-            let mut pages = Pages::sparse(size);
+            let mut pages = PageBuffer::sparse(size);
             self.fill(&mut &mut pages[..size]).await?;
-            Bytes::from_owner(Mapped(pages)).slice(..size)
+            Bytes::from_owner(MappedFrame(pages)).slice(..size)
         };
-        self.torn = false;
+        self.is_mid_frame = false;
         Ok(frame)
     }
 
     pub async fn receive_message<T: DeserializeOwned>(&mut self, limit: usize) -> Result<T, NetError> {
         let frame = self.receive(limit).await?;
-        postcard::from_bytes(&frame).map_err(|error| Trouble::from(error).with(self.peer()))
+        postcard::from_bytes(&frame).map_err(|error| NetErrorKind::from(error).with(self.peer()))
     }
 
     /// For a server: the next request, or none once the caller has gone or has long been idle.
@@ -263,17 +263,17 @@ impl Connection {
     pub async fn next_request<T: DeserializeOwned>(
         &mut self,
         limit: usize,
-        room: &Semaphore,
+        memory: &Semaphore,
     ) -> Result<Option<T>, NetError> {
         let Some(size) = self.next_length(limit).await? else { return Ok(None) };
-        let _taken = self.take_room(room, size).await?;
-        let frame = self.receive_holding(size, &[room]).await?;
-        postcard::from_bytes(&frame).map(Some).map_err(|error| Trouble::from(error).with(self.peer()))
+        let _taken = self.reserve_memory(memory, size).await?;
+        let frame = self.receive_reserved(size, &[memory]).await?;
+        postcard::from_bytes(&frame).map(Some).map_err(|error| NetErrorKind::from(error).with(self.peer()))
     }
 
     /// The first step of [`Connection::next_request`], for a server that makes room in its own way.
     pub async fn next_length(&mut self, limit: usize) -> Result<Option<usize>, NetError> {
-        self.watchdog.deadline = Instant::now() + IDLE;
+        self.watchdog.deadline = Instant::now() + IDLE_TIMEOUT;
         self.watchdog.queue_deadline = self.watchdog.deadline;
         if self.read_ahead().await.is_err() {
             return Ok(None);
@@ -282,18 +282,18 @@ impl Connection {
     }
 
     /// The second step, which may be repeated with other rooms.
-    pub async fn take_room<'a>(
+    pub async fn reserve_memory<'a>(
         &mut self,
-        room: &'a Semaphore,
+        memory: &'a Semaphore,
         size: usize,
     ) -> Result<SemaphorePermit<'a>, NetError> {
         let permits = if size > SMALL_FRAME_BYTES { size as u32 } else { 0 };
-        self.watchdog.guard(async { room.acquire_many(permits).await.map_err(io::Error::other) }).await
+        self.watchdog.guard(async { memory.acquire_many(permits).await.map_err(io::Error::other) }).await
     }
 
     /// The last step. A slow sender loses the room that it holds once others are waiting for it.
-    pub async fn receive_holding(&mut self, size: usize, rooms: &[&Semaphore]) -> Result<Bytes, NetError> {
-        self.watchdog.rewind();
+    pub async fn receive_reserved(&mut self, size: usize, semaphores: &[&Semaphore]) -> Result<Bytes, NetError> {
+        self.watchdog.reset();
         if size <= SMALL_FRAME_BYTES {
             return self.receive_rest(size).await;
         }
@@ -303,7 +303,7 @@ impl Connection {
             tokio::select! {
                 biased;
                 frame = self.receive_rest(size) => frame,
-                () = outstayed(rooms) => Err(Trouble::Slow.with(peer)),
+                () = grace_expired_under_contention(semaphores) => Err(NetErrorKind::TooSlow.with(peer)),
             }
         })
         .await
@@ -311,21 +311,21 @@ impl Connection {
 
     /// Ends when the peer hangs up or says anything, and has no deadline: use it beside another
     /// wait, on a connection where nothing is due. It can be dropped without harm.
-    pub async fn hung_up(&mut self) {
+    pub async fn closed(&mut self) {
         if self.unread.is_empty() {
-            self.stream.stirred().await;
+            self.stream.wait_for_input().await;
         }
     }
 
     /// Waits until something has arrived.
     pub async fn readable(&mut self) -> Result<(), NetError> {
-        self.watchdog.rewind();
+        self.watchdog.reset();
         self.read_ahead().await
     }
 
     /// Waits until the socket has room.
     pub async fn writable(&mut self) -> Result<(), NetError> {
-        self.watchdog.rewind();
+        self.watchdog.reset();
         self.watchdog.guard(self.stream.writable()).await
     }
 
@@ -338,31 +338,31 @@ impl Connection {
     /// As [`Connection::send_some`], for bytes that are in several parts.
     pub async fn send_some_vectored(&mut self, parts: &[&[u8]], stall: Duration) -> Result<usize, NetError> {
         let mut sent = 0;
-        let patience = self.hurry(stall);
+        let timeout = self.begin_unframed(stall);
         let outcome = self.write_all(parts, &mut sent).await;
-        self.relax(patience, outcome).map(|()| sent)
+        self.end_unframed(timeout, outcome).map(|()| sent)
     }
 
     /// Receives unframed bytes until the buffer is full or the peer stalls for `stall`, and says how
     /// many came.
     pub async fn receive_some(&mut self, mut buffer: &mut [u8], stall: Duration) -> Result<usize, NetError> {
         let size = buffer.len();
-        let patience = self.hurry(stall);
+        let timeout = self.begin_unframed(stall);
         let outcome = self.fill(&mut buffer).await;
-        self.relax(patience, outcome).map(|()| size - buffer.len())
+        self.end_unframed(timeout, outcome).map(|()| size - buffer.len())
     }
 
-    fn hurry(&mut self, stall: Duration) -> Duration {
-        let patience = std::mem::replace(&mut self.watchdog.patience, stall);
-        self.watchdog.rewind();
-        self.torn = true;
-        patience
+    fn begin_unframed(&mut self, stall: Duration) -> Duration {
+        let timeout = std::mem::replace(&mut self.watchdog.timeout, stall);
+        self.watchdog.reset();
+        self.is_mid_frame = true;
+        timeout
     }
 
-    fn relax(&mut self, patience: Duration, outcome: Result<(), NetError>) -> Result<(), NetError> {
+    fn end_unframed(&mut self, timeout: Duration, outcome: Result<(), NetError>) -> Result<(), NetError> {
         match outcome {
-            Ok(()) | Err(NetError { trouble: Trouble::Silent(_), .. }) => {
-                (self.watchdog.patience, self.torn) = (patience, false);
+            Ok(()) | Err(NetError { kind: NetErrorKind::TimedOut(_), .. }) => {
+                (self.watchdog.timeout, self.is_mid_frame) = (timeout, false);
                 Ok(())
             }
             failed => failed,
@@ -371,12 +371,12 @@ impl Connection {
 
     async fn receive_length(&mut self, limit: usize) -> Result<usize, NetError> {
         let mut length = [0; 4];
-        self.torn = true;
-        self.watchdog.rewind();
+        self.is_mid_frame = true;
+        self.watchdog.reset();
         self.read_ahead().await?;
         self.fill(&mut &mut length[..]).await?;
         match u32::from_le_bytes(length) as usize {
-            size if size > limit => Err(Trouble::Oversize { size, limit }.with(self.peer())),
+            size if size > limit => Err(NetErrorKind::FrameTooLarge { size, limit }.with(self.peer())),
             size => Ok(size),
         }
     }
@@ -403,7 +403,7 @@ impl Connection {
 
     async fn read_ahead(&mut self) -> Result<(), NetError> {
         if self.unread.is_empty() {
-            let allowed = self.watchdog.allow(&mut self.received, AHEAD_BYTES).await;
+            let allowed = self.watchdog.allow(&mut self.received, READ_AHEAD_BYTES).await;
             let reading = self.stream.read(&mut self.ahead[..allowed]);
             self.unread = 0..self.watchdog.step(&mut self.received, reading).await?;
         }

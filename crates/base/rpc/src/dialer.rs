@@ -13,19 +13,19 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::connection::IDLE;
-use crate::directory::{Directory, death};
+use crate::connection::IDLE_TIMEOUT;
+use crate::directory::{Directory, wait_until_dead};
 use crate::hello::Hello;
-use crate::pace::{Meter, Pace};
-use crate::socket::Stream;
-use crate::{Connection, Credentials, Identity, NOBODY, NetError, PATIENCE, Service, Trouble};
+use crate::rate_limit::{TrafficMeter, RateLimiter};
+use crate::socket::Transport;
+use crate::{Connection, Credentials, PeerIdentity, NO_WORKER, NetError, IO_TIMEOUT, Service, NetErrorKind};
 
 /// Room for a connection to every other worker of the largest cluster. Readers visit their sources in turn,
 /// so with any less, each connection would be evicted just before it was needed again.
-const POOLED: usize = 1280;
+const MAX_POOLED: usize = 1280;
 
 /// Shorter than a server's wait, so that a pooled connection is seldom found closed.
-const POOLED_FOR: Duration = Duration::from_secs(IDLE.as_secs() / 2);
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(IDLE_TIMEOUT.as_secs() / 2);
 
 const PING_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -42,7 +42,7 @@ struct Shared {
     /// Oldest first.
     pool: Mutex<VecDeque<(Instant, Box<Connection>)>>,
     /// Out, then in.
-    paces: [Option<Arc<Pace>>; 2],
+    rate_limiters: [Option<Arc<RateLimiter>>; 2],
     /// The bytes that data connections have moved, in the same order.
     totals: [Arc<AtomicU64>; 2],
     credentials: Option<Credentials>,
@@ -50,17 +50,17 @@ struct Shared {
 
 impl Dialer {
     /// `rate` limits the bytes of data a second, each way. A client is [`Identity::UNKNOWN`].
-    pub fn new(me: Identity, rate: Option<ByteCount>) -> Self {
-        Self::secured(me, rate, None)
+    pub fn new(me: PeerIdentity, rate: Option<ByteCount>) -> Self {
+        Self::with_credentials(me, rate, None)
     }
 
     /// With credentials, every connection that it makes or takes is authenticated and encrypted.
-    pub fn secured(me: Identity, rate: Option<ByteCount>, credentials: Option<Credentials>) -> Self {
+    pub fn with_credentials(me: PeerIdentity, rate: Option<ByteCount>, credentials: Option<Credentials>) -> Self {
         let directory = watch::Sender::new(Directory { me, addresses: HashMap::new(), dead: HashSet::new() });
         Self(Arc::new(Shared {
             directory,
             pool: Mutex::default(),
-            paces: [(); 2].map(|()| rate.map(Pace::new)),
+            rate_limiters: [(); 2].map(|()| rate.map(RateLimiter::new)),
             totals: Default::default(),
             credentials,
         }))
@@ -79,15 +79,15 @@ impl Dialer {
         self.0.totals[1].load(Ordering::Relaxed)
     }
 
-    pub fn me(&self) -> WorkerId {
+    pub fn worker_id(&self) -> WorkerId {
         self.identity().worker
     }
 
-    pub fn identity(&self) -> Identity {
+    pub fn identity(&self) -> PeerIdentity {
         self.0.directory.borrow().me
     }
 
-    pub fn set_identity(&self, me: Identity) {
+    pub fn set_identity(&self, me: PeerIdentity) {
         self.0.directory.send_modify(|directory| directory.me = me);
         self.0.pool.lock().clear();
     }
@@ -131,22 +131,22 @@ impl Dialer {
         service: Service,
         request: &T,
     ) -> Result<Connection, NetError> {
-        let request = postcard::to_stdvec(request).map_err(|error| Trouble::from(error).with(peer))?;
+        let request = postcard::to_stdvec(request).map_err(|error| NetErrorKind::from(error).with(peer))?;
         if let Some(pooled) = self.take_pooled(peer, service) {
-            match ask(pooled, &request).await {
-                Err(NetError { trouble: Trouble::Closed | Trouble::Io(_), .. }) => {}
+            match send_request(pooled, &request).await {
+                Err(NetError { kind: NetErrorKind::Closed | NetErrorKind::Io(_), .. }) => {}
                 outcome => return outcome,
             }
         }
-        ask(self.connect(peer, service).await?, &request).await
+        send_request(self.connect(peer, service).await?, &request).await
     }
 
     /// Keeps a connection for a later call, unless it was left in the middle of a frame.
     pub fn release(&self, mut connection: Connection) {
         if connection.is_clean() {
-            connection.set_patience(PATIENCE);
+            connection.set_timeout(IO_TIMEOUT);
             let mut pool = self.0.pool.lock();
-            if pool.len() == POOLED {
+            if pool.len() == MAX_POOLED {
                 pool.pop_front();
             }
             pool.push_back((Instant::now(), Box::new(connection)));
@@ -155,50 +155,50 @@ impl Dialer {
 
     fn take_pooled(&self, peer: WorkerId, service: Service) -> Option<Connection> {
         let mut pool = self.0.pool.lock();
-        while pool.pop_front_if(|(since, _)| since.elapsed() > POOLED_FOR).is_some() {}
+        while pool.pop_front_if(|(since, _)| since.elapsed() > POOL_IDLE_TIMEOUT).is_some() {}
         let at = pool.iter().rposition(|(_, pooled)| (pooled.peer(), pooled.service()) == (peer, service))?;
         pool.remove(at).map(|(_, connection)| *connection)
     }
 
     /// Makes a new connection to a worker in the directory.
     pub async fn connect(&self, peer: WorkerId, service: Service) -> Result<Connection, NetError> {
-        let address = self.address(peer).ok_or(Trouble::Unknown.with(peer))?;
+        let address = self.address(peer).ok_or(NetErrorKind::UnknownPeer.with(peer))?;
         Ok(self.dial(&address, Hello { service, from: self.identity(), to: peer }).await?.0)
     }
 
     /// Makes a new connection to whichever worker listens at `host:port`.
     pub async fn connect_to(&self, address: &str, service: Service) -> Result<Connection, NetError> {
-        Ok(self.dial(address, Hello { service, from: self.identity(), to: NOBODY }).await?.0)
+        Ok(self.dial(address, Hello { service, from: self.identity(), to: NO_WORKER }).await?.0)
     }
 
     /// Connects as a client to a worker of any cluster, and returns who answered, for the caller to check.
-    pub async fn connect_to_any_cluster(&self, address: &str) -> Result<(Connection, Identity), NetError> {
-        self.dial(address, Hello { service: Service::Client, from: Identity::UNKNOWN, to: NOBODY }).await
+    pub async fn connect_to_any_cluster(&self, address: &str) -> Result<(Connection, PeerIdentity), NetError> {
+        self.dial(address, Hello { service: Service::Client, from: PeerIdentity::UNKNOWN, to: NO_WORKER }).await
     }
 
-    async fn dial(&self, address: &str, hello: Hello) -> Result<(Connection, Identity), NetError> {
+    async fn dial(&self, address: &str, hello: Hello) -> Result<(Connection, PeerIdentity), NetError> {
         let Hello { service, to, .. } = hello;
-        let greeting = async {
-            let mut stream = Stream::plain(TcpStream::connect(address).await?)?;
-            let listener = hello.say(&mut stream, self.credentials()).await?;
+        let hello_exchange = async {
+            let mut stream = Transport::plain(TcpStream::connect(address).await?)?;
+            let listener = hello.connect(&mut stream, self.credentials()).await?;
             Ok((self.wrap(stream, service, listener.worker), listener))
         };
         let mut directory = self.watch_for(service);
         let outcome = tokio::select! {
             biased;
-            () = death(&mut directory, to) => Err(Trouble::Dead),
-            greeted = greeting => greeted,
-            () = sleep(PATIENCE) => Err(Trouble::Silent(PATIENCE)),
+            () = wait_until_dead(&mut directory, to) => Err(NetErrorKind::PeerDead),
+            result = hello_exchange => result,
+            () = sleep(IO_TIMEOUT) => Err(NetErrorKind::TimedOut(IO_TIMEOUT)),
         };
-        outcome.map_err(|trouble| trouble.with(to))
+        outcome.map_err(|error_kind| error_kind.with(to))
     }
 
-    pub(crate) fn wrap(&self, stream: Stream, service: Service, peer: WorkerId) -> Connection {
+    pub(crate) fn wrap(&self, stream: Transport, service: Service, peer: WorkerId) -> Connection {
         let meters = [0, 1].map(|direction| match service.is_data() {
-            true => Meter::new(self.0.paces[direction].clone(), Some(self.0.totals[direction].clone())),
-            false => Meter::new(None, None),
+            true => TrafficMeter::new(self.0.rate_limiters[direction].clone(), Some(self.0.totals[direction].clone())),
+            false => TrafficMeter::new(None, None),
         });
-        let pinger = (service.is_data() && peer != NOBODY).then(|| Pinger(Arc::downgrade(&self.0), service));
+        let pinger = (service.is_data() && peer != NO_WORKER).then(|| Pinger(Arc::downgrade(&self.0), service));
         Connection::new(stream, service, peer, self.watch_for(service), pinger, meters)
     }
 
@@ -225,7 +225,7 @@ impl Pinger {
     }
 }
 
-async fn ask(mut connection: Connection, request: &[u8]) -> Result<Connection, NetError> {
+async fn send_request(mut connection: Connection, request: &[u8]) -> Result<Connection, NetError> {
     connection.send(&[request]).await?;
     connection.readable().await?;
     Ok(connection)

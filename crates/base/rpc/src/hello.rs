@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::WorkerId;
 use tokio::sync::Semaphore;
 
-use crate::crowd::outstayed;
-use crate::socket::Stream;
-use crate::tls::{self, Session};
-use crate::{Credentials, Dialer, Trouble};
+use crate::limiter::grace_expired_under_contention;
+use crate::socket::Transport;
+use crate::tls::{self, TlsSession};
+use crate::{Credentials, Dialer, NetErrorKind};
 
 const MAGIC: [u8; 6] = *b"TIDEWR";
 /// Raise this with any change to any message between processes.
@@ -30,7 +30,7 @@ const SECURED: u8 = 0x80;
 const FORBIDDEN: u8 = 0x81;
 
 /// The id of a client, and of a worker that has yet to be given one.
-pub const NOBODY: WorkerId = WorkerId(0);
+pub const NO_WORKER: WorkerId = WorkerId(0);
 
 /// What a connection is for. Control traffic never shares a connection with data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -71,35 +71,35 @@ impl FromStr for ClusterId {
 
 /// Who is at one end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Identity {
+pub struct PeerIdentity {
     pub cluster: ClusterId,
     pub worker: WorkerId,
 }
 
-impl Identity {
-    pub const UNKNOWN: Self = Self { cluster: ClusterId(0), worker: NOBODY };
+impl PeerIdentity {
+    pub const UNKNOWN: Self = Self { cluster: ClusterId(0), worker: NO_WORKER };
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Hello {
     pub service: Service,
-    pub from: Identity,
+    pub from: PeerIdentity,
     /// [`NOBODY`] if whoever listens at the address will do.
     pub to: WorkerId,
 }
 
 impl Hello {
     /// Whether this call may go ahead with the listener that it has reached.
-    fn check(&self, listener: Identity) -> Result<(), Trouble> {
+    fn check(&self, listener: PeerIdentity) -> Result<(), NetErrorKind> {
         if self.from.cluster != ClusterId(0) && self.from.cluster != listener.cluster {
-            return Err(if listener == Identity::UNKNOWN {
-                Trouble::OtherWorker
+            return Err(if listener == PeerIdentity::UNKNOWN {
+                NetErrorKind::WrongWorker
             } else {
-                Trouble::OtherCluster
+                NetErrorKind::WrongCluster
             });
         }
-        if self.to != NOBODY && self.to != listener.worker {
-            return Err(Trouble::OtherWorker);
+        if self.to != NO_WORKER && self.to != listener.worker {
+            return Err(NetErrorKind::WrongWorker);
         }
         Ok(())
     }
@@ -113,33 +113,33 @@ impl Hello {
     }
 
     /// Reads what follows a preface of this kind.
-    async fn read(stream: &mut Stream, kind: u8) -> Result<Self, Trouble> {
+    async fn read(stream: &mut Transport, kind: u8) -> Result<Self, NetErrorKind> {
         let service = match kind {
-            SECURED => return Err(Trouble::Locked),
-            FORBIDDEN => return Err(Trouble::Forbidden),
-            _ => *Service::ALL.get(usize::from(kind)).ok_or(Trouble::Stranger)?,
+            SECURED => return Err(NetErrorKind::CredentialsRequired),
+            FORBIDDEN => return Err(NetErrorKind::Forbidden),
+            _ => *Service::ALL.get(usize::from(kind)).ok_or(NetErrorKind::BadProtocol)?,
         };
         let mut rest = &read_exactly::<24>(stream, |_| Ok(())).await?[..];
-        let from = Identity { cluster: ClusterId(rest.get_u64_le()), worker: WorkerId(rest.get_u64_le()) };
+        let from = PeerIdentity { cluster: ClusterId(rest.get_u64_le()), worker: WorkerId(rest.get_u64_le()) };
         Ok(Self { service, from, to: WorkerId(rest.get_u64_le()) })
     }
 
     /// The caller's half. Gives who has answered.
-    pub async fn say(
+    pub async fn connect(
         &self,
-        stream: &mut Stream,
+        stream: &mut Transport,
         credentials: Option<&Credentials>,
-    ) -> Result<Identity, Trouble> {
+    ) -> Result<PeerIdentity, NetErrorKind> {
         if let Some(credentials) = credentials {
-            let mut tls = credentials.call()?;
-            tls::speak(&mut tls, &mut stream.tcp, &preface(SECURED)).await?;
+            let mut tls = credentials.client_session()?;
+            tls::send_pending(&mut tls, &mut stream.tcp, &preface(SECURED)).await?;
             if read_preface(stream).await? != SECURED {
-                return Err(Trouble::Open);
+                return Err(NetErrorKind::PeerHasNoCredentials);
             }
-            tls::shake_hands(&mut tls, &mut stream.tcp).await?;
-            stream.tls = Some(Session::new(*tls)?);
+            tls::handshake(&mut tls, &mut stream.tcp).await?;
+            stream.tls = Some(TlsSession::new(*tls)?);
         }
-        stream.tune(self.service)?;
+        stream.configure(self.service)?;
         stream.write_all(&self.encode()).await?;
         let kind = read_preface(stream).await?;
         let listener = Self::read(stream, kind).await?.from;
@@ -147,55 +147,55 @@ impl Hello {
     }
 
     /// The listener's half. Gives the hello of a caller who may go ahead. A handshake takes one of `turns`.
-    pub async fn hear(stream: &mut Stream, dialer: &Dialer, turns: &Semaphore) -> Result<Self, Trouble> {
-        let answer = || Self { service: Service::Client, from: dialer.identity(), to: NOBODY };
+    pub async fn accept(stream: &mut Transport, dialer: &Dialer, handshake_permits: &Semaphore) -> Result<Self, NetErrorKind> {
+        let answer = || Self { service: Service::Client, from: dialer.identity(), to: NO_WORKER };
         let kind = match (read_preface(stream).await, dialer.credentials()) {
             (Ok(SECURED), Some(credentials)) => {
                 // Boxed, so that a caller who has yet to speak costs less.
-                Box::pin(secure(stream, credentials, turns)).await?;
+                Box::pin(secure(stream, credentials, handshake_permits)).await?;
                 read_preface(stream).await?
             }
-            (Ok(SECURED), None) => return refuse(stream, &answer().encode(), Trouble::Locked).await,
-            (Ok(_), Some(_)) => return refuse(stream, &preface(SECURED), Trouble::Open).await,
-            (Err(version @ Trouble::Version { .. }), Some(_)) => {
+            (Ok(SECURED), None) => return refuse(stream, &answer().encode(), NetErrorKind::CredentialsRequired).await,
+            (Ok(_), Some(_)) => return refuse(stream, &preface(SECURED), NetErrorKind::PeerHasNoCredentials).await,
+            (Err(version @ NetErrorKind::VersionMismatch { .. }), Some(_)) => {
                 return refuse(stream, &preface(SECURED), version).await;
             }
-            (Err(version @ Trouble::Version { .. }), None) => {
+            (Err(version @ NetErrorKind::VersionMismatch { .. }), None) => {
                 return refuse(stream, &answer().encode(), version).await;
             }
             (kind, _) => kind?,
         };
         let (hello, answer) = (Self::read(stream, kind).await?, answer());
         let is_for_clients =
-            matches!(hello.service, Service::Client | Service::Store) && hello.from.worker == NOBODY;
+            matches!(hello.service, Service::Client | Service::Store) && hello.from.worker == NO_WORKER;
         if !is_for_clients && stream.tls.as_ref().is_some_and(|tls| !tls.is_with_worker) {
-            return refuse(stream, &preface(FORBIDDEN), Trouble::Forbidden).await;
+            return refuse(stream, &preface(FORBIDDEN), NetErrorKind::Forbidden).await;
         }
         stream.write_all(&answer.encode()).await?;
         hello.check(answer.from)?;
-        stream.tune(hello.service)?;
+        stream.configure(hello.service)?;
         Ok(hello)
     }
 }
 
-async fn secure(stream: &mut Stream, credentials: &Credentials, turns: &Semaphore) -> Result<(), Trouble> {
-    stream.stirred().await;
-    let _turn = turns.acquire().await.map_err(io::Error::other)?;
-    let (mut tls, scarce) = (credentials.answer()?, [turns]);
+async fn secure(stream: &mut Transport, credentials: &Credentials, handshake_permits: &Semaphore) -> Result<(), NetErrorKind> {
+    stream.wait_for_input().await;
+    let _permit = handshake_permits.acquire().await.map_err(io::Error::other)?;
+    let (mut tls, contended) = (credentials.server_session()?, [handshake_permits]);
     stream.write_all(&preface(SECURED)).await?;
     tokio::select! {
         biased;
-        shaken = tls::shake_hands(&mut tls, &mut stream.tcp) => shaken?,
-        () = outstayed(&scarce) => return Err(Trouble::Slow),
+        result = tls::handshake(&mut tls, &mut stream.tcp) => result?,
+        () = grace_expired_under_contention(&contended) => return Err(NetErrorKind::TooSlow),
     }
-    stream.tls = Some(Session::new(*tls)?);
+    stream.tls = Some(TlsSession::new(*tls)?);
     Ok(())
 }
 
 /// Sends the words from which the caller can tell what is wrong.
-async fn refuse<T>(stream: &mut Stream, words: &[u8], trouble: Trouble) -> Result<T, Trouble> {
-    stream.write_all(words).await?;
-    Err(trouble)
+async fn refuse<T>(stream: &mut Transport, reply: &[u8], error_kind: NetErrorKind) -> Result<T, NetErrorKind> {
+    stream.write_all(reply).await?;
+    Err(error_kind)
 }
 
 fn preface(kind: u8) -> [u8; PREFACE_BYTES] {
@@ -208,29 +208,29 @@ fn preface(kind: u8) -> [u8; PREFACE_BYTES] {
 }
 
 /// Gives its kind. Another version's may be shorter than ours, so it is judged before waiting for more.
-async fn read_preface(stream: &mut Stream) -> Result<u8, Trouble> {
-    let judge = |bytes: &[u8]| {
+async fn read_preface(stream: &mut Transport) -> Result<u8, NetErrorKind> {
+    let validate = |bytes: &[u8]| {
         let Some(prefix) = bytes.get(..PREFACE_BYTES - 1) else { return Ok(()) };
-        match prefix.strip_prefix(&MAGIC).ok_or(Trouble::Stranger)?.get_u16_le() {
+        match prefix.strip_prefix(&MAGIC).ok_or(NetErrorKind::BadProtocol)?.get_u16_le() {
             VERSION => Ok(()),
-            theirs => Err(Trouble::Version { theirs, ours: VERSION }),
+            theirs => Err(NetErrorKind::VersionMismatch { theirs, ours: VERSION }),
         }
     };
-    Ok(read_exactly::<PREFACE_BYTES>(stream, judge).await?[PREFACE_BYTES - 1])
+    Ok(read_exactly::<PREFACE_BYTES>(stream, validate).await?[PREFACE_BYTES - 1])
 }
 
 /// `judge` sees what has come so far, each time that more has.
 async fn read_exactly<const BYTES: usize>(
-    stream: &mut Stream,
-    judge: impl Fn(&[u8]) -> Result<(), Trouble>,
-) -> Result<[u8; BYTES], Trouble> {
+    stream: &mut Transport,
+    validate: impl Fn(&[u8]) -> Result<(), NetErrorKind>,
+) -> Result<[u8; BYTES], NetErrorKind> {
     let (mut bytes, mut filled) = ([0; BYTES], 0);
     while filled < BYTES {
         match stream.read(&mut bytes[filled..]).await? {
-            0 => return Err(Trouble::Closed),
+            0 => return Err(NetErrorKind::Closed),
             count => filled += count,
         }
-        judge(&bytes[..filled])?;
+        validate(&bytes[..filled])?;
     }
     Ok(bytes)
 }

@@ -12,20 +12,20 @@
 
 mod connection;
 pub mod credentials;
-mod crowd;
+mod limiter;
 mod dialer;
 mod directory;
 mod error;
 mod hello;
 mod listener;
-mod pace;
+mod rate_limit;
 mod socket;
 mod tls;
 
-pub use connection::{Connection, PATIENCE, SMALL_FRAME_BYTES};
+pub use connection::{Connection, IO_TIMEOUT, SMALL_FRAME_BYTES};
 pub use credentials::Credentials;
-pub use crowd::{Seats, Seldom};
+pub use limiter::{ConnectionLimiter, LogThrottle};
 pub use dialer::Dialer;
-pub use error::{NetError, Trouble};
-pub use hello::{ClusterId, Identity, NOBODY, Service};
-pub use listener::{Arrival, Listener};
+pub use error::{NetError, NetErrorKind};
+pub use hello::{ClusterId, PeerIdentity, NO_WORKER, Service};
+pub use listener::{IncomingConnection, RpcListener};

@@ -14,33 +14,33 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::hello::Hello;
-use crate::socket::{Detached, Stream};
-use crate::{Connection, Dialer, PATIENCE, Seldom, Service, Trouble};
+use crate::socket::{DetachedTransport, Transport};
+use crate::{Connection, Dialer, IO_TIMEOUT, LogThrottle, Service, NetErrorKind};
 
 /// Every worker of the largest cluster may call at once, after an election.
 const BACKLOG: i32 = 4096;
 
 /// Callers that have yet to say hello. One more turns the oldest away, so that silent callers
 /// can neither fill memory nor keep others out.
-const GREETINGS: usize = 1024;
+const MAX_PENDING_HELLOS: usize = 1024;
 
 /// Of those, how many may be part way through a TLS handshake. The rest wait in their sockets.
-const HANDSHAKES: usize = 128;
+const MAX_HANDSHAKES: usize = 128;
 
-const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Debug)]
-pub struct Listener(std::net::TcpListener);
+pub struct RpcListener(std::net::TcpListener);
 
 /// A caller that has been greeted. It belongs to no runtime until it is opened.
 #[derive(Debug)]
-pub struct Arrival {
-    stream: Detached,
+pub struct IncomingConnection {
+    stream: DetachedTransport,
     hello: Hello,
     dialer: Dialer,
 }
 
-impl Listener {
+impl RpcListener {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         // A restarted worker must get its port back while its old connections linger.
@@ -60,47 +60,47 @@ impl Listener {
     pub async fn serve(
         self,
         dialer: Dialer,
-        admit: impl Fn(Arrival) + Send + Sync + 'static,
+        admit: impl Fn(IncomingConnection) + Send + Sync + 'static,
     ) -> io::Result<()> {
         let listener = TcpListener::from_std(self.0)?;
-        let (admit, turns) = (Arc::new(admit), Arc::new(Semaphore::new(HANDSHAKES)));
-        let mut greetings = VecDeque::<JoinHandle<()>>::new();
+        let (admit, handshake_permits) = (Arc::new(admit), Arc::new(Semaphore::new(MAX_HANDSHAKES)));
+        let mut pending = VecDeque::<JoinHandle<()>>::new();
         loop {
             let (stream, caller) = match listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a connection");
-                    sleep(PAUSE_AFTER_ERROR).await;
+                    sleep(ACCEPT_RETRY_DELAY).await;
                     continue;
                 }
             };
-            greetings.retain(|greeting| !greeting.is_finished());
-            if greetings.len() == GREETINGS {
-                greetings.pop_front().inspect(|oldest| oldest.abort());
+            pending.retain(|hello_exchange| !hello_exchange.is_finished());
+            if pending.len() == MAX_PENDING_HELLOS {
+                pending.pop_front().inspect(|oldest| oldest.abort());
             }
-            let (dialer, admit, turns) = (dialer.clone(), admit.clone(), turns.clone());
-            greetings.push_back(tokio::spawn(async move {
-                static WARNING: Seldom = Seldom::new();
-                match greet(stream, dialer, &turns).await {
-                    Ok(arrival) => admit(arrival),
-                    Err(trouble) if trouble.is_mismatch() && WARNING.is_due() => {
-                        tracing::warn!(%caller, %trouble, "refused a caller")
+            let (dialer, admit, handshake_permits) = (dialer.clone(), admit.clone(), handshake_permits.clone());
+            pending.push_back(tokio::spawn(async move {
+                static WARNING: LogThrottle = LogThrottle::new();
+                match accept_hello(stream, dialer, &handshake_permits).await {
+                    Ok(incoming) => admit(incoming),
+                    Err(error_kind) if error_kind.is_mismatch() && WARNING.should_log() => {
+                        tracing::warn!(%caller, %error_kind, "refused a caller")
                     }
-                    Err(trouble) => tracing::debug!(%caller, %trouble, "refused a caller"),
+                    Err(error_kind) => tracing::debug!(%caller, %error_kind, "refused a caller"),
                 }
             }));
         }
     }
 }
 
-async fn greet(tcp: TcpStream, dialer: Dialer, turns: &Semaphore) -> Result<Arrival, Trouble> {
-    let mut stream = Stream::plain(tcp)?;
-    let hearing = timeout(PATIENCE, Hello::hear(&mut stream, &dialer, turns));
-    let hello = hearing.await.unwrap_or(Err(Trouble::Silent(PATIENCE)))?;
-    Ok(Arrival { stream: stream.detach()?, hello, dialer })
+async fn accept_hello(tcp: TcpStream, dialer: Dialer, handshake_permits: &Semaphore) -> Result<IncomingConnection, NetErrorKind> {
+    let mut stream = Transport::plain(tcp)?;
+    let accepting = timeout(IO_TIMEOUT, Hello::accept(&mut stream, &dialer, handshake_permits));
+    let hello = accepting.await.unwrap_or(Err(NetErrorKind::TimedOut(IO_TIMEOUT)))?;
+    Ok(IncomingConnection { stream: stream.detach()?, hello, dialer })
 }
 
-impl Arrival {
+impl IncomingConnection {
     pub fn service(&self) -> Service {
         self.hello.service
     }

@@ -13,7 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 
 use crate::Service;
-use crate::tls::{CONTROL_RECORD_BYTES, DATA_RECORD_BYTES, Session};
+use crate::tls::{CONTROL_RECORD_BYTES, DATA_RECORD_BYTES, TlsSession};
 
 /// Socket buffers count against a cgroup's memory. This bounds what waits in one for a slow peer,
 /// without bounding what is in flight to a distant one.
@@ -22,39 +22,39 @@ const UNSENT_OTHER_BYTES: u32 = 16 << 10;
 
 /// After a partition, TCP's back-off would keep a connection silent for about as long again.
 /// Control connections are given up instead, and made afresh.
-const UNACKNOWLEDGED_CONTROL: Duration = Duration::from_secs(3);
+const CONTROL_USER_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(crate) struct Stream<Tcp = TcpStream> {
+pub(crate) struct Transport<Tcp = TcpStream> {
     pub tcp: Tcp,
-    pub tls: Option<Box<Session>>,
+    pub tls: Option<Box<TlsSession>>,
 }
 
 /// A stream on its way from one runtime to another.
-pub(crate) type Detached = Stream<std::net::TcpStream>;
+pub(crate) type DetachedTransport = Transport<std::net::TcpStream>;
 
-impl Detached {
-    pub fn attach(self) -> io::Result<Stream> {
-        Ok(Stream { tcp: TcpStream::from_std(self.tcp)?, tls: self.tls })
+impl DetachedTransport {
+    pub fn attach(self) -> io::Result<Transport> {
+        Ok(Transport { tcp: TcpStream::from_std(self.tcp)?, tls: self.tls })
     }
 }
 
-impl Stream {
+impl Transport {
     pub fn plain(tcp: TcpStream) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
         Ok(Self { tcp, tls: None })
     }
 
-    pub fn detach(self) -> io::Result<Detached> {
-        Ok(Stream { tcp: self.tcp.into_std()?, tls: self.tls })
+    pub fn detach(self) -> io::Result<DetachedTransport> {
+        Ok(Transport { tcp: self.tcp.into_std()?, tls: self.tls })
     }
 
-    pub fn tune(&mut self, service: Service) -> io::Result<()> {
+    pub fn configure(&mut self, service: Service) -> io::Result<()> {
         if let Some(tls) = &mut self.tls {
             tls.record_bytes = if service.is_data() { DATA_RECORD_BYTES } else { CONTROL_RECORD_BYTES };
         }
         let socket = SockRef::from(&self.tcp);
         if service == Service::Control {
-            socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_CONTROL))?;
+            socket.set_tcp_user_timeout(Some(CONTROL_USER_TIMEOUT))?;
         }
         socket.set_tcp_notsent_lowat(if service.is_data() { UNSENT_DATA_BYTES } else { UNSENT_OTHER_BYTES })
     }
@@ -99,14 +99,14 @@ impl Stream {
     }
 
     /// Ends when the peer hangs up or says anything.
-    pub async fn stirred(&self) {
+    pub async fn wait_for_input(&self) {
         if !self.tls.as_ref().is_some_and(|tls| tls.has_unread()) {
             let _ = self.tcp.peek(&mut [0]).await;
         }
     }
 }
 
-impl<Tcp: std::fmt::Debug> std::fmt::Debug for Stream<Tcp> {
+impl<Tcp: std::fmt::Debug> std::fmt::Debug for Transport<Tcp> {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.tcp.fmt(f)
     }

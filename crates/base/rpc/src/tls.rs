@@ -30,11 +30,11 @@ pub(crate) const CONTROL_RECORD_BYTES: usize = 2 << 10;
 /// All that a peer may send before it has proved itself. With our own certificates it takes about 1 KiB.
 const HANDSHAKE_BYTES: usize = 6 << 10;
 /// How many records one AES-GCM key may seal (RFC 8446, 5.5).
-const MOST_RECORDS: u64 = 1 << 24;
+const MAX_RECORDS: u64 = 1 << 24;
 
 const HEADER_BYTES: usize = 5;
 /// How the header of every record starts, once the handshake is over.
-const SEALED: [u8; 3] = [23, 3, 3];
+const RECORD_PREFIX: [u8; 3] = [23, 3, 3];
 /// More than a record's header, type and tag.
 const OVERHEAD_BYTES: usize = 32;
 /// The most for one system call.
@@ -45,13 +45,13 @@ const BATCH_BYTES: usize = 128 << 10;
 static UNSENT: AtomicUsize = AtomicUsize::new(0);
 const UNSENT_BUDGET_BYTES: usize = 512 << 10;
 
-pub(crate) struct Session {
+pub(crate) struct TlsSession {
     pub is_with_worker: bool,
     /// The most plain bytes in a record, either way.
     pub record_bytes: usize,
     /// Each cipher has the number of its next record.
-    sealer: (u64, Box<dyn MessageEncrypter>),
-    opener: (u64, Box<dyn MessageDecrypter>),
+    encrypter: (u64, Box<dyn MessageEncrypter>),
+    decrypter: (u64, Box<dyn MessageDecrypter>),
     /// The start of a record.
     incoming: Vec<u8>,
     /// The end of one that was opened.
@@ -60,7 +60,7 @@ pub(crate) struct Session {
 }
 
 /// Sends what rustls has to say, after a `preface` in the clear.
-pub(crate) async fn speak(
+pub(crate) async fn send_pending(
     tls: &mut rustls::Connection,
     tcp: &mut TcpStream,
     preface: &[u8],
@@ -73,31 +73,31 @@ pub(crate) async fn speak(
 }
 
 /// Reads one record at a time, so that rustls never takes any of what follows the handshake.
-pub(crate) async fn shake_hands(tls: &mut rustls::Connection, tcp: &mut TcpStream) -> io::Result<()> {
+pub(crate) async fn handshake(tls: &mut rustls::Connection, tcp: &mut TcpStream) -> io::Result<()> {
     let mut allowed = HANDSHAKE_BYTES;
     while tls.is_handshaking() {
         let mut record = vec![0; HEADER_BYTES];
         tcp.read_exact(&mut record).await?;
         let size = size_of_record(&record).unwrap_or_default();
-        allowed = allowed.checked_sub(size).ok_or_else(|| refusal(Error::PeerSentOversizedRecord))?;
+        allowed = allowed.checked_sub(size).ok_or_else(|| tls_error(Error::PeerSentOversizedRecord))?;
         record.resize(size, 0);
         tcp.read_exact(&mut record[HEADER_BYTES..]).await?;
         let mut rest = &record[..];
         while !rest.is_empty() && tls.read_tls(&mut rest)? > 0 {}
-        let heard = tls.process_new_packets().map_err(refusal);
+        let processed = tls.process_new_packets().map_err(tls_error);
         // After a failure this is the alert, which tells the peer why.
-        heard.and(speak(tls, tcp, &[]).await)?;
+        processed.and(send_pending(tls, tcp, &[]).await)?;
     }
     Ok(())
 }
 
-impl Session {
+impl TlsSession {
     /// Takes over from a finished handshake.
     pub fn new(tls: rustls::Connection) -> io::Result<Box<Self>> {
         use ConnectionTrafficSecrets::Aes128Gcm;
         let is_with_worker = tls.peer_certificates().is_some_and(is_worker);
         let suite = tls.negotiated_cipher_suite().and_then(|suite| suite.tls13());
-        let keys = tls.dangerous_extract_secrets().map_err(refusal)?;
+        let keys = tls.dangerous_extract_secrets().map_err(tls_error)?;
         let (Some(suite), (sent, Aes128Gcm { key, iv }), (received, Aes128Gcm { key: theirs, iv: their_iv })) =
             (suite, keys.tx, keys.rx)
         else {
@@ -106,8 +106,8 @@ impl Session {
         Ok(Box::new(Self {
             is_with_worker,
             record_bytes: CONTROL_RECORD_BYTES,
-            sealer: (sent, suite.aead_alg.encrypter(key, iv)),
-            opener: (received, suite.aead_alg.decrypter(theirs, their_iv)),
+            encrypter: (sent, suite.aead_alg.encrypter(key, iv)),
+            decrypter: (received, suite.aead_alg.decrypter(theirs, their_iv)),
             incoming: Vec::new(),
             unread: Vec::new(),
             unsent: Vec::new(),
@@ -122,7 +122,7 @@ impl Session {
     pub fn is_reusable(&self) -> bool {
         self.unread.is_empty()
             && self.unsent.is_empty()
-            && self.sealer.0.max(self.opener.0) < MOST_RECORDS / 2
+            && self.encrypter.0.max(self.decrypter.0) < MAX_RECORDS / 2
     }
 
     /// Gives 0 only at the end of the stream. `out` must have room.
@@ -132,40 +132,40 @@ impl Session {
         tcp: &mut TcpStream,
         out: &mut impl BufMut,
     ) -> Poll<io::Result<usize>> {
-        let room = out.remaining_mut();
-        let count = room.min(self.unread.len());
+        let capacity = out.remaining_mut();
+        let count = capacity.min(self.unread.len());
         out.put_slice(&self.unread[..count]);
         consume(&mut self.unread, count);
-        while out.remaining_mut() == room {
+        while out.remaining_mut() == capacity {
             ready!(tcp.poll_read_ready(cx))?;
             let goal =
-                size_of_record(&self.incoming).unwrap_or(0).max(room.min(BATCH_BYTES) + OVERHEAD_BYTES);
+                size_of_record(&self.incoming).unwrap_or(0).max(capacity.min(BATCH_BYTES) + OVERHEAD_BYTES);
             let size = goal.saturating_sub(self.incoming.len()).max(OVERHEAD_BYTES);
             self.incoming.reserve_exact(size);
             let read = pin!(tcp.read_buf(&mut (&mut self.incoming).limit(size))).poll(cx);
-            self.open(out).map_err(refusal)?;
+            self.decrypt_records(out).map_err(tls_error)?;
             if ready!(read)? == 0 {
                 break;
             }
         }
-        Poll::Ready(Ok(room - out.remaining_mut()))
+        Poll::Ready(Ok(capacity - out.remaining_mut()))
     }
 
     /// Opens every record that is whole.
-    fn open(&mut self, out: &mut impl BufMut) -> Result<(), Error> {
+    fn decrypt_records(&mut self, out: &mut impl BufMut) -> Result<(), Error> {
         let mut used = 0;
         while let Some(size) = size_of_record(&self.incoming[used..]) {
             if size > self.record_bytes + OVERHEAD_BYTES {
                 return Err(Error::PeerSentOversizedRecord);
             }
             // The cipher takes these bytes for granted, so it would not notice a change to them.
-            if self.incoming[used..][..3] != SEALED {
+            if self.incoming[used..][..3] != RECORD_PREFIX {
                 return Err(Error::DecryptError);
             }
             let Some(body) = self.incoming.get_mut(used + HEADER_BYTES..used + size) else { break };
-            let sealed =
+            let ciphertext =
                 InboundOpaqueMessage::new(ContentType::ApplicationData, ProtocolVersion::TLSv1_2, body);
-            let opened = self.opener.1.decrypt(sealed, self.opener.0)?;
+            let opened = self.decrypter.1.decrypt(ciphertext, self.decrypter.0)?;
             let (now, later) = match (opened.typ, opened.payload) {
                 (ContentType::ApplicationData, data) => data.split_at(data.len().min(out.remaining_mut())),
                 // A caller's handshake is over before it hears what the listener made of its certificate.
@@ -174,7 +174,7 @@ impl Session {
             };
             out.put_slice(now);
             self.unread.extend_from_slice(later);
-            (self.opener.0, used) = (self.opener.0 + 1, used + size);
+            (self.decrypter.0, used) = (self.decrypter.0 + 1, used + size);
         }
         consume(&mut self.incoming, used);
         Ok(())
@@ -193,27 +193,27 @@ impl Session {
         let parts: Vec<&[u8]> = parts.iter().map(|part| &part[..]).collect();
         let batch = (spare / 4).clamp(CONTROL_RECORD_BYTES / 2, BATCH_BYTES);
         let (plain, _) = OutboundChunks::new(&parts).split_at(batch);
-        self.unsent = self.seal(plain.clone()).map_err(refusal)?;
+        self.unsent = self.encrypt(plain.clone()).map_err(tls_error)?;
         UNSENT.fetch_add(self.unsent.len(), Relaxed);
         let _ = self.poll_flush(cx, tcp)?;
         Poll::Ready(Ok(plain.len()))
     }
 
-    fn seal(&mut self, mut plain: OutboundChunks) -> Result<Vec<u8>, Error> {
-        let mut sealed =
+    fn encrypt(&mut self, mut plain: OutboundChunks) -> Result<Vec<u8>, Error> {
+        let mut ciphertext =
             Vec::with_capacity(plain.len() + plain.len().div_ceil(self.record_bytes) * OVERHEAD_BYTES);
         while !plain.is_empty() {
-            if self.sealer.0 >= MOST_RECORDS {
+            if self.encrypter.0 >= MAX_RECORDS {
                 return Err(Error::EncryptError);
             }
             let (payload, rest) = plain.split_at(self.record_bytes);
             let (typ, version) = (ContentType::ApplicationData, ProtocolVersion::TLSv1_2);
             let record =
-                self.sealer.1.encrypt(OutboundPlainMessage { typ, version, payload }, self.sealer.0)?;
-            sealed.extend_from_slice(&record.encode());
-            (self.sealer.0, plain) = (self.sealer.0 + 1, rest);
+                self.encrypter.1.encrypt(OutboundPlainMessage { typ, version, payload }, self.encrypter.0)?;
+            ciphertext.extend_from_slice(&record.encode());
+            (self.encrypter.0, plain) = (self.encrypter.0 + 1, rest);
         }
-        Ok(sealed)
+        Ok(ciphertext)
     }
 
     pub fn poll_flush(&mut self, cx: &mut Context, tcp: &mut TcpStream) -> Poll<io::Result<()>> {
@@ -226,7 +226,7 @@ impl Session {
     }
 }
 
-impl Drop for Session {
+impl Drop for TlsSession {
     fn drop(&mut self) {
         UNSENT.fetch_sub(self.unsent.len(), Relaxed);
     }
@@ -246,6 +246,6 @@ fn consume(buffer: &mut Vec<u8>, count: usize) {
     }
 }
 
-fn refusal(error: Error) -> io::Error {
+fn tls_error(error: Error) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, error)
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Where one version of cgroups keeps what.
-pub(crate) struct Version {
+pub(crate) struct CgroupVersion {
     mount: &'static str,
     pub oom_counter: &'static str,
     limits: &'static [&'static str],
@@ -13,7 +13,7 @@ pub(crate) struct Version {
     cache: [&'static str; 2],
 }
 
-const V1: Version = Version {
+const V1: CgroupVersion = CgroupVersion {
     mount: "sys/fs/cgroup/memory",
     oom_counter: "memory.oom_control",
     limits: &["memory.limit_in_bytes"],
@@ -21,7 +21,7 @@ const V1: Version = Version {
     cache: ["total_active_file", "total_inactive_file"],
 };
 
-const V2: Version = Version {
+const V2: CgroupVersion = CgroupVersion {
     mount: "sys/fs/cgroup",
     oom_counter: "memory.events.local",
     limits: &["memory.max", "memory.high"],
@@ -31,7 +31,7 @@ const V2: Version = Version {
 
 /// The folder of this process's cgroup, and then those of its ancestors. The first ones may not exist, because
 /// a container sees its own cgroup at the root of the mount. `root` is `/`, except in tests.
-pub(crate) fn folders(root: &Path) -> Vec<(PathBuf, &'static Version)> {
+pub(crate) fn folders(root: &Path) -> Vec<(PathBuf, &'static CgroupVersion)> {
     let memberships = fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();
     let mut folders = Vec::new();
     for line in memberships.lines() {

@@ -20,22 +20,22 @@ const MAX_PRINTED_BYTES: u64 = 1000;
 /// standard error. Drop the command once it has been spawned, or the socket stays open after the child dies.
 ///
 /// The child dies with the thread that spawns it, so do not do that in a pool whose threads retire.
-pub fn command(argument: &str) -> io::Result<(Command, UnixStream, StandardError)> {
-    let (socket, its_socket) = UnixStream::pair()?;
+pub fn command(argument: &str) -> io::Result<(Command, UnixStream, CapturedStderr)> {
+    let (socket, child_socket) = UnixStream::pair()?;
     // Nobody reads this until the child has died, so writing to it must never block.
-    let (stderr, its_stderr) = UnixStream::pair()?;
+    let (stderr, child_stderr) = UnixStream::pair()?;
     stderr.set_nonblocking(true)?;
-    its_stderr.set_nonblocking(true)?;
+    child_stderr.set_nonblocking(true)?;
     // This path is the running program, even if its file has been replaced by another version.
     let mut command = Command::new("/proc/self/exe");
     command.arg0("tidewater").arg(argument).env("RUST_BACKTRACE", "0");
-    command.stdin(OwnedFd::from(its_socket)).stderr(OwnedFd::from(its_stderr));
-    Ok((command, socket, StandardError(stderr)))
+    command.stdin(OwnedFd::from(child_socket)).stderr(OwnedFd::from(child_stderr));
+    Ok((command, socket, CapturedStderr(stderr)))
 }
 
 /// The first thing that a child calls. It gives the socket to its parent.
 pub fn attach(name: &CStr) -> io::Result<UnixStream> {
-    crate::process::become_disposable(name)?;
+    crate::process::configure_as_child(name)?;
     // A backtrace would load the program's symbols, for which there is no memory.
     std::panic::set_hook(Box::new(|panic| {
         eprintln!("{panic}");
@@ -47,7 +47,7 @@ pub fn attach(name: &CStr) -> io::Result<UnixStream> {
     Ok(socket)
 }
 
-pub struct StandardError(UnixStream);
+pub struct CapturedStderr(UnixStream);
 
 /// What a child printed as it died.
 pub enum LastOutput {
@@ -56,7 +56,7 @@ pub enum LastOutput {
     Nothing,
 }
 
-impl StandardError {
+impl CapturedStderr {
     pub fn read(&self) -> LastOutput {
         let mut printed = Vec::new();
         let _ = (&self.0).take(MAX_PRINTED_BYTES).read_to_end(&mut printed);

@@ -79,7 +79,7 @@ impl OomCounters {
     ///
     /// The cgroup's own count decides if it is still the same cgroup. Supervisors such as systemd and
     /// Kubernetes make a new one for each start, and then only the host's count is left.
-    pub fn show_a_kill_since(&self, earlier: &Self) -> bool {
+    pub fn has_kill_since(&self, earlier: &Self) -> bool {
         let has_risen = match (earlier.in_cgroup, self.in_cgroup) {
             (Some((old_cgroup, before)), Some((cgroup, now))) if old_cgroup == cgroup => now > before,
             _ => self.on_host > earlier.on_host,
@@ -109,10 +109,10 @@ mod tests {
     #[test]
     fn only_a_count_that_rose_within_one_boot_shows_a_kill() {
         let earlier = counters("a", 5, Some((70, 1)));
-        assert!(counters("a", 6, Some((70, 2))).show_a_kill_since(&earlier), "in the same cgroup");
-        assert!(counters("a", 6, Some((71, 0))).show_a_kill_since(&earlier), "in a cgroup that was replaced");
-        assert!(!earlier.show_a_kill_since(&earlier), "a plain SIGKILL");
-        assert!(!counters("a", 6, Some((70, 1))).show_a_kill_since(&earlier), "a kill in another cgroup");
-        assert!(!counters("b", 6, Some((70, 2))).show_a_kill_since(&earlier), "a reboot");
+        assert!(counters("a", 6, Some((70, 2))).has_kill_since(&earlier), "in the same cgroup");
+        assert!(counters("a", 6, Some((71, 0))).has_kill_since(&earlier), "in a cgroup that was replaced");
+        assert!(!earlier.has_kill_since(&earlier), "a plain SIGKILL");
+        assert!(!counters("a", 6, Some((70, 1))).has_kill_since(&earlier), "a kill in another cgroup");
+        assert!(!counters("b", 6, Some((70, 2))).has_kill_since(&earlier), "a reboot");
     }
 }

@@ -31,15 +31,15 @@ struct Counters {
 
 /// Totals since a process started.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct DiskUse {
+pub struct DiskStats {
     /// Including a fixed cost for each operation.
     pub bytes: u64,
     /// The time for which at least one read or write was in flight.
     pub busy: Duration,
 }
 
-impl DiskUse {
-    pub fn of_this_process() -> Self {
+impl DiskStats {
+    pub fn current() -> Self {
         own_counters().read()
     }
 
@@ -57,11 +57,11 @@ impl DiskUse {
 
 impl Counters {
     /// The loads are not one snapshot, so a total can be short by an operation that ends meanwhile.
-    fn read(&self) -> DiskUse {
+    fn read(&self) -> DiskStats {
         let ended_ns = self.busy_ns.load(Relaxed);
         let since_ns = self.busy_since_ns.load(Relaxed);
         let ongoing_ns = if since_ns == 0 { 0 } else { monotonic_ns().saturating_sub(since_ns) };
-        DiskUse {
+        DiskStats {
             bytes: self.bytes.load(Relaxed),
             busy: Duration::from_nanos(ended_ns.saturating_add(ongoing_ns)),
         }
@@ -115,11 +115,11 @@ mod tests {
     #[test]
     fn an_operation_counts_as_busy_time_before_it_ends() {
         let wait = Duration::from_millis(20);
-        let before = DiskUse::of_this_process();
+        let before = DiskStats::current();
         metered(1 << 40, || {
             std::thread::sleep(wait);
-            assert!(DiskUse::of_this_process().busy >= before.busy + wait);
+            assert!(DiskStats::current().busy >= before.busy + wait);
         });
-        assert!(DiskUse::of_this_process().bytes >= before.bytes + (1 << 40));
+        assert!(DiskStats::current().bytes >= before.bytes + (1 << 40));
     }
 }

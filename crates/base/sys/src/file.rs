@@ -21,13 +21,13 @@ pub const fn align_up(offset: u64) -> u64 {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Disk {
+pub struct DiskSpace {
     pub free_bytes: u64,
     pub size_bytes: u64,
 }
 
 /// The file system that holds this folder.
-pub fn measure_disk(folder: &Path) -> io::Result<Disk> {
+pub fn disk_space(folder: &Path) -> io::Result<DiskSpace> {
     let folder = File::open(folder)?;
     let mut stats = std::mem::MaybeUninit::<libc::statvfs>::uninit();
     // SAFETY: the descriptor is open, and `stats` is read only after the call has filled it.
@@ -36,7 +36,7 @@ pub fn measure_disk(folder: &Path) -> io::Result<Disk> {
             return Err(io::Error::last_os_error());
         }
         let stats = stats.assume_init();
-        Ok(Disk { free_bytes: stats.f_bavail * stats.f_frsize, size_bytes: stats.f_blocks * stats.f_frsize })
+        Ok(DiskSpace { free_bytes: stats.f_bavail * stats.f_frsize, size_bytes: stats.f_blocks * stats.f_frsize })
     }
 }
 
@@ -91,12 +91,12 @@ impl DirectFile {
     }
 
     /// The room that [`DirectFile::read`] needs for these bytes.
-    pub fn room_for(bytes: &Range<u64>) -> usize {
+    pub fn buffer_len_for(bytes: &Range<u64>) -> usize {
         (align_up(bytes.end) - align_down(bytes.start)) as usize
     }
 
     /// Where in its buffer [`DirectFile::read`] puts these bytes.
-    pub fn place_of(bytes: &Range<u64>) -> Range<usize> {
+    pub fn position_in_buffer(bytes: &Range<u64>) -> Range<usize> {
         let first = align_down(bytes.start);
         (bytes.start - first) as usize..(bytes.end - first) as usize
     }
@@ -104,7 +104,7 @@ impl DirectFile {
     /// Whether the page cache already holds all of these bytes. An old kernel never says so.
     pub fn is_cached(&self, bytes: &Range<u64>) -> bool {
         const CACHESTAT: libc::c_long = 451;
-        let (range, mut pages) = ([align_down(bytes.start), Self::room_for(bytes) as u64], [0u64; 5]);
+        let (range, mut pages) = ([align_down(bytes.start), Self::buffer_len_for(bytes) as u64], [0u64; 5]);
         // SAFETY: the two arrays have the layouts of `cachestat_range` and `cachestat`.
         let failed =
             unsafe { libc::syscall(CACHESTAT, self.file.as_raw_fd(), range.as_ptr(), pages.as_mut_ptr(), 0) };
@@ -116,9 +116,9 @@ impl DirectFile {
     /// Reads the pages that hold `bytes` into the start of an aligned buffer, and says where in the
     /// buffer those bytes are. A file that is too short is an error.
     pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
-        let wanted = Self::place_of(&bytes);
+        let wanted = Self::position_in_buffer(&bytes);
         let first = align_down(bytes.start);
-        let buffer = &mut buffer[..Self::room_for(&bytes)];
+        let buffer = &mut buffer[..Self::buffer_len_for(&bytes)];
         let read_at = |part: &mut [u8], offset| self.file.read_at(part, first + offset as u64);
         self.metered(buffer.len(), || read_at_least(wanted.end, buffer, read_at))?;
         Ok(wanted)
@@ -164,7 +164,7 @@ fn read_at_least(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Pages;
+    use crate::PageBuffer;
 
     #[test]
     fn reads_any_bytes_and_refuses_those_past_the_end() {
@@ -173,7 +173,7 @@ mod tests {
         let bytes: Vec<u8> = (0..10_000u32).map(|n| (n % 251) as u8).collect();
         std::fs::write(&path, &bytes).unwrap();
         let file = DirectFile::open(&path).unwrap();
-        let mut buffer = Pages::new(4 * ALIGN);
+        let mut buffer = PageBuffer::new(4 * ALIGN);
         let at = file.read(4000..10_000, &mut buffer).unwrap();
         assert_eq!(buffer[at], bytes[4000..]);
         assert!(file.read(9000..10_001, &mut buffer).is_err());

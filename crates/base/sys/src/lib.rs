@@ -5,7 +5,7 @@
 //! they are used ([`Allowance`]), and files are read and written past the page cache ([`DirectFile`]).
 //! Nearly all of Tidewater's `unsafe` system calls are here.
 
-mod allowance;
+mod memory_pool;
 mod cancel;
 mod cgroup;
 pub mod child;
@@ -15,19 +15,19 @@ mod file;
 mod page_pool;
 mod pages;
 pub mod process;
-mod ring;
+mod uring;
 mod scratch;
 mod shared;
-mod spare;
+mod free_list;
 
-pub use allowance::{Allowance, Reservation};
-pub use cancel::Cancel;
+pub use memory_pool::{MemoryPool, MemoryReservation};
+pub use cancel::CancellationToken;
 pub use cgroup::available_memory;
-pub use disk_meter::{DISK_METER_BYTES, DiskUse};
-pub use file::{ALIGN, DirectFile, Disk, align_down, align_up, measure_disk};
-pub use page_pool::{PAGE_BYTES, Page, PagePool, Withheld};
-pub use pages::{HUGE_PAGE, Pages, Slab, prefetch};
-pub use ring::{Read, check_io_uring, read_together};
+pub use disk_meter::{DISK_METER_BYTES, DiskStats};
+pub use file::{ALIGN, DirectFile, DiskSpace, align_down, align_up, disk_space};
+pub use page_pool::{PAGE_BYTES, Page, PagePool, PagePoolReservation};
+pub use pages::{HUGE_PAGE, PageBuffer, Slab, prefetch};
+pub use uring::{DirectRead, check_io_uring, read_batch};
 pub use scratch::{BlockChecksums, ScratchFile};
 pub use shared::{SharedMemory, SharedSlice};
-pub use spare::{keep_spare_pages, release_spare_pages, spare_page_bytes};
+pub use free_list::{retain_free_pages, release_retained_pages, retained_page_bytes};

@@ -34,7 +34,7 @@ struct State {
     first_free_word: usize,
     used_pages: usize,
     resident_bytes: usize,
-    withheld_bytes: usize,
+    reserved_bytes: usize,
 }
 
 /// The exclusive right to one page of a pool. It must be given back with [`PagePool::free`].
@@ -46,7 +46,7 @@ unsafe impl Send for Page {}
 
 /// Bytes by which a pool's limit is lower until this is dropped.
 #[derive(Debug)]
-pub struct Withheld {
+pub struct PagePoolReservation {
     pool: Arc<PagePool>,
     bytes: usize,
 }
@@ -62,7 +62,7 @@ impl PagePool {
     }
 
     fn limit_of(&self, state: &State) -> usize {
-        (self.capacity - state.withheld_bytes) / self.step * self.step
+        (self.capacity - state.reserved_bytes) / self.step * self.step
     }
 
     /// The bytes that pages may take now.
@@ -81,12 +81,12 @@ impl PagePool {
 
     /// Lowers the limit, unless that would leave too little for pages. The bytes may be used for something else once
     /// the pool [is within the new limit](Self::is_within_limit).
-    pub fn withhold(self: &Arc<Self>, bytes: usize) -> Option<Withheld> {
+    pub fn reserve(self: &Arc<Self>, bytes: usize) -> Option<PagePoolReservation> {
         let mut state = self.state();
         let min_limit = (self.capacity / MIN_LIMIT_DIVISOR).max(self.step);
-        (state.withheld_bytes + bytes + min_limit <= self.capacity).then(|| {
-            state.withheld_bytes += bytes;
-            Withheld { pool: self.clone(), bytes }
+        (state.reserved_bytes + bytes + min_limit <= self.capacity).then(|| {
+            state.reserved_bytes += bytes;
+            PagePoolReservation { pool: self.clone(), bytes }
         })
     }
 
@@ -173,9 +173,9 @@ impl PagePool {
     }
 }
 
-impl Drop for Withheld {
+impl Drop for PagePoolReservation {
     fn drop(&mut self) {
-        self.pool.state().withheld_bytes -= self.bytes;
+        self.pool.state().reserved_bytes -= self.bytes;
     }
 }
 
@@ -191,8 +191,8 @@ mod tests {
         pages.iter_mut().for_each(|(page, mark)| pool.bytes_mut(page).fill(*mark));
         pool.free(pages.extract_if(.., |(_, mark)| *mark % 2 == 0).map(|(page, _)| page));
 
-        let withheld = pool.withhold(100 * PAGE_BYTES).unwrap();
-        assert!(pool.withhold(100 * PAGE_BYTES).is_none());
+        let reservation = pool.reserve(100 * PAGE_BYTES).unwrap();
+        assert!(pool.reserve(100 * PAGE_BYTES).is_none());
         pool.trim();
         assert!(!pool.is_within_limit());
         pool.relocate(pages.iter_mut().map(|(page, _)| page));
@@ -200,7 +200,7 @@ mod tests {
         assert!(pool.is_within_limit() && pool.allocate().is_none());
         assert!(pages.iter().all(|(page, mark)| *pool.bytes(page) == [*mark; PAGE_BYTES]));
 
-        drop(withheld);
+        drop(reservation);
         let page = pool.allocate().unwrap();
         assert_eq!(*pool.bytes(&page), [0; PAGE_BYTES], "the kernel took it back");
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::spare::{pool, release_spare_pages};
+use crate::free_list::{free_list, release_retained_pages};
 use crate::{ALIGN, align_up};
 
 pub const HUGE_PAGE: usize = 2 << 20;
@@ -18,7 +18,7 @@ pub const HUGE_PAGE: usize = 2 << 20;
 /// It counts against the cap for no more than its length, and stops counting when this is dropped,
 /// unless the process [keeps spare pages](crate::keep_spare_pages). The allocator promises neither.
 #[derive(Debug)]
-pub struct Pages {
+pub struct PageBuffer {
     start: NonNull<u8>,
     len: usize,
     owner: Owner,
@@ -27,7 +27,7 @@ pub struct Pages {
 #[derive(Debug)]
 enum Owner {
     /// It is empty.
-    Nobody,
+    Empty,
     Reusable(Mapping),
     Sparse(#[expect(dead_code, reason = "held until dropped")] Mapping),
     Slab(#[expect(dead_code, reason = "held until dropped")] Slab),
@@ -44,9 +44,9 @@ pub(crate) struct Mapping {
 }
 
 // SAFETY: the memory is owned by this value alone, like a `Box<[u8]>`.
-unsafe impl Send for Pages {}
+unsafe impl Send for PageBuffer {}
 // SAFETY: as above; shared references only read.
-unsafe impl Sync for Pages {}
+unsafe impl Sync for PageBuffer {}
 // SAFETY: as above.
 unsafe impl Send for Mapping {}
 // SAFETY: a shared reference gives access to no bytes, only to their address.
@@ -63,7 +63,7 @@ impl Mapping {
     }
 
     fn fresh(len: usize, is_huge: bool) -> Self {
-        pool().make_room(len);
+        free_list().evict_for(len);
         Self::new(len, is_huge)
     }
 
@@ -89,16 +89,16 @@ impl Mapping {
     /// Keeps the contents, and takes no more from the kernel than the difference.
     fn grow(&mut self, len: usize) {
         let extra = len - self.len;
-        if pool().extend(self, extra) {
+        if free_list().extend(self, extra) {
             return;
         }
-        let spare = pool().take_to_grow(len, self.is_huge);
-        if let Some(spare) = spare {
+        let retained = free_list().take_to_grow(len, self.is_huge);
+        if let Some(retained) = retained {
             // SAFETY: both mappings are ours, they do not overlap, and the new one is the longer.
-            unsafe { spare.start.copy_from_nonoverlapping(self.start, self.len) };
-            return std::mem::replace(self, spare).recycle();
+            unsafe { retained.start.copy_from_nonoverlapping(self.start, self.len) };
+            return std::mem::replace(self, retained).recycle();
         }
-        pool().make_room(extra);
+        free_list().evict_for(extra);
         let remap = || {
             // SAFETY: this is our own mapping, and `&mut self` means that nothing points into it.
             succeeded(unsafe {
@@ -111,7 +111,7 @@ impl Mapping {
     }
 
     fn recycle(self) {
-        let _unmapped_after_the_lock = pool().give(self);
+        let _unmapped_after_the_lock = free_list().insert(self);
     }
 }
 
@@ -157,7 +157,7 @@ fn whole_pages(bytes: usize) -> usize {
     align_up(bytes.max(1) as u64) as usize
 }
 
-impl Pages {
+impl PageBuffer {
     /// At least `bytes` long, rounded up to whole pages.
     pub fn new(bytes: usize) -> Self {
         Self::reusable(whole_pages(bytes), false)
@@ -165,7 +165,7 @@ impl Pages {
 
     /// No bytes, at no cost, until it is resized.
     pub fn empty() -> Self {
-        Self { start: NonNull::<i64>::dangling().cast(), len: 0, owner: Owner::Nobody }
+        Self { start: NonNull::<i64>::dangling().cast(), len: 0, owner: Owner::Empty }
     }
 
     /// Like [`Pages::new`], but on huge pages as far as they fit, so it becomes resident 2 MiB at a time.
@@ -187,8 +187,8 @@ impl Pages {
     }
 
     fn reusable(len: usize, is_huge: bool) -> Self {
-        let spare = pool().take(len, is_huge);
-        Self::of(spare.unwrap_or_else(|| Mapping::fresh(len, is_huge)), Owner::Reusable)
+        let retained = free_list().take(len, is_huge);
+        Self::of(retained.unwrap_or_else(|| Mapping::fresh(len, is_huge)), Owner::Reusable)
     }
 
     fn of(mapping: Mapping, owner: fn(Mapping) -> Owner) -> Self {
@@ -229,21 +229,21 @@ impl Pages {
 
 /// Huge pages, from which buffers for the disk are cut. Clones share them.
 #[derive(Clone, Debug)]
-pub struct Slab(Arc<(Pages, AtomicUsize)>);
+pub struct Slab(Arc<(PageBuffer, AtomicUsize)>);
 
 impl Slab {
     pub fn new(bytes: usize) -> Self {
-        Self(Arc::new((Pages::huge(bytes), AtomicUsize::new(0))))
+        Self(Arc::new((PageBuffer::huge(bytes), AtomicUsize::new(0))))
     }
 
     /// A buffer, if there is room. Its room is not used again.
-    pub fn cut(&self, bytes: usize) -> Option<Pages> {
+    pub fn allocate(&self, bytes: usize) -> Option<PageBuffer> {
         let ((whole, used), len) = (&*self.0, whole_pages(bytes));
         let at =
             used.fetch_update(Relaxed, Relaxed, |at| Some(at + len).filter(|&end| end <= whole.len)).ok()?;
         // SAFETY: within the mapping, which the buffer keeps alive, and apart from every other buffer.
         // The slab itself never reads or writes it.
-        Some(Pages { start: unsafe { whole.start.add(at) }, len, owner: Owner::Slab(self.clone()) })
+        Some(PageBuffer { start: unsafe { whole.start.add(at) }, len, owner: Owner::Slab(self.clone()) })
     }
 }
 
@@ -254,7 +254,7 @@ fn succeeded(start: *mut libc::c_void) -> Option<NonNull<u8>> {
 /// Repeats a system call that failed, after releasing the spare pages. A second failure ends the process.
 fn allocate(len: usize, call: impl Fn() -> Option<NonNull<u8>>) -> NonNull<u8> {
     let start = call().or_else(|| {
-        release_spare_pages();
+        release_retained_pages();
         call()
     });
     start
@@ -274,7 +274,7 @@ pub fn prefetch<T>(items: &[T], index: usize) {
     let _ = (items, index);
 }
 
-impl Deref for Pages {
+impl Deref for PageBuffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
@@ -283,22 +283,22 @@ impl Deref for Pages {
     }
 }
 
-impl DerefMut for Pages {
+impl DerefMut for PageBuffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         // SAFETY: as in `deref`, and `&mut self` makes the view unique.
         unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr(), self.len) }
     }
 }
 
-impl AsRef<[u8]> for Pages {
+impl AsRef<[u8]> for PageBuffer {
     fn as_ref(&self) -> &[u8] {
         self
     }
 }
 
-impl Drop for Pages {
+impl Drop for PageBuffer {
     fn drop(&mut self) {
-        if let Owner::Reusable(mapping) = std::mem::replace(&mut self.owner, Owner::Nobody) {
+        if let Owner::Reusable(mapping) = std::mem::replace(&mut self.owner, Owner::Empty) {
             mapping.recycle();
         }
     }
@@ -309,9 +309,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn buffers_keep_their_contents_however_spare_pages_are_split_and_joined() {
-        crate::keep_spare_pages(16 << 20);
-        let mut buffers = Vec::from_iter((0..8).map(|_| Pages::empty()));
+    fn buffers_keep_their_contents_when_retained_pages_are_split_and_joined() {
+        crate::retain_free_pages(16 << 20);
+        let mut buffers = Vec::from_iter((0..8).map(|_| PageBuffer::empty()));
         let mut random = 1u64;
         for _ in 0..3000 {
             random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
@@ -320,9 +320,9 @@ mod tests {
             let buffer = &mut buffers[mark];
             let kept = buffer.len().min(bytes);
             match (random >> 56) % 8 {
-                0 => *buffer = Pages::new(bytes),
-                1 => *buffer = Pages::huge(bytes),
-                2 => *buffer = Pages::sparse(bytes),
+                0 => *buffer = PageBuffer::new(bytes),
+                1 => *buffer = PageBuffer::huge(bytes),
+                2 => *buffer = PageBuffer::sparse(bytes),
                 _ => {
                     buffer.resize(bytes);
                     assert!(buffer[..kept].iter().step_by(ALIGN).all(|&byte| byte == mark as u8));

@@ -27,7 +27,7 @@ pub fn release_free_memory() {
 }
 
 /// Lowers the calling thread's priority, so that heartbeats never wait behind it.
-pub fn yield_to_control() {
+pub fn lower_thread_priority() {
     // SAFETY: plain system calls on the calling thread. A refusal is harmless.
     unsafe { libc::setpriority(libc::PRIO_PROCESS, libc::gettid() as libc::id_t, 10) };
 }
@@ -35,7 +35,7 @@ pub fn yield_to_control() {
 /// Raises the calling thread's priority, where the process may. Threads that it starts do not inherit this.
 ///
 /// A leader needs a good part of a core, which a fair share is not when many workers have one machine.
-pub fn take_precedence() {
+pub fn raise_thread_priority() {
     // SAFETY: plain system calls on the calling thread. A refusal is harmless.
     unsafe {
         let policy = libc::sched_getscheduler(0) | libc::SCHED_RESET_ON_FORK;
@@ -47,7 +47,7 @@ pub fn take_precedence() {
 
 /// What a process has resident, in bytes.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Resident {
+pub struct ResidentMemory {
     /// Heap, stacks and other private memory.
     pub anonymous: u64,
     /// Pages of [`crate::SharedMemory`].
@@ -58,7 +58,7 @@ pub struct Resident {
     pub peak: u64,
 }
 
-impl Resident {
+impl ResidentMemory {
     /// All zeros if the process has ended.
     pub fn of(pid: u32) -> Self {
         let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
@@ -140,7 +140,7 @@ fn set_soft_limit(resource: i32, value: u64) -> io::Result<()> {
 /// It is killed when the thread that started it ends, and is the first choice of the kernel's
 /// out-of-memory killer. It dumps no core. It ignores the signals that ask a whole process group to stop,
 /// because the parent may need it to finish its work first.
-pub(crate) fn become_disposable(name: &std::ffi::CStr) -> io::Result<()> {
+pub(crate) fn configure_as_child(name: &std::ffi::CStr) -> io::Result<()> {
     // SAFETY: plain system calls on the calling process, and `name` is a valid C string.
     unsafe {
         if libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) != 0 {

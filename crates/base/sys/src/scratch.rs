@@ -174,7 +174,7 @@ mod tests {
     }
 
     #[test]
-    fn a_sound_block_from_another_position_or_file_is_an_error() {
+    fn a_valid_block_from_another_position_or_file_is_an_error() {
         for (is_other_file, from) in [(false, BLOCK_BYTES), (true, 0)] {
             let (file, mut bytes) = filled(10_000);
             let (other, _) = filled(10_000);

@@ -60,7 +60,7 @@ mod delta_coded {
 /// Two runs both count this piece.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("piece {piece} would be counted twice")]
-pub struct Overlap {
+pub struct CoverageOverlap {
     pub piece: u32,
 }
 
@@ -89,7 +89,7 @@ impl Coverage {
 
     /// Joins sets that must have nothing in common. Buckets from two partitionings of a piece may hold the
     /// same records, so they overlap whatever their numbers are.
-    pub fn disjoint_union<'a>(sets: impl IntoIterator<Item = &'a Coverage>) -> Result<Self, Overlap> {
+    pub fn disjoint_union<'a>(sets: impl IntoIterator<Item = &'a Coverage>) -> Result<Self, CoverageOverlap> {
         let mut spans = Vec::new();
         let mut partial = Vec::new();
         for set in sets {
@@ -102,22 +102,22 @@ impl Coverage {
         spans.sort_unstable();
         let whole = Self::join(spans)?;
         match partial.iter().find(|it| whole.contains(it.piece)) {
-            Some(repeated) => Err(Overlap { piece: repeated.piece }),
+            Some(repeated) => Err(CoverageOverlap { piece: repeated.piece }),
             None => Ok(Self { partial: partial.into(), ..whole }),
         }
     }
 
     /// No piece may be given twice.
-    pub fn of_pieces(mut pieces: Vec<u32>) -> Result<Self, Overlap> {
+    pub fn from_pieces(mut pieces: Vec<u32>) -> Result<Self, CoverageOverlap> {
         pieces.sort_unstable();
         Self::join(pieces.into_iter().map(|piece| (piece, piece + 1)))
     }
 
-    fn join(in_order: impl IntoIterator<Item = (u32, u32)>) -> Result<Self, Overlap> {
+    fn join(in_order: impl IntoIterator<Item = (u32, u32)>) -> Result<Self, CoverageOverlap> {
         let mut spans: Vec<(u32, u32)> = Vec::new();
         for (start, end) in in_order {
             match spans.last_mut() {
-                Some(last) if start < last.1 => return Err(Overlap { piece: start }),
+                Some(last) if start < last.1 => return Err(CoverageOverlap { piece: start }),
                 Some(last) if start == last.1 => last.1 = end,
                 _ => spans.push((start, end)),
             }
@@ -149,13 +149,13 @@ impl Coverage {
     }
 }
 
-fn join_partial(mut parts: Vec<PartialPiece>) -> Result<Vec<PartialPiece>, Overlap> {
+fn join_partial(mut parts: Vec<PartialPiece>) -> Result<Vec<PartialPiece>, CoverageOverlap> {
     parts.sort_unstable();
     let mut joined: Vec<PartialPiece> = Vec::new();
     for part in parts {
         match joined.last_mut().filter(|last| last.piece == part.piece) {
             Some(last) if last.partitioning != part.partitioning || part.start < last.end => {
-                return Err(Overlap { piece: part.piece });
+                return Err(CoverageOverlap { piece: part.piece });
             }
             Some(last) if part.start == last.end => last.end = part.end,
             _ => joined.push(part),
@@ -196,7 +196,7 @@ mod tests {
 
         let of_another = Coverage::partial(1, Partitioning { spreads_values: false, ..partitioning }, 3..5);
         for overlapping in [part(2..5), Coverage::one(1), of_another] {
-            assert_eq!(union(&[with_gap.clone(), overlapping]), Err(Overlap { piece: 1 }));
+            assert_eq!(union(&[with_gap.clone(), overlapping]), Err(CoverageOverlap { piece: 1 }));
         }
     }
 
@@ -205,7 +205,7 @@ mod tests {
         fn a_union_succeeds_exactly_when_no_piece_repeats(pieces in prop::collection::vec(0u32..60, 0..12)) {
             let sets: Vec<_> = pieces.iter().map(|&piece| Coverage::one(piece)).collect();
             let unique: BTreeSet<_> = pieces.iter().copied().collect();
-            prop_assert_eq!(Coverage::of_pieces(pieces.clone()), Coverage::disjoint_union(&sets));
+            prop_assert_eq!(Coverage::from_pieces(pieces.clone()), Coverage::disjoint_union(&sets));
             match Coverage::disjoint_union(&sets) {
                 Ok(union) => {
                     prop_assert_eq!(union.count() as usize, pieces.len());

@@ -47,8 +47,8 @@ impl Failure {
 }
 
 /// For checking a plan, which comes from a client. `flaw` says what is wrong if the rule does not hold.
-pub fn require(holds: bool, flaw: &str) -> Result<(), Failure> {
-    if holds { Ok(()) } else { Err(Failure::invalid(format!("the plan is malformed: {flaw}"))) }
+pub fn ensure_valid(holds: bool, problem: &str) -> Result<(), Failure> {
+    if holds { Ok(()) } else { Err(Failure::invalid(format!("the plan is malformed: {problem}"))) }
 }
 
 /// Why an attempt ended without sealing its work.
@@ -60,7 +60,7 @@ pub enum TaskError {
     /// This worker cannot run the task, but another may: its input is missing here, looks changed, or is not
     /// allowed. The job fails only if the other workers agree.
     #[error(transparent)]
-    Unfit(Failure),
+    UnsuitableWorker(Failure),
     /// The holder answered, but the run is gone or corrupt. It has to be made again.
     #[error("run {run} on {holder} is lost: {detail}")]
     RunLost { holder: WorkerId, run: AttemptId, detail: String },
@@ -78,10 +78,10 @@ pub enum TaskError {
     Cancelled,
     /// S3 gave no sound answer in time. That is likely to be so for every worker, and to pass.
     #[error("{0}")]
-    Outage(String),
+    ObjectStoreOutage(String),
     /// The task is handed back to be split, which is no fault. It had `received` some of its input by then.
     #[error("the task's input is larger than its limit")]
-    Oversize { bytes_by_holder: Vec<(WorkerId, ByteCount)>, received: ByteCount },
+    InputTooLarge { bytes_by_holder: Vec<(WorkerId, ByteCount)>, received: ByteCount },
     /// The task's process died. That is the task's fault if it happens on other machines too.
     #[error(transparent)]
     Crashed(Failure),

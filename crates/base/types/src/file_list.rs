@@ -10,17 +10,17 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::{ByteCount, InputFile};
 
 /// A stretch of equal bytes shorter than this costs more to skip than to repeat.
-const SHORTEST_SKIP: usize = 3;
+const MIN_SKIP_BYTES: usize = 3;
 /// The packed bytes between two bookmarks are this many times what a bookmark takes.
-const BOOKMARK_SPACING: usize = 4;
+const RESTART_SPACING: usize = 4;
 /// A few bytes can stand for a long file's entry, so this bounds the work of reading a hostile list.
-const MOST_UNPACKED_BYTES: usize = 256 << 20;
+const MAX_UNPACKED_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FileList {
     /// For each file its length, and then pairs of bytes to skip and bytes to put, until that is reached.
     packed: Bytes,
-    bookmarks: Vec<Cursor>,
+    restart_points: Vec<Cursor>,
     len: usize,
     size: ByteCount,
 }
@@ -83,25 +83,25 @@ impl FileList {
     }
 
     pub(crate) fn starting_at(&self, file: u32) -> impl Iterator<Item = InputFile> + '_ {
-        let before = &self.bookmarks[..self.bookmarks.partition_point(|mark| mark.file <= file as usize)];
+        let before = &self.restart_points[..self.restart_points.partition_point(|point| point.file <= file as usize)];
         let mut cursor = before.last().cloned().unwrap_or_default();
         while cursor.file < file as usize && cursor.advance(&self.packed).is_some() {}
         std::iter::from_fn(move || cursor.advance(&self.packed).and_then(|()| cursor.decode()))
     }
 
     /// Reads every file once, so that later reads cannot fail.
-    fn index(packed: Bytes, most_unpacked_bytes: usize) -> Option<Self> {
+    fn index(packed: Bytes, max_unpacked_bytes: usize) -> Option<Self> {
         let (mut list, mut cursor, mut unpacked) = (Self::default(), Cursor::default(), 0);
         while cursor.offset < packed.len() {
             cursor.advance(&packed)?;
-            unpacked = Some(unpacked + cursor.entry.len()).filter(|&bytes| bytes <= most_unpacked_bytes)?;
+            unpacked = Some(unpacked + cursor.entry.len()).filter(|&bytes| bytes <= max_unpacked_bytes)?;
             list.size.0 = list.size.0.checked_add(cursor.decode()?.size.0)?;
-            let since = cursor.offset - list.bookmarks.last().map_or(0, |mark| mark.offset);
-            if since >= BOOKMARK_SPACING * (size_of::<Cursor>() + cursor.entry.len()) {
-                list.bookmarks.push(cursor.clone());
+            let since = cursor.offset - list.restart_points.last().map_or(0, |point| point.offset);
+            if since >= RESTART_SPACING * (size_of::<Cursor>() + cursor.entry.len()) {
+                list.restart_points.push(cursor.clone());
             }
         }
-        list.bookmarks.shrink_to_fit();
+        list.restart_points.shrink_to_fit();
         Some(Self { packed, len: cursor.file, ..list })
     }
 }
@@ -112,7 +112,7 @@ impl FromIterator<InputFile> for FileList {
         for file in files {
             let entry = append(Vec::new(), &file);
             let is_same = |at: usize| before.get(at) == entry.get(at);
-            let is_skipped = |at: usize| (at..entry.len().min(at + SHORTEST_SKIP)).all(is_same);
+            let is_skipped = |at: usize| (at..entry.len().min(at + MIN_SKIP_BYTES)).all(is_same);
             packed = append(packed, &entry.len());
             let mut at = 0;
             while at < entry.len() {
@@ -139,7 +139,7 @@ impl Serialize for FileList {
 
 impl<'de> Deserialize<'de> for FileList {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::index(Bytes::deserialize(deserializer)?, MOST_UNPACKED_BYTES)
+        Self::index(Bytes::deserialize(deserializer)?, MAX_UNPACKED_BYTES)
             .ok_or_else(|| serde::de::Error::custom("a list of files is malformed"))
     }
 }
@@ -149,11 +149,11 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::Location;
+    use crate::FileLocation;
 
     fn file(path: String, size: u64) -> InputFile {
-        let location = Location::Path { path, modified_ns: (1 << 60) + size as i64 };
-        InputFile { location, size: ByteCount(size), cuts: Vec::new() }
+        let location = FileLocation::Path { path, modified_ns: (1 << 60) + size as i64 };
+        InputFile { location, size: ByteCount(size), split_offsets: Vec::new() }
     }
 
     proptest! {
@@ -167,7 +167,7 @@ mod tests {
         }
 
         #[test]
-        fn a_damaged_list_is_refused_or_can_be_read(at in 0usize..200, byte: u8) {
+        fn a_corrupt_list_is_rejected_or_readable(at in 0usize..200, byte: u8) {
             let list: FileList = (0..40).map(|n| file(format!("/scans/{n}"), n * 999)).collect();
             let mut sent = append(Vec::new(), &list);
             sent[at] = byte;

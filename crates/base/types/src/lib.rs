@@ -11,7 +11,7 @@ mod coverage;
 mod error;
 mod file_list;
 mod fragment;
-mod hottest;
+mod hot_keys;
 mod ids;
 mod input;
 mod load;
@@ -21,34 +21,34 @@ mod plan;
 mod quorum;
 mod report;
 mod run_set;
-mod speeds;
+mod io_limits;
 mod table;
 mod task;
 mod units;
 mod untrusted;
 
-pub use coverage::{Coverage, Overlap};
-pub use error::{Failure, FailureKind, TaskError, require};
+pub use coverage::{Coverage, CoverageOverlap};
+pub use error::{Failure, FailureKind, TaskError, ensure_valid};
 pub use file_list::FileList;
 pub use fragment::{Fragment, Partitioning};
-pub use hottest::Hottest;
+pub use hot_keys::HotKeyTracker;
 pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};
-pub use input::{Folders, Format, Input, InputFile, LARGEST_FILE, Location, Slice, Split, Splits};
-pub use load::{Load, Measure, Probe, Resource, Slowness, Usage};
-pub use member::{LEADER_RESTS_FROM, Member};
+pub use input::{PartitionColumns, InputFormat, JobInput, InputFile, MAX_FILE_SIZE, FileLocation, FileSlice, Split, InputSplits};
+pub use load::{WorkerLoad, LoadMetric, ResourceProbe, Resource, Slowdown, Utilization};
+pub use member::{MIN_WORKERS_FOR_DEDICATED_LEADER, Member};
 pub use memory::{
-    ConnectionLimits, FixedNeeds, MapNeeds, MemoryPlan, RunBudget, ScanBudget, Shares, TaskBudget,
+    ConnectionLimits, QueryRequirements, MapRequirements, WorkerBudget, RunBudget, ScanBudget, OperatorBudgets, TaskBudget,
 };
-pub use plan::{Destination, Exchange, Expected, JobPlan, Level, Stage};
+pub use plan::{OutputDestination, Exchange, PlanEstimates, JobPlan, MergeLevel, StageKind};
 pub use quorum::QuorumRisk;
 pub use report::{
-    ExchangeReceipt, ExcludedWorkerReport, HotKey, InputReport, JobLabel, JobReport, JobState, OutputReport,
-    PrunedReport, Receipt, RedoneReport, ShuffleReport, SlowWorkerReport, StageReport, TaskReport,
+    ExchangeCoverageReport, ExcludedWorkerReport, HotKey, InputReport, JobMetadata, JobReport, JobState, OutputReport,
+    PrunedReport, CoverageReport, RedoneReport, ShuffleReport, SlowWorkerReport, StageReport, TaskReport,
     WorkerReport,
 };
 pub use run_set::RunSet;
-pub use speeds::Speeds;
-pub use table::{Manifest, StoredFile};
-pub use task::{RunMove, Sealed, Source, SourceList, Task, TaskKey, TaskStats};
-pub use units::{ByteCount, Ranges};
-pub use untrusted::{TOO_MUCH, decode_untrusted};
+pub use io_limits::IoLimits;
+pub use table::{TableManifest, StoredFile};
+pub use task::{RunRedirect, TaskOutput, RunSource, SourceList, TaskDescription, TaskKey, TaskStats};
+pub use units::{ByteCount, HashRanges};
+pub use untrusted::{DECODE_LIMIT_EXCEEDED, decode_untrusted};

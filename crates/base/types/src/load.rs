@@ -8,22 +8,22 @@ use crate::WorkerId;
 
 /// A worker's measurements over one window of about half a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Load {
+pub struct WorkerLoad {
     /// Busy while the whole process is not run at all. Its rate is the processor's, scaled by the time awake.
-    pub pauses: Usage,
+    pub pauses: Utilization,
     /// Busy while a task runs or waits for a core. Its unit is a step of a fixed calculation, for each slot.
-    pub processor: Usage,
+    pub processor: Utilization,
     /// Busy while a read or a write is in flight. Its unit is a byte, and each operation adds a fixed cost.
-    pub disk: Usage,
+    pub disk: Utilization,
     /// Busy while requests to several peers are in flight and none of those peers lags. Its unit is a byte.
-    pub inbound: Usage,
+    pub inbound: Utilization,
     pub sent_bytes_per_second: u64,
     /// The peer that kept this worker's fetches waiting for most of the window, if one did.
     pub awaited_peer: Option<WorkerId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Usage {
+pub struct Utilization {
     pub busy_percent: u8,
     /// Units for each second of being busy. None if the resource was used too little to tell.
     pub rate: Option<u64>,
@@ -52,7 +52,7 @@ impl fmt::Display for Resource {
 
 /// What workers are compared by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Measure {
+pub enum LoadMetric {
     Pauses,
     Processor,
     Disk,
@@ -60,7 +60,7 @@ pub enum Measure {
     Inbound,
 }
 
-impl Measure {
+impl LoadMetric {
     /// A worker that is paused also looks slow in every other way, so the order is that of the diagnosis.
     pub const ALL: [Self; 5] = [Self::Pauses, Self::Processor, Self::Disk, Self::Outbound, Self::Inbound];
 
@@ -72,22 +72,22 @@ impl Measure {
         }
     }
 
-    pub fn of(self, load: &Load) -> Usage {
+    pub fn usage_in(self, load: &WorkerLoad) -> Utilization {
         match self {
             Self::Pauses => load.pauses,
             Self::Processor => load.processor,
             Self::Disk => load.disk,
             Self::Inbound => load.inbound,
             // A sender cannot tell how busy its link is, because the kernel's buffers hide that.
-            Self::Outbound => Usage { throughput: load.sent_bytes_per_second, ..Usage::default() },
+            Self::Outbound => Utilization { throughput: load.sent_bytes_per_second, ..Utilization::default() },
         }
     }
 }
 
 /// An order to saturate a resource for a window, and to report the worker's whole throughput meanwhile.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Probe {
-    pub measure: Measure,
+pub struct ResourceProbe {
+    pub metric: LoadMetric,
     /// A higher rate would prove nothing more, so the probe need not load the resource any further.
     pub max_rate: u64,
     /// The other ends, for a probe of the link.
@@ -96,8 +96,8 @@ pub struct Probe {
 
 /// The verdict on a slow worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Slowness {
-    pub measure: Measure,
+pub struct Slowdown {
+    pub metric: LoadMetric,
     /// Its rate and its peers' rate at the time of the verdict.
     pub rate: u64,
     pub peer_rate: u64,
@@ -105,7 +105,7 @@ pub struct Slowness {
     pub serving_bytes_per_second: u64,
 }
 
-impl Slowness {
+impl Slowdown {
     /// Its rate as a share of its peers' rate.
     pub fn relative_rate(&self) -> f64 {
         self.rate as f64 / self.peer_rate.max(1) as f64

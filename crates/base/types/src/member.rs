@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, MemoryPlan, WorkerId};
+use crate::{ByteCount, WorkerBudget, WorkerId};
 
 /// In a cluster of this many, the leader has enough to do, and takes no tasks.
-pub const LEADER_RESTS_FROM: usize = 64;
+pub const MIN_WORKERS_FOR_DEDICATED_LEADER: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -13,7 +13,7 @@ pub struct Member {
     /// Where peers and clients reach it, as `host:port`.
     pub address: String,
     /// Its failure domain: a machine or a rack. Two copies of a file never share one.
-    pub label: String,
+    pub failure_domain: String,
     /// The cap on the whole process.
     pub memory: ByteCount,
     pub cores: u32,
@@ -22,6 +22,6 @@ pub struct Member {
 impl Member {
     /// How many tasks it runs at once.
     pub fn slots(&self) -> u32 {
-        MemoryPlan::divide(self.memory, self.cores).slots
+        WorkerBudget::new(self.memory, self.cores).slots
     }
 }

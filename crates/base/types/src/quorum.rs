@@ -11,36 +11,36 @@ use crate::Member;
 /// It displays as a warning for the operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QuorumRisk {
-    label: String,
-    workers_with_label: usize,
+    failure_domain: String,
+    workers_in_domain: usize,
     workers: usize,
 }
 
 impl QuorumRisk {
     /// None if a majority of these members survives the loss of any one label.
-    pub fn of<'a>(members: impl IntoIterator<Item = &'a Member>) -> Option<Self> {
+    pub fn find<'a>(members: impl IntoIterator<Item = &'a Member>) -> Option<Self> {
         let mut counts = BTreeMap::<&str, usize>::new();
         for member in members {
-            *counts.entry(&member.label).or_default() += 1;
+            *counts.entry(&member.failure_domain).or_default() += 1;
         }
         let workers = counts.values().sum();
-        let (label, workers_with_label) = counts.into_iter().find(|(_, count)| 2 * count >= workers)?;
-        Some(Self { label: label.into(), workers_with_label, workers })
+        let (failure_domain, workers_in_domain) = counts.into_iter().find(|(_, count)| 2 * count >= workers)?;
+        Some(Self { failure_domain: failure_domain.into(), workers_in_domain, workers })
     }
 }
 
 impl fmt::Display for QuorumRisk {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { label, workers_with_label, workers } = self;
+        let Self { failure_domain, workers_in_domain, workers } = self;
         write!(f, "this cluster cannot survive the loss of one machine: ")?;
-        if workers_with_label == workers {
-            write!(f, "it has no worker outside the label \"{label}\".")?;
+        if workers_in_domain == workers {
+            write!(f, "it has no worker outside the label \"{failure_domain}\".")?;
         } else {
             write!(
                 f,
-                "without the label \"{label}\", {} of {workers} workers would be left, which is no majority. The \
+                "without the label \"{failure_domain}\", {} of {workers} workers would be left, which is no majority. The \
                  cluster would stop, and its tables would have to be exported with `tidewater recover`.",
-                workers - workers_with_label
+                workers - workers_in_domain
             )?;
         }
         write!(f, " Use three machines or more, each with fewer than half of the workers")
@@ -53,24 +53,24 @@ mod tests {
     use crate::{ByteCount, WorkerId};
 
     /// Each character is one worker's label.
-    fn risky_label(labels: &str) -> Option<String> {
-        let member = |label: char| Member {
+    fn risky_domain(domains: &str) -> Option<String> {
+        let member = |failure_domain: char| Member {
             id: WorkerId(1),
             address: String::new(),
-            label: label.into(),
+            failure_domain: failure_domain.into(),
             memory: ByteCount::mib(64),
             cores: 1,
         };
-        QuorumRisk::of(&labels.chars().map(member).collect::<Vec<_>>()).map(|risk| risk.label)
+        QuorumRisk::find(&domains.chars().map(member).collect::<Vec<_>>()).map(|risk| risk.failure_domain)
     }
 
     #[test]
-    fn a_label_with_half_of_the_workers_is_a_risk() {
-        for labels in ["a", "aa", "ab", "aab", "aabc", "bcaaa"] {
-            assert_eq!(risky_label(labels).as_deref(), Some("a"), "{labels}");
+    fn a_failure_domain_with_half_of_the_workers_is_a_risk() {
+        for domains in ["a", "aa", "ab", "aab", "aabc", "bcaaa"] {
+            assert_eq!(risky_domain(domains).as_deref(), Some("a"), "{domains}");
         }
-        for labels in ["", "abc", "aabbc", "abcd"] {
-            assert_eq!(risky_label(labels), None, "{labels}");
+        for domains in ["", "abc", "aabbc", "abcd"] {
+            assert_eq!(risky_domain(domains), None, "{domains}");
         }
     }
 }

@@ -43,7 +43,7 @@ pub struct JobReport {
     /// The groups with the most rows, hottest first.
     pub hot_keys: Vec<HotKey>,
     /// Present once the job has succeeded.
-    pub coverage: Option<Receipt>,
+    pub coverage: Option<CoverageReport>,
     /// Its text, or the first [`JobReport::MOST_SQL_BYTES`] of it.
     pub sql: String,
     /// What `EXPLAIN` says of it, or the first [`JobReport::MAX_PLAN_BYTES`] of that.
@@ -58,21 +58,21 @@ pub struct JobReport {
 }
 
 impl JobReport {
-    pub const MOST_SQL_BYTES: usize = 2048;
+    pub const MAX_SQL_BYTES: usize = 2048;
     pub const MAX_PLAN_BYTES: usize = 4096;
     /// Before this share of the work is done, a guess at the time left would mislead.
-    const ENOUGH_TO_GUESS: f64 = 0.03;
+    const MIN_PROGRESS_FOR_ESTIMATE: f64 = 0.03;
 
     /// A guess, while it runs.
     pub fn seconds_left(&self) -> Option<f64> {
-        let can_guess = self.state == JobState::Running && self.progress >= Self::ENOUGH_TO_GUESS;
-        can_guess.then(|| self.seconds * (1.0 - self.progress) / self.progress)
+        let can_estimate = self.state == JobState::Running && self.progress >= Self::MIN_PROGRESS_FOR_ESTIMATE;
+        can_estimate.then(|| self.seconds * (1.0 - self.progress) / self.progress)
     }
 }
 
 /// What a client says of its job, for people. The cluster has no wall clock, and acts on none of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct JobLabel {
+pub struct JobMetadata {
     pub request_id: Option<String>,
     /// In milliseconds since 1970 by the client's clock, as is `due_ms`.
     pub submitted_ms: u64,
@@ -111,7 +111,7 @@ pub struct RedoneReport {
     /// Input that was read more than once, by recovery or by backup attempts.
     pub input_bytes: ByteCount,
     pub tasks: u64,
-    pub backup_attempts: u64,
+    pub speculative_attempts: u64,
     /// Those that died, restarted or fell silent.
     pub lost_workers: Vec<String>,
     /// When the job gave each up for lost, in seconds from its acceptance. Some are given up only at its end.
@@ -122,7 +122,7 @@ impl RedoneReport {
     pub fn add(&mut self, mut later: Self) {
         self.input_bytes += later.input_bytes;
         self.tasks += later.tasks;
-        self.backup_attempts += later.backup_attempts;
+        self.speculative_attempts += later.speculative_attempts;
         later.lost_workers.retain(|worker| !self.lost_workers.contains(worker));
         self.lost_workers.append(&mut later.lost_workers);
         self.lost_at_s.append(&mut later.lost_at_s);
@@ -217,19 +217,19 @@ pub struct HotKey {
 
 /// What was checked before the job was committed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Receipt {
-    pub exchanges: Vec<ExchangeReceipt>,
+pub struct CoverageReport {
+    pub exchanges: Vec<ExchangeCoverageReport>,
     pub kept_rows: u64,
     pub grouping_sets: u32,
     /// Equal to `kept_rows` times `grouping_sets`.
     pub grouped_rows: u64,
 }
 
-impl Receipt {
+impl CoverageReport {
     /// Fails unless every row that the map kept is in one group of each grouping set.
     pub fn check(
         plan: &JobPlan,
-        exchanges: Vec<ExchangeReceipt>,
+        exchanges: Vec<ExchangeCoverageReport>,
         kept_rows: u64,
         grouped_rows: u64,
     ) -> Result<Self, Failure> {
@@ -246,7 +246,7 @@ impl Receipt {
 
 /// Each of `ranges` ranges covered each of `pieces` pieces exactly once.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ExchangeReceipt {
+pub struct ExchangeCoverageReport {
     pub name: String,
     pub ranges: u32,
     pub pieces: u32,

@@ -7,7 +7,7 @@ use crate::{ByteCount, FileId, WorkerId};
 
 /// One version of a table, or a job's result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manifest {
+pub struct TableManifest {
     /// The Arrow schema, in Arrow's IPC encoding.
     pub schema: Bytes,
     /// In the order of the rows, where the query gave one.
@@ -23,7 +23,7 @@ pub struct StoredFile {
     pub holders: Vec<WorkerId>,
 }
 
-impl Manifest {
+impl TableManifest {
     pub fn rows(&self) -> u64 {
         self.files.iter().map(|file| file.rows).fold(0, u64::saturating_add)
     }

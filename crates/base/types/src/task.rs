@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttemptId, ByteCount, Coverage, Fragment, Hottest, JobId, Ranges, RunSet, Stage, StageId, StoredFile,
+    AttemptId, ByteCount, Coverage, Fragment, HotKeyTracker, JobId, HashRanges, RunSet, StageKind, StageId, StoredFile,
     WorkerId,
 };
 
@@ -21,14 +21,14 @@ use crate::{
 /// | merge  | one part of its level | its batch    | its batch, in that part only    |
 /// | reduce | one                   | every piece  | its range, as one piece         |
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Task {
+pub struct TaskDescription {
     pub job: JobId,
     pub attempt: AttemptId,
     pub stage: StageId,
-    pub ranges: Ranges,
+    pub ranges: HashRanges,
     /// Present if this is only part of a task that has been split.
     pub fragment: Option<Fragment>,
-    pub covers: Coverage,
+    pub coverage: Coverage,
     /// The runs to read. Together they must cover `covers`, each piece once.
     pub sources: SourceList,
     /// An estimate of what the sources hold for this task.
@@ -36,10 +36,10 @@ pub struct Task {
     /// If they hold more than this, the attempt ends with [`crate::TaskError::Oversize`].
     pub max_input_bytes: Option<ByteCount>,
     /// In the last stage, the other workers that must each have fsynced a copy of the result's files.
-    pub copies: Vec<WorkerId>,
+    pub replica_targets: Vec<WorkerId>,
 }
 
-impl Task {
+impl TaskDescription {
     /// The stage that sealed its sources. A map task has none.
     pub fn input_stage(&self) -> StageId {
         match self.fragment {
@@ -49,18 +49,18 @@ impl Task {
     }
 
     /// What its run covers for its readers, if it has read `covers`. `kind` is its stage in the plan.
-    pub fn output_coverage(&self, kind: Stage, covers: &Coverage) -> Coverage {
+    pub fn output_coverage(&self, kind: StageKind, coverage: &Coverage) -> Coverage {
         match (&self.fragment, kind) {
             (Some(Fragment::Reduce(partitioning, buckets)), _) => {
                 Coverage::partial(self.ranges.start, *partitioning, buckets.clone())
             }
-            (None, Stage::Reduce { .. }) => Coverage::span(self.ranges.iter()),
-            _ => covers.clone(),
+            (None, StageKind::Reduce { .. }) => Coverage::span(self.ranges.iter()),
+            _ => coverage.clone(),
         }
     }
 
     pub fn key(&self) -> TaskKey {
-        let split = self.covers.iter().next().filter(|_| self.stage == StageId(0));
+        let split = self.coverage.iter().next().filter(|_| self.stage == StageId(0));
         TaskKey { stage: self.stage, position: split.unwrap_or(self.ranges.start) }
     }
 }
@@ -78,12 +78,12 @@ pub struct TaskKey {
 /// at another place in it, so that they do not all ask the same source first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceList {
-    list: Arc<[Source]>,
+    list: Arc<[RunSource]>,
     first: usize,
 }
 
 impl SourceList {
-    pub fn new(list: Arc<[Source]>, first: usize) -> Self {
+    pub fn new(list: Arc<[RunSource]>, first: usize) -> Self {
         Self { list, first }
     }
 
@@ -95,32 +95,32 @@ impl SourceList {
         self.list.is_empty()
     }
 
-    pub fn get(&self, position: usize) -> &Source {
+    pub fn get(&self, position: usize) -> &RunSource {
         &self.list[self.first.wrapping_add(position) % self.len()]
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Source> {
+    pub fn iter(&self) -> impl Iterator<Item = &RunSource> {
         (0..self.len()).map(|position| self.get(position))
     }
 
     /// The same input, with each run that has moved replaced by its new ones.
-    pub fn redirected(&self, moves: &[RunMove]) -> Self {
-        let mut by_old_run = BTreeMap::<AttemptId, Vec<&RunMove>>::new();
-        moves
+    pub fn redirected(&self, redirects: &[RunRedirect]) -> Self {
+        let mut by_old_run = BTreeMap::<AttemptId, Vec<&RunRedirect>>::new();
+        redirects
             .iter()
-            .filter(|moved| moved.old != moved.new)
-            .for_each(|moved| by_old_run.entry(moved.old).or_default().push(moved));
+            .filter(|redirect| redirect.old != redirect.new)
+            .for_each(|redirect| by_old_run.entry(redirect.old).or_default().push(redirect));
         let mut new_runs = BTreeMap::<WorkerId, Vec<AttemptId>>::new();
         let mut list = Vec::new();
         for source in self.iter() {
-            for moved in source.runs.iter().filter_map(|run| by_old_run.get(&run)).flatten() {
-                new_runs.entry(moved.holder).or_default().push(moved.new);
+            for redirect in source.runs.iter().filter_map(|run| by_old_run.get(&run)).flatten() {
+                new_runs.entry(redirect.holder).or_default().push(redirect.new);
             }
             let runs: RunSet = source.runs.iter().filter(|run| !by_old_run.contains_key(run)).collect();
-            list.extend((!runs.is_empty()).then_some(Source { holder: source.holder, runs }));
+            list.extend((!runs.is_empty()).then_some(RunSource { holder: source.holder, runs }));
         }
         list.extend(
-            new_runs.into_iter().map(|(holder, runs)| Source { holder, runs: runs.into_iter().collect() }),
+            new_runs.into_iter().map(|(holder, runs)| RunSource { holder, runs: runs.into_iter().collect() }),
         );
         Self::new(list.into(), 0)
     }
@@ -129,7 +129,7 @@ impl SourceList {
 /// A lost run has been recomputed, as the run `new` on `holder`. A task that was split meanwhile has one
 /// move for each of its fragments, all in the same list. If `new` is `old`, the run has been found again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RunMove {
+pub struct RunRedirect {
     pub old: AttemptId,
     pub new: AttemptId,
     pub holder: WorkerId,
@@ -137,30 +137,30 @@ pub struct RunMove {
 
 /// Runs that one worker holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Source {
+pub struct RunSource {
     pub holder: WorkerId,
     pub runs: RunSet,
 }
 
 /// An attempt's finished work. Its worker keeps this until the job ends, to tell a new leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sealed {
+pub struct TaskOutput {
     pub attempt: AttemptId,
     pub stage: StageId,
-    pub ranges: Ranges,
+    pub ranges: HashRanges,
     pub fragment: Option<Fragment>,
     /// What was in fact read, by the runs' own word and not the task's.
-    pub covers: Coverage,
+    pub coverage: Coverage,
     /// Empty but for the last stage, where a task with no rows may also have none.
     pub files: Vec<StoredFile>,
     pub stats: TaskStats,
 }
 
-impl Sealed {
+impl TaskOutput {
     /// The report of an attempt at `task` that has read `covers`.
-    pub fn new(task: &Task, covers: Coverage, files: Vec<StoredFile>, stats: TaskStats) -> Self {
-        let Task { attempt, stage, ranges, .. } = *task;
-        Self { attempt, stage, ranges, fragment: task.fragment.clone(), covers, files, stats }
+    pub fn new(task: &TaskDescription, coverage: Coverage, files: Vec<StoredFile>, stats: TaskStats) -> Self {
+        let TaskDescription { attempt, stage, ranges, .. } = *task;
+        Self { attempt, stage, ranges, fragment: task.fragment.clone(), coverage: coverage, files, stats }
     }
 }
 
@@ -176,7 +176,7 @@ pub struct TaskStats {
     /// must come to `kept_rows` for each grouping set.
     pub grouped_rows: u64,
     /// The largest of those groups.
-    pub hottest: Hottest,
+    pub hot_keys: HotKeyTracker,
     /// The size of the run that it sealed.
     pub run_bytes: ByteCount,
     /// Everything that it wrote to its disk, other than the result, and what its worker has evicted of the job's
@@ -192,7 +192,7 @@ pub struct TaskStats {
 impl TaskStats {
     /// Notes one transfer. Its size is rounded down to five significant bits, which keeps the list
     /// short and a median within 6%.
-    pub fn count_transfer(&mut self, size: ByteCount) {
+    pub fn record_transfer(&mut self, size: ByteCount) {
         self.received_bytes += size;
         let dropped = size.0.max(1).ilog2().saturating_sub(4);
         let rounded = ByteCount(size.0 >> dropped << dropped);

@@ -58,9 +58,9 @@ impl FromStr for ByteCount {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let refusal = || format!("'{text}' is not a size, such as 64MiB or 16GB");
+        let invalid = || format!("'{text}' is not a size, such as 64MiB or 16GB");
         let digits = text.find(|c: char| !c.is_ascii_digit() && c != '.').unwrap_or(text.len());
-        let amount: f64 = text[..digits].parse().map_err(|_| refusal())?;
+        let amount: f64 = text[..digits].parse().map_err(|_| invalid())?;
         let unit: u64 = match text[digits..].trim().to_ascii_lowercase().as_str() {
             "" | "b" => 1,
             "kb" => 1_000,
@@ -71,7 +71,7 @@ impl FromStr for ByteCount {
             "m" | "mib" => 1 << 20,
             "g" | "gib" => 1 << 30,
             "t" | "tib" => 1 << 40,
-            _ => return Err(refusal()),
+            _ => return Err(invalid()),
         };
         Ok(Self((amount * unit as f64) as u64))
     }
@@ -79,12 +79,12 @@ impl FromStr for ByteCount {
 
 /// Consecutive ranges of an exchange's hash space, from `start` up to but not including `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Ranges {
+pub struct HashRanges {
     pub start: u32,
     pub end: u32,
 }
 
-impl Ranges {
+impl HashRanges {
     pub const fn one(range: u32) -> Self {
         Self { start: range, end: range + 1 }
     }
@@ -106,7 +106,7 @@ impl Ranges {
     }
 }
 
-impl fmt::Display for Ranges {
+impl fmt::Display for HashRanges {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.count() {
             1 => write!(f, "range {}", self.start),
@@ -120,7 +120,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn sizes_read_as_people_write_them() {
+    fn sizes_parse_and_display() {
         assert_eq!("64MiB".parse(), Ok(ByteCount::mib(64)));
         assert_eq!("16 GB".parse(), Ok(ByteCount(16_000_000_000)));
         assert_eq!("1.5k".parse(), Ok(ByteCount(1536)));

@@ -9,40 +9,40 @@ use serde::de::DeserializeOwned;
 use crate::ByteCount;
 
 /// Enough for any expression that the SQL planner makes, and half of the smallest thread's stack.
-const MOST_STACK_BYTES: usize = 1 << 20;
+const MAX_STACK_BYTES: usize = 1 << 20;
 /// No number, tag or length is decoded into more than this.
 const BYTES_PER_VALUE: u64 = 32;
 
 /// The error for a message that is too dense or too deep.
-pub const TOO_MUCH: postcard::Error = postcard::Error::SerializeBufferFull;
+pub const DECODE_LIMIT_EXCEEDED: postcard::Error = postcard::Error::SerializeBufferFull;
 
 /// Decodes a message, unless it could take more than about `memory` besides its own strings.
 pub fn decode_untrusted<T: DeserializeOwned>(bytes: &[u8], memory: ByteCount) -> postcard::Result<T> {
-    let input = Counted { bytes: Slice::new(bytes), values_left: memory.0 / BYTES_PER_VALUE, base: stack() };
+    let input = LimitedInput { bytes: Slice::new(bytes), values_left: memory.0 / BYTES_PER_VALUE, base: stack_pointer() };
     T::deserialize(&mut postcard::Deserializer::from_flavor(input))
 }
 
-struct Counted<'a> {
+struct LimitedInput<'a> {
     bytes: Slice<'a>,
     values_left: u64,
     base: usize,
 }
 
 #[inline(always)]
-fn stack() -> usize {
+fn stack_pointer() -> usize {
     let here = 0u8;
     (&raw const here).addr()
 }
 
-impl<'a> Flavor<'a> for Counted<'a> {
+impl<'a> Flavor<'a> for LimitedInput<'a> {
     type Remainder = ();
     type Source = &'a [u8];
 
     fn pop(&mut self) -> postcard::Result<u8> {
         let byte = self.bytes.pop()?;
         // Only a number's last byte has its top bit clear.
-        self.values_left = self.values_left.checked_sub(u64::from(byte < 0x80)).ok_or(TOO_MUCH)?;
-        if stack().abs_diff(self.base) > MOST_STACK_BYTES { Err(TOO_MUCH) } else { Ok(byte) }
+        self.values_left = self.values_left.checked_sub(u64::from(byte < 0x80)).ok_or(DECODE_LIMIT_EXCEEDED)?;
+        if stack_pointer().abs_diff(self.base) > MAX_STACK_BYTES { Err(DECODE_LIMIT_EXCEEDED) } else { Ok(byte) }
     }
 
     fn size_hint(&self) -> Option<usize> {

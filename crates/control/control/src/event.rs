@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_consensus::{Roster, Write};
 use tidewater_types::{
-    AttemptId, ByteCount, FileId, JobId, JobPlan, Load, Probe, RunMove, Sealed, StoredFile, Task, TaskError,
+    AttemptId, ByteCount, FileId, JobId, JobPlan, WorkerLoad, ResourceProbe, RunRedirect, TaskOutput, StoredFile, TaskDescription, TaskError,
     WorkerId,
 };
 
@@ -36,7 +36,7 @@ pub enum Event {
     AttemptEnded {
         job: JobId,
         attempt: AttemptId,
-        result: Result<Sealed, TaskError>,
+        result: Result<TaskOutput, TaskError>,
     },
     /// A file is fsynced on this disk: found at the start, written, sent or fetched. `owner` is the job
     /// or upload that made it.
@@ -52,7 +52,7 @@ pub enum Event {
     FetchEnded(FileId),
     Vitals(Vitals),
     /// The measurements of the window that has just ended.
-    Load(Load),
+    Load(WorkerLoad),
     /// Owed once for each [`Action::Probe`], in the unit of its measure's throughput.
     Probed {
         rate: u64,
@@ -90,7 +90,7 @@ pub enum Action {
         plan: Arc<JobPlan>,
         /// The size of all the plans that this worker holds, for which the attempt must leave room.
         plans: ByteCount,
-        task: Task,
+        task: TaskDescription,
     },
     /// Keep this for the next process in place of the last note, without fsync. It comes before the
     /// [`Action::Start`] of what it lists.
@@ -103,7 +103,7 @@ pub enum Action {
     Redirect {
         job: JobId,
         attempt: AttemptId,
-        moves: Arc<[RunMove]>,
+        moves: Arc<[RunRedirect]>,
     },
     DropRun {
         job: JobId,
@@ -114,7 +114,7 @@ pub enum Action {
     /// Copy a file to this disk from its `holders`, in place of any corrupt copy. One at a time.
     Fetch(StoredFile),
     /// Saturate a resource for a moment, and give [`Event::Probed`].
-    Probe(Probe),
+    Probe(ResourceProbe),
     /// Delete these stored files, and give [`Event::FileGone`] for each.
     DeleteFiles(Vec<FileId>),
     /// Where the input files of this worker's jobs now are, for all that have moved since their job was

@@ -35,7 +35,7 @@ impl Begun {
     /// out beyond its input and its tasks was redone.
     pub fn complete(self, report: &mut JobReport) {
         let redone = &mut report.redone;
-        redone.backup_attempts = redone.backup_attempts.max(self.speculative_attempts);
+        redone.speculative_attempts = redone.speculative_attempts.max(self.speculative_attempts);
         if report.coverage.is_some() {
             let tasks: u64 = report.stages.iter().map(|stage| u64::from(stage.tasks)).sum();
             let read_again = ByteCount(self.input_bytes.0.saturating_sub(report.input.bytes.0));
@@ -86,7 +86,7 @@ impl Timeline {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_types::{Receipt, StageReport};
+    use tidewater_types::{CoverageReport, StageReport};
 
     use super::*;
 
@@ -97,7 +97,7 @@ mod tests {
         let mut report = JobReport {
             timed_from_s: 8.0,
             stages: vec![stage(0.0, 0.0), stage(0.5, 2.0), stage(2.0, 3.0)],
-            coverage: Some(Receipt::default()),
+            coverage: Some(CoverageReport::default()),
             ..JobReport::default()
         };
         let mut of_worker = Timeline::default();

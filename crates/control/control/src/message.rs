@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{
-    AttemptId, ByteCount, FileId, JobId, Load, Probe, RunMove, Sealed, Slowness, Speeds, Task, TaskError,
+    AttemptId, ByteCount, FileId, JobId, WorkerLoad, ResourceProbe, RunRedirect, TaskOutput, Slowdown, IoLimits, TaskDescription, TaskError,
     WorkerId,
 };
 
@@ -104,10 +104,10 @@ pub(crate) struct Report {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct HealthReport {
-    pub load: Option<Load>,
+    pub load: Option<WorkerLoad>,
     pub probed_rate: Option<u64>,
     /// The latest [`Order::Slow`], from whichever leader.
-    pub slowness: Option<Slowness>,
+    pub slowness: Option<Slowdown>,
 }
 
 /// When a worker that has been asked to stop wants to be let go.
@@ -128,13 +128,13 @@ pub(crate) enum Order {
     },
     /// The worker's catalog may not have reached `accepted` yet.
     Run {
-        task: Arc<Task>,
+        task: Arc<TaskDescription>,
         accepted: Version,
         /// Workers keep this for the next leader.
         begun: Begun,
     },
     Cancel(JobId, AttemptId),
-    Redirect(JobId, AttemptId, Arc<[RunMove]>),
+    Redirect(JobId, AttemptId, Arc<[RunRedirect]>),
     Drop(JobId, AttemptId),
     RollCall(u64),
     /// Answers [`News::AskVersion`]: nothing later than `version` was committed when it was asked.
@@ -143,8 +143,8 @@ pub(crate) enum Order {
         version: Version,
     },
     /// The worker has been found slow, or with None, is no longer so.
-    Slow(Option<Slowness>),
-    Probe(Probe),
+    Slow(Option<Slowdown>),
+    Probe(ResourceProbe),
 }
 
 impl Order {
@@ -161,7 +161,7 @@ pub(crate) enum News {
     Holds {
         job: JobId,
         accepted: Version,
-        sealed: Arc<Sealed>,
+        sealed: Arc<TaskOutput>,
     },
     /// It follows the job's [`News::Holds`]. `begun` is from the job's latest [`Order::Run`].
     History {
@@ -177,7 +177,7 @@ pub(crate) enum News {
     Ended {
         job: JobId,
         attempt: AttemptId,
-        result: Result<Arc<Sealed>, TaskError>,
+        result: Result<Arc<TaskOutput>, TaskError>,
     },
     /// Answers [`Order::RollCall`].
     Present(u64),
@@ -204,5 +204,5 @@ pub struct Vitals {
     pub disk_size: ByteCount,
     pub rss: ByteCount,
     pub peak_rss: ByteCount,
-    pub speeds: Speeds,
+    pub speeds: IoLimits,
 }

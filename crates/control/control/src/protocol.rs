@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::{
-    ByteCount, Failure, JobId, JobLabel, JobPlan, JobReport, JobState, Manifest, Member, MemoryPlan,
-    QuorumRisk, Slowness, Speeds, WorkerId,
+    ByteCount, Failure, JobId, JobMetadata, JobPlan, JobReport, JobState, TableManifest, Member, WorkerBudget,
+    QuorumRisk, Slowdown, IoLimits, WorkerId,
 };
 
 pub use crate::fingerprint::{Fingerprint, InputState};
@@ -22,7 +22,7 @@ pub const LEASE: Duration = Duration::from_secs(15);
 pub const WATCH_WAIT: Duration = Duration::from_millis(200);
 
 /// No request or reply is larger than this when encoded.
-pub const MOST_MESSAGE_BYTES: usize = MemoryPlan::CLIENT_FRAMES.0 as usize;
+pub const MOST_MESSAGE_BYTES: usize = WorkerBudget::CLIENT_FRAMES.0 as usize;
 
 /// A position in the replicated log. It names the version of a table that was published there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,7 +66,7 @@ pub enum Request {
     /// `first_file` on. Store no file under `id` before the first such reply.
     Upload(Upload),
     /// Makes an upload's files a table. Gives [`Reply::Done`].
-    Publish { id: JobId, name: String, manifest: Manifest },
+    Publish { id: JobId, name: String, manifest: TableManifest },
     /// Gives up an upload early. Gives [`Reply::Done`].
     Abandon(JobId),
     /// Moves a worker's copies away, lets its tasks end, and then removes it. Gives [`Reply::Done`]
@@ -106,7 +106,7 @@ pub enum Reply {
     /// Each file's holders are listed with those that are up first.
     Opened {
         version: Version,
-        manifest: Manifest,
+        manifest: TableManifest,
     },
     Copysets(Vec<Vec<WorkerId>>),
     SaveConfirmed(Option<QuorumRisk>),
@@ -125,7 +125,7 @@ pub struct Submission {
     /// To read all of it, list no files in the plan: every worker knows them, and the log is spared.
     pub reads: Option<Version>,
     pub plan: JobPlan,
-    pub label: JobLabel,
+    pub label: JobMetadata,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,7 +160,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn quorum_risk(&self) -> Option<QuorumRisk> {
-        QuorumRisk::of(self.workers.iter().map(|worker| &worker.member))
+        QuorumRisk::find(self.workers.iter().map(|worker| &worker.member))
     }
 }
 
@@ -174,13 +174,13 @@ pub struct WorkerStatus {
     pub rss: ByteCount,
     /// Of the file system that holds its data folder.
     pub disk_size: ByteCount,
-    pub speeds: Speeds,
+    pub speeds: IoLimits,
     /// Attempts that it is running, or has waiting.
     pub attempts: u32,
     /// It has fallen silent, and jobs have begun to do without it.
     pub suspected: bool,
     /// It has been found slow, and gets no tasks.
-    pub slowness: Option<Slowness>,
+    pub slowness: Option<Slowdown>,
     /// A job does without it although it is alive, or did so lately.
     pub exclusion: Option<Exclusion>,
     /// How long ago this leader declared it dead.
@@ -215,7 +215,7 @@ pub struct JobSummary {
     pub sql: String,
     /// The table that it saves.
     pub table: Option<String>,
-    pub label: JobLabel,
+    pub label: JobMetadata,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

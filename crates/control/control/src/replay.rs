@@ -1,7 +1,7 @@
 //! The catalog that a worker's saved log describes, for recovery when no cluster is running.
 
 use tidewater_consensus::{Event, Saved};
-use tidewater_types::{JobId, Manifest};
+use tidewater_types::{JobId, TableManifest};
 
 use crate::catalog::Catalog;
 use crate::decode_from_log;
@@ -26,7 +26,7 @@ impl ReplayedCatalog {
     }
 
     /// The current version of each named table, in the order of the names.
-    pub fn tables(&self) -> impl Iterator<Item = (&str, Version, Manifest)> {
+    pub fn tables(&self) -> impl Iterator<Item = (&str, Version, TableManifest)> {
         let tables = &self.0.tables;
         tables.names().map(|(name, version)| {
             (name, version, tables.get(version).expect("a named version is never forgotten").manifest())

@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_types::{AttemptId, Coverage, Ranges, Sealed};
+use tidewater_types::{AttemptId, Coverage, HashRanges, TaskOutput};
 
 use crate::execution::Execution;
 use crate::graph::{TaskGraph, TaskId, TaskState};
@@ -23,7 +23,7 @@ pub struct Adoption {
 
 #[derive(Debug, PartialEq, Eq)]
 struct Candidate {
-    ranges: Ranges,
+    ranges: HashRanges,
     holder: WorkerIdx,
     attempt: AttemptId,
     run_bytes: u64,
@@ -40,7 +40,7 @@ pub enum AdoptionDecision {
 }
 
 impl Adoption {
-    pub fn consider(&mut self, execution: &Execution, holder: WorkerIdx, sealed: &Sealed) -> AdoptionDecision {
+    pub fn consider(&mut self, execution: &Execution, holder: WorkerIdx, sealed: &TaskOutput) -> AdoptionDecision {
         let graph = &execution.graph;
         if sealed.fragment.is_some() {
             return consider_fragment(graph, holder, sealed);
@@ -61,7 +61,7 @@ impl Adoption {
             let run = Candidate { ranges, holder, attempt: sealed.attempt, run_bytes };
             let runs = self
                 .candidates
-                .entry((stage, ranges.start / merge.ranges_per_batch(), sealed.covers.clone()))
+                .entry((stage, ranges.start / merge.ranges_per_batch(), sealed.coverage.clone()))
                 .or_default();
             if runs.contains(&run) {
                 return AdoptionDecision::Ignore;
@@ -77,7 +77,7 @@ impl Adoption {
     }
 
     /// The ranges and the holder of each of a stage's candidates.
-    pub fn merged_runs(&self, stage: usize) -> impl Iterator<Item = (Ranges, WorkerIdx)> + '_ {
+    pub fn merged_runs(&self, stage: usize) -> impl Iterator<Item = (HashRanges, WorkerIdx)> + '_ {
         let runs = self.candidates.iter().filter(move |(key, _)| key.0 == stage).flat_map(|(_, runs)| runs);
         runs.map(|run| (run.ranges, run.holder))
     }
@@ -99,7 +99,7 @@ impl Adoption {
 }
 
 /// A fragment's report is only ever a repeat, or else too late.
-fn consider_fragment(graph: &TaskGraph, holder: WorkerIdx, sealed: &Sealed) -> AdoptionDecision {
+fn consider_fragment(graph: &TaskGraph, holder: WorkerIdx, sealed: &TaskOutput) -> AdoptionDecision {
     let mut fragments = graph.split_tasks().flat_map(|task| graph.fragments(task));
     let is_known = fragments.any(|fragment| graph.accepted(fragment) == Some((holder, sealed.attempt)));
     if is_known || !sealed.files.is_empty() { AdoptionDecision::Ignore } else { AdoptionDecision::Drop }
@@ -138,18 +138,18 @@ fn keep_batch(execution: &mut Execution, stage: usize, part: u32, covers: &Cover
 }
 
 /// The task whose output this is, if it matches one exactly.
-fn identify(graph: &TaskGraph, sealed: &Sealed) -> Option<TaskId> {
+fn identify(graph: &TaskGraph, sealed: &TaskOutput) -> Option<TaskId> {
     let number = usize::from(sealed.stage.0);
     let stage = graph.stages().get(number)?;
     let part = stage.part_with_ranges(sealed.ranges)?;
-    let piece = sealed.covers.iter().next().filter(|&piece| piece < stage.pieces)?;
+    let piece = sealed.coverage.iter().next().filter(|&piece| piece < stage.pieces)?;
     let task = match stage.is_map() {
         true => TaskId::whole(number, piece),
         false if stage.is_merge() => task_with_piece(graph, number, part, piece)?,
         false => TaskId::whole(number, part),
     };
     let is_fixed = !stage.is_merge() || stage.batch_of(task.index).is_some_and(|batch| batch.closed);
-    (is_fixed && graph.covers(task) == sealed.covers).then_some(task)
+    (is_fixed && graph.covers(task) == sealed.coverage).then_some(task)
 }
 
 /// The task of a stage whose run holds one part of a piece, if the piece has been batched that far.

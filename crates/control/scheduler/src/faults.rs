@@ -29,7 +29,7 @@ impl JobScheduler {
                 if failure.kind != FailureKind::Internal
                     && self.execution.workers.has_less_memory_than_most(index) =>
             {
-                TaskError::Unfit(failure)
+                TaskError::UnsuitableWorker(failure)
             }
             error => error,
         };
@@ -116,7 +116,7 @@ impl JobScheduler {
         let message = error.to_string();
         match error {
             TaskError::Fatal(failure) => self.fail(failure),
-            TaskError::Unfit(failure) => {
+            TaskError::UnsuitableWorker(failure) => {
                 self.handle_unfit_worker(task, worker, failure, now);
                 // Tasks may be long, so a worker that can run none does not wait for one of them to succeed.
                 if self.has_timed_a_task(task.stage)
@@ -126,12 +126,12 @@ impl JobScheduler {
                 }
             }
             TaskError::Cancelled => self.execution.requeue_if_stopped(task, now),
-            TaskError::Oversize { bytes_by_holder, received }
+            TaskError::InputTooLarge { bytes_by_holder, received }
                 if splitting::max_input_bytes(&self.execution, task).is_some() =>
             {
                 self.split_oversize_task(task, worker, &bytes_by_holder, received, now)
             }
-            TaskError::Crashed(_) | TaskError::Local(_) | TaskError::Oversize { .. } => {
+            TaskError::Crashed(_) | TaskError::Local(_) | TaskError::InputTooLarge { .. } => {
                 self.execution.workers[worker].back_off(now);
                 self.retries.record_local_error(worker, &message, now);
                 self.retry(task, worker, FailureCause::Other, &message, now);
@@ -159,7 +159,7 @@ impl JobScheduler {
                     error: message,
                 });
             }
-            TaskError::FileUnreadable { .. } | TaskError::Outage(_) => {
+            TaskError::FileUnreadable { .. } | TaskError::ObjectStoreOutage(_) => {
                 self.execution.workers[worker].back_off(now);
                 let expected = speculation::expected_time(&self.job, &self.execution.graph, task);
                 let has_waited = now >= started + expected + LONG_WAIT_FOR_INPUT;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{ByteCount, JobId, JobPlan, Splits};
+use tidewater_types::{ByteCount, JobId, JobPlan, InputSplits};
 
 use crate::graph::{TaskGraph, TaskId};
 
@@ -15,7 +15,7 @@ const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 pub struct JobInfo {
     pub id: JobId,
     pub plan: Arc<JobPlan>,
-    pub splits: Splits,
+    pub splits: InputSplits,
     pub input_size: ByteCount,
     pub created: Duration,
     pub timeout: Duration,
@@ -27,7 +27,7 @@ impl JobInfo {
         let bytes_per_worker = input_size.0 / workers.max(1) as u64;
         let work = bytes_per_worker.saturating_mul(plan.grouping_sets.max(1).into());
         let timeout = MIN_JOB_TIMEOUT + time_for(work, MIN_BYTES_PER_SECOND);
-        Self { id, splits: Splits::of(&plan.input), plan, input_size, created: now, timeout }
+        Self { id, splits: InputSplits::new(&plan.input), plan, input_size, created: now, timeout }
     }
 
     pub fn split_bytes(&self, split: u32) -> u64 {

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_types::{FileId, InputFile, Location, WorkerId};
+use tidewater_types::{FileId, InputFile, FileLocation, WorkerId};
 
 use crate::adoption::Adoption;
 use crate::containers::{TaskQueue, splitmix64};
@@ -125,8 +125,8 @@ impl GroupLayout {
         if self.spans.is_empty() {
             let starts = (0..).zip(job.splits.starts(&job.plan.input));
             let stored = starts.filter_map(|(span, (_, file))| match file?.location {
-                Location::Stored { id, .. } => Some((id, span)),
-                Location::Path { .. } | Location::Object { .. } => None,
+                FileLocation::Stored { id, .. } => Some((id, span)),
+                FileLocation::Path { .. } | FileLocation::Object { .. } => None,
             });
             self.spans = stored.collect();
             self.spans.sort_unstable();

@@ -57,8 +57,8 @@ use std::time::Duration;
 
 pub use placement::ReplicaPlacement;
 use tidewater_types::{
-    AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobPlan, JobReport, Manifest, Member,
-    MemoryPlan, Receipt, RedoneReport, RunMove, Sealed, StageId, Task, TaskError, TaskKey, TaskStats,
+    AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobPlan, JobReport, TableManifest, Member,
+    WorkerBudget, CoverageReport, RedoneReport, RunRedirect, TaskOutput, StageId, TaskDescription, TaskError, TaskKey, TaskStats,
     WorkerId,
 };
 
@@ -87,7 +87,7 @@ pub enum SchedulerAction {
     Cancel(WorkerId, AttemptId),
     /// Tell this attempt where its lost input now is. An empty list comes first, when the input is lost, and
     /// tells it to wait for that.
-    Redirect(WorkerId, AttemptId, Arc<[RunMove]>),
+    Redirect(WorkerId, AttemptId, Arc<[RunRedirect]>),
     /// Delete this attempt's run, and forget that it was sealed. Never given for files of the result.
 DropRun(WorkerId, AttemptId),
 }
@@ -95,8 +95,8 @@ DropRun(WorkerId, AttemptId),
 /// A job whose coverage adds up, ready to commit.
 #[derive(Clone, Debug, PartialEq)]
 pub struct CompletedJob {
-    pub manifest: Manifest,
-    pub receipt: Receipt,
+    pub manifest: TableManifest,
+    pub receipt: CoverageReport,
 }
 
 /// A schedule *starts* at the first call of [`JobScheduler::next_task`] or [`JobScheduler::tick`]. Until then it
@@ -132,7 +132,7 @@ impl JobScheduler {
         // Any member may become the leader, and must then have room for the tasks.
         let cap = members.iter().map(|member| member.memory).min().unwrap_or_default();
         let (stages, outcome) =
-            match StageState::from_plan(&job.plan, job.splits.count(), cap.max(MemoryPlan::SMALLEST_CAP)) {
+            match StageState::from_plan(&job.plan, job.splits.count(), cap.max(WorkerBudget::MIN_CAP)) {
                 Ok(stages) => (stages, None),
                 Err(failure) => (Vec::new(), Some(Err(failure))),
             };
@@ -163,7 +163,7 @@ impl JobScheduler {
 
     /// Keeps output that was sealed under an earlier leader, if it matches a task. Merged runs that are
     /// reported after the start seldom do.
-    pub fn adopt(&mut self, worker: WorkerId, sealed: Sealed, now: Duration) {
+    pub fn adopt(&mut self, worker: WorkerId, sealed: TaskOutput, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
         match self.adoption.consider(&self.execution, worker, &sealed) {
             AdoptionDecision::Ignore => {}
@@ -178,7 +178,7 @@ impl JobScheduler {
     /// A task for a worker. `is_queued` says that its slots are all busy, so that the task would wait.
     ///
     /// After a refusal, ask again when one of the worker's attempts ends, or on [`SchedulerAction::Wake`].
-    pub fn next_task(&mut self, worker: WorkerId, is_queued: bool, now: Duration) -> Option<Task> {
+    pub fn next_task(&mut self, worker: WorkerId, is_queued: bool, now: Duration) -> Option<TaskDescription> {
         self.start(now);
         let index = self.find_if_running(worker)?;
         let can_take_task = self.execution.workers[index].can_take_task(now);
@@ -198,7 +198,7 @@ impl JobScheduler {
     }
 
     /// Repeats, and reports of attempts that were cancelled or belong to other terms, are safe.
-    pub fn attempt_succeeded(&mut self, worker: WorkerId, sealed: Sealed, now: Duration) {
+    pub fn attempt_succeeded(&mut self, worker: WorkerId, sealed: TaskOutput, now: Duration) {
         let Some(index) = self.find_if_running(worker) else { return };
         match self.execution.task_of(index, sealed.attempt) {
             Some(task) => self.complete_attempt(task, index, sealed, now),
@@ -388,7 +388,7 @@ impl JobScheduler {
         }
     }
 
-    fn start_attempt(&mut self, task: TaskId, worker: WorkerIdx, is_queued: bool, now: Duration) -> Task {
+    fn start_attempt(&mut self, task: TaskId, worker: WorkerIdx, is_queued: bool, now: Duration) -> TaskDescription {
         let execution = &mut self.execution;
         let mut copies = Vec::new();
         if execution.graph.writes_result(task) {
@@ -400,34 +400,34 @@ impl JobScheduler {
         let inputs = execution.inputs_of(task);
         self.metrics.connections.add(worker, &inputs.holders);
         self.metrics.count_start(&self.job, &mut execution.graph, task, now);
-        Task {
+        TaskDescription {
             job: self.job.id,
             attempt: execution.start_attempt(task, worker, copies.clone(), is_queued, now),
             stage: StageId(task.stage as u8),
             ranges: execution.graph[task.stage].ranges_of(task.index),
             fragment: execution.graph.describe_fragment(task),
-            covers: inputs.covers.clone(),
+            coverage: inputs.covers.clone(),
             sources: inputs.sources_for(worker),
             input_bytes: ByteCount(execution.graph.input_bytes(task)),
             max_input_bytes: splitting::max_input_bytes(execution, task),
-            copies,
+            replica_targets: copies,
         }
     }
 
     /// Takes the output of a running attempt. It fails the job unless it is exactly what was asked for.
-    fn complete_attempt(&mut self, task: TaskId, worker: WorkerIdx, sealed: Sealed, now: Duration) {
+    fn complete_attempt(&mut self, task: TaskId, worker: WorkerIdx, sealed: TaskOutput, now: Duration) {
         let execution = &mut self.execution;
         let attempt = execution.end_attempt(task, worker, now);
         let ranges = execution.graph[task.stage].ranges_of(task.index);
         let covers = execution.covers(task);
         let is_same_task = usize::from(sealed.stage.0) == task.stage
             && sealed.fragment == execution.graph.describe_fragment(task);
-        if !is_same_task || sealed.ranges != ranges || sealed.covers != covers {
+        if !is_same_task || sealed.ranges != ranges || sealed.coverage != covers {
             let message = format!(
                 "{} on {} was to cover {covers} in {ranges}, but covers {} in {}",
                 self.job.describe(&execution.graph, task),
                 execution.workers[worker].id,
-                sealed.covers,
+                sealed.coverage,
                 sealed.ranges
             );
             return self.fail(Failure::internal(message));
@@ -476,7 +476,7 @@ impl JobScheduler {
     }
 
     /// Makes sealed output count, unless it is part of the result and has already lost too many replicas.
-    fn accept(&mut self, task: TaskId, worker: WorkerIdx, sealed: Sealed, now: Duration) {
+    fn accept(&mut self, task: TaskId, worker: WorkerIdx, sealed: TaskOutput, now: Duration) {
         let execution = &mut self.execution;
         let Some(age) = execution.graph.age_of(sealed.attempt) else { return };
         if execution.graph.writes_result(task) && !self.result.add(&execution.workers, task, sealed.files) {
@@ -504,7 +504,7 @@ impl JobScheduler {
 
     fn finish_if_complete(&mut self) {
         let Some(receipt) = self.metrics.receipt(&self.job, &self.execution.graph) else { return };
-        let manifest = || Manifest {
+        let manifest = || TableManifest {
             schema: self.job.plan.result_schema.clone(),
             files: self.result.iter().cloned().collect(),
         };

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_types::{
-    self as model, ByteCount, ExchangeReceipt, Failure, Hottest, Input, InputReport, JobReport, OutputReport,
-    PrunedReport, Receipt, RedoneReport, ShuffleReport, StageReport, TaskReport, TaskStats, WorkerReport,
+    self as model, ByteCount, ExchangeCoverageReport, Failure, HotKeyTracker, JobInput, InputReport, JobReport, OutputReport,
+    PrunedReport, CoverageReport, RedoneReport, ShuffleReport, StageReport, TaskReport, TaskStats, WorkerReport,
 };
 
 use crate::connections::ConnectionSet;
@@ -49,7 +49,7 @@ pub struct JobMetrics {
     grouped_rows: u64,
     input_rows: u64,
     pruned: PrunedReport,
-    hottest: Hottest,
+    hottest: HotKeyTracker,
     input_bytes_started: ByteCount,
     redone: RedoneReport,
     /// How many transfers there were of each size.
@@ -109,8 +109,8 @@ impl StageState {
 }
 
 impl JobMetrics {
-    pub fn new(input: &Input) -> Self {
-        let folders = &input.folders;
+    pub fn new(input: &JobInput) -> Self {
+        let folders = &input.partition_columns;
         let pruned =
             PrunedReport { files: folders.pruned_files, file_bytes: folders.pruned_bytes, row_groups: 0 };
         Self { pruned, ..Self::default() }
@@ -125,7 +125,7 @@ impl JobMetrics {
     }
 
     pub fn speculative_attempts(&self) -> u64 {
-        self.redone.backup_attempts
+        self.redone.speculative_attempts
     }
 
     /// Call this before the attempt changes its task's state.
@@ -143,7 +143,7 @@ impl JobMetrics {
             graph[task.stage].metrics.redone += u32::from(!is_speculative);
             self.redone.input_bytes += bytes;
             self.redone.tasks += u64::from(!is_speculative);
-            self.redone.backup_attempts += u64::from(is_speculative);
+            self.redone.speculative_attempts += u64::from(is_speculative);
         }
     }
 
@@ -167,7 +167,7 @@ impl JobMetrics {
             self.pruned.row_groups = self.pruned.row_groups.saturating_add(stats.pruned_row_groups);
             self.kept_rows = self.kept_rows.saturating_add(stats.kept_rows);
             self.grouped_rows = self.grouped_rows.saturating_add(stats.grouped_rows);
-            self.hottest.add(&stats.hottest);
+            self.hottest.merge(&stats.hot_keys);
         }
     }
 
@@ -220,21 +220,21 @@ impl JobMetrics {
     ///
     /// Every accepted reduce task has been checked to cover each piece once. What is left to check is that
     /// every range has such a task, and that the rows add up.
-    pub fn receipt(&self, job: &JobInfo, graph: &TaskGraph) -> Option<Result<Receipt, Failure>> {
+    pub fn receipt(&self, job: &JobInfo, graph: &TaskGraph) -> Option<Result<CoverageReport, Failure>> {
         let last = graph.stages().last()?;
         let mut fixed = graph.stages().iter().filter(|stage| !stage.is_merge());
         if last.done < last.ranges || fixed.any(|stage| stage.metrics.accepted < stage.tasks().end) {
             return None;
         }
         let exchanges = graph.stages().iter().filter_map(|stage| match stage.kind {
-            model::Stage::Reduce { exchange } => Some(ExchangeReceipt {
+            model::StageKind::Reduce { exchange } => Some(ExchangeCoverageReport {
                 name: job.plan.exchanges[exchange].name.clone(),
                 ranges: stage.metrics.accepted,
                 pieces: stage.pieces,
             }),
             _ => None,
         });
-        Some(Receipt::check(&job.plan, exchanges.collect(), self.kept_rows, self.grouped_rows))
+        Some(CoverageReport::check(&job.plan, exchanges.collect(), self.kept_rows, self.grouped_rows))
     }
 
     /// A suspected worker counts as lost only if the job has ended without it.
@@ -250,7 +250,7 @@ impl JobMetrics {
         job: &JobInfo,
         execution: &Execution,
         result: &ResultFiles,
-        receipt: Option<&Receipt>,
+        receipt: Option<&CoverageReport>,
     ) -> JobReport {
         let members = execution.workers.iter().filter(|worker| worker.failure_domain.is_some());
         let workers = members.map(|worker| WorkerReport {
@@ -275,11 +275,11 @@ impl JobMetrics {
             workers: workers.collect(),
             hot_keys: match receipt {
                 Some(_) => self.hottest.report(self.kept_rows, true),
-                None => plan.expected.hottest.report(plan.expected.rows, false),
+                None => plan.estimates.hot_keys.report(plan.estimates.rows, false),
             },
             coverage: receipt.cloned(),
-            plan: plan.expected.explanation.clone(),
-            sql: plan.sql[..plan.sql.floor_char_boundary(JobReport::MOST_SQL_BYTES)].into(),
+            plan: plan.estimates.explanation.clone(),
+            sql: plan.sql[..plan.sql.floor_char_boundary(JobReport::MAX_SQL_BYTES)].into(),
             ..JobReport::default()
         }
     }
@@ -296,7 +296,7 @@ impl JobMetrics {
         ShuffleReport {
             levels: first.map_or(0, |exchange| exchange.levels()),
             fan_in: first
-                .filter(|exchange| !exchange.merges_on_reducers)
+                .filter(|exchange| !exchange.is_reduce_side_merge)
                 .and_then(|exchange| exchange.merges.first())
                 .map_or_else(all_workers, |level| level.fan_in),
             bytes: execution.graph.stages().iter().map(|stage| stage.metrics.received).sum(),

@@ -40,7 +40,7 @@ struct CopysetMember {
 
 impl ReplicaPlacement {
     pub fn new<'a>(members: impl IntoIterator<Item = &'a Member>) -> Self {
-        Self::from_failure_domains(members.into_iter().map(|member| (member.id, member.label.as_str())).collect())
+        Self::from_failure_domains(members.into_iter().map(|member| (member.id, member.failure_domain.as_str())).collect())
     }
 
     pub(crate) fn from_failure_domains(domain_names: BTreeMap<WorkerId, &str>) -> Self {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_types::{Destination, Failure, FailureKind, StoredFile, WorkerId};
+use tidewater_types::{OutputDestination, Failure, FailureKind, StoredFile, WorkerId};
 
 use crate::ReplicaPlacement;
 use crate::graph::TaskId;
@@ -26,10 +26,10 @@ pub struct ResultFiles {
 
 impl ResultFiles {
     /// A table is never confirmed with one replica, whatever the plan says.
-    pub fn new(destination: &Destination) -> Self {
+    pub fn new(destination: &OutputDestination) -> Self {
         Self {
             files: BTreeMap::new(),
-            replicas_wanted: usize::from(destination.copies)
+            replicas_wanted: usize::from(destination.replicas)
                 .max(1 + usize::from(destination.table.is_some())),
             placement: None,
             has_two_domains: false,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_types::{Slowness, WorkerId};
+use tidewater_types::{Slowdown, WorkerId};
 
 use crate::execution::Execution;
 use crate::graph::{TaskId, TaskState};
@@ -27,12 +27,12 @@ pub struct SlowWorkers(BTreeMap<WorkerIdx, Duration>);
 
 impl JobScheduler {
     /// Gives all the workers that are slow now. Call it before the schedule starts, and with every tick.
-    pub fn set_slow_workers(&mut self, slow: &[(WorkerId, Slowness)], now: Duration) {
+    pub fn set_slow_workers(&mut self, slow: &[(WorkerId, Slowdown)], now: Duration) {
         if self.outcome.is_some() || (slow.is_empty() && self.slow.0.is_empty()) {
             return;
         }
         let workers = &self.execution.workers;
-        let mut slow: BTreeMap<WorkerIdx, Slowness> =
+        let mut slow: BTreeMap<WorkerIdx, Slowdown> =
             slow.iter().filter_map(|&(id, slowness)| Some((workers.find(id)?, slowness))).collect();
         slow.retain(|&worker, _| workers[worker].state.serves_runs());
         let is_healthy = |worker: &WorkerIdx| {

@@ -76,8 +76,8 @@ impl JobScheduler {
     pub(crate) fn add_member(&mut self, member: &Member, now: Duration) {
         let Some(index) = self.execution.workers.find_or_add(member.id, now) else { return };
         let worker = &mut self.execution.workers[index];
-        if worker.failure_domain.as_ref() != Some(&member.label) {
-            worker.failure_domain = Some(member.label.clone());
+        if worker.failure_domain.as_ref() != Some(&member.failure_domain) {
+            worker.failure_domain = Some(member.failure_domain.clone());
             self.result.failure_domains_changed();
         }
         worker.memory = member.memory;

@@ -3,7 +3,7 @@
 use std::fmt::{self, Write};
 
 use arrow::util::display::FormatOptions;
-use tidewater_types::Hottest;
+use tidewater_types::HotKeyTracker;
 
 use crate::{ColumnarBatch, Grouping, ValueFormatter};
 
@@ -12,13 +12,13 @@ const MAX_KEY_CHARS: usize = 80;
 
 impl Grouping {
     /// Offers complete groups. Only the few that get in are put into words.
-    pub fn offer_hot_keys(&self, set: usize, groups: &ColumnarBatch, hottest: &mut Hottest) {
+    pub fn offer_hot_keys(&self, set: usize, groups: &ColumnarBatch, hottest: &mut HotKeyTracker) {
         if self.has_key(set) {
-            let mut to_beat = hottest.rows_to_beat();
+            let mut to_beat = hottest.threshold_rows();
             for (group, &rows) in self.row_counts(set, groups).iter().enumerate() {
                 if rows as u64 > to_beat {
                     hottest.offer(rows as u64, || self.format_key(set, groups, group));
-                    to_beat = hottest.rows_to_beat();
+                    to_beat = hottest.threshold_rows();
                 }
             }
         }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewater_datasource::{PathOpener, build_input, resolve_table, sample, scan};
-use tidewater_sys::process::{Resident, configure_allocator};
-use tidewater_types::{ByteCount, Splits};
+use tidewater_sys::process::{ResidentMemory, configure_allocator};
+use tidewater_types::{ByteCount, InputSplits};
 
 fn main() -> Result<(), Box<dyn Error>> {
     configure_allocator(1, 4 << 20);
@@ -20,7 +20,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let input = build_input(&source, ByteCount::mib(64), &PathOpener)?;
     println!("pinned and cut {} files, {}, in {:.1?}", input.files.len(), input.size(), started.elapsed());
 
-    let (started, cpu_before_ns, splits, mut rows) = (Instant::now(), cpu_ns()?, Splits::of(&input), 0);
+    let (started, cpu_before_ns, splits, mut rows) = (Instant::now(), cpu_ns()?, InputSplits::new(&input), 0);
     for split in 0..splits.count() {
         let split = splits.get(&input, split);
         for batch in scan(&input, split, source.schema.clone(), memory.as_usize(), Arc::new(PathOpener)) {
@@ -29,12 +29,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let (wall, cpu) =
         (started.elapsed().as_nanos() as f64 / rows as f64, (cpu_ns()? - cpu_before_ns) / rows as f64);
-    let peak = ByteCount(Resident::of(std::process::id()).peak);
+    let peak = ByteCount(ResidentMemory::of(std::process::id()).peak);
     println!("scanned {rows} rows: {wall:.1} ns a row, {cpu:.1} of them decoding; peak {peak} resident");
 
     let started = Instant::now();
     let rows = sample(&source, &source.schema, 250_000, &PathOpener)?.estimated_rows;
-    let peak = ByteCount(Resident::of(std::process::id()).peak);
+    let peak = ByteCount(ResidentMemory::of(std::process::id()).peak);
     println!("sampled in {:.1?}, estimating {rows} rows; peak {peak} resident", started.elapsed());
     Ok(())
 }

@@ -11,7 +11,7 @@ use std::path::{self, Component, Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{Failure, InputFile, Location, TaskError};
+use tidewater_types::{Failure, InputFile, FileLocation, TaskError};
 
 use crate::open::{open_unchanged, unreadable};
 use crate::{FileOpener, ReadAt};
@@ -65,10 +65,10 @@ impl AllowedPaths {
     /// For a path, gives a handle on the file that was judged.
     fn authorize(&self, file: &InputFile) -> Result<Option<File>, TaskError> {
         match &file.location {
-            Location::Stored { .. } => Ok(None),
-            Location::Object { url, .. } if self.allows_object(url) => Ok(None),
-            Location::Object { url, .. } => Err(access_denied(url)),
-            Location::Path { path, .. } => self.resolve_and_check(path).map(Some),
+            FileLocation::Stored { .. } => Ok(None),
+            FileLocation::Object { url, .. } if self.allows_object(url) => Ok(None),
+            FileLocation::Object { url, .. } => Err(access_denied(url)),
+            FileLocation::Path { path, .. } => self.resolve_and_check(path).map(Some),
         }
     }
 
@@ -81,7 +81,7 @@ impl AllowedPaths {
             Ok((_, real, _)) if !self.allows_file(&real) => Err(access_denied(path)),
             Ok((handle, _, true)) => Ok(handle),
             // Opening a pipe would wait for ever.
-            Ok(_) => Err(TaskError::Unfit(Failure::data(format!("{path} is not a file")))),
+            Ok(_) => Err(TaskError::UnsuitableWorker(Failure::data(format!("{path} is not a file")))),
             // Whether something exists elsewhere is not given away.
             Err(error) if self.may_reveal_error(Path::new(path)) => Err(unreadable(path, &error)),
             Err(_) => Err(access_denied(path)),
@@ -146,5 +146,5 @@ fn has_no_parent_component(path: &Path) -> bool {
 
 fn access_denied(path: &str) -> TaskError {
     let message = format!("{path} may not be read: it is not under a path given to --allow-path");
-    TaskError::Unfit(Failure::data(message))
+    TaskError::UnsuitableWorker(Failure::data(message))
 }

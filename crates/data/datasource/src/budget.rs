@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_sys::{Allowance, HUGE_PAGE, Pages, Reservation, Slab};
+use tidewater_sys::{MemoryPool, HUGE_PAGE, PageBuffer, MemoryReservation, Slab};
 use tidewater_types::{ByteCount, ScanBudget};
 
 use crate::error::{Result, ScanError};
@@ -25,14 +25,14 @@ pub(crate) struct ScanMemory {
     limits: ScanBudget,
     /// The part of `all` that is never given to things that could be on disk instead.
     headroom: usize,
-    all: Allowance,
+    all: MemoryPool,
     /// The part of `all` that may go to things that could be on disk instead.
-    spillable: Allowance,
+    spillable: MemoryPool,
     /// The part of `spillable` that stashes may take. On disk they cost far less than a dictionary does,
     /// since most are read in order.
-    spillable_pages: Allowance,
+    spillable_pages: MemoryPool,
     pub spill_dir: Arc<Path>,
-    slab: Option<(Slab, Arc<Reservation>)>,
+    slab: Option<(Slab, Arc<MemoryReservation>)>,
     /// Whether a slice that is begun will be read to its end.
     pub reads_to_end: bool,
 }
@@ -47,9 +47,9 @@ impl ScanMemory {
             decode_ahead: 0,
             limits,
             headroom,
-            all: Allowance::new(limits.total - limits.batch()),
-            spillable: Allowance::new(limits.spillable()),
-            spillable_pages: Allowance::new(limits.stashed_pages()),
+            all: MemoryPool::new(limits.total - limits.batch()),
+            spillable: MemoryPool::new(limits.spillable()),
+            spillable_pages: MemoryPool::new(limits.buffered_pages()),
             spill_dir: std::env::temp_dir().into(),
             slab: None,
             reads_to_end: true,
@@ -60,8 +60,8 @@ impl ScanMemory {
     pub fn add_dictionary_memory(&mut self, bytes: usize, columns: usize) {
         self.decode_ahead = ScanBudget::decode_ahead(bytes, columns);
         let bytes = bytes - self.decode_ahead * columns;
-        self.all = Allowance::new(self.limits.total - self.batch + bytes);
-        self.spillable = Allowance::new(self.limits.spillable() + bytes);
+        self.all = MemoryPool::new(self.limits.total - self.batch + bytes);
+        self.spillable = MemoryPool::new(self.limits.spillable() + bytes);
     }
 
     /// For the client, which looks at a little of many files.
@@ -69,7 +69,7 @@ impl ScanMemory {
         Self {
             read_ahead: 1 << 20,
             reads_to_end: false,
-            spillable: Allowance::new(3 << 20),
+            spillable: MemoryPool::new(3 << 20),
             ..Self::new(32 << 20)
         }
     }
@@ -104,16 +104,16 @@ impl ScanMemory {
     }
 
     /// A buffer for reading the input into.
-    pub fn buffer(&self, bytes: usize) -> Result<(Pages, Option<Reservation>)> {
-        match self.slab.as_ref().and_then(|(slab, _)| slab.cut(bytes)) {
+    pub fn buffer(&self, bytes: usize) -> Result<(PageBuffer, Option<MemoryReservation>)> {
+        match self.slab.as_ref().and_then(|(slab, _)| slab.allocate(bytes)) {
             Some(pages) => Ok((pages, None)),
             None => {
-                Ok((Pages::new(bytes), Some(self.reserve(bytes, "a read buffer for yet another column")?)))
+                Ok((PageBuffer::new(bytes), Some(self.reserve(bytes, "a read buffer for yet another column")?)))
             }
         }
     }
 
-    pub fn reserve(&self, bytes: usize, what: &'static str) -> Result<Reservation> {
+    pub fn reserve(&self, bytes: usize, what: &'static str) -> Result<MemoryReservation> {
         self.all.try_reserve(bytes).ok_or_else(|| self.too_large(bytes, what))
     }
 
@@ -129,9 +129,9 @@ impl ScanMemory {
     }
 
     /// As [`ScanMemory::try_reserve_spillable`], but leaving room for dictionaries.
-    pub fn try_reserve_page(&self, bytes: usize) -> Option<(SpillableReservation, Reservation)> {
+    pub fn try_reserve_page(&self, bytes: usize) -> Option<(SpillableReservation, MemoryReservation)> {
         self.try_reserve_spillable(bytes).zip(self.spillable_pages.try_reserve(bytes))
     }
 }
 
-pub(crate) type SpillableReservation = [Reservation; 2];
+pub(crate) type SpillableReservation = [MemoryReservation; 2];

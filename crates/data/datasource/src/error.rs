@@ -71,7 +71,7 @@ impl ScanError {
 /// For work in the client, where there is no other attempt to leave an error to.
 pub(crate) fn into_client_failure(error: TaskError) -> Failure {
     match error {
-        TaskError::Fatal(failure) | TaskError::Unfit(failure) => failure,
+        TaskError::Fatal(failure) | TaskError::UnsuitableWorker(failure) => failure,
         other => Failure::new(FailureKind::Faults, other.to_string()),
     }
 }

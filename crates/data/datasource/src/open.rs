@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidewater_s3::{S3Object, S3Url};
 use tidewater_sys::DirectFile;
-use tidewater_types::{Failure, InputFile, Location, TaskError};
+use tidewater_types::{Failure, InputFile, FileLocation, TaskError};
 
 /// An open file, on this machine or another.
 pub trait ReadAt: Send + Sync {
@@ -38,7 +38,7 @@ pub struct PathOpener;
 
 impl FileOpener for PathOpener {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
-        if let Location::Object { url, etag } = &file.location
+        if let FileLocation::Object { url, etag } = &file.location
             && let Some(url) = S3Url::parse(url)?
         {
             return Ok(Arc::new(S3Object { url, size: file.size.0, etag: etag.to_string() }));
@@ -49,7 +49,7 @@ impl FileOpener for PathOpener {
 
 impl ReadAt for S3Object {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
-        let filled = DirectFile::place_of(&bytes);
+        let filled = DirectFile::position_in_buffer(&bytes);
         S3Object::read(self, bytes.start, &mut buffer[filled.clone()])?;
         Ok(filled)
     }
@@ -61,7 +61,7 @@ impl ReadAt for S3Object {
 
 /// Opens the file by way of `actual_path`, which need not be the path that it was pinned by.
 pub(crate) fn open_unchanged(file: &InputFile, actual_path: &Path) -> Result<Arc<dyn ReadAt>, TaskError> {
-    let Location::Path { path, modified_ns } = &file.location else {
+    let FileLocation::Path { path, modified_ns } = &file.location else {
         return Err(Failure::internal(format!("{} has no path", file.name())).into());
     };
     let failed = |error| unreadable(path, &error);
@@ -87,7 +87,7 @@ impl LocalFile {
             let now = file.file().metadata().map_err(|error| unreadable(&self.path, &error))?;
             if (now.len(), modified_ns(&now)) != (self.size, self.modified_ns) {
                 let message = format!("{} changed while the job was running", self.path);
-                return Err(TaskError::Unfit(Failure::data(message)));
+                return Err(TaskError::UnsuitableWorker(Failure::data(message)));
             }
         }
         Ok(())
@@ -115,7 +115,7 @@ pub(crate) fn modified_ns(metadata: &Metadata) -> i64 {
 pub(crate) fn unreadable(path: &str, error: &io::Error) -> TaskError {
     let message = format!("cannot read {path}: {error}");
     match error.kind() {
-        io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => TaskError::Unfit(Failure::data(
+        io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => TaskError::UnsuitableWorker(Failure::data(
             format!("{message}. Workers must be able to read the input at this path"),
         )),
         _ => TaskError::Local(message),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
-use tidewater_sys::{ALIGN, DirectFile, Pages, Reservation, align_down, align_up};
+use tidewater_sys::{ALIGN, DirectFile, PageBuffer, MemoryReservation, align_down, align_up};
 use tidewater_types::{InputFile, TaskError};
 
 use crate::budget::ScanMemory;
@@ -37,7 +37,7 @@ const HEADROOM: usize = ALIGN;
 const _: () = assert!(MAX_LOOKAHEAD <= HEADROOM);
 
 struct Block {
-    buffer: Pages,
+    buffer: PageBuffer,
     /// The bytes of `buffer` that are not yet consumed.
     unread: Range<usize>,
     /// Where in the file the first of them is.
@@ -45,7 +45,7 @@ struct Block {
 }
 
 impl Block {
-    fn read(file: &dyn ReadAt, bytes: Range<u64>, mut buffer: Pages) -> Result<Self, TaskError> {
+    fn read(file: &dyn ReadAt, bytes: Range<u64>, mut buffer: PageBuffer) -> Result<Self, TaskError> {
         let at = file.read(bytes.clone(), &mut buffer[HEADROOM..])?;
         Ok(Self { buffer, unread: HEADROOM + at.start..HEADROOM + at.end, position: bytes.start })
     }
@@ -120,7 +120,7 @@ impl OpenFile {
         budget: &ScanMemory,
     ) -> Result<RangeReader> {
         let unrequested = coalesced(ranges)?;
-        let longest = unrequested.iter().map(DirectFile::room_for).max().unwrap_or(ALIGN);
+        let longest = unrequested.iter().map(DirectFile::buffer_len_for).max().unwrap_or(ALIGN);
         let block_size = (align_down(memory as u64 / 2) as usize).clamp(2 * ALIGN, MAX_BLOCK_BYTES);
         // A round size, so that the next file's lane can reuse the buffers.
         let block_size = block_size.min(longest.next_power_of_two());
@@ -189,8 +189,8 @@ pub(crate) struct RangeReader {
     /// While set, it takes in all that is consumed.
     pub checksum: Option<crc32fast::Hasher>,
     /// The second buffer, until the first is in use.
-    second: Option<Pages>,
-    _reserved: [Option<Reservation>; 2],
+    second: Option<PageBuffer>,
+    _reserved: [Option<MemoryReservation>; 2],
 }
 
 impl RangeReader {
@@ -221,10 +221,10 @@ impl RangeReader {
         Ok(())
     }
 
-    fn request(&mut self, mut buffer: Pages) {
+    fn request(&mut self, mut buffer: PageBuffer) {
         let Some(range) = self.unrequested.front_mut() else { return };
         // Even requests, because a short last one would be consumed before the next could arrive.
-        let room = DirectFile::room_for(range);
+        let room = DirectFile::buffer_len_for(range);
         let size = align_up(room.div_ceil(room.div_ceil(self.block_size)) as u64);
         let bytes = range.start..range.end.min(align_down(range.start) + size);
         range.start = bytes.end;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::SchemaRef;
-use tidewater_types::{ByteCount, Failure, Format, InputFile, TaskError};
+use tidewater_types::{ByteCount, Failure, InputFormat, InputFile, TaskError};
 
 use crate::budget::ScanMemory;
 use crate::open::FileOpener;
@@ -140,9 +140,9 @@ fn slices_within(table: &InputTable, range: Range<u64>) -> Vec<(InputFile, Range
         let start = end;
         end += file.size.0;
         let bytes = match table.format {
-            Format::Parquet => range.start.clamp(start, end) - start..range.end.clamp(start, end) - start,
-            Format::Csv if range.contains(&start) => 0..file.size.0,
-            Format::Csv => 0..0,
+            InputFormat::Parquet => range.start.clamp(start, end) - start..range.end.clamp(start, end) - start,
+            InputFormat::Csv if range.contains(&start) => 0..file.size.0,
+            InputFormat::Csv => 0..0,
         };
         (!bytes.is_empty()).then(|| (file.clone(), bytes))
     };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use tidewater_types::{Failure, Folders, Format, Input, InputFile, Split, TaskError};
+use tidewater_types::{Failure, PartitionColumns, InputFormat, JobInput, InputFile, Split, TaskError};
 
 use crate::budget::ScanMemory;
 use crate::csv::CsvSlice;
@@ -52,9 +52,9 @@ pub enum ScanOutput<T = RecordBatch> {
 /// Batches have up to 4,096 rows, and fewer when rows are wide. Where it is cheaper, a column comes
 /// as `Dictionary(Int32, _)`, with the same values from batch to batch, or as `Decimal32` or
 /// `Decimal64`. The form can change from one batch to the next. After an error there is nothing.
-pub fn scan(input: &Input, split: Split, columns: SchemaRef, memory: usize, open: Arc<dyn FileOpener>) -> SplitScan {
+pub fn scan(input: &JobInput, split: Split, columns: SchemaRef, memory: usize, open: Arc<dyn FileOpener>) -> SplitScan {
     let slices = split.into_iter().map(|slice| (input.files.get(slice.file), slice.bytes));
-    let slices = SliceSequence::new(input.format, slices.collect(), columns, &input.folders, ScanMemory::new(memory));
+    let slices = SliceSequence::new(input.format, slices.collect(), columns, &input.partition_columns, ScanMemory::new(memory));
     SplitScan { slices, open }
 }
 
@@ -156,7 +156,7 @@ pub(crate) trait SliceReader: Send {
 
 /// Slices, read one after another.
 pub(crate) struct SliceSequence {
-    format: Format,
+    format: InputFormat,
     pending: std::vec::IntoIter<(InputFile, Range<u64>)>,
     current: Option<Box<dyn SliceReader>>,
     /// Of the file that was opened last.
@@ -180,10 +180,10 @@ pub(crate) struct SliceSequence {
 
 impl SliceSequence {
     pub fn new(
-        format: Format,
+        format: InputFormat,
         slices: Vec<(InputFile, Range<u64>)>,
         columns: SchemaRef,
-        folders: &Folders,
+        folders: &PartitionColumns,
         budget: ScanMemory,
     ) -> Self {
         Self {
@@ -194,7 +194,7 @@ impl SliceSequence {
             read_pool: ReadPool::default(),
             opened: VecDeque::new(),
             next_footer: None,
-            partition_names: folders.columns.clone(),
+            partition_names: folders.names.clone(),
             partition_values: Vec::new(),
             pruning: None,
             pruned_row_groups: 0,
@@ -242,7 +242,7 @@ impl SliceSequence {
         let fields = fields.filter(|(_, value)| value.is_none()).map(|(field, _)| field.clone());
         let in_file = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let (file, budget) = (self.open_file(file, open)?, &self.budget);
-        if self.format == Format::Csv {
+        if self.format == InputFormat::Csv {
             return Ok(Box::new(CsvSlice::open(&file, bytes, &in_file, budget)?));
         }
         let pruning = self.pruning.as_ref().map(|pruning| {
@@ -261,7 +261,7 @@ impl SliceSequence {
         /// A scan of more columns may need all of its memory for them.
         const MAX_COLUMNS: usize = 32;
         let (file, _) = self.pending.as_slice().first()?;
-        if !self.budget.reads_to_end || file.is_far() || self.logical.fields().len() > MAX_COLUMNS {
+        if !self.budget.reads_to_end || file.is_object_store() || self.logical.fields().len() > MAX_COLUMNS {
             return None;
         }
         OpenFile::new(file, open, &self.read_pool).ok()?.request_tail(&self.budget).ok()
@@ -272,7 +272,7 @@ impl SliceSequence {
             return pending.wait();
         }
         let read_pool = &self.read_pool;
-        if self.opened.is_empty() && file.is_far() {
+        if self.opened.is_empty() && file.is_object_store() {
             let next = self.pending.as_slice().iter().map(|(file, _)| file);
             let with_tail = |file| -> Result<OpenFile> {
                 let mut opened = OpenFile::new(file, open, read_pool)?;

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::ops::Range;
 
-use tidewater_sys::{Reservation, ScratchFile};
+use tidewater_sys::{MemoryReservation, ScratchFile};
 use tidewater_types::TaskError;
 
 use crate::budget::{ScanMemory, SpillableReservation};
@@ -20,7 +20,7 @@ pub(crate) struct GatherRange {
 }
 
 pub(crate) enum SpillableBuffer {
-    Memory { bytes: Vec<u8>, _reservation: (SpillableReservation, Reservation) },
+    Memory { bytes: Vec<u8>, _reservation: (SpillableReservation, MemoryReservation) },
     Disk(Spill),
 }
 

@@ -16,7 +16,7 @@ use std::thread;
 
 use parking_lot::{Condvar, Mutex};
 use tidewater_s3::S3Object;
-use tidewater_sys::{ALIGN, BlockChecksums, DirectFile, Pages, align_down, align_up};
+use tidewater_sys::{ALIGN, BlockChecksums, DirectFile, PageBuffer, align_down, align_up};
 use tidewater_types::TaskError;
 
 use crate::budget::ScanMemory;
@@ -169,7 +169,7 @@ impl ReadAt for StagedObject {
             let skipped = (align_down(next) - align_down(bytes.start)) as usize;
             next = self.read_some(next..bytes.end, &mut buffer[skipped..])?;
         }
-        Ok(DirectFile::place_of(&bytes))
+        Ok(DirectFile::position_in_buffer(&bytes))
     }
 }
 
@@ -181,7 +181,7 @@ impl Drop for StagedObject {
 
 impl Shared {
     fn fetch_all(&self) {
-        let mut buffer = Pages::new(BUFFER_BYTES);
+        let mut buffer = PageBuffer::new(BUFFER_BYTES);
         let mut state = self.state.lock();
         while state.failure.is_none()
             && let Some(index) = state.queue.pop_front()

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use tidewater_types::{ByteCount, Failure, Folders, Format, Input, InputFile};
+use tidewater_types::{ByteCount, Failure, PartitionColumns, InputFormat, JobInput, InputFile};
 
 use crate::budget::ScanMemory;
 use crate::csv::{self, TypeEvidence};
@@ -26,11 +26,11 @@ const FILES_PER_BATCH: usize = 256;
 /// A table's files, and its columns with their logical types.
 #[derive(Clone, Debug)]
 pub struct InputTable {
-    pub format: Format,
+    pub format: InputFormat,
     pub files: Vec<InputFile>,
     /// Those that are in the names of folders come last.
     pub schema: SchemaRef,
-    pub folders: Folders,
+    pub folders: PartitionColumns,
 }
 
 /// Lists a file, a folder with all below it, or a glob, on this machine or in S3, and makes sure that
@@ -50,7 +50,7 @@ pub fn resolve_table_with<T>(
     plan: impl Fn(&mut InputTable) -> Result<(T, SchemaRef), Failure>,
 ) -> Result<(InputTable, T), Failure> {
     let found = list(path)?;
-    let format = found.first().map_or(Format::Parquet, |found| found.format);
+    let format = found.first().map_or(InputFormat::Parquet, |found| found.format);
     if let Some(other) = found.iter().find(|other| other.format != format) {
         let names = format!("{} and {}", found[0].file.name(), other.file.name());
         return Err(Failure::invalid(format!(
@@ -62,7 +62,7 @@ pub fn resolve_table_with<T>(
     // Types never depend on the filter: if the first file does not settle them, all are read.
     let mut first = Vec::from_iter(files.first().cloned());
     let mut untyped = Vec::new();
-    let mut columns = if format == Format::Parquet {
+    let mut columns = if format == InputFormat::Parquet {
         parquet_columns(&first, open)?
     } else {
         let columns = csv_evidence(&files, open, csv::infer_columns)?;
@@ -70,16 +70,16 @@ pub fn resolve_table_with<T>(
             .extend(columns.iter().filter(|(_, evidence)| evidence.is_empty()).map(|(name, _)| name.clone()));
         columns.into_iter().map(|(name, evidence)| (name, evidence.data_type())).collect()
     };
-    if format == Format::Csv {
+    if format == InputFormat::Csv {
         first.clear();
     } else if columns.iter().any(|(_, data_type)| data_type.is_null()) {
         (columns, first) = (parquet_columns(&files, open)?, Vec::new());
     }
     partition_fields.retain(|field| !columns.iter().any(|(name, _)| name.eq_ignore_ascii_case(field.name())));
     partition_columns::check_names(&partition_fields)?;
-    let folders = Folders {
-        columns: partition_fields.iter().map(|field| field.name().clone()).collect(),
-        ..Folders::default()
+    let folders = PartitionColumns {
+        names: partition_fields.iter().map(|field| field.name().clone()).collect(),
+        ..PartitionColumns::default()
     };
     let fields = columns.into_iter().map(|(name, data_type)| Field::new(name, data_type, true)).chain(partition_fields);
     let mut table = InputTable { format, files, schema: Arc::new(Schema::new(Vec::from_iter(fields))), folders };
@@ -117,7 +117,7 @@ impl InputTable {
 
     /// Leaves out the files whose folders the sieve rules out. Its extents are of the `wanted` columns.
     pub fn prune(&mut self, wanted: &Schema, pruning: &PruningFn) {
-        let Folders { columns, pruned_files, pruned_bytes } = &mut self.folders;
+        let PartitionColumns { names: columns, pruned_files, pruned_bytes } = &mut self.folders;
         if columns.is_empty() {
             return;
         }
@@ -133,20 +133,20 @@ impl InputTable {
 }
 
 /// Makes a job's input. A CSV file of more than one split is read from end to end for it.
-pub fn build_input(table: &InputTable, split_size: ByteCount, open: &dyn FileOpener) -> Result<Input, Failure> {
+pub fn build_input(table: &InputTable, split_size: ByteCount, open: &dyn FileOpener) -> Result<JobInput, Failure> {
     let mut files = table.files.clone();
-    if table.format == Format::Csv {
+    if table.format == InputFormat::Csv {
         let spacing = split_size.0.max(1);
         let mut large: Vec<_> = files.iter_mut().filter(|file| file.size.0 / 3 * 2 > spacing).collect();
         let pinned: Vec<InputFile> = large.iter().map(|file| (**file).clone()).collect();
         let cuts = map_files(&pinned, open, |file, budget| csv::find_split_points(&file, spacing, budget))?;
-        large.iter_mut().zip(cuts).for_each(|(file, cuts)| file.cuts = cuts);
+        large.iter_mut().zip(cuts).for_each(|(file, cuts)| file.split_offsets = cuts);
     }
-    Ok(Input {
+    Ok(JobInput {
         format: table.format,
         files: files.into_iter().collect(),
         split_size,
-        folders: table.folders.clone().into(),
+        partition_columns: table.folders.clone().into(),
     })
 }
 

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use hashbrown::HashMap;
-use tidewater_sys::{Pages, prefetch};
+use tidewater_sys::{PageBuffer, prefetch};
 use tidewater_types::{ByteCount, Failure, TaskError};
 
 use crate::encode::EncodedRows;
@@ -74,7 +74,7 @@ struct Chains {
 
 pub struct BucketBuffer {
     buckets: Buckets,
-    arena: Pages,
+    arena: PageBuffer,
     used: usize,
     /// How many chains have been set up since it was last cleared.
     chains_used: usize,
@@ -101,7 +101,7 @@ impl BucketBuffer {
     pub(crate) fn new(buckets: Buckets, memory: usize) -> Self {
         Self {
             buckets,
-            arena: Pages::huge(memory.min(MAX_ARENA_BYTES)),
+            arena: PageBuffer::huge(memory.min(MAX_ARENA_BYTES)),
             used: 0,
             chains_used: 0,
             extents: Vec::new(),

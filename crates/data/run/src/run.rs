@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_record::{RowBlock, Buckets, Codebook};
-use tidewater_sys::{DirectFile, Pages};
+use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::TaskError;
 
 use crate::block::{BlockReader, CHECKSUM_BYTES, ChecksumSeed};
@@ -134,7 +134,7 @@ impl Run {
         }
         let length = 4 * self.buckets.span.len() + CHECKSUM_BYTES;
         let stored = spill.bytes.end..spill.bytes.end + length as u64;
-        let mut buffer = Pages::new(DirectFile::room_for(&stored));
+        let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&stored));
         let at = self.file.reader().read(stored, &mut buffer)?;
         let (ends, checksum) = buffer[at].split_at(length - CHECKSUM_BYTES);
         if self.checksum_seed.checksum(ends) != checksum {
@@ -155,7 +155,7 @@ impl Run {
         mut visit: impl FnMut(&[u8]) -> Result<(), TaskError>,
     ) -> Result<(), TaskError> {
         const READ_BYTES: usize = 256 << 10;
-        let mut buffer = Pages::new(READ_BYTES);
+        let mut buffer = PageBuffer::new(READ_BYTES);
         for (_, mut slice) in Self::slices(&[self], buckets).map_err(unreadable)? {
             while slice.bytes() > 0 {
                 for part in RunSlice::read_front([&slice], &mut buffer).map_err(unreadable)? {

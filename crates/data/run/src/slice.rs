@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use tidewater_sys::{ALIGN, DirectFile, Read, align_down, read_together};
+use tidewater_sys::{ALIGN, DirectFile, DirectRead, align_down, read_batch};
 
 use crate::memory::RunGroup;
 
@@ -148,13 +148,13 @@ impl ReadBatch {
             };
             let start = self.used.next_multiple_of(ALIGN);
             // A read that would fit the next buffer whole is not cut in two.
-            if start > 0 && start + DirectFile::room_for(&bytes) > buffer.len() {
+            if start > 0 && start + DirectFile::buffer_len_for(&bytes) > buffer.len() {
                 return false;
             }
             bytes.end = bytes.end.min(align_down(bytes.start) + buffer.len() as u64);
-            let place = DirectFile::place_of(&bytes);
+            let place = DirectFile::position_in_buffer(&bytes);
             self.filled.push(start + place.start..start + place.end);
-            self.used = start + DirectFile::room_for(&bytes);
+            self.used = start + DirectFile::buffer_len_for(&bytes);
             slice.bytes.start += bytes.end - bytes.start;
             self.reads.push(PlannedRead { slice: position, file, bytes, buffer_start: start });
         }
@@ -165,10 +165,10 @@ impl ReadBatch {
         let mut reads = Vec::new();
         for PlannedRead { file, bytes, buffer_start, .. } in self.reads.iter().rev() {
             let room = buffer.split_off_mut(*buffer_start..).expect("the reads are in order");
-            reads.push(Read { file: file.reader(), bytes: bytes.clone(), buffer: room });
+            reads.push(DirectRead { file: file.reader(), bytes: bytes.clone(), buffer: room });
         }
         reads.reverse();
-        for (read, outcome) in self.reads.iter().zip(read_together(&mut reads)) {
+        for (read, outcome) in self.reads.iter().zip(read_batch(&mut reads)) {
             outcome.map_err(|error| (read.slice, error))?;
         }
         Ok(self.filled)

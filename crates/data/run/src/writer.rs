@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 
 use tidewater_record::{BATCH_ROWS, ColumnarBatch, RowBlock, BucketBuffer, Buckets, HashPartitioner, RecordKindId};
-use tidewater_sys::{ALIGN, DirectFile, HUGE_PAGE, Pages, align_down, align_up};
+use tidewater_sys::{ALIGN, DirectFile, HUGE_PAGE, PageBuffer, align_down, align_up};
 use tidewater_types::TaskError;
 
 use crate::block::{CHECKSUM_BYTES, HEADER_BYTES, ChecksumSeed};
@@ -38,7 +38,7 @@ struct SpillOutput<S> {
 /// The bytes of a spill that have been put together and not yet passed on.
 struct SpillStaging<'s, S> {
     checksum_seed: ChecksumSeed,
-    bytes: Pages,
+    bytes: PageBuffer,
     filled: usize,
     /// Bytes of the spill that came before these.
     written: u64,
@@ -115,7 +115,7 @@ impl<S: SpillSink> RunWriter<S> {
         let file_offset = (!is_in_memory).then_some(self.output.file_bytes);
         // The last block before a write starts under `WRITE_BYTES`, and ends with an extent of any size.
         let room = max_bytes.min(WRITE_BYTES + BLOCK_BYTES + 2 * largest_extent + index_bytes);
-        let bytes = Pages::huge(if room > HUGE_PAGE / 2 { room.max(HUGE_PAGE) } else { room });
+        let bytes = PageBuffer::huge(if room > HUGE_PAGE / 2 { room.max(HUGE_PAGE) } else { room });
         let output = &mut self.output;
         let mut staging = SpillStaging {
             checksum_seed: self.checksum_seed,

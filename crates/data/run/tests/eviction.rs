@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use tidewater_run::{Buckets, Run, RunBuilder, RunMemory, RunSlice, ChecksumSeed, SpillSink, SpillSummary};
-use tidewater_sys::Pages;
+use tidewater_sys::PageBuffer;
 use tidewater_types::{AttemptId, JobId, StageId, TaskError};
 
 const JOB: JobId = JobId(1);
@@ -70,7 +70,7 @@ fn slices_of(runs: &[(u32, Run)], buckets: Range<u32>) -> Vec<(usize, RunSlice)>
 }
 
 fn read(mut slices: Vec<RunSlice>) -> Result<Vec<u8>, (usize, std::io::Error)> {
-    let mut buffer = Pages::new(64 << 10);
+    let mut buffer = PageBuffer::new(64 << 10);
     let mut bytes = Vec::new();
     while !slices.is_empty() {
         let before = bytes.len();

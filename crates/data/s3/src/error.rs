@@ -84,9 +84,9 @@ impl S3Error {
 impl From<S3Error> for TaskError {
     fn from(error: S3Error) -> Self {
         match error.kind {
-            S3ErrorKind::Unavailable => Self::Outage(error.message),
+            S3ErrorKind::Unavailable => Self::ObjectStoreOutage(error.message),
             // This worker may have other credentials or another endpoint than the rest.
-            _ => Self::Unfit(Failure::data(error.message)),
+            _ => Self::UnsuitableWorker(Failure::data(error.message)),
         }
     }
 }

@@ -19,7 +19,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_sys::SharedSlice;
-use tidewater_types::{ByteCount, Coverage, Failure, SourceList, Task, TaskError, TaskStats, WorkerId};
+use tidewater_types::{ByteCount, Coverage, Failure, SourceList, TaskDescription, TaskError, TaskStats, WorkerId};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
@@ -109,7 +109,7 @@ impl ShuffleService {
     /// Starts fetching `spans` into `memory`. The task must then read them in that order.
     pub fn fetch_spans(
         &self,
-        task: &Task,
+        task: &TaskDescription,
         stats: &MapOutputStats,
         spans: Vec<Range<u32>>,
         memory: SharedSlice,
@@ -126,7 +126,7 @@ impl ShuffleService {
     /// Starts fetching `buckets` as one span, usually with one request to each source.
     pub fn fetch_all(
         &self,
-        task: &Task,
+        task: &TaskDescription,
         buckets: Range<u32>,
         memory: SharedSlice,
         attempt: &AttemptHandle,
@@ -144,7 +144,7 @@ impl ShuffleService {
 impl ShuffleFetcher {
     fn new(
         shuffle: &ShuffleService,
-        task: &Task,
+        task: &TaskDescription,
         inputs: Vec<SourceState>,
         spans: Vec<Range<u32>>,
         memory: SharedSlice,
@@ -156,7 +156,7 @@ impl ShuffleFetcher {
             redirects_seen: 0,
             target: FetchTarget::new(task),
             inputs,
-            covers: task.covers.clone(),
+            covers: task.coverage.clone(),
             is_coverage_checked: false,
             estimated_bytes_per_run: None,
             projection: None,
@@ -297,8 +297,8 @@ impl ShuffleFetcher {
             header => header?,
         };
         let body_bytes = header.body_bytes();
-        if holder != self.shuffle.dialer.me() {
-            stats.count_transfer(ByteCount(body_bytes));
+        if holder != self.shuffle.dialer.worker_id() {
+            stats.record_transfer(ByteCount(body_bytes));
         }
         if matches!(extent, TransferExtent::AllIfAtMost(_)) {
             self.inputs[id.source].covers = Some(Arc::new(self.target.join(&header.covers)?));

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_rpc::Dialer;
-use tidewater_sys::Cancel;
+use tidewater_sys::CancellationToken;
 use tidewater_types::{JobId, TaskError};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -48,7 +48,7 @@ const CANCEL_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The leader's word to one running attempt. Clones share it.
 #[derive(Clone, Debug, Default)]
 pub struct AttemptHandle {
-    pub cancel: Cancel,
+    pub cancel: CancellationToken,
     pub redirects: RedirectLog,
 }
 
@@ -96,7 +96,7 @@ impl ShuffleService {
     }
 
     /// Blocks the calling thread until `work` ends or the task is cancelled. Every request has its own timeout.
-    pub fn block_on<T>(&self, work: impl Future<Output = T>, cancel: &Cancel) -> Result<T, TaskError> {
+    pub fn block_on<T>(&self, work: impl Future<Output = T>, cancel: &CancellationToken) -> Result<T, TaskError> {
         self.runtime.block_on(async {
             let mut work = std::pin::pin!(work);
             while !cancel.is_cancelled() {

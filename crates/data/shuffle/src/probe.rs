@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidewater_rpc::{Connection, NetError, Service};
-use tidewater_types::{Measure, Probe, WorkerId};
+use tidewater_types::{LoadMetric, ResourceProbe, WorkerId};
 
 use crate::ShuffleService;
 use crate::protocol::ShuffleRequest;
@@ -17,11 +17,11 @@ static ZEROS: [u8; FRAME_BYTES] = [0; FRAME_BYTES];
 impl ShuffleService {
     /// Blocks for `duration`, or until it has moved as much as the probe's rate allows in that time. A peer that
     /// fails just adds no load.
-    pub fn saturate_link(&self, probe: &Probe, duration: Duration) {
+    pub fn saturate_link(&self, probe: &ResourceProbe, duration: Duration) {
         let rounds = f64::from(ROUNDS) * probe.peers.len() as f64;
         let bytes = (probe.max_rate as f64 * duration.as_secs_f64() / rounds).ceil() as u32;
         let (upload_bytes, download_bytes) =
-            if probe.measure == Measure::Outbound { (bytes, 1) } else { (0, bytes) };
+            if probe.metric == LoadMetric::Outbound { (bytes, 1) } else { (0, bytes) };
         let flows = probe.peers.iter().map(|&peer| self.exchange_zeros(peer, upload_bytes, download_bytes));
         self.runtime.block_on(async { drop(tokio::time::timeout(duration, join_all(flows)).await) });
     }

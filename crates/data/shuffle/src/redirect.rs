@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_types::RunMove;
+use tidewater_types::RunRedirect;
 use tokio::sync::watch;
 
 /// All the redirects that one attempt has been sent, in order. Clones share them.
@@ -11,13 +11,13 @@ pub struct RedirectLog(watch::Sender<State>);
 
 #[derive(Debug, Default)]
 struct State {
-    moves: Vec<Arc<[RunMove]>>,
+    moves: Vec<Arc<[RunRedirect]>>,
     is_suspended: bool,
 }
 
 impl RedirectLog {
     /// An empty list suspends the attempt: some of its input is lost, and another redirect will follow.
-    pub fn add(&self, moves: Arc<[RunMove]>) {
+    pub fn add(&self, moves: Arc<[RunRedirect]>) {
         self.0.send_modify(|state| {
             state.is_suspended = moves.is_empty();
             state.moves.extend((!moves.is_empty()).then_some(moves));
@@ -25,7 +25,7 @@ impl RedirectLog {
     }
 
     /// Those after the first `seen`.
-    pub(crate) fn since(&self, seen: usize) -> Vec<Arc<[RunMove]>> {
+    pub(crate) fn since(&self, seen: usize) -> Vec<Arc<[RunRedirect]>> {
         self.0.borrow().moves[seen..].to_vec()
     }
 

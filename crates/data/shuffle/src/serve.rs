@@ -40,9 +40,9 @@ impl RunStore {
             }
             ShuffleRequest::Transfer(selection, extent) => {
                 // The answer's parts would each end in a short packet, and a packet costs more than its bytes.
-                connection.gather_packets(true);
+                connection.set_cork(true);
                 let sent = self.send_transfer(connection, selection, extent).await;
-                connection.gather_packets(false);
+                connection.set_cork(false);
                 sent
             }
             ShuffleRequest::Probe { upload_bytes, download_bytes } => {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_types::{
-    Coverage, Failure, JobId, Ranges, RunMove, Source, SourceList, StageId, Task, TaskError,
+    Coverage, Failure, JobId, HashRanges, RunRedirect, RunSource, SourceList, StageId, TaskDescription, TaskError,
 };
 
 use crate::protocol::RunSelection;
@@ -14,15 +14,15 @@ use crate::protocol::RunSelection;
 pub(crate) struct FetchTarget {
     pub job: JobId,
     pub stage: StageId,
-    pub ranges: Ranges,
+    pub ranges: HashRanges,
 }
 
 impl FetchTarget {
-    pub fn new(task: &Task) -> Self {
+    pub fn new(task: &TaskDescription) -> Self {
         Self { job: task.job, stage: task.input_stage(), ranges: task.ranges }
     }
 
-    pub fn select(self, source: &Source, buckets: Range<u32>) -> RunSelection {
+    pub fn select(self, source: &RunSource, buckets: Range<u32>) -> RunSelection {
         RunSelection { job: self.job, stage: self.stage, runs: source.runs.clone(), buckets }
     }
 
@@ -47,7 +47,7 @@ impl FetchTarget {
 
 /// What one worker holds for a task, and what is known of it so far.
 pub(crate) struct SourceState {
-    pub source: Source,
+    pub source: RunSource,
     /// The size of each of the task's spans.
     pub span_bytes: Option<Vec<u64>>,
     /// What the runs themselves say that they cover.
@@ -57,19 +57,19 @@ pub(crate) struct SourceState {
 }
 
 impl SourceState {
-    pub fn new(source: Source) -> Self {
+    pub fn new(source: RunSource) -> Self {
         Self { source, span_bytes: None, covers: None, is_read: false }
     }
 
     /// The inputs that take its place, if any of its runs has moved.
-    pub fn redirected(&self, moves: &[Arc<[RunMove]>]) -> Option<Vec<Self>> {
+    pub fn redirected(&self, moves: &[Arc<[RunRedirect]>]) -> Option<Vec<Self>> {
         let own = SourceList::new([self.source.clone()].into(), 0);
         let moved = redirected(&own, moves);
-        let replace = |source: &Source| Self { is_read: self.is_read, ..Self::new(source.clone()) };
+        let replace = |source: &RunSource| Self { is_read: self.is_read, ..Self::new(source.clone()) };
         (moved != own).then(|| moved.iter().map(replace).collect())
     }
 }
 
-pub(crate) fn redirected(sources: &SourceList, moves: &[Arc<[RunMove]>]) -> SourceList {
+pub(crate) fn redirected(sources: &SourceList, moves: &[Arc<[RunRedirect]>]) -> SourceList {
     moves.iter().fold(sources.clone(), |sources, moves| sources.redirected(moves))
 }

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt};
 use tidewater_rpc::Service;
-use tidewater_types::{ByteCount, Coverage, JobId, SourceList, Task, TaskError, WorkerId};
+use tidewater_types::{ByteCount, Coverage, JobId, SourceList, TaskDescription, TaskError, WorkerId};
 use tokio::task::JoinSet;
 
 use crate::protocol::{SelectionStats, ServeError, MAX_MESSAGE_BYTES, ShuffleRequest, RunSelection};
@@ -72,7 +72,7 @@ impl ShuffleService {
     /// request costs as much as a hundred kilobytes. So the buckets up to `ahead` are requested too.
     pub fn map_output_stats(
         &self,
-        task: &Task,
+        task: &TaskDescription,
         buckets: Range<u32>,
         ahead: u32,
         attempt: &AttemptHandle,
@@ -94,7 +94,7 @@ impl ShuffleService {
                 }
             }
             if let Some(sizes) = sizes {
-                target.check(&sizes.covers, &task.covers)?;
+                target.check(&sizes.covers, &task.coverage)?;
                 sizes.check_limit(&buckets, task.max_input_bytes, ByteCount(0))?;
                 return Ok(MapOutputStats::new(sizes, moves.len(), buckets));
             }
@@ -148,7 +148,7 @@ impl ShuffleService {
     }
 
     async fn describe(&self, holder: WorkerId, selection: RunSelection) -> Result<SelectionStats, TaskError> {
-        let answer = if holder == self.dialer.me() {
+        let answer = if holder == self.dialer.worker_id() {
             self.runs.clone().describe(selection).await
         } else {
             let _in_flight = self.link_meter.start_request(holder, self.dialer.received_bytes(), Instant::now());
@@ -190,7 +190,7 @@ impl SourceSizes {
         let bytes_by_holder: Vec<(WorkerId, ByteCount)> = bytes_by_holder.collect();
         let total: ByteCount = bytes_by_holder.iter().map(|&(_, bytes)| bytes).sum();
         match limit {
-            Some(limit) if total > limit => Err(TaskError::Oversize { bytes_by_holder, received }),
+            Some(limit) if total > limit => Err(TaskError::InputTooLarge { bytes_by_holder, received }),
             _ => Ok(()),
         }
     }

@@ -6,9 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_rpc::PATIENCE;
+use tidewater_rpc::IO_TIMEOUT;
 use tidewater_run::{Run, RunSlice};
-use tidewater_sys::{ALIGN, DiskUse, Pages, Slab};
+use tidewater_sys::{ALIGN, DiskStats, PageBuffer, Slab};
 use tidewater_types::{AttemptId, Coverage, JobId, StageId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -32,7 +32,7 @@ pub struct RunStore {
     /// However many readers ask at once, they take turns with these buffers.
     buffer_permits: Arc<Semaphore>,
     chunk_bytes: usize,
-    free_buffers: Mutex<Vec<Pages>>,
+    free_buffers: Mutex<Vec<PageBuffer>>,
     slab: Slab,
     /// For the bytes of requests that are still arriving.
     pub(crate) request_byte_permits: Semaphore,
@@ -94,7 +94,7 @@ impl PendingSlices {
 /// Some bytes of a transfer, in a borrowed buffer.
 pub(crate) struct Chunk {
     store: Arc<RunStore>,
-    buffer: Option<Pages>,
+    buffer: Option<PageBuffer>,
     filled: Vec<Range<usize>>,
     _permit: OwnedSemaphorePermit,
 }
@@ -242,8 +242,8 @@ impl RunStore {
             .free_buffers
             .lock()
             .pop()
-            .or_else(|| self.slab.cut(self.chunk_bytes))
-            .unwrap_or_else(|| Pages::new(self.chunk_bytes));
+            .or_else(|| self.slab.allocate(self.chunk_bytes))
+            .unwrap_or_else(|| PageBuffer::new(self.chunk_bytes));
         let mut chunk = Chunk { store: self.clone(), buffer: Some(buffer), filled: Vec::new(), _permit: permit };
         let front = pending.front(self.chunk_bytes);
         on_disk_thread(move || chunk.fill(&front).map(|()| chunk)).await
@@ -274,12 +274,12 @@ async fn on_disk_thread<T: Send + 'static>(
 async fn unless_disk_hangs<T>(work: impl Future<Output = T>) -> Result<T, ServeError> {
     let mut work = std::pin::pin!(work);
     loop {
-        let before = DiskUse::of_this_process();
-        if let Ok(outcome) = timeout(PATIENCE, &mut work).await {
+        let before = DiskStats::current();
+        if let Ok(outcome) = timeout(IO_TIMEOUT, &mut work).await {
             return Ok(outcome);
         }
-        let after = DiskUse::of_this_process();
-        if after.bytes == before.bytes && after.busy >= before.busy + PATIENCE / 2 {
+        let after = DiskStats::current();
+        if after.bytes == before.bytes && after.busy >= before.busy + IO_TIMEOUT / 2 {
             return Err(ServeError::DiskHung);
         }
     }

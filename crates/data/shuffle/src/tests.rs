@@ -4,12 +4,12 @@ mod faults;
 
 use std::collections::BTreeMap;
 
-use tidewater_rpc::{ClusterId, Identity, Listener, Service};
+use tidewater_rpc::{ClusterId, PeerIdentity, RpcListener, Service};
 use tidewater_run::{Buckets, RunBuilder, RunMemory, ChecksumSeed, SpillSink, SpillSummary};
 use tidewater_sys::{SharedMemory, SharedSlice};
 use tidewater_types::{
-    AttemptId, ByteCount, Coverage, FailureKind, Partitioning, Ranges, RunMove, Source, SourceList, StageId,
-    Task, TaskStats, WorkerId,
+    AttemptId, ByteCount, Coverage, FailureKind, Partitioning, HashRanges, RunRedirect, RunSource, SourceList, StageId,
+    TaskDescription, TaskStats, WorkerId,
 };
 use tokio::runtime::Runtime;
 
@@ -28,7 +28,7 @@ struct Cluster {
     runtime: Runtime,
     /// Worker `n` is at position `n - 1`.
     workers: Vec<ShuffleService>,
-    sources: Vec<Source>,
+    sources: Vec<RunSource>,
     contents: Contents,
 }
 
@@ -38,9 +38,9 @@ impl Cluster {
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let mut addresses = Vec::new();
         let start = |worker| {
-            let dialer = Dialer::new(Identity { cluster: ClusterId(1), worker }, None);
+            let dialer = Dialer::new(PeerIdentity { cluster: ClusterId(1), worker }, None);
             let runs = RunStore::new(SERVING_BYTES);
-            let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+            let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
             addresses.push((worker, listener.address().unwrap().to_string()));
             let served = runs.clone();
             runtime.spawn(listener.serve(dialer.clone(), move |arrival| {
@@ -84,24 +84,24 @@ impl Cluster {
         match self.sources.iter_mut().find(|source| source.holder == WorkerId(holder)) {
             Some(source) => source.runs = source.runs.iter().chain([attempt]).collect(),
             None => {
-                self.sources.push(Source { holder: WorkerId(holder), runs: [attempt].into_iter().collect() })
+                self.sources.push(RunSource { holder: WorkerId(holder), runs: [attempt].into_iter().collect() })
             }
         }
         attempt
     }
 
-    fn task(&self, splits: u32, input_bytes: u64) -> Task {
-        Task {
+    fn task(&self, splits: u32, input_bytes: u64) -> TaskDescription {
+        TaskDescription {
             job: JOB,
             attempt: AttemptId { term: 2, serial: 1 },
             stage: StageId(1),
             fragment: None,
             max_input_bytes: None,
-            ranges: Ranges { start: 0, end: 1 },
-            covers: Coverage::all(splits),
+            ranges: HashRanges { start: 0, end: 1 },
+            coverage: Coverage::all(splits),
             sources: SourceList::new(self.sources.clone().into(), 1),
             input_bytes: ByteCount(input_bytes),
-            copies: Vec::new(),
+            replica_targets: Vec::new(),
         }
     }
 
@@ -229,7 +229,7 @@ fn a_redirected_reader_keeps_what_it_has_read_and_gets_the_rest_from_the_new_run
     read_span(&mut fetcher, 0, &mut fetched).unwrap();
 
     shuffle.dialer.set_dead(WorkerId(2), true);
-    let moves = (0..2).map(|at| RunMove { old: old[at], new: new[at], holder: WorkerId(3 + at as u64) });
+    let moves = (0..2).map(|at| RunRedirect { old: old[at], new: new[at], holder: WorkerId(3 + at as u64) });
     attempt.redirects.add(moves.collect());
     (1..BUCKETS).for_each(|bucket| read_span(&mut fetcher, bucket, &mut fetched).unwrap());
 
@@ -254,7 +254,7 @@ fn a_reader_waits_for_a_dead_source_to_be_replaced_and_checks_the_replacement() 
         let mut fetched = Contents::new();
         let outcome = std::thread::scope(|scope| {
             let reading = scope.spawn(|| read_span(&mut fetcher, 0, &mut fetched));
-            attempt.redirects.add([RunMove { old, new, holder: WorkerId(3) }].into());
+            attempt.redirects.add([RunRedirect { old, new, holder: WorkerId(3) }].into());
             reading.join().unwrap()
         });
         assert_eq!(outcome.is_ok(), is_right, "{outcome:?}");
@@ -269,7 +269,7 @@ fn a_reader_is_redirected_from_one_run_to_the_fragments_that_replace_it() {
     let old = cluster.add_run(2, 1, 1000);
     let task = cluster.task(2, 2000);
     let partitioning = Partitioning { buckets: 16, spreads_values: false };
-    let new = [(3, 0..5), (4, 5..16)].map(|(holder, buckets)| RunMove {
+    let new = [(3, 0..5), (4, 5..16)].map(|(holder, buckets)| RunRedirect {
         old,
         new: cluster.add_run_covering(holder, Coverage::partial(1, partitioning, buckets), 500),
         holder: WorkerId(holder),
@@ -295,13 +295,13 @@ fn a_task_is_handed_back_only_if_its_exact_size_is_over_its_limit() {
         cluster.add_run(holder, split, bytes);
     }
     for limit in [5199, 5200] {
-        let task = Task { max_input_bytes: Some(ByteCount(limit)), ..cluster.task(3, 3000) };
+        let task = TaskDescription { max_input_bytes: Some(ByteCount(limit)), ..cluster.task(3, 3000) };
         let attempt = AttemptHandle::default();
         let with_sizes = cluster.workers[0].map_output_stats(&task, 0..1, BUCKETS, &attempt).map(drop);
         let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(60_000), &attempt);
         for outcome in [with_sizes, read_span(&mut fetcher, 0, &mut Contents::new())] {
             match outcome {
-                Err(TaskError::Oversize { mut bytes_by_holder, .. }) if limit < 5200 => {
+                Err(TaskError::InputTooLarge { mut bytes_by_holder, .. }) if limit < 5200 => {
                     bytes_by_holder.sort();
                     assert_eq!(
                         bytes_by_holder,

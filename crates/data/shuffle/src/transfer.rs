@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tidewater_rpc::{NetError, PATIENCE, Service, Trouble};
+use tidewater_rpc::{NetError, IO_TIMEOUT, Service, NetErrorKind};
 use tidewater_types::{TaskError, WorkerId};
 
 use crate::ShuffleService;
@@ -17,7 +17,7 @@ impl ShuffleService {
         extent: &TransferExtent,
         buffer: &mut [u8],
     ) -> Result<TransferHeader, TaskError> {
-        let header = if holder == self.dialer.me() {
+        let header = if holder == self.dialer.worker_id() {
             self.read_local(selection, extent, buffer).await
         } else {
             self.read_remote(holder, selection, extent, buffer).await?
@@ -54,8 +54,8 @@ impl ShuffleService {
             Err(error) => return Ok(Err(error)),
         };
         let body = buffer.get_mut(..header.body_bytes() as usize).ok_or_else(|| wrong_size(holder))?;
-        if connection.receive_some(body, PATIENCE).await? < body.len() {
-            return Err(NetError { peer: holder, trouble: Trouble::Silent(PATIENCE) }.into());
+        if connection.receive_some(body, IO_TIMEOUT).await? < body.len() {
+            return Err(NetError { peer: holder, kind: NetErrorKind::TimedOut(IO_TIMEOUT) }.into());
         }
         let outcome: Result<(), ServeError> = connection.receive_message(MAX_MESSAGE_BYTES).await?;
         self.dialer.release(connection);

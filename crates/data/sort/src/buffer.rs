@@ -1,6 +1,6 @@
 //! The in-memory sort buffer. Rows are stored back to back, and only an index of them is sorted.
 
-use tidewater_sys::Pages;
+use tidewater_sys::PageBuffer;
 
 use crate::row::SortRow;
 
@@ -13,7 +13,7 @@ const GROWTH_STEPS: usize = 32;
 const SEARCHED_BYTES: usize = 64;
 
 pub struct SortBuffer {
-    bytes: Pages,
+    bytes: PageBuffer,
     filled: usize,
     /// The highest value that `filled` has had. Those pages are resident.
     peak_filled: usize,
@@ -33,7 +33,7 @@ struct Entry {
 
 impl SortBuffer {
     pub fn new(memory: usize) -> Self {
-        Self { bytes: Pages::empty(), filled: 0, peak_filled: 0, memory, entries: Vec::new(), peak_entries: 0 }
+        Self { bytes: PageBuffer::empty(), filled: 0, peak_filled: 0, memory, entries: Vec::new(), peak_entries: 0 }
     }
 
     pub fn len(&self) -> usize {

@@ -5,7 +5,7 @@
 use std::io;
 use std::path::Path;
 
-use tidewater_sys::{BlockChecksums, DirectFile, Pages};
+use tidewater_sys::{BlockChecksums, DirectFile, PageBuffer};
 
 use crate::row::{HEADER_BYTES, OwnedSortRow, SortRow, lengths};
 
@@ -20,7 +20,7 @@ pub struct SortSpill {
 
 pub struct SpillWriter {
     spill: SortSpill,
-    block: Pages,
+    block: PageBuffer,
     filled: usize,
     offset: u64,
 }
@@ -28,7 +28,7 @@ pub struct SpillWriter {
 impl SpillWriter {
     pub fn new(temp_dir: &Path, block_bytes: usize) -> io::Result<Self> {
         let name = tempfile::Builder::new().prefix("sort-").tempfile_in(temp_dir)?.into_temp_path();
-        let block = Pages::new(block_bytes);
+        let block = PageBuffer::new(block_bytes);
         let spill = SortSpill {
             file: DirectFile::create(&name)?,
             checksums: BlockChecksums::for_new_file(),
@@ -78,14 +78,14 @@ impl SpillWriter {
 pub struct SpillReader {
     /// The spill's `rows` field counts the rows that are still unread.
     spill: SortSpill,
-    block: Pages,
+    block: PageBuffer,
     taken: usize,
     offset: u64,
 }
 
 impl SpillReader {
     pub fn new(spill: SortSpill) -> Self {
-        let block = Pages::new(spill.block_bytes);
+        let block = PageBuffer::new(spill.block_bytes);
         Self { taken: block.len() - CHECKSUM_BYTES, block, spill, offset: 0 }
     }
 
@@ -141,7 +141,7 @@ mod tests {
         let mut writer = SpillWriter::new(temp_dir.path(), 4096).unwrap();
         writer.push(SortRow { key: &[1; 3000], payload: &[2; 3000] }).unwrap();
         let (spill, _) = writer.finish().unwrap();
-        let mut block = Pages::new(4096);
+        let mut block = PageBuffer::new(4096);
         spill.file.read(4096..8192, &mut block).unwrap();
         block[10] ^= 1;
         spill.file.write(4096, &block).unwrap();

@@ -6,53 +6,53 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_sys::Pages;
+use tidewater_sys::PageBuffer;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 /// A disk that takes longer than this over one step has hung.
-const DISK_PATIENCE: Duration = Duration::from_secs(30);
+const DISK_TIMEOUT: Duration = Duration::from_secs(30);
 
-fn hung<E>(_: E) -> io::Error {
-    io::Error::new(io::ErrorKind::TimedOut, format!("the disk did not answer in {DISK_PATIENCE:?}"))
+fn disk_timeout<E>(_: E) -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("the disk did not answer in {DISK_TIMEOUT:?}"))
 }
 
 /// Runs blocking work off the runtime. On a hung disk the work is left behind with all that it holds.
-pub(crate) async fn on_disk<T: Send + 'static>(
+pub(crate) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    timeout(DISK_PATIENCE, tokio::task::spawn_blocking(work)).await.map_err(hung)??
+    timeout(DISK_TIMEOUT, tokio::task::spawn_blocking(work)).await.map_err(disk_timeout)??
 }
 
 /// Buffers are lent in the order of asking, one block of a transfer at a time.
-pub(crate) struct Buffers {
-    turns: Arc<Semaphore>,
-    spare: Arc<Mutex<Vec<Pages>>>,
+pub(crate) struct BufferPool {
+    permits: Arc<Semaphore>,
+    free: Arc<Mutex<Vec<PageBuffer>>>,
     bytes: usize,
 }
 
-pub(crate) struct Loan {
-    pages: Option<Pages>,
-    spare: Arc<Mutex<Vec<Pages>>>,
-    _turn: OwnedSemaphorePermit,
+pub(crate) struct PooledBuffer {
+    pages: Option<PageBuffer>,
+    free: Arc<Mutex<Vec<PageBuffer>>>,
+    _permit: OwnedSemaphorePermit,
 }
 
-impl Buffers {
-    pub fn within(memory: usize) -> Self {
-        const FEWEST: usize = 3;
-        let bytes = (1 << (memory / FEWEST).max(1).ilog2()).clamp(16 << 10, 1 << 20);
-        Self { turns: Arc::new(Semaphore::new((memory / bytes).max(1))), spare: Arc::default(), bytes }
+impl BufferPool {
+    pub fn with_memory(memory: usize) -> Self {
+        const MIN_BUFFERS: usize = 3;
+        let bytes = (1 << (memory / MIN_BUFFERS).max(1).ilog2()).clamp(16 << 10, 1 << 20);
+        Self { permits: Arc::new(Semaphore::new((memory / bytes).max(1))), free: Arc::default(), bytes }
     }
 
     /// Only a hung disk can keep a buffer for long.
-    pub async fn lend(&self) -> io::Result<Loan> {
-        let turn = timeout(DISK_PATIENCE, self.turns.clone().acquire_owned()).await.map_err(hung)?;
-        let pages = self.spare.lock().pop().unwrap_or_else(|| Pages::new(self.bytes));
-        Ok(Loan { pages: Some(pages), spare: self.spare.clone(), _turn: turn.expect("never closed") })
+    pub async fn acquire(&self) -> io::Result<PooledBuffer> {
+        let permit = timeout(DISK_TIMEOUT, self.permits.clone().acquire_owned()).await.map_err(disk_timeout)?;
+        let pages = self.free.lock().pop().unwrap_or_else(|| PageBuffer::new(self.bytes));
+        Ok(PooledBuffer { pages: Some(pages), free: self.free.clone(), _permit: permit.expect("never closed") })
     }
 }
 
-impl Deref for Loan {
+impl Deref for PooledBuffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
@@ -60,14 +60,14 @@ impl Deref for Loan {
     }
 }
 
-impl DerefMut for Loan {
+impl DerefMut for PooledBuffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         self.pages.as_mut().expect("held until dropped")
     }
 }
 
-impl Drop for Loan {
+impl Drop for PooledBuffer {
     fn drop(&mut self) {
-        self.spare.lock().extend(self.pages.take());
+        self.free.lock().extend(self.pages.take());
     }
 }

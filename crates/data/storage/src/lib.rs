@@ -11,19 +11,19 @@
 //! that a client needs.
 
 mod buffers;
-mod copy;
+mod checksum;
 mod local;
 mod offline;
-mod put;
-mod remote;
-mod shelf;
+mod upload;
+mod client;
+mod folder;
 mod store;
 mod transfer;
 mod writer;
 
 pub use local::{LocalReplica, ReplicaReader};
-pub use offline::{CopyName, OfflineCopy, list_copies};
-pub use remote::Remote;
-pub use shelf::{Change, Held, Tag};
-pub use store::{Store, StoreConfig};
-pub use writer::FileWriter;
+pub use offline::{ReplicaName, OfflineReplica, list_replicas};
+pub use client::ReplicaClient;
+pub use folder::{ReplicaEvent, ReplicaStatus, ReplicaMeta};
+pub use store::{ReplicaStore, ReplicaStoreConfig};
+pub use writer::ReplicatedWriter;

@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_sys::DirectFile;
 use tidewater_types::{ByteCount, FileId};
 
-use crate::copy::CopyReader;
+use crate::checksum::ChecksumReader;
 
 /// A scan jumps between the columns of a row group, which may span a few segments.
-pub(crate) const SUMS_CACHED_FOR_SCANS: usize = 4;
+pub(crate) const CHECKSUM_PAGES_FOR_SCANS: usize = 4;
 
 /// Where a replica is on this machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,11 +25,11 @@ pub struct LocalReplica {
 impl LocalReplica {
     /// Opens it for a scan.
     pub fn open(&self) -> io::Result<ReplicaReader> {
-        self.open_caching(SUMS_CACHED_FOR_SCANS)
+        self.open_caching(CHECKSUM_PAGES_FOR_SCANS)
     }
 
     pub(crate) fn open_caching(&self, checksum_pages: usize) -> io::Result<ReplicaReader> {
-        let pages = CopyReader::new(Arc::new(DirectFile::open(&self.path)?), self.file, checksum_pages);
+        let pages = ChecksumReader::new(Arc::new(DirectFile::open(&self.path)?), self.file, checksum_pages);
         Ok(ReplicaReader { file: self.file, size: self.size, pages })
     }
 }
@@ -37,15 +37,15 @@ impl LocalReplica {
 pub struct ReplicaReader {
     pub(crate) file: FileId,
     size: ByteCount,
-    pages: CopyReader,
+    pages: ChecksumReader,
 }
 
 impl ReplicaReader {
     /// As [`DirectFile::read`], and every page is checked.
     pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
         if bytes.start > bytes.end || bytes.end > self.size.0 {
-            let complaint = format!("bytes {bytes:?} are not within a file of {}", self.size.0);
-            return Err(io::Error::new(ErrorKind::InvalidInput, complaint));
+            let message = format!("bytes {bytes:?} are not within a file of {}", self.size.0);
+            return Err(io::Error::new(ErrorKind::InvalidInput, message));
         }
         self.pages.read(bytes, buffer)
     }

@@ -9,54 +9,54 @@ use tidewater_rpc::ClusterId;
 use tidewater_sys::DirectFile;
 use tidewater_types::ByteCount;
 
-use crate::Tag;
-use crate::copy::CopyReader;
+use crate::ReplicaMeta;
+use crate::checksum::ChecksumReader;
 
 /// A copy's file name. It includes the cluster, so that the copy can be traced to it when the log is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CopyName {
+pub struct ReplicaName {
     pub cluster: ClusterId,
-    pub tag: Tag,
+    pub meta: ReplicaMeta,
 }
 
-impl fmt::Display for CopyName {
+impl fmt::Display for ReplicaName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}-{}-{}", self.tag.id, self.tag.owner, self.tag.size.0, self.cluster)
+        write!(f, "{}-{}-{}-{}", self.meta.id, self.meta.owner, self.meta.size.0, self.cluster)
     }
 }
 
-impl CopyName {
+impl ReplicaName {
     /// Gives nothing unless the file is named exactly as the store would name a copy.
-    pub(crate) fn of(path: &Path) -> Option<Self> {
+    pub(crate) fn parse(path: &Path) -> Option<Self> {
         let text = path.file_name()?.to_str()?;
         let [id, owner, size, cluster] = text.split('-').collect::<Vec<_>>()[..] else { return None };
-        let tag =
-            Tag { id: id.parse().ok()?, owner: owner.parse().ok()?, size: ByteCount(size.parse().ok()?) };
-        let name = Self { cluster: ClusterId(u64::from_str_radix(cluster, 16).ok()?), tag };
+        let meta =
+            ReplicaMeta { id: id.parse().ok()?, owner: owner.parse().ok()?, size: ByteCount(size.parse().ok()?) };
+        let name = Self { cluster: ClusterId(u64::from_str_radix(cluster, 16).ok()?), meta };
         (name.to_string() == text).then_some(name)
     }
 }
 
 /// The copies in a folder, with their paths. A folder that does not exist has none.
-pub fn list_copies(folder: &Path) -> io::Result<Vec<(CopyName, PathBuf)>> {
+pub fn list_replicas(folder: &Path) -> io::Result<Vec<(ReplicaName, PathBuf)>> {
     let entries = match fs::read_dir(folder) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         entries => entries?,
     };
-    let mut copies = Vec::new();
+    let mut replicas = Vec::new();
     for entry in entries {
         let path = entry?.path();
-        copies.extend(CopyName::of(&path).map(|name| (name, path)));
+        replicas.extend(ReplicaName::parse(&path).map(|name| (name, path)));
     }
-    Ok(copies)
+    Ok(replicas)
 }
 
 /// A copy that is open for reading only.
-pub struct OfflineCopy(CopyReader);
+pub struct OfflineReplica(ChecksumReader);
 
-impl OfflineCopy {
-    pub fn open(name: CopyName, path: &Path) -> io::Result<Self> {
-        Ok(Self(CopyReader::new(Arc::new(DirectFile::open(path)?), name.tag.id, 1)))
+impl OfflineReplica {
+    pub fn open(name: ReplicaName, path: &Path) -> io::Result<Self> {
+        Ok(Self(ChecksumReader::new(Arc::new(DirectFile::open(path)?), name.meta.id, 1)))
     }
 
     /// Reads as [`DirectFile::read`] does, and verifies the checksum of every page.

@@ -23,23 +23,23 @@ use tidewater_rpc::{Connection, NetError};
 use tidewater_sys::{ALIGN, align_down};
 use tidewater_types::FileId;
 
-use crate::buffers::{Buffers, on_disk};
-use crate::copy::CopyWriter;
-use crate::shelf::Tag;
+use crate::buffers::{BufferPool, run_blocking};
+use crate::checksum::ChecksumWriter;
+use crate::folder::ReplicaMeta;
 
-pub(crate) const MESSAGE_BYTES: usize = 4 << 10;
+pub(crate) const MAX_MESSAGE_BYTES: usize = 4 << 10;
 
 /// How long a buffer is kept for a peer that takes nothing. Giving up costs a second read.
-const SEND_STALL: Duration = Duration::from_millis(50);
+const SEND_STALL_TIMEOUT: Duration = Duration::from_millis(50);
 /// How long a buffer is kept for a peer that sends nothing. Giving up costs only a shorter write.
-const TAKE_STALL: Duration = Duration::from_millis(10);
+const RECEIVE_STALL_TIMEOUT: Duration = Duration::from_millis(10);
 /// A peer that stalls this often without sending a page is given up on.
-const MOST_IDLE_TURNS: u32 = 32;
+const MAX_STALLS: u32 = 32;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Request {
+pub(crate) enum StoreRequest {
     Read { file: FileId, bytes: Range<u64> },
-    Put(Tag),
+    Upload(ReplicaMeta),
 }
 
 /// Announces the next body of a put. A file that is sent as it is written has no size to announce.
@@ -50,11 +50,11 @@ pub(crate) struct Section {
 }
 
 /// A refusal gives its reason in words.
-pub(crate) type Answer<T> = Result<T, String>;
+pub(crate) type StoreResponse<T> = Result<T, String>;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum TransferError {
-    #[error("{}", .0.trouble)]
+    #[error("{}", .0.kind)]
     Net(#[from] NetError),
     /// The peer refused, or broke the rules.
     #[error("{0}")]
@@ -64,10 +64,10 @@ pub(crate) enum TransferError {
 }
 
 /// Reads as [`tidewater_sys::DirectFile::read`] does, and may block.
-pub(crate) type Source = Arc<dyn Fn(Range<u64>, &mut [u8]) -> io::Result<Range<usize>> + Send + Sync>;
+pub(crate) type BodySource = Arc<dyn Fn(Range<u64>, &mut [u8]) -> io::Result<Range<usize>> + Send + Sync>;
 
-pub(crate) async fn hear<T: DeserializeOwned>(connection: &mut Connection) -> Result<T, TransferError> {
-    connection.receive_message::<Answer<T>>(MESSAGE_BYTES).await?.map_err(TransferError::Peer)
+pub(crate) async fn receive_response<T: DeserializeOwned>(connection: &mut Connection) -> Result<T, TransferError> {
+    connection.receive_message::<StoreResponse<T>>(MAX_MESSAGE_BYTES).await?.map_err(TransferError::Peer)
 }
 
 /// The checksum of a body. TCP's own is too weak for terabytes.
@@ -80,7 +80,7 @@ impl Digest {
     }
 
     pub async fn check(self, connection: &mut Connection) -> Result<(), TransferError> {
-        if connection.receive_message::<u32>(MESSAGE_BYTES).await? != self.0.finalize() {
+        if connection.receive_message::<u32>(MAX_MESSAGE_BYTES).await? != self.0.finalize() {
             return Err(TransferError::Peer("bytes were changed on the way".into()));
         }
         Ok(())
@@ -91,22 +91,22 @@ impl Digest {
 /// hand, so that a reader who hears it can count on the disk behind it; or else the reason why not.
 pub(crate) async fn send_body(
     connection: &mut Connection,
-    buffers: &Buffers,
-    source: Source,
+    buffers: &BufferPool,
+    source: BodySource,
     mut bytes: Range<u64>,
-    mut preface: Option<Tag>,
+    mut preface: Option<ReplicaMeta>,
 ) -> Result<(), TransferError> {
     let mut digest = Digest::default();
     while !bytes.is_empty() || preface.is_some() {
         connection.writable().await?;
-        let (mut buffer, source) = (buffers.lend().await?, source.clone());
+        let (mut buffer, source) = (buffers.acquire().await?, source.clone());
         let block = bytes.start..bytes.end.min(align_down(bytes.start).saturating_add(buffer.len() as u64));
-        let read = on_disk(move || Ok((source(block, &mut buffer)?, buffer))).await;
-        if let Some(tag) = preface.take() {
-            connection.send_message(&read.as_ref().map(|_| tag).map_err(ToString::to_string)).await?;
+        let read = run_blocking(move || Ok((source(block, &mut buffer)?, buffer))).await;
+        if let Some(meta) = preface.take() {
+            connection.send_message(&read.as_ref().map(|_| meta).map_err(ToString::to_string)).await?;
         }
         let (at, buffer) = read?;
-        let sent = connection.send_some(&buffer[at.clone()], SEND_STALL).await?;
+        let sent = connection.send_some(&buffer[at.clone()], SEND_STALL_TIMEOUT).await?;
         digest.add(&buffer[at][..sent]);
         bytes.start += sent as u64;
     }
@@ -114,34 +114,34 @@ pub(crate) async fn send_body(
 }
 
 /// Takes a body and its digest, and adds it to a copy.
-pub(crate) async fn take_body(
+pub(crate) async fn receive_into_replica(
     connection: &mut Connection,
-    buffers: &Buffers,
-    mut writer: CopyWriter,
+    buffers: &BufferPool,
+    mut writer: ChecksumWriter,
     mut left: u64,
-) -> Result<CopyWriter, TransferError> {
+) -> Result<ChecksumWriter, TransferError> {
     let mut digest = Digest::default();
     // The start of a page whose end has yet to come.
     let mut partial = Vec::new();
-    let mut idle_turns = 0;
+    let mut stalls = 0;
     while left > 0 {
         connection.readable().await?;
-        let mut buffer = buffers.lend().await?;
+        let mut buffer = buffers.acquire().await?;
         let (head, room) = buffer.split_at_mut(partial.len());
         head.copy_from_slice(&partial);
         let wanted = left.min(room.len() as u64) as usize;
-        let count = connection.receive_some(&mut room[..wanted], TAKE_STALL).await?;
+        let count = connection.receive_some(&mut room[..wanted], RECEIVE_STALL_TIMEOUT).await?;
         digest.add(&room[..count]);
         left -= count as u64;
         let filled = partial.len() + count;
         let ready = if left == 0 { filled } else { filled - filled % ALIGN };
         partial = buffer[ready..filled].to_vec();
-        idle_turns = if ready == 0 { idle_turns + 1 } else { 0 };
-        if idle_turns > MOST_IDLE_TURNS {
+        stalls = if ready == 0 { stalls + 1 } else { 0 };
+        if stalls > MAX_STALLS {
             return Err(TransferError::Peer("it sends too slowly".into()));
         }
-        CopyWriter::pad(&mut buffer, ready);
-        writer = on_disk(move || writer.append(&buffer, ready).map(|()| writer)).await?;
+        ChecksumWriter::pad(&mut buffer, ready);
+        writer = run_blocking(move || writer.append(&buffer, ready).map(|()| writer)).await?;
     }
     digest.check(connection).await.map(|()| writer)
 }

@@ -33,7 +33,7 @@ impl From<TaskError> for Error {
 /// What a failed read means to a client, which has nowhere else to try it.
 pub(crate) fn to_failure(error: TaskError) -> Failure {
     match error {
-        TaskError::Fatal(failure) | TaskError::Unfit(failure) => failure,
+        TaskError::Fatal(failure) | TaskError::UnsuitableWorker(failure) => failure,
         TaskError::Cancelled => Failure::new(FailureKind::Cancelled, "cancelled"),
         fault => Failure::new(FailureKind::Faults, fault.to_string()),
     }

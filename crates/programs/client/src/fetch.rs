@@ -7,7 +7,7 @@ use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{Readable, Reader, Reply, Request, Version};
 use tidewater_datasource::{FileOpener, InputTable, cast_to_schema, decode_schema, scan};
 use tidewater_sql::PruningPredicate;
-use tidewater_types::{Failure, Folders, Format, Input, InputFile, Location, Manifest, Slice};
+use tidewater_types::{Failure, PartitionColumns, InputFormat, JobInput, InputFile, FileLocation, TableManifest, FileSlice};
 
 use crate::error::to_failure;
 use crate::lease::Lease;
@@ -21,7 +21,7 @@ const READER_MEMORY: usize = 64 << 20;
 pub struct TableSnapshot {
     pub(crate) client: Client,
     pub(crate) version: Version,
-    manifest: Manifest,
+    manifest: TableManifest,
     schema: SchemaRef,
     pub(crate) lease: Lease,
 }
@@ -57,7 +57,7 @@ impl TableSnapshot {
         self.schema.clone()
     }
 
-    pub fn manifest(&self) -> &Manifest {
+    pub fn manifest(&self) -> &TableManifest {
         &self.manifest
     }
 
@@ -77,15 +77,15 @@ impl TableSnapshot {
 
     pub(crate) fn source(&self) -> InputTable {
         let files = self.manifest.files.iter().map(|file| InputFile {
-            location: Location::Stored { id: file.id, holders: file.holders.clone() },
+            location: FileLocation::Stored { id: file.id, holders: file.holders.clone() },
             size: file.size,
-            cuts: Vec::new(),
+            split_offsets: Vec::new(),
         });
         InputTable {
-            format: Format::Parquet,
+            format: InputFormat::Parquet,
             files: files.collect(),
             schema: self.schema(),
-            folders: Folders::default(),
+            folders: PartitionColumns::default(),
         }
     }
 }
@@ -99,12 +99,12 @@ pub(crate) fn read(
     let InputTable { format, files, schema, folders } = source;
     let sieve = sieve.map(Arc::new);
     files.into_iter().flat_map(move |file| {
-        let whole = vec![Slice { file: 0, bytes: 0..file.size.0 }];
-        let input = Input {
+        let whole = vec![FileSlice { file: 0, bytes: 0..file.size.0 }];
+        let input = JobInput {
             format,
             split_size: file.size,
             files: [file].into_iter().collect(),
-            folders: folders.clone().into(),
+            partition_columns: folders.clone().into(),
         };
         let schema = schema.clone();
         let memory = READER_MEMORY.max(READER_MEMORY_PER_COLUMN * schema.fields().len());

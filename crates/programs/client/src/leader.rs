@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_control::protocol::{Cluster, MOST_MESSAGE_BYTES, Reply, Request, WATCH_WAIT, WorkerState};
-use tidewater_rpc::{ClusterId, Connection, Credentials, Dialer, Identity, NOBODY, NetError, Trouble};
+use tidewater_rpc::{ClusterId, Connection, Credentials, Dialer, PeerIdentity, NO_WORKER, NetError, NetErrorKind};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -85,8 +85,8 @@ impl LeaderClient {
     ) -> Self {
         let binding = watch::Sender::new(ClusterBinding::new(&addresses, pinned));
         let state = Mutex::new(LeaderState { addresses, ..LeaderState::default() });
-        let dialer = Dialer::secured(
-            Identity { cluster: pinned.unwrap_or_default(), worker: NOBODY },
+        let dialer = Dialer::with_credentials(
+            PeerIdentity { cluster: pinned.unwrap_or_default(), worker: NO_WORKER },
             None,
             credentials,
         );
@@ -269,7 +269,7 @@ impl LeaderClient {
                 self.state.lock().last_error = Some(format!("{address} is not leading"))
             }
             Ok(_) => self.state.lock().last_error = None,
-            Err(error) => self.state.lock().last_error = Some(format!("{address}: {}", error.trouble)),
+            Err(error) => self.state.lock().last_error = Some(format!("{address}: {}", error.kind)),
         }
         answer
     }
@@ -299,7 +299,7 @@ impl LeaderClient {
         let outcome = self.dialer.connect_to_any_cluster(address).await;
         let mut state = self.state.lock();
         state.has_connected |= outcome.is_ok();
-        if let Err(NetError { trouble, .. }) = &outcome
+        if let Err(NetError { kind: trouble, .. }) = &outcome
             && trouble.is_mismatch()
             && !state.has_connected
         {
@@ -310,24 +310,24 @@ impl LeaderClient {
         }
         drop(state);
         let (connection, worker) = outcome?;
-        self.check_cluster(address, worker.cluster).map_err(|trouble| NetError { peer: NOBODY, trouble })?;
+        self.check_cluster(address, worker.cluster).map_err(|trouble| NetError { peer: NO_WORKER, kind: trouble })?;
         Ok(connection)
     }
 
     /// A worker that has no cluster yet is refused too, because it may join any while its connection is idle.
-    fn check_cluster(&self, address: &str, cluster: ClusterId) -> Result<(), Trouble> {
+    fn check_cluster(&self, address: &str, cluster: ClusterId) -> Result<(), NetErrorKind> {
         if cluster == ClusterId::default() {
-            return Err(Trouble::NotJoined);
+            return Err(NetErrorKind::NotJoined);
         }
         let mut is_ours = false;
         self.binding.send_modify(|binding| {
             if binding.id().is_none() {
                 // From now on the handshake of every data connection checks the cluster as well.
-                self.dialer.set_identity(Identity { cluster, worker: NOBODY });
+                self.dialer.set_identity(PeerIdentity { cluster, worker: NO_WORKER });
             }
             is_ours = binding.observe(address, cluster);
         });
-        if is_ours { Ok(()) } else { Err(Trouble::OtherCluster) }
+        if is_ours { Ok(()) } else { Err(NetErrorKind::WrongCluster) }
     }
 
     /// Keeps the dialer's directory current, which also ends any transfer with a worker that has died.

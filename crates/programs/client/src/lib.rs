@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use tidewater_control::protocol::{Reply, Request};
 use tidewater_rpc::{ClusterId, Credentials};
-use tidewater_storage::Remote;
+use tidewater_storage::ReplicaClient;
 use tidewater_types::{Failure, JobId, JobReport, QuorumRisk, WorkerId};
 use tokio::runtime::Handle;
 
@@ -52,7 +52,7 @@ use crate::leader::LeaderClient;
 #[derive(Clone)]
 pub struct Client {
     leader: Arc<LeaderClient>,
-    remote: Arc<Remote>,
+    remote: Arc<ReplicaClient>,
 }
 
 impl Client {
@@ -72,7 +72,7 @@ impl Client {
         credentials: Option<Credentials>,
     ) -> Self {
         let leader = Arc::new(LeaderClient::new(addresses, cluster, leader_timeout, credentials));
-        Self { remote: Arc::new(Remote::new(leader.dialer.clone(), Handle::current())), leader }
+        Self { remote: Arc::new(ReplicaClient::new(leader.dialer.clone(), Handle::current())), leader }
     }
 
     /// None until a worker has answered, unless the id was pinned.

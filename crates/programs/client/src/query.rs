@@ -9,7 +9,7 @@ use tidewater_datagen::DatasetSpec;
 use tidewater_datasource::AllowedPaths;
 use tidewater_plan::{CostEstimate, PlanOverrides, PlannedJob};
 use tidewater_sql::ExplainMode;
-use tidewater_types::{Destination, Failure, FailureKind, JobId, JobLabel, Member, Speeds};
+use tidewater_types::{OutputDestination, Failure, FailureKind, JobId, JobMetadata, Member, IoLimits};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::planner::{BoundStatement, JobRequest};
@@ -52,7 +52,7 @@ struct BoundInput {
 
 #[derive(Clone, Debug)]
 pub struct JobOptions {
-    pub destination: Destination,
+    pub destination: OutputDestination,
     pub overrides: PlanOverrides,
 }
 
@@ -61,7 +61,7 @@ pub struct PreparedJob {
     pub explain: ExplainMode,
     pub fingerprint: Fingerprint,
     planned: PlannedJob,
-    label: JobLabel,
+    label: JobMetadata,
     as_of: Version,
     /// Keeps a cluster table's files until the job has pinned them.
     input: Option<TableSnapshot>,
@@ -110,7 +110,7 @@ impl CheckedQuery {
     pub async fn plan_for(
         mut self,
         workers: Vec<Member>,
-        speeds: Speeds,
+        speeds: IoLimits,
         options: JobOptions,
     ) -> Result<PlannedJob> {
         let bound = self.bound.take().ok_or_else(|| crate::no_table(&self.table))?;
@@ -121,7 +121,7 @@ impl CheckedQuery {
         self,
         bound: BoundInput,
         workers: Vec<Member>,
-        speeds: Speeds,
+        speeds: IoLimits,
         is_encrypted: bool,
         options: JobOptions,
     ) -> Result<PlannedJob> {
@@ -149,7 +149,7 @@ impl CheckedQuery {
 impl PreparedJob {
     /// Tells whoever watches the cluster what the job is called, and when it is due.
     pub fn with_label(self, request_id: Option<String>, due: Option<SystemTime>) -> Self {
-        Self { label: JobLabel { request_id, due_ms: due.map(unix_ms), ..self.label }, ..self }
+        Self { label: JobMetadata { request_id, due_ms: due.map(unix_ms), ..self.label }, ..self }
     }
 
     /// The stages, ranges, levels and memory plan, with the reason for each choice.
@@ -179,7 +179,7 @@ impl Client {
         // Slow workers get no tasks while there are others, so the plan has no part for them.
         let mut usable = if fast.is_empty() { slow } else { fast };
         usable.sort_by_key(|worker| worker.member.id != cluster.leader);
-        let speeds = Speeds::median(&usable.iter().map(|worker| worker.speeds).collect::<Vec<_>>());
+        let speeds = IoLimits::median(&usable.iter().map(|worker| worker.speeds).collect::<Vec<_>>());
         let workers: Vec<_> = usable.into_iter().map(|worker| worker.member).collect();
         if workers.is_empty() {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
@@ -196,21 +196,21 @@ impl Client {
             explain,
             fingerprint,
             planned,
-            label: JobLabel::default(),
+            label: JobMetadata::default(),
             as_of: cluster.as_of,
             input,
         })
     }
 
     /// A job in which the workers make a table of sample scans.
-    pub async fn prepare_scans(&self, night: DatasetSpec, destination: Destination) -> Result<PreparedJob> {
+    pub async fn prepare_scans(&self, night: DatasetSpec, destination: OutputDestination) -> Result<PreparedJob> {
         let planned = tidewater_plan::plan_scans(night, destination.clone())?;
         let options = JobOptions { destination, overrides: PlanOverrides::default() };
         Ok(PreparedJob {
             fingerprint: fingerprint(&planned.plan.sql, None, InputState::Absent, &options),
             explain: ExplainMode::No,
             planned,
-            label: JobLabel::default(),
+            label: JobMetadata::default(),
             as_of: self.cluster().await?.as_of,
             input: None,
         })
@@ -225,7 +225,7 @@ impl Client {
         if reads.is_some() {
             planned.plan.input.files = Default::default();
         }
-        let label = JobLabel { submitted_ms: unix_ms(SystemTime::now()), ..label };
+        let label = JobMetadata { submitted_ms: unix_ms(SystemTime::now()), ..label };
         let submission = Submission { id: name.id, fingerprint, as_of, reads, plan: planned.plan, label };
         self.change(Request::Submit(submission), unexpected_reply).await?;
         if let Some(snapshot) = input {

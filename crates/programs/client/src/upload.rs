@@ -18,10 +18,10 @@ use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_control::protocol::{Reply, Request, Upload};
 use tidewater_datasource::{FileOpener, PathOpener, ResultWriter, build_input, encode_schema, resolve_table, scan};
-use tidewater_storage::Tag;
-use tidewater_sys::{Cancel, ScratchFile};
+use tidewater_storage::ReplicaMeta;
+use tidewater_sys::{CancellationToken, ScratchFile};
 use tidewater_types::{
-    ByteCount, FileId, Format, Input, InputFile, JobId, Manifest, QuorumRisk, Split, Splits, StoredFile,
+    ByteCount, FileId, InputFormat, JobInput, InputFile, JobId, TableManifest, QuorumRisk, Split, InputSplits, StoredFile,
     TaskError, WorkerId,
 };
 use tokio::time::sleep;
@@ -43,10 +43,10 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 struct Uploader {
     client: Client,
     upload: Upload,
-    input: Input,
+    input: JobInput,
     schema: SchemaRef,
     next_copyset: AtomicU64,
-    cancel: Cancel,
+    cancel: CancellationToken,
 }
 
 /// A Parquet file on this machine, whose every row has been read.
@@ -77,7 +77,7 @@ impl FileContents {
 }
 
 /// Stops the threads that decode when the upload fails or is dropped.
-struct CancelOnDrop(Cancel);
+struct CancelOnDrop(CancellationToken);
 
 impl Drop for CancelOnDrop {
     fn drop(&mut self) {
@@ -94,7 +94,7 @@ impl Client {
         path: &str,
         copies: u8,
         progress: impl Fn(ByteCount, ByteCount),
-    ) -> Result<(Manifest, Option<QuorumRisk>)> {
+    ) -> Result<(TableManifest, Option<QuorumRisk>)> {
         let path = path.to_owned();
         let (input, schema) = run_blocking(move || {
             let source = resolve_table(&path)?;
@@ -107,7 +107,7 @@ impl Client {
         self.leader.call(&renewal).await?;
         let lease = Lease::start(self, renewal, Request::Abandon(id));
 
-        let stop = CancelOnDrop(Cancel::default());
+        let stop = CancelOnDrop(CancellationToken::default());
         let (client, next_copyset, cancel) = (self.clone(), AtomicU64::new(0), stop.0.clone());
         let uploader = Arc::new(Uploader { client, upload, input, schema, next_copyset, cancel });
         match lease.guard(uploader.store_all(progress)).await {
@@ -125,8 +125,8 @@ impl Client {
 }
 
 impl Uploader {
-    async fn store_all(self: &Arc<Self>, progress: impl Fn(ByteCount, ByteCount)) -> Result<Manifest> {
-        let (splits, progress) = (&Splits::of(&self.input), &progress);
+    async fn store_all(self: &Arc<Self>, progress: impl Fn(ByteCount, ByteCount)) -> Result<TableManifest> {
+        let (splits, progress) = (&InputSplits::new(&self.input), &progress);
         let storing = stream::iter(0..splits.count()).map(|index| async move {
             let split = splits.get(&self.input, index);
             let size = ByteCount(split.iter().map(|slice| slice.bytes.end - slice.bytes.start).sum());
@@ -139,14 +139,14 @@ impl Uploader {
         let mut files: Vec<_> = storing.buffer_unordered(MAX_CONCURRENT_SPLITS).try_collect().await?;
         files.sort_by_key(|(index, _)| *index);
         let files = files.into_iter().filter_map(|(_, file)| file).collect();
-        Ok(Manifest { schema: encode_schema(&self.schema), files })
+        Ok(TableManifest { schema: encode_schema(&self.schema), files })
     }
 
     fn check(&self, split: Split) -> Result<ValidatedFile> {
         let whole = match &split[..] {
-            [slice] if self.input.format == Format::Parquet && self.input.folders.columns.is_empty() => {
+            [slice] if self.input.format == InputFormat::Parquet && self.input.partition_columns.names.is_empty() => {
                 Some(self.input.files.get(slice.file))
-                    .filter(|file| slice.bytes == (0..file.size.0) && !file.is_far())
+                    .filter(|file| slice.bytes == (0..file.size.0) && !file.is_object_store())
             }
             _ => None,
         };
@@ -183,7 +183,7 @@ impl Uploader {
             let (id, holders) = (FileId(rand::random()), self.copyset().await?);
             let contents = checked.contents.clone();
             let read_at = move |out: &mut [u8], offset| contents.read_exact_at(out, offset);
-            match self.client.remote.upload(Tag { id, owner: self.upload.id, size }, read_at, &holders).await {
+            match self.client.remote.upload(ReplicaMeta { id, owner: self.upload.id, size }, read_at, &holders).await {
                 Ok(()) => {
                     if let FileContents::Original(file, _) = &*checked.contents {
                         // This fails if what was sent may differ from what was checked.

@@ -20,7 +20,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use tidewater_control::protocol::Version;
-use tidewater_types::{ByteCount, Failure, FailureKind, FileId, Manifest};
+use tidewater_types::{ByteCount, Failure, FailureKind, FileId, TableManifest};
 
 use crate::logs::Logs;
 use crate::output::{OutputFolder, Standing};
@@ -54,15 +54,15 @@ fn collect(
         for log in &source.logs {
             output.add_log(log, source.has_lost_a_log)?;
         }
-        for (name, path) in source.copies.iter().filter(|(name, _)| !output.has_file(name.tag.id)) {
-            let copies = wanted.entry(name.tag.id).or_insert(Copies { name: *name, paths: Vec::new() });
+        for (name, path) in source.copies.iter().filter(|(name, _)| !output.has_file(name.meta.id)) {
+            let copies = wanted.entry(name.meta.id).or_insert(Copies { name: *name, paths: Vec::new() });
             copies.paths.push(path.clone());
         }
     }
-    let total = wanted.values().map(|copies| copies.name.tag.size).sum();
+    let total = wanted.values().map(|copies| copies.name.meta.size).sum();
     let mut warnings = Vec::new();
     for copies in wanted.values() {
-        let tag = copies.name.tag;
+        let tag = copies.name.meta;
         if let Err(unreadable) = output.add_file(tag, |writer| copies.write_to(writer))? {
             warnings.push(format!("file {} was not collected: {unreadable}", tag.id));
         }
@@ -105,7 +105,7 @@ fn assemble_table(
     standing: Standing,
     name: &str,
     version: Version,
-    manifest: &Manifest,
+    manifest: &TableManifest,
     warnings: &mut Vec<String>,
 ) -> io::Result<TableReport> {
     if manifest.files.iter().all(|file| output.has_file(file.id)) {

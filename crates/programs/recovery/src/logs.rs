@@ -55,7 +55,7 @@ impl Logs {
             WorkerReport {
                 id: member.id.to_string(),
                 address: member.address.clone(),
-                label: member.label.clone(),
+                label: member.failure_domain.clone(),
                 log: self.0.iter().filter(is_own).map(state).max().unwrap_or(LogState::Absent),
             }
         };

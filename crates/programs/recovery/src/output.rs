@@ -18,8 +18,8 @@ use std::path::{self, Path, PathBuf};
 
 use tidewater_datasource::{ResultWriter, decode_schema};
 use tidewater_rpc::ClusterId;
-use tidewater_storage::Tag;
-use tidewater_types::{Failure, FileId, JobId, Manifest};
+use tidewater_storage::ReplicaMeta;
+use tidewater_types::{Failure, FileId, JobId, TableManifest};
 use tidewater_worker::{LogContents, LogImage};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -150,7 +150,7 @@ impl OutputFolder {
     /// Adds the file that `write` produces, unless that finds its source unreadable.
     pub fn add_file(
         &mut self,
-        tag: Tag,
+        tag: ReplicaMeta,
         write: impl FnOnce(&mut dyn Write) -> io::Result<Result<(), Unreadable>>,
     ) -> io::Result<Result<(), Unreadable>> {
         let draft = draft_builder(0o666).tempfile_in(&self.root)?;
@@ -204,7 +204,7 @@ impl OutputFolder {
     }
 
     /// Lays out a table, all of whose files have been collected, and gives its folder.
-    pub fn publish(&self, standing: Standing, name: &str, manifest: &Manifest) -> io::Result<PathBuf> {
+    pub fn publish(&self, standing: Standing, name: &str, manifest: &TableManifest) -> io::Result<PathBuf> {
         let mut draft = draft_builder(0o777).tempdir_in(&self.root)?;
         for (position, file) in manifest.files.iter().enumerate() {
             let part = draft.path().join(format!("part-{position:06}-{}.parquet", file.id));

@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use tidewater_rpc::ClusterId;
-use tidewater_storage::{CopyName, OfflineCopy, list_copies};
-use tidewater_sys::{ALIGN, Pages};
+use tidewater_storage::{ReplicaName, OfflineReplica, list_replicas};
+use tidewater_sys::{ALIGN, PageBuffer};
 use tidewater_types::Failure;
-use tidewater_worker::{Layout, LogImage};
+use tidewater_worker::{DataFolderLayout, LogImage};
 
 const BLOCK_BYTES: usize = 4 << 20;
 
@@ -21,7 +21,7 @@ pub(crate) struct DataFolder {
     /// Its worker has restarted from part of a damaged log, so the present log may look intact but be old.
     /// A log that could be read only in part counts too.
     pub has_lost_a_log: bool,
-    pub copies: Vec<(CopyName, PathBuf)>,
+    pub copies: Vec<(ReplicaName, PathBuf)>,
 }
 
 impl DataFolder {
@@ -44,7 +44,7 @@ impl DataFolder {
             warnings.push(format!("{} could not be read: {error}", what.display()))
         };
         let path = path.canonicalize().inspect_err(|error| warn(path, error)).unwrap_or_else(|_| path.into());
-        let layout = Layout::new(&path);
+        let layout = DataFolderLayout::new(&path);
         let quarantined = layout.quarantined_logs().inspect_err(|error| warn(&path, error));
         let has_lost_a_log = !quarantined.as_ref().is_ok_and(Vec::is_empty);
         let mut folder =
@@ -52,7 +52,7 @@ impl DataFolder {
         for files in [layout.files(), layout.quarantined_files()] {
             folder
                 .copies
-                .extend(list_copies(&files).inspect_err(|error| warn(&files, error)).unwrap_or_default());
+                .extend(list_replicas(&files).inspect_err(|error| warn(&files, error)).unwrap_or_default());
         }
         folder.clusters.extend(folder.copies.iter().map(|(name, _)| name.cluster));
         for log in quarantined.unwrap_or_default().into_iter().chain([layout.log()]) {
@@ -81,7 +81,7 @@ impl DataFolder {
 
 /// All the copies of one table file.
 pub(crate) struct Copies {
-    pub name: CopyName,
+    pub name: ReplicaName,
     pub paths: Vec<PathBuf>,
 }
 
@@ -92,9 +92,9 @@ impl Copies {
     /// Writes the file's bytes, taking each page from any copy in which its checksum verifies. The outer
     /// error is the writer's, and the inner one says that some page is sound in no copy.
     pub fn write_to(&self, writer: &mut dyn Write) -> io::Result<Result<(), Unreadable>> {
-        let opened: Vec<_> = self.paths.iter().map(|path| OfflineCopy::open(self.name, path)).collect();
-        let mut buffer = Pages::new(BLOCK_BYTES);
-        for block in split(0..self.name.tag.size.0, BLOCK_BYTES) {
+        let opened: Vec<_> = self.paths.iter().map(|path| OfflineReplica::open(self.name, path)).collect();
+        let mut buffer = PageBuffer::new(BLOCK_BYTES);
+        for block in split(0..self.name.meta.size.0, BLOCK_BYTES) {
             if let Ok(place) = self.read_any(&opened, block.clone(), &mut buffer) {
                 writer.write_all(&buffer[place])?;
                 continue;
@@ -111,7 +111,7 @@ impl Copies {
 
     fn read_any(
         &self,
-        opened: &[io::Result<OfflineCopy>],
+        opened: &[io::Result<OfflineReplica>],
         bytes: Range<u64>,
         buffer: &mut [u8],
     ) -> Result<Range<usize>, Unreadable> {

@@ -6,11 +6,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tidewater_datasource::AllowedPaths;
-use tidewater_rpc::{Credentials, NOBODY};
+use tidewater_rpc::{Credentials, NO_WORKER};
 use tidewater_types::{ByteCount, Failure, Member};
 
 #[derive(Clone, Debug)]
-pub struct Config {
+pub struct WorkerConfig {
     /// The folder for the log, table files and runs. It is made if need be.
     pub data: PathBuf,
     /// A folder in tmpfs, for the restart marker.
@@ -27,11 +27,11 @@ pub struct Config {
     pub memory: ByteCount,
     pub cores: u32,
     /// The machine or rack. The default is the host's name.
-    pub label: Option<String>,
+    pub failure_domain: Option<String>,
     /// The most bytes of data a second, each way.
     pub network_rate: Option<ByteCount>,
     /// The limits that the operator has stated, for the planner.
-    pub speeds: tidewater_types::Speeds,
+    pub io_limits: tidewater_types::IoLimits,
     /// The operator's word that the data folder is not an old copy, so that the worker may vote at once.
     pub trust_disk: bool,
     /// After SIGTERM, how long it may wait for the jobs that need it.
@@ -39,11 +39,11 @@ pub struct Config {
     /// With none, anyone who can reach `listen` is believed.
     pub credentials: Option<Credentials>,
     /// The paths that jobs may read here.
-    pub allowed: AllowedPaths,
+    pub allowed_paths: AllowedPaths,
 }
 
 #[derive(Debug, thiserror::Error)]
-pub enum NodeError {
+pub enum WorkerError {
     #[error(transparent)]
     Invalid(#[from] Failure),
     #[error("could not listen on {address}: {source}")]
@@ -58,19 +58,19 @@ pub enum NodeError {
     System(#[from] io::Error),
 }
 
-impl Config {
+impl WorkerConfig {
     /// This worker as others will know it, once it has an id. `bound` is where it really listens.
-    pub(crate) fn member(&self, bound: SocketAddr) -> Result<Member, NodeError> {
+    pub(crate) fn member(&self, bound: SocketAddr) -> Result<Member, WorkerError> {
         if self.advertise.is_none() && bound.ip().is_unspecified() {
-            let complaint =
+            let message =
                 format!("nobody can connect to {bound}: say where this worker is with --advertise");
-            return Err(Failure::invalid(complaint).into());
+            return Err(Failure::invalid(message).into());
         }
-        let label = match &self.label {
-            Some(label) => label.clone(),
+        let failure_domain = match &self.failure_domain {
+            Some(failure_domain) => failure_domain.clone(),
             None => std::fs::read_to_string("/proc/sys/kernel/hostname")?.trim().into(),
         };
         let address = self.advertise.clone().unwrap_or(bound.to_string());
-        Ok(Member { id: NOBODY, address, label, memory: self.memory, cores: self.cores.max(1) })
+        Ok(Member { id: NO_WORKER, address, failure_domain: failure_domain, memory: self.memory, cores: self.cores.max(1) })
     }
 }

@@ -38,7 +38,7 @@ type Record<'a> = (&'a str, u64, Option<(u64, u64)>, &'a [u8]);
 
 /// What the previous process left.
 #[derive(Debug, PartialEq)]
-struct Found {
+struct PreviousCrash {
     note: Vec<u8>,
     cause: Option<CrashCause>,
     in_data_thread: bool,
@@ -58,13 +58,13 @@ impl CrashNoteWriter {
     pub fn start(data: &Path) -> io::Result<(Self, Option<Event>)> {
         let path = note_path(data);
         let found = fs::read(&path).ok().and_then(|bytes| decode(&bytes, &OomCounters::read()));
-        if let Some(Found { cause: Some(cause), .. }) = &found {
+        if let Some(PreviousCrash { cause: Some(cause), .. }) = &found {
             tracing::error!("{CRASH_MESSAGE}: it {cause}");
         }
         let shared = Arc::new(Shared::default());
         let for_thread = shared.clone();
         thread::Builder::new().name("crash-note".into()).spawn(move || for_thread.keep_writing(&path))?;
-        let event = found.map(|Found { note, cause, in_data_thread }| Event::CrashNoteFound {
+        let event = found.map(|PreviousCrash { note, cause, in_data_thread }| Event::CrashNoteFound {
             note: note.into(),
             cause,
             in_data_thread,
@@ -139,15 +139,15 @@ fn encode(note: &[u8], counters: &OomCounters) -> Vec<u8> {
     bytes
 }
 
-fn decode(bytes: &[u8], now: &OomCounters) -> Option<Found> {
+fn decode(bytes: &[u8], now: &OomCounters) -> Option<PreviousCrash> {
     let (&[signal, tag], record) = bytes.split_first_chunk::<HEADER_BYTES>()?;
     let (note, earlier) = decode_record(record).unwrap_or_default();
     let cause = match i32::from(signal) {
-        0 => (!note.is_empty() && now.show_a_kill_since(&earlier)).then_some(CrashCause::OutOfMemory),
+        0 => (!note.is_empty() && now.has_kill_since(&earlier)).then_some(CrashCause::OutOfMemory),
         crash::SIGABRT => Some(CrashCause::Abort),
         signal => Some(CrashCause::Signal(signal)),
     };
-    Some(Found { note: note.into(), cause, in_data_thread: tag == DATA_THREAD_TAG })
+    Some(PreviousCrash { note: note.into(), cause, in_data_thread: tag == DATA_THREAD_TAG })
 }
 
 /// The file is overwritten in place, so the end of a longer record may follow the checksum.
@@ -168,7 +168,7 @@ mod tests {
         let after = OomCounters { on_host: 2, ..before.clone() };
         let file = |header: [u8; 2], note| [&header, &*encode(note, &before), b"a longer record"].concat();
         let found =
-            |note: &[u8], cause, in_data_thread| Some(Found { note: note.into(), cause, in_data_thread });
+            |note: &[u8], cause, in_data_thread| Some(PreviousCrash { note: note.into(), cause, in_data_thread });
 
         let mut bytes = file([0, 0], b"note");
         assert_eq!(decode(&bytes, &before), found(b"note", None, false));

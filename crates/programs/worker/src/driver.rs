@@ -9,26 +9,26 @@ use std::time::Duration;
 use tidewater_consensus::Roster;
 use tidewater_control::protocol::Reply;
 use tidewater_control::{Action, Control, Event, Ticket};
-use tidewater_rpc::{ClusterId, Dialer, Identity};
-use tidewater_storage::Store;
-use tidewater_types::Probe;
+use tidewater_rpc::{ClusterId, Dialer, PeerIdentity};
+use tidewater_storage::ReplicaStore;
+use tidewater_types::ResourceProbe;
 use tidewater_types::QuorumRisk;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::callers::Call;
+use crate::server::Inbound;
 use crate::crash_note::CrashNoteWriter;
-use crate::hands::{Chore, Hands};
+use crate::threads::{CleanupTask, WorkerThreads};
 use crate::outbox::Outbox;
 
 /// Events are handled in batches, which lets the control plane batch its messages. This many at
 /// most, so that a flood of them cannot hold back the answers.
-const MOST_IN_BATCH: usize = 256;
+const MAX_BATCH: usize = 256;
 /// Every round of heartbeats fills a leader's queue. One that stays full for longer is a backlog.
-const LONGEST_BURST: Duration = Duration::from_millis(100);
+const MAX_BURST: Duration = Duration::from_millis(100);
 
 /// Why the worker's life is over.
-pub(crate) enum Ending {
+pub(crate) enum ExitReason {
     /// It was asked to stop, and may be started again.
     Stopped,
     /// It was drained, and has left the cluster.
@@ -41,11 +41,11 @@ pub(crate) struct Driver {
     control: Control,
     started: Instant,
     dialer: Dialer,
-    store: Arc<Store>,
+    store: Arc<ReplicaStore>,
     roster: Option<Arc<Roster>>,
     outbox: Outbox,
-    hands: Hands,
-    prober: std::sync::mpsc::Sender<Probe>,
+    blocking: WorkerThreads,
+    prober: std::sync::mpsc::Sender<ResourceProbe>,
     crash_notes: CrashNoteWriter,
     replies: HashMap<Ticket, oneshot::Sender<Reply>>,
     tickets: u64,
@@ -56,9 +56,9 @@ impl Driver {
     pub fn new(
         control: Control,
         dialer: Dialer,
-        store: Arc<Store>,
-        hands: Hands,
-        prober: std::sync::mpsc::Sender<Probe>,
+        store: Arc<ReplicaStore>,
+        blocking: WorkerThreads,
+        prober: std::sync::mpsc::Sender<ResourceProbe>,
         crash_notes: CrashNoteWriter,
     ) -> Self {
         let (outbox, replies) = (Outbox::new(dialer.credentials().cloned()), HashMap::new());
@@ -69,7 +69,7 @@ impl Driver {
             store,
             roster: None,
             outbox,
-            hands,
+            blocking,
             prober,
             crash_notes,
             replies,
@@ -80,20 +80,20 @@ impl Driver {
     pub async fn run(
         mut self,
         mut events: mpsc::UnboundedReceiver<Box<Event>>,
-        mut calls: mpsc::Receiver<Box<Call>>,
-    ) -> Ending {
-        let mut alarm = std::pin::pin!(sleep_until(self.started));
+        mut inbound: mpsc::Receiver<Box<Inbound>>,
+    ) -> ExitReason {
+        let mut timer = std::pin::pin!(sleep_until(self.started));
         let mut full_since = None;
         loop {
             while let Ok(event) = events.try_recv() {
                 self.handle(*event);
             }
-            if calls.capacity() > 0 {
+            if inbound.capacity() > 0 {
                 full_since = None;
-            } else if full_since.get_or_insert_with(Instant::now).elapsed() > LONGEST_BURST {
+            } else if full_since.get_or_insert_with(Instant::now).elapsed() > MAX_BURST {
                 self.handle(Event::Backlog);
             }
-            for call in std::iter::from_fn(|| calls.try_recv().ok()).take(MOST_IN_BATCH) {
+            for call in std::iter::from_fn(|| inbound.try_recv().ok()).take(MAX_BATCH) {
                 self.take(*call);
             }
             // After the messages, which may show that a deadline has been met.
@@ -101,19 +101,19 @@ impl Driver {
                 self.handle(Event::Timeout);
             }
             while let Some(action) = self.control.poll_action() {
-                if let Some(ending) = self.perform(action) {
-                    return ending;
+                if let Some(exit_reason) = self.perform(action) {
+                    return exit_reason;
                 }
             }
             let due = self.started + self.control.poll_timeout();
-            if due != alarm.deadline() || alarm.is_elapsed() {
-                alarm.as_mut().reset(due);
+            if due != timer.deadline() || timer.is_elapsed() {
+                timer.as_mut().reset(due);
             }
             tokio::select! {
                 biased;
                 Some(event) = events.recv() => self.handle(*event),
-                Some(call) = calls.recv() => self.take(*call),
-                () = &mut alarm => {}
+                Some(call) = inbound.recv() => self.take(*call),
+                () = &mut timer => {}
             }
         }
     }
@@ -122,11 +122,11 @@ impl Driver {
         self.control.handle(self.started.elapsed(), event);
     }
 
-    fn take(&mut self, call: Call) {
+    fn take(&mut self, call: Inbound) {
         match call {
-            Call::Peer(message, _room) => self.handle(Event::Message(message)),
-            Call::Probe(reply_to) => drop(reply_to.send(self.control.unreadiness())),
-            Call::Client(request, reply_to) => {
+            Inbound::Peer(message, _room) => self.handle(Event::Message(message)),
+            Inbound::Probe(reply_to) => drop(reply_to.send(self.control.unreadiness())),
+            Inbound::Client(request, reply_to) => {
                 self.tickets += 1;
                 let ticket = Ticket(self.tickets);
                 self.replies.insert(ticket, reply_to);
@@ -135,37 +135,37 @@ impl Driver {
         }
     }
 
-    fn perform(&mut self, action: Action) -> Option<Ending> {
+    fn perform(&mut self, action: Action) -> Option<ExitReason> {
         match action {
-            Action::Send { to, message } => self.outbox.post(&to, message),
+            Action::Send { to, message } => self.outbox.send(&to, message),
             Action::Reply { ticket, reply } => drop(self.replies.remove(&ticket)?.send(reply)),
-            Action::Write(write) => self.hands.write(write),
-            Action::Start { plan, plans, task } => self.hands.run(plan, plans, task),
-            Action::Cancel { job, attempt } => self.hands.cancel(job, attempt),
-            Action::Redirect { job, attempt, moves } => self.hands.redirect(job, attempt, moves),
-            Action::DropRun { job, attempt } => self.hands.chore(Chore::DropRun(job, attempt)),
-            Action::DropJob(job) => self.hands.chore(Chore::DropJob(job)),
-            Action::DeleteFiles(files) => self.hands.chore(Chore::DeleteFiles(files)),
-            Action::Fetch(file) => self.hands.fetch(file),
+            Action::Write(write) => self.blocking.write(write),
+            Action::Start { plan, plans, task } => self.blocking.run(plan, plans, task),
+            Action::Cancel { job, attempt } => self.blocking.cancel(job, attempt),
+            Action::Redirect { job, attempt, moves } => self.blocking.redirect(job, attempt, moves),
+            Action::DropRun { job, attempt } => self.blocking.cleanup(CleanupTask::DropRun(job, attempt)),
+            Action::DropJob(job) => self.blocking.cleanup(CleanupTask::DropJob(job)),
+            Action::DeleteFiles(files) => self.blocking.cleanup(CleanupTask::DeleteFiles(files)),
+            Action::Fetch(file) => self.blocking.fetch(file),
             Action::Probe(probe) => self.prober.send(probe).expect("the monitor outlives the driver"),
             Action::Joined { id, cluster } => {
-                let me = Identity { cluster: ClusterId(cluster), worker: id };
+                let me = PeerIdentity { cluster: ClusterId(cluster), worker: id };
                 tracing::info!(worker = %me.worker, cluster = %me.cluster, "this worker is a member");
                 self.dialer.set_identity(me);
             }
             Action::SaveCrashNote(note) => self.crash_notes.save(note),
             Action::Relocated(holders) => self.store.relocate(holders),
-            Action::Roster(roster) => self.follow_roster(roster),
+            Action::Roster(roster) => self.update_members(roster),
             Action::Liveness { worker, alive } => self.dialer.set_dead(worker, !alive),
-            Action::Stop => return Some(Ending::Stopped),
+            Action::Stop => return Some(ExitReason::Stopped),
             Action::Retired { drained } => {
-                return Some(if drained { Ending::Drained } else { Ending::Removed });
+                return Some(if drained { ExitReason::Drained } else { ExitReason::Removed });
             }
         }
         None
     }
 
-    fn follow_roster(&mut self, roster: Arc<Roster>) {
+    fn update_members(&mut self, roster: Arc<Roster>) {
         for member in roster.members() {
             self.dialer.set_address(member.id, &member.address);
         }
@@ -174,8 +174,8 @@ impl Driver {
                 self.dialer.set_dead(member.id, true);
             }
         }
-        let earlier_risk = self.roster.as_ref().and_then(|earlier| QuorumRisk::of(earlier.members()));
-        if let Some(risk) = QuorumRisk::of(roster.members())
+        let earlier_risk = self.roster.as_ref().and_then(|earlier| QuorumRisk::find(earlier.members()));
+        if let Some(risk) = QuorumRisk::find(roster.members())
             && Some(&risk) != earlier_risk.as_ref()
         {
             tracing::warn!("{risk}");

@@ -19,32 +19,32 @@ use std::path::{Path, PathBuf};
 
 use tidewater_rpc::ClusterId;
 
-use crate::NodeError;
+use crate::WorkerError;
 use crate::log_file::other_version;
 
-const OWNERSHIP_MARK: &str = "tidewater-data";
-const CLUSTER_MARK_PREFIX: &str = "cluster-";
+const OWNERSHIP_MARKER: &str = "tidewater-data";
+const CLUSTER_MARKER_PREFIX: &str = "cluster-";
 pub(crate) const QUARANTINED_LOG_PREFIX: &str = "log-";
 
 /// The file which says that the worker of this folder was drained or removed, and is not to be restarted
 /// unless someone asks for it.
-pub fn departure_mark(data: &Path) -> PathBuf {
+pub fn departure_marker(data: &Path) -> PathBuf {
     data.join("left")
 }
 
 /// Creates the [`departure_mark`], and the data folder too if that has been lost.
 pub fn mark_departure(data: &Path) -> io::Result<()> {
-    Layout::new(data).claim()?;
-    File::create(departure_mark(data)).map(drop)
+    DataFolderLayout::new(data).claim()?;
+    File::create(departure_marker(data)).map(drop)
 }
 
 /// Where things are in a data folder. Its public methods change nothing.
 #[derive(Clone, Debug)]
-pub struct Layout {
+pub struct DataFolderLayout {
     root: PathBuf,
 }
 
-impl Layout {
+impl DataFolderLayout {
     pub fn new(root: &Path) -> Self {
         Self { root: root.into() }
     }
@@ -76,7 +76,7 @@ impl Layout {
     }
 
     /// Present while the log is missing because the worker itself discarded it, on leaving its cluster.
-    pub(crate) fn discarded_log_mark(&self) -> PathBuf {
+    pub(crate) fn discarded_log_marker(&self) -> PathBuf {
         self.log_folder().join("discarded")
     }
 
@@ -89,7 +89,7 @@ impl Layout {
 
     pub fn marked_clusters(&self) -> io::Result<Vec<ClusterId>> {
         let parse = |name: OsString| {
-            u64::from_str_radix(name.to_str()?.strip_prefix(CLUSTER_MARK_PREFIX)?, 16).ok().map(ClusterId)
+            u64::from_str_radix(name.to_str()?.strip_prefix(CLUSTER_MARKER_PREFIX)?, 16).ok().map(ClusterId)
         };
         Ok(names_in(&self.root)?.into_iter().filter_map(parse).collect())
     }
@@ -97,27 +97,27 @@ impl Layout {
     /// Records that the folder has a log of this cluster. A failure does not stop the worker, because
     /// every table file names its cluster too, and the next start tries again.
     pub(crate) fn mark_member(&self, cluster: ClusterId) {
-        let _ = fs::remove_file(self.discarded_log_mark());
-        if let Err(error) = File::create(self.cluster_mark(cluster)) {
+        let _ = fs::remove_file(self.discarded_log_marker());
+        if let Err(error) = File::create(self.cluster_marker(cluster)) {
             tracing::warn!(%error, "could not mark the data folder with its cluster");
         }
     }
 
-    fn cluster_mark(&self, cluster: ClusterId) -> PathBuf {
-        self.root.join(format!("{CLUSTER_MARK_PREFIX}{cluster}"))
+    fn cluster_marker(&self, cluster: ClusterId) -> PathBuf {
+        self.root.join(format!("{CLUSTER_MARKER_PREFIX}{cluster}"))
     }
 
     /// Marks a new or empty folder as Tidewater's, and refuses any other that is not marked already.
     fn claim(&self) -> io::Result<()> {
-        make_durably(&self.root)?;
+        create_dir_durably(&self.root)?;
         let names = names_in(&self.root)?;
-        if names.iter().any(|name| name == OWNERSHIP_MARK) {
+        if names.iter().any(|name| name == OWNERSHIP_MARKER) {
             return Ok(());
         }
         // An empty volume has such entries, and no worker ever touches them.
         let is_harmless = |name: &OsString| name == "lost+found" || name.as_encoded_bytes().starts_with(b".");
         let Some(name) = names.iter().find(|name| !is_harmless(name)) else {
-            return File::create(self.root.join(OWNERSHIP_MARK)).map(drop);
+            return File::create(self.root.join(OWNERSHIP_MARKER)).map(drop);
         };
         let log_names = names_in(&self.log_folder()).unwrap_or_default();
         if log_names.iter().any(|name| name.to_string_lossy().starts_with("format-")) {
@@ -131,24 +131,24 @@ impl Layout {
 }
 
 pub(crate) struct DataFolder {
-    pub layout: Layout,
+    pub layout: DataFolderLayout,
     _lock: File,
 }
 
 impl DataFolder {
-    pub fn take(root: &Path) -> Result<Self, NodeError> {
-        let unusable = |source| NodeError::Folder { folder: root.into(), source };
-        let layout = Layout::new(root);
+    pub fn take(root: &Path) -> Result<Self, WorkerError> {
+        let unusable = |source| WorkerError::Folder { folder: root.into(), source };
+        let layout = DataFolderLayout::new(root);
         let lock = layout.claim().and_then(|()| File::create(root.join("lock"))).map_err(unusable)?;
         match lock.try_lock() {
             Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Err(NodeError::FolderInUse(root.into())),
+            Err(TryLockError::WouldBlock) => return Err(WorkerError::FolderInUse(root.into())),
             Err(TryLockError::Error(source)) => return Err(unusable(source)),
         }
         let folder = Self { layout, _lock: lock };
         // In a new folder, this also makes the ownership mark durable.
-        make_durably(&folder.files()).map_err(unusable)?;
-        let _ = fs::remove_file(departure_mark(root));
+        create_dir_durably(&folder.files()).map_err(unusable)?;
+        let _ = fs::remove_file(departure_marker(root));
         Ok(folder)
     }
 
@@ -160,8 +160,8 @@ impl DataFolder {
         self.layout.root.join("runs")
     }
 
-    pub fn unusable(&self, source: io::Error) -> NodeError {
-        NodeError::Folder { folder: self.layout.root.clone(), source }
+    pub fn unusable(&self, source: io::Error) -> WorkerError {
+        WorkerError::Folder { folder: self.layout.root.clone(), source }
     }
 
     /// A courtesy on the way out. The next start removes whatever this misses.
@@ -170,10 +170,10 @@ impl DataFolder {
     }
 
     /// Also frees the folder for another cluster, unless it still holds table files of this one.
-    pub fn mark_departure(&self) -> Result<(), NodeError> {
+    pub fn mark_departure(&self) -> Result<(), WorkerError> {
         let depart = || {
             for cluster in self.layout.marked_clusters()? {
-                fs::remove_file(self.layout.cluster_mark(cluster))?;
+                fs::remove_file(self.layout.cluster_marker(cluster))?;
             }
             mark_departure(&self.layout.root)
         };
@@ -181,9 +181,9 @@ impl DataFolder {
     }
 
     /// Makes the next start that of a new worker. Its copies stay until the cluster says otherwise.
-    pub fn forget_identity(&self) -> Result<(), NodeError> {
+    pub fn forget_identity(&self) -> Result<(), WorkerError> {
         // Without the mark, as on a full disk, the next start merely quarantines the copies.
-        let _ = File::create(self.layout.discarded_log_mark());
+        let _ = File::create(self.layout.discarded_log_marker());
         self.layout.remove_log().map_err(|source| self.unusable(source))
     }
 }
@@ -197,10 +197,10 @@ fn names_in(folder: &Path) -> io::Result<Vec<OsString>> {
 }
 
 /// A file that is fsynced is still lost in a power cut if a folder above it is.
-pub(crate) fn make_durably(folder: &Path) -> io::Result<()> {
+pub(crate) fn create_dir_durably(folder: &Path) -> io::Result<()> {
     let folder = std::path::absolute(folder)?;
     let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
-    make_durably(parent)?;
+    create_dir_durably(parent)?;
     fs::create_dir_all(&folder)?;
     File::open(parent)?.sync_all()
 }
@@ -214,7 +214,7 @@ mod tests {
         let parent = tempfile::tempdir().unwrap();
         let root = parent.path().join("a/b");
         let first = DataFolder::take(&root).unwrap();
-        assert!(matches!(DataFolder::take(&root), Err(NodeError::FolderInUse(_))));
+        assert!(matches!(DataFolder::take(&root), Err(WorkerError::FolderInUse(_))));
         drop(first);
         DataFolder::take(&root).unwrap();
     }

@@ -20,16 +20,16 @@
 //! On SIGTERM the control plane first spares the cluster what it can. Nothing is saved then: whatever
 //! matters is durable before anyone is told of it, so there is one way to start, after a crash or not.
 
-mod callers;
+mod server;
 mod config;
 mod crash_note;
 mod driver;
 mod folder;
-mod hands;
+mod threads;
 mod load;
 mod log_file;
 mod outbox;
-mod probes;
+mod health;
 mod restart_marker;
 mod salvage;
 mod startup;
@@ -43,22 +43,22 @@ use std::time::{Duration, Instant};
 
 use tidewater_control::{Control, Event};
 use tidewater_executor::{ExecutorPool, ExecutorPoolConfig};
-use tidewater_rpc::{Dialer, Identity, Listener};
-use tidewater_storage::{Change, Store, StoreConfig};
+use tidewater_rpc::{Dialer, PeerIdentity, RpcListener};
+use tidewater_storage::{ReplicaEvent, ReplicaStore, ReplicaStoreConfig};
 use tidewater_sys::process;
-use tidewater_types::{Member, MemoryPlan, Speeds};
+use tidewater_types::{Member, WorkerBudget, IoLimits};
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
-use crate::callers::Callers;
-pub use crate::config::{Config, NodeError};
+use crate::server::Server;
+pub use crate::config::{WorkerConfig, WorkerError};
 use crate::crash_note::CrashNoteWriter;
 pub use crate::crash_note::{CRASH_MESSAGE, was_killed_for_memory};
-use crate::driver::{Driver, Ending};
+use crate::driver::{Driver, ExitReason};
 use crate::folder::DataFolder;
-pub use crate::folder::{Layout, departure_mark, mark_departure};
-use crate::hands::{Events, Hands, tell};
+pub use crate::folder::{DataFolderLayout, departure_marker, mark_departure};
+use crate::threads::{EventSender, WorkerThreads, send_event};
 pub use crate::log_file::LogContents;
 pub use crate::restart_marker::{DEFAULT_RUNTIME_DIR, remove_restart_markers};
 pub use crate::salvage::LogImage;
@@ -70,57 +70,57 @@ const SLOTS_PER_DATA_THREAD: u32 = 4;
 const RETAINED_HEAP_BYTES: usize = 1 << 20;
 const DISK_THREADS_PER_SLOT: usize = 8;
 /// The control thread's pool only looks up host names.
-const LOOKUP_THREADS: usize = 4;
+const DNS_THREADS: usize = 4;
 /// The driver's steps can be long, so each connection that is ready gets its turn between two of them.
-const CONNECTIONS_BETWEEN_STEPS: u32 = 4096;
+const EVENT_INTERVAL: u32 = 4096;
 /// A worker that was killed a moment ago lets go of its folder and its port one by one.
-const LETTING_GO: Duration = Duration::from_secs(3);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Time for what the control plane said last to leave.
-const LAST_MESSAGES: Duration = Duration::from_millis(20);
+const SHUTDOWN_FLUSH_DELAY: Duration = Duration::from_millis(20);
 
 /// Runs a worker until it is stopped by a signal or drained. Call it before any thread is started,
 /// and end the process when it returns.
 ///
 /// A worker that finds its id removed starts the program afresh, to join under a new one.
-pub fn run(config: Config) -> Result<(), NodeError> {
-    MemoryPlan::check_cap(config.memory)?;
-    let memory = MemoryPlan::divide(config.memory, config.cores);
+pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
+    WorkerBudget::check_cap(config.memory)?;
+    let memory = WorkerBudget::new(config.memory, config.cores);
     process::configure_allocator(memory.slots.div_ceil(SLOTS_PER_DATA_THREAD), RETAINED_HEAP_BYTES);
     process::raise_open_file_limit();
 
-    let folder = once_free(|| DataFolder::take(&config.data))?;
-    let unbound = |source| NodeError::Listen { address: config.listen, source };
-    let listener = once_free(|| Listener::bind(config.listen).map_err(unbound))?;
+    let folder = retry_while_in_use(|| DataFolder::take(&config.data))?;
+    let bind_error = |source| WorkerError::Listen { address: config.listen, source };
+    let listener = retry_while_in_use(|| RpcListener::bind(config.listen).map_err(bind_error))?;
     let me = config.member(listener.address()?)?;
     let tls = config.credentials.is_some();
-    tracing::info!(address = me.address, tls, label = me.label, memory = %me.memory, slots = me.slots(), "starting");
+    tracing::info!(address = me.address, tls, label = me.failure_domain, memory = %me.memory, slots = me.slots(), "starting");
     tidewater_sys::check_io_uring();
 
     let data = data_runtime(me.slots())?;
     let control = runtime::Builder::new_current_thread()
         .enable_all()
-        .event_interval(CONNECTIONS_BETWEEN_STEPS)
-        .max_blocking_threads(LOOKUP_THREADS)
+        .event_interval(EVENT_INTERVAL)
+        .max_blocking_threads(DNS_THREADS)
         .build()?;
-    process::take_precedence();
-    let ending = control.block_on(live(&config, me, &folder, listener, data.handle()));
+    process::raise_thread_priority();
+    let exit_reason = control.block_on(serve(&config, me, &folder, listener, data.handle()));
     // Threads may be in a call to a hung disk, or may still use a runtime: neither is shut down.
     std::mem::forget((data, control));
-    let outcome = ending.and_then(|ending| conclude(ending, &config, &folder));
+    let outcome = exit_reason.and_then(|exit_reason| shut_down(exit_reason, &config, &folder));
     QueuedStderr.flush()?;
     outcome
 }
 
-fn once_free<T>(take: impl Fn() -> Result<T, NodeError>) -> Result<T, NodeError> {
-    let is_held = |error: &NodeError| match error {
-        NodeError::Listen { source, .. } => source.kind() == io::ErrorKind::AddrInUse,
-        other => matches!(other, NodeError::FolderInUse(_)),
+fn retry_while_in_use<T>(take: impl Fn() -> Result<T, WorkerError>) -> Result<T, WorkerError> {
+    let is_held = |error: &WorkerError| match error {
+        WorkerError::Listen { source, .. } => source.kind() == io::ErrorKind::AddrInUse,
+        other => matches!(other, WorkerError::FolderInUse(_)),
     };
-    let deadline = Instant::now() + LETTING_GO;
+    let deadline = Instant::now() + RELEASE_TIMEOUT;
     loop {
         match take() {
             Err(error) if is_held(&error) && Instant::now() < deadline => {
-                std::thread::sleep(LETTING_GO / 300)
+                std::thread::sleep(RELEASE_TIMEOUT / 300)
             }
             outcome => return outcome,
         }
@@ -137,21 +137,21 @@ fn data_runtime(slots: u32) -> io::Result<Runtime> {
         .build()
 }
 
-async fn live(
-    config: &Config,
+async fn serve(
+    config: &WorkerConfig,
     me: Member,
     folder: &DataFolder,
-    listener: Listener,
+    listener: RpcListener,
     data: &Handle,
-) -> Result<Ending, NodeError> {
-    let memory = MemoryPlan::divide(me.memory, me.cores).beside_encryption(config.credentials.is_some());
-    let dialer = Dialer::secured(Identity::UNKNOWN, config.network_rate, config.credentials.clone());
-    let (events, told) = mpsc::unbounded_channel();
+) -> Result<ExitReason, WorkerError> {
+    let memory = WorkerBudget::new(me.memory, me.cores).reserve_for_tls(config.credentials.is_some());
+    let dialer = Dialer::with_credentials(PeerIdentity::UNKNOWN, config.network_rate, config.credentials.clone());
+    let (events, received_events) = mpsc::unbounded_channel();
     let unusable = |source| folder.unusable(source);
 
     // The store and the executors clear away what a crash left, which on a full disk the log needs.
     let store = open_store(folder, memory, &dialer, data, &events).map_err(unusable)?;
-    let (runs, runtime, allowed) = (folder.runs(), data.clone(), config.allowed.clone());
+    let (runs, runtime, allowed) = (folder.runs(), data.clone(), config.allowed_paths.clone());
     let executors = ExecutorPoolConfig {
         folder: runs,
         memory,
@@ -161,58 +161,58 @@ async fn live(
         runtime,
     };
     let executors = ExecutorPool::new(executors).map_err(unusable)?;
-    let mut seat = tidewater_consensus::Config::new(me.clone(), config.peers.clone(), rand::random());
-    seat.trust_disk = config.trust_disk;
-    let (log, saved) = startup::open_log(&folder.layout, &config.runtime_dir, &mut seat).map_err(unusable)?;
+    let mut raft_config = tidewater_consensus::Config::new(me.clone(), config.peers.clone(), rand::random());
+    raft_config.trust_disk = config.trust_disk;
+    let (log, saved) = startup::open_log(&folder.layout, &config.runtime_dir, &mut raft_config).map_err(unusable)?;
     let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data)?;
-    previous_note.into_iter().for_each(|found| tell(&events, found));
+    previous_note.into_iter().for_each(|found| send_event(&events, found));
 
-    let paced = Speeds { link_bytes_per_s: config.network_rate.map(|rate| rate.0), ..Speeds::default() };
-    let speeds = paced.or(config.speeds);
-    let hands = Hands::start(
+    let rate_limit = IoLimits { link_bytes_per_s: config.network_rate.map(|rate| rate.0), ..IoLimits::default() };
+    let io_limits = rate_limit.or(config.io_limits);
+    let blocking = WorkerThreads::start(
         memory.slots,
         executors.clone(),
         store.clone(),
         log,
         data.clone(),
         events.clone(),
-        speeds,
+        io_limits,
     )?;
     let probe_file = folder.runs().join("probe");
     let prober =
         load::start_monitor(memory.slots, executors.clone(), dialer.clone(), probe_file, events.clone())?;
-    let (callers, calls) = Callers::new(me.memory, executors, store.clone(), data.clone());
+    let (server, inbound) = Server::new(me.memory, executors, store.clone(), data.clone());
     if let Some(address) = config.health {
-        let unbound = |source| NodeError::Listen { address, source };
-        let listener = once_free(|| std::net::TcpListener::bind(address).map_err(unbound))?;
-        probes::answer(listener, callers.calls())?;
+        let bind_error = |source| WorkerError::Listen { address, source };
+        let listener = retry_while_in_use(|| std::net::TcpListener::bind(address).map_err(bind_error))?;
+        health::serve(listener, server.inbound())?;
     }
     let scrubbed = store.clone();
     data.spawn(async move { scrubbed.scrub().await });
     let driver = Driver::new(
-        Control::new(seat, saved, Duration::ZERO),
+        Control::new(raft_config, saved, Duration::ZERO),
         dialer.clone(),
         store,
-        hands,
+        blocking,
         prober,
         crash_notes,
     );
 
     // Starting up runs several megabytes of code that a worker never needs again.
     process::release_program_text();
-    let listening = tokio::spawn(listener.serve(dialer, move |arrival| callers.admit(arrival)));
+    let listening = tokio::spawn(listener.serve(dialer, move |incoming| server.admit(incoming)));
     tokio::select! {
-        ending = driver.run(told, calls) => {
-            tokio::time::sleep(LAST_MESSAGES).await;
-            Ok(ending)
+        exit_reason = driver.run(received_events, inbound) => {
+            tokio::time::sleep(SHUTDOWN_FLUSH_DELAY).await;
+            Ok(exit_reason)
         }
         Ok(Err(error)) = listening => Err(error.into()),
-        heard = heed_signals(&events, config.grace) => Ok(heard.map(|()| Ending::Stopped)?),
+        received = handle_signals(&events, config.grace) => Ok(received.map(|()| ExitReason::Stopped)?),
     }
 }
 
 /// The first SIGTERM or SIGINT asks the control plane to stop. This ends at the second.
-async fn heed_signals(events: &Events, grace: Duration) -> io::Result<()> {
+async fn handle_signals(events: &EventSender, grace: Duration) -> io::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut next = async || {
         tokio::select! {
@@ -222,7 +222,7 @@ async fn heed_signals(events: &Events, grace: Duration) -> io::Result<()> {
     };
     next().await;
     tracing::info!(?grace, "asked to stop: it takes no new tasks, and goes once no job needs it");
-    tell(events, Event::Stop { grace });
+    send_event(events, Event::Stop { grace });
     next().await;
     Ok(())
 }
@@ -230,45 +230,45 @@ async fn heed_signals(events: &Events, grace: Duration) -> io::Result<()> {
 /// Opens the store, and tells the control plane what is in it now and of every later change.
 fn open_store(
     folder: &DataFolder,
-    memory: MemoryPlan,
+    memory: WorkerBudget,
     dialer: &Dialer,
     data: &Handle,
-    events: &Events,
-) -> io::Result<Arc<Store>> {
+    events: &EventSender,
+) -> io::Result<Arc<ReplicaStore>> {
     let events = events.clone();
     let on_change = move |change| match change {
-        Change::Stored(tag) => tell(&events, Event::FileStored { file: tag.id, owner: tag.owner }),
-        Change::Damaged(file) => tell(&events, Event::FileDamaged(file)),
-        Change::Deleted(file) => tell(&events, Event::FileGone(file)),
+        ReplicaEvent::Stored(tag) => send_event(&events, Event::FileStored { file: tag.id, owner: tag.owner }),
+        ReplicaEvent::Damaged(file) => send_event(&events, Event::FileDamaged(file)),
+        ReplicaEvent::Deleted(file) => send_event(&events, Event::FileGone(file)),
     };
-    let store = Store::new(StoreConfig {
+    let store = ReplicaStore::new(ReplicaStoreConfig {
         folder: folder.files(),
         memory: memory.store,
         dialer: dialer.clone(),
         runtime: data.clone(),
         on_change: Box::new(on_change.clone()),
     })?;
-    store.inventory().into_iter().for_each(|held| on_change(Change::Stored(held.tag)));
+    store.inventory().into_iter().for_each(|held| on_change(ReplicaEvent::Stored(held.meta)));
     Ok(store)
 }
 
-fn conclude(ending: Ending, config: &Config, folder: &DataFolder) -> Result<(), NodeError> {
+fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: &DataFolder) -> Result<(), WorkerError> {
     crash_note::discard(&config.data);
-    match ending {
-        Ending::Stopped => {
+    match exit_reason {
+        ExitReason::Stopped => {
             tracing::info!("stopping");
             folder.discard_runs();
             Ok(())
         }
-        Ending::Drained => {
+        ExitReason::Drained => {
             tracing::info!("this worker has been drained, and has left the cluster");
             folder.discard_runs();
             folder.forget_identity()?;
             folder.mark_departure()
         }
         // With no peers it would found a second cluster.
-        Ending::Removed if config.peers.is_empty() => Err(NodeError::Removed),
-        Ending::Removed => {
+        ExitReason::Removed if config.peers.is_empty() => Err(WorkerError::Removed),
+        ExitReason::Removed => {
             tracing::warn!("this worker was removed in its absence, and will join again as a new one");
             folder.forget_identity()?;
             QueuedStderr.flush()?;

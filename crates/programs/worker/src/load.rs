@@ -15,10 +15,10 @@ use std::time::{Duration, Instant};
 use tidewater_control::Event;
 use tidewater_executor::{ResourceUsage, ExecutorPool};
 use tidewater_rpc::Dialer;
-use tidewater_sys::{DirectFile, Pages, process};
-use tidewater_types::{Load, Measure, Probe, Usage};
+use tidewater_sys::{DirectFile, PageBuffer, process};
+use tidewater_types::{WorkerLoad, LoadMetric, ResourceProbe, Utilization};
 
-use crate::hands::{Events, tell};
+use crate::threads::{EventSender, send_event};
 
 const WINDOW: Duration = Duration::from_millis(480);
 /// It does not divide 100 ms, so it does not stay in step with the period of a cgroup's quota.
@@ -43,8 +43,8 @@ pub(crate) fn start_monitor(
     executors: Arc<ExecutorPool>,
     dialer: Dialer,
     probe_file: PathBuf,
-    events: Events,
-) -> io::Result<Sender<Probe>> {
+    events: EventSender,
+) -> io::Result<Sender<ResourceProbe>> {
     let (sender, probes) = mpsc::channel();
     let monitor = Monitor {
         slots,
@@ -71,7 +71,7 @@ struct Monitor {
 }
 
 impl Monitor {
-    fn run(mut self, probes: &Receiver<Probe>, events: &Events) {
+    fn run(mut self, probes: &Receiver<ResourceProbe>, events: &EventSender) {
         while !events.is_closed() {
             let mut probe = None;
             let load = self.measure_window(|| {
@@ -80,27 +80,27 @@ impl Monitor {
             });
             match probe {
                 Some(probe) => self.probe(&probe, events),
-                None => tell(events, Event::Load(load)),
+                None => send_event(events, Event::Load(load)),
             }
         }
     }
 
-    fn probe(&mut self, probe: &Probe, events: &Events) {
+    fn probe(&mut self, probe: &ResourceProbe, events: &EventSender) {
         let is_over = AtomicBool::new(false);
         let slots =
-            if matches!(probe.measure, Measure::Pauses | Measure::Processor) { self.slots } else { 1 };
+            if matches!(probe.metric, LoadMetric::Pauses | LoadMetric::Processor) { self.slots } else { 1 };
         let executors = self.executors.clone();
         let file = self.probe_file.clone();
         let add_load = || {
-            match probe.measure {
+            match probe.metric {
                 // A quota pauses only a process that keeps its cores busy.
-                Measure::Pauses | Measure::Processor => load_processor(&is_over),
-                Measure::Disk => {
+                LoadMetric::Pauses | LoadMetric::Processor => load_processor(&is_over),
+                LoadMetric::Disk => {
                     if let Err(error) = load_disk(&file, probe.max_rate, &is_over) {
                         tracing::debug!(%error, "a probe of the disk failed");
                     }
                 }
-                Measure::Inbound | Measure::Outbound => executors.shuffle().saturate_link(probe, WINDOW),
+                LoadMetric::Inbound | LoadMetric::Outbound => executors.shuffle().saturate_link(probe, WINDOW),
             }
         };
         thread::scope(|scope| {
@@ -109,12 +109,12 @@ impl Monitor {
             let load = self.measure_window(|| threads.iter().all(|thread| thread.is_finished()));
             is_over.store(true, Ordering::Relaxed);
             // The result does not wait for the threads, which may be in a long queue.
-            tell(events, Event::Probed { rate: probe.measure.of(&load).throughput });
+            send_event(events, Event::Probed { rate: probe.metric.usage_in(&load).throughput });
         });
     }
 
     /// The window ends early if `is_cut_short` says so.
-    fn measure_window(&mut self, is_cut_short: impl FnMut() -> bool) -> Load {
+    fn measure_window(&mut self, is_cut_short: impl FnMut() -> bool) -> WorkerLoad {
         let (window, paused) = self.sample_window(is_cut_short);
         let sent_before = std::mem::replace(&mut self.sent_bytes, self.dialer.sent_bytes());
         let received_before = std::mem::replace(&mut self.received_bytes, self.dialer.received_bytes());
@@ -124,15 +124,15 @@ impl Monitor {
         let received = per_second(self.received_bytes - received_before, window);
         let congested_rate = (link.congested >= window / 2).then_some(received);
         let awake_rate = (speed * (1.0 - paused.div_duration_f64(window))) as u64;
-        Load {
-            pauses: Usage {
+        WorkerLoad {
+            pauses: Utilization {
                 busy_percent: percent(paused, window),
                 rate: Some(awake_rate),
                 throughput: awake_rate,
             },
             processor: self.processor_usage(&activity, speed, window),
             disk: usage(activity.disk.bytes, activity.disk.busy.min(window), window),
-            inbound: Usage {
+            inbound: Utilization {
                 busy_percent: percent(link.congested, window),
                 rate: link.rate.max(congested_rate),
                 throughput: received,
@@ -170,11 +170,11 @@ impl Monitor {
     }
 
     /// The worker's own threads count as work, so a task that they keep from a core is not slow.
-    fn processor_usage(&self, activity: &ResourceUsage, speed: f64, window: Duration) -> Usage {
+    fn processor_usage(&self, activity: &ResourceUsage, speed: f64, window: Duration) -> Utilization {
         let capacity = window * self.slots;
         let busy = activity.runnable_time.max(activity.cpu_time).min(capacity);
         let steps = (activity.cpu_time.as_secs_f64() * speed) as u64;
-        Usage {
+        Utilization {
             busy_percent: percent(busy, capacity),
             rate: (busy >= window / 4).then(|| per_second(steps, busy)),
             throughput: per_second(steps, capacity),
@@ -182,8 +182,8 @@ impl Monitor {
     }
 }
 
-fn usage(work: u64, busy: Duration, window: Duration) -> Usage {
-    Usage {
+fn usage(work: u64, busy: Duration, window: Duration) -> Utilization {
+    Utilization {
         busy_percent: percent(busy, window),
         rate: (busy >= MIN_BUSY_TIME).then(|| per_second(work, busy)),
         throughput: per_second(work, window),
@@ -219,7 +219,7 @@ fn calculate_sample() {
 
 /// It competes for a core at the low priority of a task.
 fn load_processor(is_over: &AtomicBool) {
-    process::yield_to_control();
+    process::lower_thread_priority();
     while !is_over.load(Ordering::Relaxed) {
         calculate_sample();
     }
@@ -228,7 +228,7 @@ fn load_processor(is_over: &AtomicBool) {
 fn load_disk(path: &Path, max_rate: u64, is_over: &AtomicBool) -> io::Result<()> {
     let file = DirectFile::create(path)?;
     std::fs::remove_file(path)?;
-    let mut buffer = Pages::new(PROBE_BLOCK_BYTES);
+    let mut buffer = PageBuffer::new(PROBE_BLOCK_BYTES);
     let block_bytes = PROBE_BLOCK_BYTES as u64;
     let blocks = (max_rate as f64 * WINDOW.as_secs_f64()) as u64 / (2 * block_bytes);
     for block in (0..=blocks).take_while(|_| !is_over.load(Ordering::Relaxed)) {

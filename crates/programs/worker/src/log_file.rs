@@ -17,11 +17,11 @@ use tidewater_consensus::{Saved, Write};
 use tidewater_rpc::ClusterId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::folder::Layout;
+use crate::folder::DataFolderLayout;
 
 /// An empty file, whose name says how the log is encoded. Raise the number with any change to what consensus
 /// or the catalog writes there, plans and reports included.
-const FORMAT_MARK: &str = "format-7";
+const FORMAT_MARKER: &str = "format-7";
 /// The watermark and its checksum.
 const WATERMARK_BYTES: u64 = 16;
 /// A record's length and checksum.
@@ -48,7 +48,7 @@ impl LogContents {
             file => file?,
         };
         let length = file.metadata()?.len();
-        if length >= WATERMARK_BYTES && !path.with_file_name(FORMAT_MARK).try_exists()? {
+        if length >= WATERMARK_BYTES && !path.with_file_name(FORMAT_MARKER).try_exists()? {
             return Err(other_version(path));
         }
         Self::parse(BufReader::new(file), length, path)
@@ -75,7 +75,7 @@ impl LogContents {
 }
 
 pub struct LogFile {
-    layout: Layout,
+    layout: DataFolderLayout,
     folder: PathBuf,
     /// None until the first write. The file is made by a rename, so it never exists without a record.
     file: Option<File>,
@@ -85,7 +85,7 @@ pub struct LogFile {
 
 impl LogFile {
     /// Continues the log after `contents`, and discards whatever else the file holds.
-    pub fn resume(layout: &Layout, contents: &LogContents) -> io::Result<Self> {
+    pub fn resume(layout: &DataFolderLayout, contents: &LogContents) -> io::Result<Self> {
         let folder = layout.log_folder();
         fs::create_dir_all(&folder)?;
         let mut log = Self { layout: layout.clone(), folder, file: None, end: contents.end };
@@ -108,7 +108,7 @@ impl LogFile {
         for ancestor in log.folder.canonicalize()?.ancestors().take(2) {
             File::open(ancestor)?.sync_all()?;
         }
-        log.take_on_ballast();
+        log.create_ballast();
         Ok(log)
     }
 
@@ -159,12 +159,12 @@ impl LogFile {
         File::open(&self.folder)?.sync_all()?;
         self.file = Some(file);
         self.end = end;
-        self.take_on_ballast();
+        self.create_ballast();
         Ok(())
     }
 
     /// A disk that has no room for it goes without.
-    fn take_on_ballast(&self) {
+    fn create_ballast(&self) {
         let path = self.folder.join("ballast");
         if !path.exists() && fs::write(&path, vec![0; BALLAST_BYTES]).is_err() {
             let _ = fs::remove_file(path);
@@ -174,7 +174,7 @@ impl LogFile {
 
 /// Says that the logs in this folder are in this version's format.
 pub(crate) fn mark_format(folder: &Path) -> io::Result<()> {
-    File::create(folder.join(FORMAT_MARK)).map(drop)
+    File::create(folder.join(FORMAT_MARKER)).map(drop)
 }
 
 /// Whether the log's folder is marked with another format and not with this one. A mark that is merely
@@ -183,7 +183,7 @@ pub(crate) fn is_marked_as_other_format(log: &Path) -> bool {
     let entries = log.parent().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten().flatten();
     let names = Vec::from_iter(entries.map(|entry| entry.file_name()));
     names.iter().any(|name| name.as_encoded_bytes().starts_with(b"format-"))
-        && !names.iter().any(|name| name == FORMAT_MARK)
+        && !names.iter().any(|name| name == FORMAT_MARKER)
 }
 
 fn encode_watermark(end: u64) -> [u8; WATERMARK_BYTES as usize] {
@@ -231,7 +231,7 @@ mod tests {
     /// The writes of a one-worker cluster that commits some commands and takes a snapshot or two.
     fn writes() -> Vec<Write> {
         let (address, label) = ("here".to_owned(), "here".to_owned());
-        let me = Member { id: WorkerId(0), address, label, memory: ByteCount::mib(64), cores: 1 };
+        let me = Member { id: WorkerId(0), address, failure_domain: label, memory: ByteCount::mib(64), cores: 1 };
         let config = Config { compact_after: ByteCount::kib(1), ..Config::new(me, vec![], 1) };
         let mut consensus = Consensus::new(config, None, Duration::ZERO);
         let mut writes = Vec::new();
@@ -249,7 +249,7 @@ mod tests {
         writes
     }
 
-    fn open(layout: &Layout) -> (LogFile, Option<Saved>) {
+    fn open(layout: &DataFolderLayout) -> (LogFile, Option<Saved>) {
         let contents = LogContents::read(&layout.log()).unwrap();
         assert!(!contents.is_damaged);
         (LogFile::resume(layout, &contents).unwrap(), contents.saved)
@@ -260,7 +260,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut expected = None;
         for write in writes() {
-            let (mut log, saved) = open(&Layout::new(folder.path()));
+            let (mut log, saved) = open(&DataFolderLayout::new(folder.path()));
             assert_eq!(saved, expected);
             log.write(&write).unwrap();
             expected = Some(Saved::after(expected, write));
@@ -268,7 +268,7 @@ mod tests {
     }
 
     /// The file's bytes and the state that they hold, after each of the first four writes.
-    fn history(layout: &Layout) -> Vec<(Vec<u8>, Option<Saved>)> {
+    fn history(layout: &DataFolderLayout) -> Vec<(Vec<u8>, Option<Saved>)> {
         let (mut log, mut state) = open(layout);
         let mut history = Vec::new();
         for write in writes().into_iter().take(4) {
@@ -279,7 +279,7 @@ mod tests {
         history
     }
 
-    fn read(layout: &Layout, bytes: &[u8]) -> LogContents {
+    fn read(layout: &DataFolderLayout, bytes: &[u8]) -> LogContents {
         fs::write(layout.log(), bytes).unwrap();
         let contents = LogContents::read(&layout.log()).unwrap();
         assert_eq!(fs::read(layout.log()).unwrap(), bytes);
@@ -289,7 +289,7 @@ mod tests {
     #[test]
     fn a_cut_or_a_flipped_bit_anywhere_is_reported_and_leaves_an_earlier_state() {
         let folder = tempfile::tempdir().unwrap();
-        let layout = Layout::new(folder.path());
+        let layout = DataFolderLayout::new(folder.path());
         let mut history = history(&layout);
         let (whole, latest) = history.pop().unwrap();
         let is_reported = |contents: LogContents| {
@@ -312,7 +312,7 @@ mod tests {
     #[test]
     fn salvage_corrects_any_one_flipped_bit() {
         let folder = tempfile::tempdir().unwrap();
-        let layout = Layout::new(folder.path());
+        let layout = DataFolderLayout::new(folder.path());
         let (whole, latest) = history(&layout).pop().unwrap();
         for at in 0..whole.len() {
             let mut flipped = whole.clone();
@@ -326,7 +326,7 @@ mod tests {
     #[test]
     fn an_append_that_a_crash_interrupted_is_not_damage() {
         let folder = tempfile::tempdir().unwrap();
-        let layout = Layout::new(folder.path());
+        let layout = DataFolderLayout::new(folder.path());
         let [.., (before, state), (after, _)] = &history(&layout)[..] else { unreachable!() };
         let record = &after[before.len()..];
         for written in 0..record.len() {

@@ -10,22 +10,22 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_control::Message;
-use tidewater_rpc::{Connection, Credentials, Dialer, Identity, NOBODY, NetError, Seldom, Service, Trouble};
+use tidewater_rpc::{Connection, Credentials, Dialer, PeerIdentity, NO_WORKER, NetError, LogThrottle, Service, NetErrorKind};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-const MOST_QUEUED: usize = 256;
+const MAX_QUEUED: usize = 256;
 /// By this age a message has been sent again, or is of no more use.
-const STALE: Duration = Duration::from_secs(2);
+const MESSAGE_TTL: Duration = Duration::from_secs(2);
 /// Long enough for heartbeats. An election's thousand connections go soon after it.
-const IDLE: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A lost SYN is sent again after 1, 3 and 7 s. Starting afresh finds a healed network sooner.
-const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
 struct Queue {
-    letters: VecDeque<(Instant, Box<Message>)>,
-    posted: Arc<Notify>,
+    messages: VecDeque<(Instant, Box<Message>)>,
+    enqueued: Arc<Notify>,
 }
 
 #[derive(Clone)]
@@ -39,45 +39,45 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub fn new(credentials: Option<Credentials>) -> Self {
-        Self { queues: Arc::default(), dialer: Dialer::secured(Identity::UNKNOWN, None, credentials) }
+        Self { queues: Arc::default(), dialer: Dialer::with_credentials(PeerIdentity::UNKNOWN, None, credentials) }
     }
 
-    pub fn post(&self, address: &str, message: Message) {
+    pub fn send(&self, address: &str, message: Message) {
         let mut queues = self.queues.lock();
         if !queues.contains_key(address) {
-            let (address, posted) = (Arc::<str>::from(address), Arc::new(Notify::new()));
-            queues.insert(address.clone(), Queue { letters: VecDeque::new(), posted: posted.clone() });
-            tokio::spawn(self.clone().deliver(address, posted));
+            let (address, enqueued) = (Arc::<str>::from(address), Arc::new(Notify::new()));
+            queues.insert(address.clone(), Queue { messages: VecDeque::new(), enqueued: enqueued.clone() });
+            tokio::spawn(self.clone().deliver(address, enqueued));
         }
         let queue = queues.get_mut(address).expect("put there above");
         let now = Instant::now();
-        while queue.letters.pop_front_if(|(since, _)| now - *since > STALE).is_some() {}
-        if queue.letters.len() < MOST_QUEUED {
-            queue.letters.push_back((now, Box::new(message)));
-            queue.posted.notify_one();
+        while queue.messages.pop_front_if(|(since, _)| now - *since > MESSAGE_TTL).is_some() {}
+        if queue.messages.len() < MAX_QUEUED {
+            queue.messages.push_back((now, Box::new(message)));
+            queue.enqueued.notify_one();
         }
     }
 
-    async fn deliver(self, address: Arc<str>, posted: Arc<Notify>) {
+    async fn deliver(self, address: Arc<str>, enqueued: Arc<Notify>) {
         loop {
             // Boxed, since it is larger than all the rest of this task and is soon over.
             let connecting = Box::pin(self.dialer.connect_to(&address, Service::Control));
-            let outcome = match tokio::time::timeout(CONNECT_PATIENCE, connecting).await {
-                Ok(Ok(mut connection)) => self.drain(&mut connection, &address, &posted).await,
+            let outcome = match tokio::time::timeout(CONNECT_TIMEOUT, connecting).await {
+                Ok(Ok(mut connection)) => self.drain(&mut connection, &address, &enqueued).await,
                 Ok(Err(error)) => Err(error),
-                Err(_) => Err(NetError { peer: NOBODY, trouble: Trouble::Silent(CONNECT_PATIENCE) }),
+                Err(_) => Err(NetError { peer: NO_WORKER, kind: NetErrorKind::TimedOut(CONNECT_TIMEOUT) }),
             };
             if let Err(error) = outcome {
-                static WARNING: Seldom = Seldom::new();
-                if error.trouble.is_mismatch() && WARNING.is_due() {
+                static WARNING: LogThrottle = LogThrottle::new();
+                if error.kind.is_mismatch() && WARNING.should_log() {
                     tracing::warn!(%address, %error, "cannot talk to a peer");
                 }
                 tracing::debug!(%address, %error, "lost messages to a peer");
-                self.with_letters(&address, VecDeque::clear);
-                sleep(PAUSE_AFTER_FAILURE).await;
+                self.with_messages(&address, VecDeque::clear);
+                sleep(RECONNECT_DELAY).await;
             }
             let mut queues = self.queues.lock();
-            if queues[&address].letters.is_empty() {
+            if queues[&address].messages.is_empty() {
                 queues.remove(&address);
                 return;
             }
@@ -89,28 +89,28 @@ impl Outbox {
         &self,
         connection: &mut Connection,
         address: &str,
-        posted: &Notify,
+        enqueued: &Notify,
     ) -> Result<(), NetError> {
         loop {
-            while let Some((_, message)) = self.with_letters(address, VecDeque::pop_front) {
+            while let Some((_, message)) = self.with_messages(address, VecDeque::pop_front) {
                 let parts = message.encode();
                 connection.send(&parts.iter().map(|part| &part[..]).collect::<Vec<_>>()).await?;
             }
             tokio::select! {
                 biased;
-                () = connection.hung_up() => return Ok(()),
-                () = posted.notified() => {}
-                () = sleep(IDLE) => return Ok(()),
+                () = connection.closed() => return Ok(()),
+                () = enqueued.notified() => {}
+                () = sleep(IDLE_TIMEOUT) => return Ok(()),
             }
         }
     }
 
-    fn with_letters<T>(
+    fn with_messages<T>(
         &self,
         address: &str,
         act: impl FnOnce(&mut VecDeque<(Instant, Box<Message>)>) -> T,
     ) -> T {
-        act(&mut self.queues.lock().get_mut(address).expect("its task is running").letters)
+        act(&mut self.queues.lock().get_mut(address).expect("its task is running").messages)
     }
 }
 
@@ -118,18 +118,18 @@ impl Outbox {
 mod tests {
     use tidewater_consensus::Config;
     use tidewater_control::{Action, Control};
-    use tidewater_rpc::Listener;
+    use tidewater_rpc::RpcListener;
     use tidewater_types::{ByteCount, Member};
     use tokio::sync::mpsc;
 
     use super::*;
 
     /// What a worker with an empty disk says first.
-    fn knock() -> Message {
+    fn join_request() -> Message {
         let me = Member {
-            id: NOBODY,
+            id: NO_WORKER,
             address: "a:1".into(),
-            label: "a".into(),
+            failure_domain: "a".into(),
             memory: ByteCount::mib(64),
             cores: 1,
         };
@@ -142,36 +142,36 @@ mod tests {
 
     #[tokio::test]
     async fn a_frozen_peer_costs_a_bounded_queue_and_is_reached_when_it_wakes() {
-        let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (address, outbox) = (listener.address().unwrap().to_string(), Outbox::new(None));
-        for _ in 0..10 * MOST_QUEUED {
-            outbox.post(&address, knock());
+        for _ in 0..10 * MAX_QUEUED {
+            outbox.send(&address, join_request());
             tokio::task::yield_now().await;
         }
-        assert!(outbox.with_letters(&address, |letters| letters.len()) <= MOST_QUEUED);
+        assert!(outbox.with_messages(&address, |messages| messages.len()) <= MAX_QUEUED);
 
-        let (arrived, mut arrivals) = mpsc::unbounded_channel();
-        let dialer = Dialer::new(Identity::UNKNOWN, None);
-        tokio::spawn(listener.serve(dialer, move |arrival| arrived.send(arrival).unwrap()));
+        let (arrived, mut connections) = mpsc::unbounded_channel();
+        let dialer = Dialer::new(PeerIdentity::UNKNOWN, None);
+        tokio::spawn(listener.serve(dialer, move |incoming| arrived.send(incoming).unwrap()));
         let repeat = async {
             loop {
-                outbox.post(&address, knock());
+                outbox.send(&address, join_request());
                 sleep(Duration::from_millis(10)).await;
             }
         };
         // Each connection is dropped after one message, as by a peer that restarts.
-        let hear = async {
-            let mut heard = 0;
-            while heard < 3 {
-                if let Ok(frame) = arrivals.recv().await.unwrap().open().unwrap().receive(1 << 10).await {
+        let receive = async {
+            let mut received = 0;
+            while received < 3 {
+                if let Ok(frame) = connections.recv().await.unwrap().open().unwrap().receive(1 << 10).await {
                     assert!(Message::decode(frame).is_some());
-                    heard += 1;
+                    received += 1;
                 }
             }
         };
         tokio::select! {
             () = repeat => {}
-            () = hear => {}
+            () = receive => {}
         }
     }
 }

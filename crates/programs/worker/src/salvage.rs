@@ -35,12 +35,12 @@ impl LogImage {
 
     /// Durably writes the log into `folder`, under a name made of `prefix` and a hash of its bytes.
     pub fn copy_to(&self, folder: &Path, prefix: &str) -> io::Result<()> {
-        let draft = folder.join("draft");
-        let mut file = File::create(&draft)?;
+        let temp = folder.join("draft");
+        let mut file = File::create(&temp)?;
         file.write_all(&self.bytes)?;
         file.sync_all()?;
         mark_format(folder)?;
-        fs::rename(draft, folder.join(format!("{prefix}{:016x}", xxh3_64(&self.bytes))))?;
+        fs::rename(temp, folder.join(format!("{prefix}{:016x}", xxh3_64(&self.bytes))))?;
         File::open(folder)?.sync_all()
     }
 

@@ -19,9 +19,9 @@ use std::path::{Path, PathBuf};
 
 use tidewater_consensus::{Config, Saved, Write};
 use tidewater_rpc::ClusterId;
-use tidewater_storage::{CopyName, list_copies};
+use tidewater_storage::{ReplicaName, list_replicas};
 
-use crate::folder::{Layout, QUARANTINED_LOG_PREFIX, make_durably};
+use crate::folder::{DataFolderLayout, QUARANTINED_LOG_PREFIX, create_dir_durably};
 use crate::log_file::{LogContents, LogFile};
 use crate::restart_marker::RestartMarker;
 use crate::salvage::LogImage;
@@ -48,14 +48,14 @@ impl MarkedLog {
 
 /// Opens the log, and restricts `config` to what is safe with the state in which it was found.
 pub(crate) fn open_log(
-    layout: &Layout,
+    layout: &DataFolderLayout,
     runtime_dir: &Path,
     config: &mut Config,
 ) -> io::Result<(MarkedLog, Option<Saved>)> {
     let mut contents = LogContents::read(&layout.log())?;
-    let copies = list_copies(&layout.files())?;
-    let cluster = cluster_of(layout, &contents, &copies)?;
-    let was_discarded = layout.discarded_log_mark().exists();
+    let replicas = list_replicas(&layout.files())?;
+    let cluster = cluster_of(layout, &contents, &replicas)?;
+    let was_discarded = layout.discarded_log_marker().exists();
     let is_lost = contents.is_damaged || (contents.saved.is_none() && cluster.is_some() && !was_discarded);
 
     if contents.is_damaged {
@@ -75,7 +75,7 @@ pub(crate) fn open_log(
         config.former_cluster = Some(cluster.0);
     }
     if is_lost {
-        quarantine(layout, &contents, &copies)?;
+        quarantine(layout, &contents, &replicas)?;
     }
     let file = LogFile::resume(layout, &contents)?;
     let log = MarkedLog { file, runtime_dir: runtime_dir.into(), marker: OnceCell::new() };
@@ -96,14 +96,14 @@ pub(crate) fn open_log(
 
 /// The cluster that the log, the folder's mark and the table files name. They must not disagree.
 fn cluster_of(
-    layout: &Layout,
+    layout: &DataFolderLayout,
     contents: &LogContents,
-    copies: &[(CopyName, PathBuf)],
+    replicas: &[(ReplicaName, PathBuf)],
 ) -> io::Result<Option<ClusterId>> {
     let of_log = contents.saved.iter().map(|saved| (ClusterId(saved.cluster()), "its log"));
     let of_marks = layout.marked_clusters()?.into_iter().map(|cluster| (cluster, "its mark"));
-    let of_copies = copies.iter().map(|(name, _)| (name.cluster, "a table file"));
-    let mut named = of_log.chain(of_marks).chain(of_copies);
+    let of_replicas = replicas.iter().map(|(name, _)| (name.cluster, "a table file"));
+    let mut named = of_log.chain(of_marks).chain(of_replicas);
     let Some((cluster, source)) = named.next() else { return Ok(None) };
     match named.find(|(other, _)| *other != cluster) {
         None => Ok(Some(cluster)),
@@ -124,10 +124,10 @@ fn cannot_rejoin(cluster: ClusterId, contents: &LogContents) -> io::Error {
 }
 
 /// It may be repeated after a crash. The links take no space until the worker deletes its own.
-fn quarantine(layout: &Layout, contents: &LogContents, copies: &[(CopyName, PathBuf)]) -> io::Result<()> {
+fn quarantine(layout: &DataFolderLayout, contents: &LogContents, replicas: &[(ReplicaName, PathBuf)]) -> io::Result<()> {
     let folder = layout.quarantine();
-    make_durably(&layout.quarantined_files())?;
-    for (name, path) in copies {
+    create_dir_durably(&layout.quarantined_files())?;
+    for (name, path) in replicas {
         match fs::hard_link(path, layout.quarantined_files().join(name.to_string())) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             linked => linked?,
@@ -138,7 +138,7 @@ fn quarantine(layout: &Layout, contents: &LogContents, copies: &[(CopyName, Path
         LogImage::read(&layout.log())?.copy_to(&folder, QUARANTINED_LOG_PREFIX)?;
     }
     tracing::error!(
-        files = copies.len(),
+        files = replicas.len(),
         "the log was damaged or missing. What was left of it, and the table files, are kept in {}: remove \
          that folder once `tidewater table list` shows every table with all its copies",
         folder.display()

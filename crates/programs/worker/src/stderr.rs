@@ -8,8 +8,8 @@ use std::sync::OnceLock;
 use std::sync::mpsc::{self, SyncSender};
 use std::time::Duration;
 
-const MOST_QUEUED: usize = 256;
-const FLUSH_PATIENCE: Duration = Duration::from_millis(500);
+const MAX_QUEUED: usize = 256;
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 
 enum Item {
     Line(Vec<u8>),
@@ -22,7 +22,7 @@ static QUEUE: OnceLock<SyncSender<Item>> = OnceLock::new();
 pub struct QueuedStderr;
 
 fn start() -> SyncSender<Item> {
-    let (queue, items) = mpsc::sync_channel(MOST_QUEUED);
+    let (queue, items) = mpsc::sync_channel(MAX_QUEUED);
     // Without the thread the queue is closed, and lines are dropped.
     let _ = std::thread::Builder::new().name("stderr".into()).spawn(move || {
         for item in items {
@@ -45,7 +45,7 @@ impl Write for QueuedStderr {
     fn flush(&mut self) -> io::Result<()> {
         let (done, flushed) = mpsc::sync_channel(1);
         if QUEUE.get().is_some_and(|queue| queue.try_send(Item::Flush(done)).is_ok()) {
-            let _ = flushed.recv_timeout(FLUSH_PATIENCE);
+            let _ = flushed.recv_timeout(FLUSH_TIMEOUT);
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use tidewater_aggregate::Grouping;
 use tidewater_plan::PhysicalPlan;
 use tidewater_record::Codebook;
 use tidewater_run::{Buckets, RunBuilder, RunMemory, RunWriter, ChecksumSeed, SpillSink};
-use tidewater_types::{ByteCount, Fragment, JobPlan, Partitioning, Ranges, Splits, Task, TaskError};
+use tidewater_types::{ByteCount, Fragment, JobPlan, Partitioning, HashRanges, InputSplits, TaskDescription, TaskError};
 
 use crate::services::{InputStats, WorkerServices};
 
@@ -19,7 +19,7 @@ pub struct JobContext {
     pub grouping: Arc<Grouping>,
     /// Only the first exchange has record kinds with presets, so one codebook serves all exchanges.
     codebook: Codebook,
-    pub splits: Splits,
+    pub splits: InputSplits,
     /// No valid block is longer than this, whichever worker wrote it.
     pub max_block_bytes: usize,
 }
@@ -30,15 +30,15 @@ impl JobContext {
     pub fn prepare(plan: Arc<JobPlan>, mut physical: PhysicalPlan, task_memory: ByteCount) -> Self {
         let max_block_bytes = 4 * physical.budget.max_record() + (256 << 10);
         let available_budget = tidewater_plan::task_budget(task_memory, &physical.query, physical.reads_object_store);
-        physical.budget = physical.budget.lowered_to(available_budget.available);
+        physical.budget = physical.budget.limited_to(available_budget.available);
         let physical = Arc::new(physical);
         let grouping = Arc::new(physical.grouping());
         let codebook = physical.codebook(&grouping);
-        Self { grouping, codebook, splits: Splits::of(&plan.input), plan, physical, max_block_bytes }
+        Self { grouping, codebook, splits: InputSplits::new(&plan.input), plan, physical, max_block_bytes }
     }
 
     /// The buckets in which some ranges reach one level of an exchange. The reduce is its last level.
-    pub fn buckets(&self, exchange: usize, level: usize, ranges: Option<Ranges>) -> Buckets {
+    pub fn buckets(&self, exchange: usize, level: usize, ranges: Option<HashRanges>) -> Buckets {
         let shape = &self.plan.exchanges[exchange];
         let of = match level < shape.merges.len() {
             true => shape.level_buckets(level),
@@ -49,7 +49,7 @@ impl JobContext {
     }
 
     /// The new buckets of a range that is split. If its values are spread, the buckets divide a new hash space.
-    pub fn split_buckets(&self, exchange: usize, range: Ranges, partitioning: Partitioning) -> Buckets {
+    pub fn split_buckets(&self, exchange: usize, range: HashRanges, partitioning: Partitioning) -> Buckets {
         let whole = match partitioning.spreads_values {
             true => Buckets::all(1),
             false => Buckets { span: range.iter(), of: self.plan.exchanges[exchange].ranges },
@@ -76,14 +76,14 @@ impl JobContext {
     /// The codebook for writing the runs that reach one level of an exchange. The output of a reduce-side merge
     /// never crosses the network, so it is not compressed.
     pub fn output_codebook(&self, exchange: usize, level: usize) -> Codebook {
-        let stays_local = level > 0 && self.plan.exchanges[exchange].merges_on_reducers;
+        let stays_local = level > 0 && self.plan.exchanges[exchange].is_reduce_side_merge;
         if stays_local { self.codebook() } else { self.codebook.clone() }
     }
 }
 
 pub struct TaskContext<'a> {
     pub job: &'a JobContext,
-    pub task: &'a Task,
+    pub task: &'a TaskDescription,
     pub services: &'a dyn WorkerServices,
     /// The folder for temporary files.
     pub temp_dir: &'a Path,
@@ -96,7 +96,7 @@ pub struct TaskContext<'a> {
 pub type OutputSink<'a> = Box<dyn SpillSink + 'a>;
 
 impl<'a> TaskContext<'a> {
-    pub fn new(job: &'a JobContext, task: &'a Task, services: &'a dyn WorkerServices, temp_dir: &'a Path) -> Self {
+    pub fn new(job: &'a JobContext, task: &'a TaskDescription, services: &'a dyn WorkerServices, temp_dir: &'a Path) -> Self {
         Self {
             job,
             task,
@@ -130,14 +130,14 @@ impl<'a> TaskContext<'a> {
         let ranges = self.task.ranges;
         let shape = &self.job.plan.exchanges[exchange];
         // The task cannot tell where the runs of a fragment or of an unequal part end, so it does not ask ahead.
-        if self.task.fragment.is_some() || shape.merges_on_reducers {
+        if self.task.fragment.is_some() || shape.is_reduce_side_merge {
             let (Buckets { span, .. }, _) = self.input_buckets(exchange, shape.merges.len());
             return self.services.input_stats(span.clone(), span.end);
         }
         // The runs that a reduce reads hold all of one part of the last level.
         let part = shape.ranges / shape.merges.last().map_or(1, |level| level.parts);
         let ahead =
-            Ranges { end: ranges.end.next_multiple_of(part).min(ranges.end + RANGES_AHEAD), ..ranges };
+            HashRanges { end: ranges.end.next_multiple_of(part).min(ranges.end + RANGES_AHEAD), ..ranges };
         let buckets = |ranges| self.job.buckets(exchange, shape.merges.len(), Some(ranges)).span;
         self.services.input_stats(buckets(ranges), buckets(ahead).end)
     }

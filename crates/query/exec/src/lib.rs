@@ -28,7 +28,7 @@ use std::sync::Arc;
 
 use tidewater_datagen::DatasetSpec;
 use tidewater_plan::JobKind;
-use tidewater_types::{ByteCount, Fragment, JobPlan, MemoryPlan, Stage, Task, TaskError, TaskStats};
+use tidewater_types::{ByteCount, Fragment, JobPlan, WorkerBudget, StageKind, TaskDescription, TaskError, TaskStats};
 
 use crate::context::{TaskContext, JobContext};
 pub use crate::services::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
@@ -43,7 +43,7 @@ enum PreparedKind {
 
 impl PreparedJob {
     /// The plan is checked against the worker's `memory`. Its tasks divide `budget` among their buffers.
-    pub fn new(plan: Arc<JobPlan>, memory: MemoryPlan, budget: ByteCount) -> Result<Self, TaskError> {
+    pub fn new(plan: Arc<JobPlan>, memory: WorkerBudget, budget: ByteCount) -> Result<Self, TaskError> {
         Ok(Self(match JobKind::of(&plan, memory.task)? {
             JobKind::Query(physical) => PreparedKind::Query(JobContext::prepare(plan, *physical, budget).into()),
             JobKind::Scans(dataset) => PreparedKind::Scans(dataset),
@@ -64,7 +64,7 @@ impl PreparedJob {
     /// Runs one attempt on this thread. Its temporary files go in the folder `temp_dir`.
     pub fn run(
         &self,
-        task: &Task,
+        task: &TaskDescription,
         services: &dyn WorkerServices,
         temp_dir: &Path,
     ) -> Result<TaskStats, TaskError> {
@@ -74,9 +74,9 @@ impl PreparedJob {
         };
         let attempt = TaskContext::new(job, task, services, temp_dir);
         let stats = match job.plan.stage(task.stage) {
-            Stage::Map => map::run(&attempt),
-            Stage::Merge { exchange, level } => merge::run(&attempt, exchange, level),
-            Stage::Reduce { exchange } => match task.fragment {
+            StageKind::Map => map::run(&attempt),
+            StageKind::Merge { exchange, level } => merge::run(&attempt, exchange, level),
+            StageKind::Reduce { exchange } => match task.fragment {
                 Some(Fragment::Repartition(partitioning)) => {
                     repartition::run(&attempt, exchange, partitioning)
                 }

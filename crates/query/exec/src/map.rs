@@ -4,7 +4,7 @@ use arrow::array::RecordBatch;
 use hashbrown::HashSet;
 use tidewater_aggregate::{BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, hash_vectors};
 use tidewater_datasource::{RowFilter, ScanOutput};
-use tidewater_plan::{PhysicalPlan, DistinctRoute, Shares};
+use tidewater_plan::{PhysicalPlan, DistinctRoute, OperatorBudgets};
 use tidewater_sql::{RowEvaluator, EvaluatedRows, PruningPredicate};
 use tidewater_types::{Failure, TaskError, TaskStats};
 
@@ -14,7 +14,7 @@ use crate::writer::ShuffleWriter;
 pub fn run(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
     let JobContext { plan, physical, grouping, splits, .. } = attempt.job;
     let split =
-        attempt.task.covers.iter().next().ok_or_else(|| Failure::internal("a map task has no split"))?;
+        attempt.task.coverage.iter().next().ok_or_else(|| Failure::internal("a map task has no split"))?;
     let budget = physical.map_budget();
     let evaluator = RowEvaluator::new(&physical.query)?;
     let mut mapper = Mapper::new(attempt, budget)?;
@@ -70,7 +70,7 @@ struct Mapper<'a> {
 }
 
 impl<'a> Mapper<'a> {
-    fn new(attempt: &'a TaskContext, budget: Shares) -> Result<Self, TaskError> {
+    fn new(attempt: &'a TaskContext, budget: OperatorBudgets) -> Result<Self, TaskError> {
         let job @ JobContext { physical, .. } = attempt.job;
         let hot = |route: &DistinctRoute| match route {
             DistinctRoute::ByValue { hot } => hot.iter().copied().collect(),

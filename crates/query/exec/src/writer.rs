@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use tidewater_aggregate::{ColumnarBatch, Combiner, ColumnVector, RecordKind, RecordKindId, hash_vectors};
-use tidewater_plan::Shares;
+use tidewater_plan::OperatorBudgets;
 use tidewater_record::{BATCH_BYTES, BATCH_ROWS, RowBlock, RowDecoder, HashPartitioner};
 use tidewater_run::{Buckets, Run, RunBuilder, RunWriter, SpillSink};
-use tidewater_types::{Partitioning, Ranges, TaskError};
+use tidewater_types::{Partitioning, HashRanges, TaskError};
 
 use crate::context::{TaskContext, OutputSink};
 use crate::reader::ShuffleReader;
@@ -33,7 +33,7 @@ impl<'a> PartitionWriter<'a, OutputSink<'a>> {
         attempt: &'a TaskContext,
         exchange: usize,
         level: usize,
-        ranges: Option<Ranges>,
+        ranges: Option<HashRanges>,
         memory: usize,
     ) -> Result<Self, TaskError> {
         let job = attempt.job;
@@ -187,8 +187,8 @@ impl<'a> ShuffleWriter<'a> {
         attempt: &'a TaskContext,
         exchange: usize,
         level: usize,
-        ranges: Option<Ranges>,
-        budget: Shares,
+        ranges: Option<HashRanges>,
+        budget: OperatorBudgets,
     ) -> Result<Self, TaskError> {
         let job = attempt.job;
         Ok(Self {

@@ -11,12 +11,12 @@ use tidewater_datasource::AllowedPaths;
 use tidewater_run::{Buckets, SpillSummary};
 use tidewater_shuffle::RunSegment;
 use tidewater_sys::{ALIGN, DISK_METER_BYTES};
-use tidewater_types::{ByteCount, FileId, InputFile, MemoryPlan, Task, TaskError, TaskStats, WorkerId};
+use tidewater_types::{ByteCount, FileId, InputFile, WorkerBudget, TaskDescription, TaskError, TaskStats, WorkerId};
 
 #[derive(Serialize, Deserialize)]
 pub struct ExecutorSetup {
     /// The worker's memory plan when it holds no job's plan.
-    pub memory: MemoryPlan,
+    pub memory: WorkerBudget,
     pub allowed: AllowedPaths,
     /// A folder for temporary files, which the worker removes when the executor ends.
     pub temp_dir: PathBuf,
@@ -24,7 +24,7 @@ pub struct ExecutorSetup {
 
 #[derive(Serialize, Deserialize)]
 pub struct LaunchTask {
-    pub task: Task,
+    pub task: TaskDescription,
     /// If this is true, the job's plan follows as a separate message. Otherwise the last attempt's plan applies.
     pub is_new_plan: bool,
     /// The memory that the task divides among its buffers.
@@ -88,7 +88,7 @@ pub struct SharedLayout {
 }
 
 impl SharedLayout {
-    pub fn new(memory: &MemoryPlan) -> Self {
+    pub fn new(memory: &WorkerBudget) -> Self {
         let staging_end = DISK_METER_BYTES + memory.staging().as_usize().next_multiple_of(ALIGN);
         // Only the part that a task asks for is ever touched.
         Self {

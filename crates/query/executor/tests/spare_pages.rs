@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 
-use tidewater_sys::{Pages, keep_spare_pages, process, spare_page_bytes};
+use tidewater_sys::{PageBuffer, retain_free_pages, process, retained_page_bytes};
 
 #[global_allocator]
 static ALLOCATOR: tidewater_executor::ExecutorAllocator = tidewater_executor::ExecutorAllocator;
@@ -13,17 +13,17 @@ fn spare_pages_give_way_to_any_allocation_that_needs_their_room() {
     /// Two of these do not fit.
     const LARGE: usize = 300 << 20;
     process::limit_private_memory(LIMIT as u64).unwrap();
-    keep_spare_pages(LIMIT);
+    retain_free_pages(LIMIT);
     let allocations: [fn(); 4] = [
         || drop(black_box(Vec::<u8>::with_capacity(LARGE))),
         || black_box(&mut vec![0u8]).reserve_exact(LARGE),
-        || drop(Pages::sparse(LARGE)),
-        || drop(Pages::sparse_huge(LARGE)),
+        || drop(PageBuffer::sparse(LARGE)),
+        || drop(PageBuffer::sparse_huge(LARGE)),
     ];
     for allocate in allocations {
-        drop(Pages::new(LARGE));
-        assert_eq!(spare_page_bytes(), LARGE);
+        drop(PageBuffer::new(LARGE));
+        assert_eq!(retained_page_bytes(), LARGE);
         allocate();
-        assert_eq!(spare_page_bytes(), 0);
+        assert_eq!(retained_page_bytes(), 0);
     }
 }

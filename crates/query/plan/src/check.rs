@@ -3,7 +3,7 @@
 //! A plan comes from a client, so each worker checks it before running any of its tasks. A plan that passes may
 //! still give its own job a useless answer, but it cannot harm the worker.
 
-use tidewater_types::{ByteCount, Failure, JobPlan, TaskBudget, decode_untrusted, require};
+use tidewater_types::{ByteCount, Failure, JobPlan, TaskBudget, decode_untrusted, ensure_valid};
 
 use crate::overhead::QueryOverhead;
 use crate::{ExchangeSpec, PhysicalPlan, ExchangeKind, DistinctRoute, JobKind};
@@ -16,7 +16,7 @@ impl JobKind {
     pub fn of(plan: &JobPlan, task_memory: ByteCount) -> Result<Self, Failure> {
         let malformed =
             |_| Failure::invalid("the plan is malformed, too large, or from another version of Tidewater");
-        let work = decode_untrusted(&plan.program, ByteCount(task_memory.0 / 2)).map_err(malformed)?;
+        let work = decode_untrusted(&plan.physical_plan, ByteCount(task_memory.0 / 2)).map_err(malformed)?;
         match &work {
             Self::Query(physical) => physical.check(plan, task_memory)?,
             Self::Scans(dataset) => {
@@ -24,7 +24,7 @@ impl JobKind {
                     matches!(&plan.exchanges[..], [only] if only.merges.is_empty() && !only.is_splittable);
                 let has_files =
                     dataset.rows_per_file > 0 && dataset.files() == u64::from(plan.exchanges[0].ranges);
-                require(is_direct && has_files, "its number of tasks differs from its number of files")?;
+                ensure_valid(is_direct && has_files, "its number of tasks differs from its number of files")?;
             }
         }
         Ok(work)
@@ -37,13 +37,13 @@ impl PhysicalPlan {
         QueryOverhead::of(&self.query).check_task(task_memory)?;
         let dictionaries = (self.key_dictionaries.len(), self.argument_dictionaries.len());
         let columns = (self.query.keys().len(), self.query.arguments().len());
-        require(dictionaries == columns, "its dictionaries do not match its columns")?;
+        ensure_valid(dictionaries == columns, "its dictionaries do not match its columns")?;
         let carries = |column: usize| matches!(self.routes.get(column), Some(DistinctRoute::ByValue { .. }));
         let has_routes =
             self.routes.len() == self.grouping().distinct_columns() && self.measure_carrier.is_none_or(carries);
-        require(has_routes, "its routes do not match its DISTINCT columns")?;
+        ensure_valid(has_routes, "its routes do not match its DISTINCT columns")?;
         let is_in_range = self.budget.available >= TaskBudget::MIN && (0.0..=1.0).contains(&self.hot_share);
-        require(is_in_range, "a setting is out of range")?;
+        ensure_valid(is_in_range, "a setting is out of range")?;
 
         let kinds = [
             (!self.routes.is_empty()).then_some(ExchangeKind::Distinct),
@@ -52,18 +52,18 @@ impl PhysicalPlan {
         ];
         let are_as_needed =
             self.exchanges.iter().map(|exchange| exchange.kind).eq(kinds.into_iter().flatten());
-        require(
+        ensure_valid(
             are_as_needed && self.exchanges.len() == plan.exchanges.len(),
             "its exchanges do not fit its query",
         )?;
         for (exchange, shape) in self.exchanges.iter().zip(&plan.exchanges) {
             let ExchangeSpec { kind, buckets_per_range: per_range, sub_buckets } = *exchange;
-            let may_subdivide = kind == ExchangeKind::Distinct && shape.merges_on_reducers;
-            require(sub_buckets == 1 || may_subdivide, "only a reduce-side merge sorts into sub-buckets")?;
+            let may_subdivide = kind == ExchangeKind::Distinct && shape.is_reduce_side_merge;
+            ensure_valid(sub_buckets == 1 || may_subdivide, "only a reduce-side merge sorts into sub-buckets")?;
             let is_divided =
                 shape.ranges as usize == self.range_bounds.len() + 1 && per_range == 1 && shape.merges.is_empty();
-            require(kind != ExchangeKind::Order || is_divided, "its sort tasks do not match its range bounds")?;
-            require(kind != ExchangeKind::Order || !shape.is_splittable, "a task that sorts cannot be split")?;
+            ensure_valid(kind != ExchangeKind::Order || is_divided, "its sort tasks do not match its range bounds")?;
+            ensure_valid(kind != ExchangeKind::Order || !shape.is_splittable, "a task that sorts cannot be split")?;
             let buckets = shape
                 .ranges
                 .checked_mul(per_range)
@@ -72,7 +72,7 @@ impl PhysicalPlan {
             let parts = shape.merges.last().map_or(1, |level| level.parts);
             let merged = shape.merges.len().checked_sub(1).map_or(1, |level| shape.level_buckets(level));
             let fits = u64::from(merged.max(buckets / parts)) <= task_memory.0 / TASK_BYTES_PER_BUCKET;
-            require(buckets > 0 && fits, "an exchange has no buckets, or too many for a worker")?;
+            ensure_valid(buckets > 0 && fits, "an exchange has no buckets, or too many for a worker")?;
         }
         let first = &plan.exchanges[0];
         let reduce_buckets = first.ranges * self.exchanges[0].buckets_per_range;
@@ -80,6 +80,6 @@ impl PhysicalPlan {
         let max_sub_buckets =
             (task_memory.0 / TASK_BYTES_PER_BUCKET).min(u32::MAX.into()) / map_buckets.max(1);
         let fits = (1..=max_sub_buckets.max(1)).contains(&self.map_sub_buckets.into());
-        require(fits, "the map has no sub-buckets, or too many for a worker")
+        ensure_valid(fits, "the map has no sub-buckets, or too many for a worker")
     }
 }

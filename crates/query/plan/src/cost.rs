@@ -8,7 +8,7 @@
 use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{ByteCount, Speeds};
+use tidewater_types::{ByteCount, IoLimits};
 
 /// The time for one core to decode one value of the input, and to decompress one of its bytes.
 const DECODE_VALUE_S: f64 = 4e-9;
@@ -121,7 +121,7 @@ pub struct ClusterModel {
     pub memory: ByteCount,
     /// The memory that each worker has for keeping runs off its disk.
     pub run_memory: ByteCount,
-    pub speeds: Speeds,
+    pub speeds: IoLimits,
     pub shares_one_host: bool,
 }
 

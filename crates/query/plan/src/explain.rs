@@ -2,13 +2,13 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use tidewater_sql::PruningPredicate;
-use tidewater_types::{ByteCount, Folders, Format, Input, JobPlan, Member, MemoryPlan, Speeds};
+use tidewater_types::{ByteCount, PartitionColumns, InputFormat, JobInput, JobPlan, Member, WorkerBudget, IoLimits};
 
 use crate::cost::{ClusterModel, CostEstimate};
 use crate::sample::SampleStats;
 use crate::shape::{PlannedExchange, Topology};
 use crate::strategy::{Strategy, size};
-use crate::{PhysicalPlan, ExchangeKind, Shares};
+use crate::{PhysicalPlan, ExchangeKind, OperatorBudgets};
 
 /// Formats a count with about three significant digits.
 pub fn format_count(count: f64) -> String {
@@ -57,7 +57,7 @@ impl Explanation<'_> {
             format!(
                 "Estimates come from a sample of {} rows. The job needs about {} of disk.",
                 format_count(sample.sampled_rows as f64),
-                plan.disk
+                plan.peak_disk
             ),
             format!(
                 "It is expected to take {:.1} s, to send {} over the network and to spill {}.",
@@ -88,8 +88,8 @@ impl Explanation<'_> {
         for planned in planned {
             lines.extend(exchange(planned, cluster));
         }
-        let MemoryPlan { process, frames, serving, store, runs, slots, task } =
-            MemoryPlan::divide(worker.memory, worker.cores);
+        let WorkerBudget { process, frames, serving, store, runs, slots, task } =
+            WorkerBudget::new(worker.memory, worker.cores);
         lines.push(format!(
         "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes, \
          {serving} for serving runs, {store} for table files, {frames} for messages and {process} for the program.\n  \
@@ -100,7 +100,7 @@ impl Explanation<'_> {
     }
 }
 
-fn speeds(speeds: Speeds) -> String {
+fn speeds(speeds: IoLimits) -> String {
     format!(
         "Each worker's limits: link {}/s, disk {}/s and {} operations a second",
         speeds.link(),
@@ -110,12 +110,12 @@ fn speeds(speeds: Speeds) -> String {
 }
 
 /// The types of the columns that the query reads from CSV or from the names of folders.
-fn inferred_types(input: &Input, physical: &PhysicalPlan) -> Option<String> {
+fn inferred_types(input: &JobInput, physical: &PhysicalPlan) -> Option<String> {
     let columns = physical.query.columns();
     let inferred = columns
         .fields()
         .iter()
-        .filter(|field| input.format == Format::Csv || input.folders.columns.contains(field.name()));
+        .filter(|field| input.format == InputFormat::Csv || input.partition_columns.names.contains(field.name()));
     let types =
         Vec::from_iter(inferred.map(|field| format!("{} {}", field.name(), sql_name(field.data_type()))));
     (!types.is_empty()).then(|| format!("Inferred types: {}.", types.join(", ")))
@@ -138,8 +138,8 @@ fn sql_name(data_type: &DataType) -> String {
     }
 }
 
-fn pruning(input: &Input, physical: &PhysicalPlan) -> Vec<String> {
-    let Folders { columns, pruned_files, pruned_bytes } = &*input.folders;
+fn pruning(input: &JobInput, physical: &PhysicalPlan) -> Vec<String> {
+    let PartitionColumns { names: columns, pruned_files, pruned_bytes } = &*input.partition_columns;
     let mut lines = Vec::new();
     if !columns.is_empty() {
         let files = pluralize((pruned_files + input.files.len() as u64) as u32, "file");
@@ -150,7 +150,7 @@ fn pruning(input: &Input, physical: &PhysicalPlan) -> Vec<String> {
     }
     let mut bounded = PruningPredicate::new(&physical.query).map_or(Vec::new(), |sieve| sieve.bounded_columns());
     bounded.retain(|column| !columns.contains(column));
-    if input.format == Format::Parquet && !bounded.is_empty() {
+    if input.format == InputFormat::Parquet && !bounded.is_empty() {
         let columns = bounded.join(", ");
         lines.push(format!(
             "Row groups are pruned by their statistics of {columns}. EXPLAIN ANALYZE counts them."
@@ -248,8 +248,8 @@ fn levels_reason(planned: &PlannedExchange) -> String {
     format!("{kind}, which the model finds quickest: {}.{others}", times.join(", "))
 }
 
-fn memory(shares: Shares) -> String {
-    let Shares { input, dictionaries, rows, table, overflow, combiner, buffer, result, wide_result } = shares;
+fn memory(shares: OperatorBudgets) -> String {
+    let OperatorBudgets { input, dictionaries, rows, table, overflow, combiner, buffer, result, wide_result } = shares;
     let result = result + wide_result;
     let parts = [
         (input, "input"),

@@ -23,15 +23,15 @@ use serde::{Deserialize, Serialize};
 use tidewater_datasource::{FileOpener, InputTable};
 use tidewater_sql::AggregateQuery;
 use tidewater_types::{
-    ByteCount, Destination, Expected, Failure, FileList, JobPlan, JobReport, LEADER_RESTS_FROM, Member,
-    MemoryPlan, Speeds, Splits, TaskBudget,
+    ByteCount, OutputDestination, PlanEstimates, Failure, FileList, JobPlan, JobReport, MIN_WORKERS_FOR_DEDICATED_LEADER, Member,
+    WorkerBudget, IoLimits, InputSplits, TaskBudget,
 };
 
 pub use cost::CostEstimate;
 pub use memory::task_budget;
 pub use physical::{ExchangeSpec, PhysicalPlan, ExchangeKind, DistinctRoute, JobKind};
 pub use scans::plan_scans;
-pub use tidewater_types::Shares;
+pub use tidewater_types::OperatorBudgets;
 
 use crate::cost::{ClusterModel, Load};
 use crate::explain::Explanation;
@@ -52,7 +52,7 @@ pub struct PlanOverrides {
     pub split_size: Option<ByteCount>,
     pub compress: Option<bool>,
     /// Link and disk speeds that replace those that the workers state.
-    pub speeds: Speeds,
+    pub speeds: IoLimits,
     /// Plans as if the input were this large. Such a plan can be explained, and must not be run.
     pub input_size: Option<ByteCount>,
 }
@@ -65,10 +65,10 @@ pub struct PlanRequest<'a> {
     /// The workers that are up, with the leader first.
     pub workers: &'a [Member],
     /// The limits that the operator has stated for a typical worker.
-    pub speeds: Speeds,
+    pub speeds: IoLimits,
     /// Whether the workers use TLS.
     pub is_encrypted: bool,
-    pub destination: Destination,
+    pub destination: OutputDestination,
     pub overrides: PlanOverrides,
 }
 
@@ -90,16 +90,16 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     by_memory.sort_by_key(|worker| (worker.memory, memory_of(worker).task));
     let median = by_memory.get(workers.len() / 2);
     let typical = *median.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
-    let reads_object_store = source.files.iter().any(|file| file.is_far());
+    let reads_object_store = source.files.iter().any(|file| file.is_object_store());
     let list = source.files.iter().cloned().collect::<FileList>().packed_size();
     let memory_with =
-        |cap| MemoryPlan::divide(cap, typical.cores).beside_encryption(is_encrypted).beside_plans(list);
+        |cap| WorkerBudget::new(cap, typical.cores).reserve_for_tls(is_encrypted).reserve_for_plans(list);
     let memory = memory_with(typical.memory);
     check_memory(&query, source, open, typical.memory, memory_with)?;
     let task_memory = task_budget(memory.task, &query, reads_object_store)
         .available
         .min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
-    let working = &workers[usize::from(workers.len() >= LEADER_RESTS_FROM)..];
+    let working = &workers[usize::from(workers.len() >= MIN_WORKERS_FOR_DEDICATED_LEADER)..];
     let cluster = ClusterModel {
         workers: working.len() as u32,
         slots: working.iter().map(Member::slots).sum(),
@@ -115,7 +115,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let mut physical = PhysicalPlan::new(query, task_memory, cluster.workers, compresses);
     physical.reads_object_store = reads_object_store;
     let sample = SampleStats::take(&mut physical, source, open, cluster.workers)?.scaled_to(size);
-    physical.budget = physical.budget.beside_long_rows(sample.max_row_bytes);
+    physical.budget = physical.budget.reserve_for_long_rows(sample.max_row_bytes);
 
     let split_size = overrides.split_size.unwrap_or_else(|| {
         cluster.split_size(size, sample.input_rows, task_memory).max(sample.min_split_size)
@@ -123,7 +123,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let input = tidewater_datasource::build_input(source, split_size, open)?;
     let splits = match overrides.input_size {
         Some(size) => size.0.div_ceil(split_size.0).clamp(1, u32::MAX.into()) as u32,
-        None => Splits::of(&input).count(),
+        None => InputSplits::new(&input).count(),
     };
 
     let strategy = Strategy::choose(&sample, &mut physical, splits);
@@ -150,18 +150,18 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
 
     // The leader refuses a job that lacks this much disk, so a mere guess must not count.
     let runs: f64 = planned.iter().map(|planned| planned.stored_bytes).sum();
-    let disk = if sample.ignores_filter { 0.0 } else { runs + result * f64::from(destination.copies) };
+    let disk = if sample.ignores_filter { 0.0 } else { runs + result * f64::from(destination.replicas) };
     let mut plan = JobPlan {
         sql: sql.into(),
         input,
         exchanges: planned.iter().map(|planned| planned.exchange.clone()).collect(),
-        program: JobKind::Query(physical.clone().into()).to_bytes().into(),
+        physical_plan: JobKind::Query(physical.clone().into()).to_bytes().into(),
         result_schema: tidewater_datasource::encode_schema(&physical.query.result_schema()),
         grouping_sets: physical.query.sets().len() as u32,
-        disk: ByteCount(disk as u64),
-        expected: Expected {
+        peak_disk: ByteCount(disk as u64),
+        estimates: PlanEstimates {
             rows: sample.rows as u64,
-            hottest: sample.hottest.clone(),
+            hot_keys: sample.hottest.clone(),
             explanation: String::new(),
         },
         destination,
@@ -178,7 +178,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
         estimate,
     }
     .text();
-    plan.expected.explanation =
+    plan.estimates.explanation =
         explanation[..explanation.floor_char_boundary(JobReport::MAX_PLAN_BYTES)].into();
     Ok(PlannedJob { explanation, plan, estimate })
 }
@@ -189,14 +189,14 @@ fn check_memory(
     source: &InputTable,
     open: &dyn FileOpener,
     cap: ByteCount,
-    memory_with: impl Fn(ByteCount) -> MemoryPlan,
+    memory_with: impl Fn(ByteCount) -> WorkerBudget,
 ) -> Result<(), Failure> {
     let overhead = QueryOverhead::of(query);
     overhead.check(cap, |cap| memory_with(cap).task)?;
     let columns = query.columns();
-    let reads_object_store = source.files.iter().any(|file| file.is_far());
+    let reads_object_store = source.files.iter().any(|file| file.is_object_store());
     let input_with = |cap| task_budget(memory_with(cap).task, query, reads_object_store).max_input();
-    let is_ample = |cap| input_with(cap) >= TaskBudget::ample_input(columns.fields().len());
+    let is_ample = |cap| input_with(cap) >= TaskBudget::sufficient_input(columns.fields().len());
     // Columns with small pages need far less than the ample amount, and only the file's metadata shows that.
     if is_ample(cap) || tidewater_datasource::columns_fit_in_memory(source, &columns, input_with(cap), open) {
         return Ok(());
@@ -211,8 +211,8 @@ fn spans_hosts(workers: &[Member]) -> bool {
     hosts().zip(hosts().skip(1)).any(|(one, next)| one != next)
 }
 
-fn memory_of(worker: &Member) -> MemoryPlan {
-    MemoryPlan::divide(worker.memory, worker.cores)
+fn memory_of(worker: &Member) -> WorkerBudget {
+    WorkerBudget::new(worker.memory, worker.cores)
 }
 
 impl PlanOverrides {

@@ -1,7 +1,7 @@
 //! The memory budgets of a plan's tasks. The policy itself is in the `types` crate.
 
 use tidewater_sql::AggregateQuery;
-use tidewater_types::{ByteCount, FixedNeeds, MapNeeds, Shares, TaskBudget};
+use tidewater_types::{ByteCount, QueryRequirements, MapRequirements, OperatorBudgets, TaskBudget};
 
 use crate::overhead::QueryOverhead;
 use crate::{PhysicalPlan, ExchangeKind};
@@ -10,24 +10,24 @@ use crate::{PhysicalPlan, ExchangeKind};
 pub fn task_budget(task: ByteCount, query: &AggregateQuery, reads_s3: bool) -> TaskBudget {
     let overhead = ByteCount(QueryOverhead::of(query).bytes());
     let program_text = ByteCount(query.footprint().program_text as u64);
-    TaskBudget::new(task, FixedNeeds { has_expressions: query.has_computed_expressions(), program_text, reads_s3, overhead })
+    TaskBudget::new(task, QueryRequirements { has_expressions: query.has_computed_expressions(), program_text, reads_s3, overhead })
 }
 
 impl PhysicalPlan {
-    pub fn map_budget(&self) -> Shares {
+    pub fn map_budget(&self) -> OperatorBudgets {
         let columns = self.query.columns().fields().len();
-        self.budget.map(MapNeeds {
+        self.budget.map(MapRequirements {
             columns,
             dictionaries: self.input_dictionaries,
             combines: self.map_combines,
         })
     }
 
-    pub fn merge_budget(&self, kind: ExchangeKind) -> Shares {
+    pub fn merge_budget(&self, kind: ExchangeKind) -> OperatorBudgets {
         self.budget.merge(kind == ExchangeKind::Distinct && self.sends_only_rows())
     }
 
-    pub fn reduce_budget(&self, kind: ExchangeKind) -> Shares {
+    pub fn reduce_budget(&self, kind: ExchangeKind) -> OperatorBudgets {
         let result_columns = self.query.result_schema().fields().len();
         match kind {
             ExchangeKind::Distinct => self.budget.distinct(self.routes_by_value()),

@@ -127,7 +127,7 @@ impl PhysicalPlan {
             compresses,
             presets: Vec::new(),
             map_sub_buckets: 1,
-            budget: TaskBudget::of(task_memory),
+            budget: TaskBudget::from_bytes(task_memory),
             hot_share: 1.0 / (16.0 * f64::from(workers)),
             job_seed: SAMPLE_SEED,
         }

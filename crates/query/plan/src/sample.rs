@@ -7,7 +7,7 @@ use arrow::array::RecordBatch;
 use tidewater_aggregate::{ColumnarBatch, KeyDictionary, EncodedInput, InputEncoder, Grouping, RecordKind, hash_vectors};
 use tidewater_datasource::{FileOpener, InputTable, max_value_len};
 use tidewater_sql::{AggregateQuery, RowEvaluator, EvaluatedRows};
-use tidewater_types::{ByteCount, Failure, Hottest};
+use tidewater_types::{ByteCount, Failure, HotKeyTracker};
 
 use crate::PhysicalPlan;
 use crate::cardinality::{CardinalityEstimate, FrequencySpectrum};
@@ -58,7 +58,7 @@ pub struct SampleStats {
     pub columns: Vec<DistinctColumnStats>,
     pub sort_keys: SortKeys,
     /// The most frequent keys, with their estimated row counts in the whole input.
-    pub hottest: Hottest,
+    pub hottest: HotKeyTracker,
     /// An upper estimate of the string bytes in one input row, or in one group's keys and aggregates.
     pub max_row_bytes: usize,
 }
@@ -194,7 +194,7 @@ impl SampleStats {
         let mut encoder = InputEncoder::new(&grouping, usize::MAX);
         let encode = |rows: &EvaluatedRows| encoder.encode(rows.count, &rows.keys, &rows.arguments).ok();
         let encoded: Vec<_> = evaluated.iter().filter_map(encode).collect();
-        let (mut hottest, scale) = (Hottest::default(), sample.estimated_rows as f64 / sampled_rows as f64);
+        let (mut hottest, scale) = (HotKeyTracker::default(), sample.estimated_rows as f64 / sampled_rows as f64);
         let groups = |set| {
             let partials = || encoded.iter().map(|rows| rows.partials(set));
             let (hashes, key_stats) = analyze(&grouping, seed, RecordKind::Partials { set }, partials());
@@ -222,7 +222,7 @@ impl SampleStats {
                 * if kept == 0 { DEFAULT_SELECTIVITY } else { kept as f64 / sampled_rows as f64 },
             groups,
             sort_keys: SortKeys::of(&physical.query, &grouping, &encoded),
-            hottest: if ignores_filter { Hottest::default() } else { hottest },
+            hottest: if ignores_filter { HotKeyTracker::default() } else { hottest },
             columns: (0..grouping.distinct_columns()).map(column).collect(),
         })
     }

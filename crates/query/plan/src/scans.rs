@@ -4,7 +4,7 @@
 //! distributed, recovered, replicated and committed like any result.
 
 use tidewater_datagen::DatasetSpec;
-use tidewater_types::{ByteCount, Destination, Exchange, Failure, Format, Input, JobPlan};
+use tidewater_types::{ByteCount, OutputDestination, Exchange, Failure, InputFormat, JobInput, JobPlan};
 
 use crate::{PlannedJob, JobKind};
 
@@ -12,7 +12,7 @@ use crate::{PlannedJob, JobKind};
 const BYTES_PER_SCAN: u64 = 32;
 const MAX_FILES: u64 = 100_000;
 
-pub fn plan_scans(dataset: DatasetSpec, destination: Destination) -> Result<PlannedJob, Failure> {
+pub fn plan_scans(dataset: DatasetSpec, destination: OutputDestination) -> Result<PlannedJob, Failure> {
     if !(1..=MAX_FILES).contains(&dataset.files()) {
         return Err(Failure::invalid(format!(
             "a table of scans has from 1 to {MAX_FILES} files: change --rows-per-file"
@@ -20,24 +20,24 @@ pub fn plan_scans(dataset: DatasetSpec, destination: Destination) -> Result<Plan
     }
     let plan = JobPlan {
         sql: format!("-- {} sample scans, from seed {}", dataset.rows, dataset.seed),
-        input: Input {
-            format: Format::Parquet,
+        input: JobInput {
+            format: InputFormat::Parquet,
             files: Default::default(),
             split_size: ByteCount(1),
-            folders: Default::default(),
+            partition_columns: Default::default(),
         },
         exchanges: vec![Exchange {
             name: "generate".into(),
             ranges: dataset.files() as u32,
             merges: Vec::new(),
-            merges_on_reducers: false,
+            is_reduce_side_merge: false,
             is_splittable: false,
         }],
-        program: JobKind::Scans(dataset).to_bytes().into(),
+        physical_plan: JobKind::Scans(dataset).to_bytes().into(),
         result_schema: tidewater_datasource::encode_schema(&DatasetSpec::schema()),
         grouping_sets: 0,
-        expected: Default::default(),
-        disk: ByteCount(dataset.rows.saturating_mul(BYTES_PER_SCAN * u64::from(destination.copies))),
+        estimates: Default::default(),
+        peak_disk: ByteCount(dataset.rows.saturating_mul(BYTES_PER_SCAN * u64::from(destination.replicas))),
         destination,
     };
     Ok(PlannedJob {

@@ -11,7 +11,7 @@
 
 use std::fmt;
 
-use tidewater_types::{ByteCount, Exchange, Level, RunBudget};
+use tidewater_types::{ByteCount, Exchange, MergeLevel, RunBudget};
 
 use crate::cost::{ClusterModel, CostEstimate, Load};
 use crate::strategy::ExchangeFlow;
@@ -348,7 +348,7 @@ impl<'a> ExchangePlanner<'a> {
             let waves = (runs.bytes / (rows * f64::from(parts) * MERGE_BYTES))
                 .clamp(1.0, SPLITS_PER_SLOT as f64 * slots / workers)
                 .round();
-            merges.push(Level {
+            merges.push(MergeLevel {
                 parts,
                 fan_in,
                 batch_pieces: (f64::from(pieces) / (rows * waves)).ceil() as u32,
@@ -377,7 +377,7 @@ impl<'a> ExchangePlanner<'a> {
             name: flow.kind.name().into(),
             ranges,
             merges,
-            merges_on_reducers: false,
+            is_reduce_side_merge: false,
             is_splittable: flow.kind != ExchangeKind::Order,
         };
         let spec = ExchangeSpec { kind: flow.kind, buckets_per_range, sub_buckets: 1 };
@@ -414,7 +414,7 @@ impl<'a> ExchangePlanner<'a> {
         // With too few workers for more source sets, more waves keep the tasks small.
         let batches = f64::from(source_sets) * waves.max((batches / f64::from(source_sets)).round());
         let fan_in = parts.div_ceil(source_sets);
-        let level = Level { parts, fan_in, batch_pieces: (f64::from(pieces) / batches).ceil() as u32 };
+        let level = MergeLevel { parts, fan_in, batch_pieces: (f64::from(pieces) / batches).ceil() as u32 };
 
         let merged = self.merged(input, batches, parts);
         let wanted_ranges = self.ranges_for(merged.bytes, 1.0);
@@ -445,7 +445,7 @@ impl<'a> ExchangePlanner<'a> {
                 name: flow.kind.name().into(),
                 ranges,
                 merges: vec![level],
-                merges_on_reducers: true,
+                is_reduce_side_merge: true,
                 is_splittable: flow.kind != ExchangeKind::Order,
             },
             spec: ExchangeSpec { kind: flow.kind, buckets_per_range, sub_buckets },

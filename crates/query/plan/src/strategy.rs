@@ -4,7 +4,7 @@ use tidewater_types::ByteCount;
 
 use crate::explain::format_count;
 use crate::sample::{DistinctColumnStats, SampleStats, KeyStats};
-use crate::{PhysicalPlan, ExchangeKind, DistinctRoute, Shares};
+use crate::{PhysicalPlan, ExchangeKind, DistinctRoute, OperatorBudgets};
 
 /// Sums are wider than their terms, so a partial is about this many times the size of a row.
 const PARTIAL_GROWTH: f64 = 1.7;
@@ -38,9 +38,9 @@ pub struct ExchangeFlow {
     /// Hashes can be cut into any number of ranges, but sort keys only at the bounds that the sample offers.
     pub max_ranges: u32,
     /// The budgets of the tasks that write the exchange, merge it and reduce it.
-    pub producer: Shares,
-    pub merger: Shares,
-    pub reducer: Shares,
+    pub producer: OperatorBudgets,
+    pub merger: OperatorBudgets,
+    pub reducer: OperatorBudgets,
 }
 
 impl RecordFlow {

@@ -4,7 +4,7 @@
 //! trust. What an expression gives is checked as it is compiled.
 
 use arrow::datatypes::DataType;
-use tidewater_types::{Failure, require};
+use tidewater_types::{Failure, ensure_valid};
 
 use crate::AggregateQuery;
 use crate::plan::{MAX_GROUPING_SETS, types};
@@ -18,20 +18,20 @@ impl AggregateQuery {
         };
         let of_rows = || self.keys.iter().chain(&self.arguments);
         let of_groups = || self.select.iter().chain(self.order.iter().map(|key| &key.expression));
-        require(of_rows().chain(of_groups()).all(is_supported), "a value has a type that is not held")?;
+        ensure_valid(of_rows().chain(of_groups()).all(is_supported), "a value has a type that is not held")?;
         let is_condition = |condition: &NamedExpr| condition.column.data_type.0 == DataType::Boolean;
-        require(
+        ensure_valid(
             self.filter.iter().chain(&self.having).all(is_condition),
             "a condition is not true or false",
         )?;
         let fit = of_rows().chain(&self.filter).all(|it| it.fits(&self.columns))
             && of_groups().chain(&self.having).all(|it| it.fits(&self.group_columns));
-        require(fit && !self.select.is_empty(), "an expression does not fit its columns")?;
+        ensure_valid(fit && !self.select.is_empty(), "an expression does not fit its columns")?;
 
         let are_keys = |keys: &Vec<usize>| keys.iter().all(|&key| key < self.keys.len());
         let is_set = |set: &Vec<usize>| are_keys(set) && set.is_sorted_by(|a, b| a < b);
         let are_sets = (1..=MAX_GROUPING_SETS).contains(&self.sets.len()) && self.sets.iter().all(is_set);
-        require(are_sets && self.groupings.iter().all(are_keys), "its grouping sets are not of its keys")?;
+        ensure_valid(are_sets && self.groupings.iter().all(are_keys), "its grouping sets are not of its keys")?;
 
         let keys = self.keys.iter().map(|key| Some(key.column.data_type.0.clone()));
         let arguments = self.arguments();
@@ -39,8 +39,8 @@ impl AggregateQuery {
             .chain(self.aggregates.iter().map(|aggregate| aggregate.checked_result_type(&arguments)))
             .chain(self.groupings.iter().map(|_| Some(DataType::Int64)));
         let declared = self.group_columns.iter().map(|column| Some(column.data_type.0.clone()));
-        require(made.eq(declared), "its groups' columns are not its keys and aggregates")?;
-        require(self.limit.unwrap_or(0).max(self.offset) <= i64::MAX as u64, "its limit is too large")
+        ensure_valid(made.eq(declared), "its groups' columns are not its keys and aggregates")?;
+        ensure_valid(self.limit.unwrap_or(0).max(self.offset) <= i64::MAX as u64, "its limit is too large")
     }
 }
 

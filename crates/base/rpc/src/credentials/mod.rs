@@ -11,7 +11,7 @@
 //! A certificate names a role and not a machine, so workers come and go with no new ones. Whoever is
 //! called must prove to be a worker, and a caller is a worker only if it proves the same.
 
-mod make;
+mod generate;
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -28,10 +28,10 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
 use tidewater_types::Failure;
 
-pub use make::make;
+pub use generate::generate;
 
 /// The name in a worker's certificate. No host can have it.
-pub const WORKER: &str = "worker.tidewater.invalid";
+pub const WORKER_NAME: &str = "worker.tidewater.invalid";
 
 pub const AUTHORITY_FILE: &str = "ca.pem";
 pub const NODE_FILE: &str = "node.pem";
@@ -39,7 +39,7 @@ pub const CLIENT_FILE: &str = "client.pem";
 pub const GATEWAY_FILE: &str = "gateway.pem";
 pub const TOKEN_FILE: &str = "token";
 
-const MOST_FILE_BYTES: u64 = 1 << 20;
+const MAX_FILE_BYTES: u64 = 1 << 20;
 
 /// What one process proves itself with, and whom it trusts. Clones share everything.
 #[derive(Clone)]
@@ -47,21 +47,21 @@ pub struct Credentials(Arc<Loaded>);
 
 struct Loaded {
     folder: PathBuf,
-    calling: Arc<ClientConfig>,
-    listening: Arc<ServerConfig>,
+    client_config: Arc<ClientConfig>,
+    server_config: Arc<ServerConfig>,
 }
 
 impl Credentials {
-    pub fn of_worker(folder: &Path) -> Result<Self, Failure> {
+    pub fn for_worker(folder: &Path) -> Result<Self, Failure> {
         let (chain, key) = read_identity(&folder.join(NODE_FILE))?;
         if !is_worker(&chain) {
-            return Err(unusable(&folder.join(NODE_FILE), format!("its certificate is not for {WORKER}")));
+            return Err(unusable(&folder.join(NODE_FILE), format!("its certificate is not for {WORKER_NAME}")));
         }
         Self::new(folder, NODE_FILE, chain, key)
     }
 
     /// On a worker's machine, that worker's key will do.
-    pub fn of_client(folder: &Path) -> Result<Self, Failure> {
+    pub fn for_client(folder: &Path) -> Result<Self, Failure> {
         let has = |name| folder.join(name).exists();
         let name = if has(NODE_FILE) && !has(CLIENT_FILE) { NODE_FILE } else { CLIENT_FILE };
         let (chain, key) = read_identity(&folder.join(name))?;
@@ -77,19 +77,19 @@ impl Credentials {
             ..aws_lc_rs::default_provider()
         });
         let configure = || -> Result<_, Box<dyn std::error::Error>> {
-            let mut calling = ClientConfig::builder_with_provider(provider.clone())
+            let mut client_config = ClientConfig::builder_with_provider(provider.clone())
                 .with_protocol_versions(&[&TLS13])?
                 .with_root_certificates(roots.clone())
                 .with_client_auth_cert(chain.clone(), key.clone_key())?;
-            let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
-            let mut listening = ServerConfig::builder_with_provider(provider)
+            let client_verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+            let mut server_config = ServerConfig::builder_with_provider(provider)
                 .with_protocol_versions(&[&TLS13])?
-                .with_client_cert_verifier(callers)
+                .with_client_cert_verifier(client_verifier)
                 .with_single_cert(chain, key)?;
             // A ticket from one worker is of no use with the next.
-            (calling.resumption, listening.send_tls13_tickets) = (Resumption::disabled(), 0);
-            (calling.enable_secret_extraction, listening.enable_secret_extraction) = (true, true);
-            Ok(Loaded { folder: folder.into(), calling: calling.into(), listening: listening.into() })
+            (client_config.resumption, server_config.send_tls13_tickets) = (Resumption::disabled(), 0);
+            (client_config.enable_secret_extraction, server_config.enable_secret_extraction) = (true, true);
+            Ok(Loaded { folder: folder.into(), client_config: client_config.into(), server_config: server_config.into() })
         };
         configure().map(|loaded| Self(loaded.into())).map_err(|error| unusable(&folder.join(name), error))
     }
@@ -98,13 +98,13 @@ impl Credentials {
         &self.0.folder
     }
 
-    pub(crate) fn call(&self) -> io::Result<Box<Connection>> {
-        let tls = ClientConnection::new(self.0.calling.clone(), worker_name());
+    pub(crate) fn client_session(&self) -> io::Result<Box<Connection>> {
+        let tls = ClientConnection::new(self.0.client_config.clone(), worker_name());
         Ok(Box::new(tls.map_err(io::Error::other)?.into()))
     }
 
-    pub(crate) fn answer(&self) -> io::Result<Box<Connection>> {
-        Ok(Box::new(ServerConnection::new(self.0.listening.clone()).map_err(io::Error::other)?.into()))
+    pub(crate) fn server_session(&self) -> io::Result<Box<Connection>> {
+        Ok(Box::new(ServerConnection::new(self.0.server_config.clone()).map_err(io::Error::other)?.into()))
     }
 }
 
@@ -116,7 +116,7 @@ impl std::fmt::Debug for Credentials {
 }
 
 /// The gateway's callers are browsers and drivers, which show a token and no certificate.
-pub fn of_gateway(folder: &Path) -> Result<ServerConfig, Failure> {
+pub fn gateway_config(folder: &Path) -> Result<ServerConfig, Failure> {
     let path = folder.join(GATEWAY_FILE);
     let (chain, key) = read_identity(&path)?;
     ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
@@ -143,7 +143,7 @@ pub(crate) fn is_worker(chain: &[CertificateDer]) -> bool {
 }
 
 fn worker_name() -> ServerName<'static> {
-    WORKER.try_into().expect("a well-formed name")
+    WORKER_NAME.try_into().expect("a well-formed name")
 }
 
 /// The parser's own errors are not passed on, because they can quote the file.
@@ -165,7 +165,7 @@ fn read_authorities(path: &Path) -> Result<RootCertStore, Failure> {
 fn read(path: &Path) -> Result<(Vec<u8>, u32), Failure> {
     let reading = File::open(path).and_then(|file| {
         let (mut bytes, mode) = (Vec::new(), file.metadata()?.mode());
-        file.take(MOST_FILE_BYTES).read_to_end(&mut bytes).map(|_| (bytes, mode))
+        file.take(MAX_FILE_BYTES).read_to_end(&mut bytes).map(|_| (bytes, mode))
     });
     reading.map_err(|error| unusable(path, error))
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_rpc::{
-    ClusterId, Connection, Dialer, Identity, Listener, NetError, PATIENCE, Seats, Service, Trouble,
+    ClusterId, Connection, Dialer, PeerIdentity, RpcListener, NetError, IO_TIMEOUT, ConnectionLimiter, Service, NetErrorKind,
 };
 use tidewater_types::{ByteCount, WorkerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -19,7 +19,7 @@ const SERVER: WorkerId = WorkerId(1);
 const LIMIT: usize = 8 << 20;
 
 fn dialer(cluster: u64, worker: u64, rate: Option<ByteCount>) -> Dialer {
-    Dialer::new(Identity { cluster: ClusterId(cluster), worker: WorkerId(worker) }, rate)
+    Dialer::new(PeerIdentity { cluster: ClusterId(cluster), worker: WorkerId(worker) }, rate)
 }
 
 /// Starts a server, and gives a dialer that knows it.
@@ -27,9 +27,9 @@ fn start<F>(server: Dialer, serve: impl Fn(Connection) -> F + Send + Sync + 'sta
 where
     F: Future<Output = ()> + Send + 'static,
 {
-    let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.address().unwrap();
-    tokio::spawn(listener.serve(server, move |arrival| drop(tokio::spawn(serve(arrival.open().unwrap())))));
+    tokio::spawn(listener.serve(server, move |incoming| drop(tokio::spawn(serve(incoming.open().unwrap())))));
     let caller = dialer(7, 2, None);
     caller.set_address(SERVER, &address.to_string());
     (caller, address)
@@ -42,12 +42,12 @@ async fn echo(mut connection: Connection) {
     }
 }
 
-async fn say_nothing(_connection: Connection) {
+async fn stay_silent(_connection: Connection) {
     std::future::pending().await
 }
 
-fn trouble<T>(outcome: Result<T, NetError>) -> Trouble {
-    outcome.err().expect("a failure").trouble
+fn error_kind<T>(outcome: Result<T, NetError>) -> NetErrorKind {
+    outcome.err().expect("a failure").kind
 }
 
 #[tokio::test]
@@ -74,38 +74,38 @@ async fn check_frames(mut connection: Connection) {
 async fn an_oversize_frame_is_refused_by_its_length() {
     let (caller, _) = start(dialer(7, 1, None), echo);
     let mut connection = caller.call(SERVER, Service::Client, &vec![0u8; 1000]).await.unwrap();
-    assert!(matches!(trouble(connection.receive(999).await), Trouble::Oversize { limit: 999, .. }));
+    assert!(matches!(error_kind(connection.receive(999).await), NetErrorKind::FrameTooLarge { limit: 999, .. }));
 }
 
 #[tokio::test]
-async fn only_the_worker_that_was_meant_answers() {
+async fn a_connection_to_the_wrong_worker_is_refused() {
     let (caller, address) = start(dialer(7, 1, None), echo);
     let address = address.to_string();
     caller.set_address(WorkerId(9), &address);
-    assert!(matches!(trouble(caller.connect(WorkerId(9), Service::Store).await), Trouble::OtherWorker));
-    assert!(matches!(trouble(caller.connect(WorkerId(3), Service::Store).await), Trouble::Unknown));
-    let foreigner = dialer(8, 2, None);
-    assert!(matches!(trouble(foreigner.connect_to(&address, Service::Store).await), Trouble::OtherCluster));
-    let client = Dialer::new(Identity::UNKNOWN, None);
+    assert!(matches!(error_kind(caller.connect(WorkerId(9), Service::Store).await), NetErrorKind::WrongWorker));
+    assert!(matches!(error_kind(caller.connect(WorkerId(3), Service::Store).await), NetErrorKind::UnknownPeer));
+    let other_cluster = dialer(8, 2, None);
+    assert!(matches!(error_kind(other_cluster.connect_to(&address, Service::Store).await), NetErrorKind::WrongCluster));
+    let client = Dialer::new(PeerIdentity::UNKNOWN, None);
     assert_eq!(client.connect_to(&address, Service::Client).await.unwrap().peer(), SERVER);
 }
 
 #[tokio::test]
-async fn garbage_and_silence_keep_nobody_else_out() {
+async fn garbage_and_idle_connections_do_not_block_others() {
     let (caller, address) = start(dialer(7, 1, None), echo);
     let mut silent = Vec::new();
     for _ in 0..100 {
         silent.push(TcpStream::connect(address).await.unwrap());
     }
-    let mut stranger = TcpStream::connect(address).await.unwrap();
-    stranger.write_all(b"GET / HTTP/1.1\r\n").await.unwrap();
-    assert_eq!(stranger.read(&mut [0; 64]).await.unwrap_or(0), 0);
+    let mut http_client = TcpStream::connect(address).await.unwrap();
+    http_client.write_all(b"GET / HTTP/1.1\r\n").await.unwrap();
+    assert_eq!(http_client.read(&mut [0; 64]).await.unwrap_or(0), 0);
     let mut connection = caller.call(SERVER, Service::Client, "hello").await.unwrap();
     assert_eq!(connection.receive_message::<String>(100).await.unwrap(), "hello");
 }
 
 #[tokio::test]
-async fn another_version_is_told_ours_and_is_named() {
+async fn a_version_mismatch_is_reported_at_both_ends() {
     let (caller, address) = start(dialer(7, 1, None), echo);
     let mut newer = TcpStream::connect(address).await.unwrap();
     newer.write_all(b"TIDEWR\xff\x7f").await.unwrap();
@@ -120,7 +120,7 @@ async fn another_version_is_told_ours_and_is_named() {
         stream.write_all(b"TIDEWR\xff\x7f").await.unwrap();
         stream
     });
-    assert!(matches!(trouble(refusal), Trouble::Version { theirs: 0x7fff, .. }));
+    assert!(matches!(error_kind(refusal), NetErrorKind::VersionMismatch { theirs: 0x7fff, .. }));
 }
 
 #[tokio::test]
@@ -133,15 +133,15 @@ async fn a_byte_at_a_time_is_not_progress() {
         }
     });
     let mut connection = caller.connect(SERVER, Service::Client).await.unwrap();
-    connection.set_patience(Duration::from_millis(200));
-    assert!(matches!(trouble(connection.receive(LIMIT).await), Trouble::Silent(_)));
+    connection.set_timeout(Duration::from_millis(200));
+    assert!(matches!(error_kind(connection.receive(LIMIT).await), NetErrorKind::TimedOut(_)));
 }
 
 #[tokio::test]
 async fn a_silent_peer_is_waited_for_only_while_it_answers_pings() {
     let answer_late = async |mut connection: Connection| {
         if connection.receive(LIMIT).await.is_ok() {
-            tokio::time::sleep(PATIENCE + Duration::from_secs(2)).await;
+            tokio::time::sleep(IO_TIMEOUT + Duration::from_secs(2)).await;
             let _ = connection.send(&[]).await;
         }
     };
@@ -157,33 +157,33 @@ async fn a_silent_peer_is_waited_for_only_while_it_answers_pings() {
     };
     let (busy, unreachable) = tokio::join!(wait(true), wait(false));
     busy.unwrap();
-    assert!(matches!(trouble(unreachable), Trouble::Silent(_)));
+    assert!(matches!(error_kind(unreachable), NetErrorKind::TimedOut(_)));
 }
 
 #[tokio::test]
-async fn a_slow_sender_loses_its_room_to_one_who_waits() {
-    static ROOM: Semaphore = Semaphore::const_new(100_000);
+async fn a_slow_sender_loses_its_memory_to_a_waiting_one() {
+    static MEMORY: Semaphore = Semaphore::const_new(100_000);
     let (caller, _) = start(dialer(7, 1, None), async |mut connection: Connection| {
-        connection.set_patience(Duration::from_secs(3600));
-        if let Ok(Some(_)) = connection.next_request::<Vec<u8>>(100_000, &ROOM).await {
+        connection.set_timeout(Duration::from_secs(3600));
+        if let Ok(Some(_)) = connection.next_request::<Vec<u8>>(100_000, &MEMORY).await {
             connection.send(&[]).await.unwrap();
         }
     });
     let mut slow = caller.connect(SERVER, Service::Client).await.unwrap();
     slow.send_some(&90_000u32.to_le_bytes(), Duration::from_secs(10)).await.unwrap();
-    while ROOM.available_permits() > 10_000 {
+    while MEMORY.available_permits() > 10_000 {
         tokio::task::yield_now().await;
     }
     caller.call(SERVER, Service::Client, &vec![0u8; 50_000]).await.unwrap();
-    assert!(matches!(trouble(slow.receive(0).await), Trouble::Closed));
+    assert!(matches!(error_kind(slow.receive(0).await), NetErrorKind::Closed));
 }
 
 #[tokio::test]
-async fn the_quietest_caller_gives_up_its_seat() {
-    let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let (caller, seats) = (dialer(7, 2, None), Seats::new(2));
+async fn the_idlest_connection_is_evicted() {
+    let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let (caller, limiter) = (dialer(7, 2, None), ConnectionLimiter::new(2));
     caller.set_address(SERVER, &listener.address().unwrap().to_string());
-    let admit = move |arrival| seats.admit(arrival, &tokio::runtime::Handle::current(), echo);
+    let admit = move |incoming| limiter.admit(incoming, &tokio::runtime::Handle::current(), echo);
     tokio::spawn(listener.serve(dialer(7, 1, None), admit));
     let mut busy = caller.connect(SERVER, Service::Client).await.unwrap();
     let mut quiet = caller.connect(SERVER, Service::Client).await.unwrap();
@@ -191,18 +191,18 @@ async fn the_quietest_caller_gives_up_its_seat() {
         busy.send(&[]).await.unwrap();
         busy.receive(0).await.unwrap();
         let newcomer = caller.connect(SERVER, Service::Client).await.unwrap();
-        assert!(matches!(trouble(quiet.receive(0).await), Trouble::Closed));
+        assert!(matches!(error_kind(quiet.receive(0).await), NetErrorKind::Closed));
         quiet = newcomer;
     }
 }
 
 #[tokio::test]
 async fn a_death_ends_data_calls_and_leaves_control_alone() {
-    let (caller, _) = start(dialer(7, 1, None), say_nothing);
+    let (caller, _) = start(dialer(7, 1, None), stay_silent);
     let mut connection = caller.connect(SERVER, Service::Shuffle).await.unwrap();
     let (outcome, ()) = tokio::join!(connection.receive(LIMIT), async { caller.set_dead(SERVER, true) });
-    assert!(matches!(trouble(outcome), Trouble::Dead));
-    assert!(matches!(trouble(caller.connect(SERVER, Service::Store).await), Trouble::Dead));
+    assert!(matches!(error_kind(outcome), NetErrorKind::PeerDead));
+    assert!(matches!(error_kind(caller.connect(SERVER, Service::Store).await), NetErrorKind::PeerDead));
     caller.connect(SERVER, Service::Control).await.unwrap();
     caller.set_dead(SERVER, false);
     caller.connect(SERVER, Service::Store).await.unwrap();

@@ -5,27 +5,27 @@ use std::path::Path;
 
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tidewater_rpc::{Credentials, PATIENCE, credentials};
+use tidewater_rpc::{Credentials, IO_TIMEOUT, credentials};
 
 use super::*;
 
-fn make() -> TempDir {
+fn generate() -> TempDir {
     let folder = tempfile::tempdir().unwrap();
-    credentials::make(folder.path(), &["localhost".into()]).unwrap();
+    credentials::generate(folder.path(), &["localhost".into()]).unwrap();
     folder
 }
 
 fn worker(keys: &Path, worker: u64) -> Dialer {
-    let me = Identity { cluster: ClusterId(7), worker: WorkerId(worker) };
-    Dialer::secured(me, None, Some(Credentials::of_worker(keys).unwrap()))
+    let me = PeerIdentity { cluster: ClusterId(7), worker: WorkerId(worker) };
+    Dialer::with_credentials(me, None, Some(Credentials::for_worker(keys).unwrap()))
 }
 
-fn client(keys: &Path, claim: Identity) -> Dialer {
-    Dialer::secured(claim, None, Some(Credentials::of_client(keys).unwrap()))
+fn client(keys: &Path, claim: PeerIdentity) -> Dialer {
+    Dialer::with_credentials(claim, None, Some(Credentials::for_client(keys).unwrap()))
 }
 
-async fn refusal(caller: &Dialer, address: SocketAddr, service: Service) -> Trouble {
-    trouble(caller.connect_to(&address.to_string(), service).await)
+async fn refusal(caller: &Dialer, address: SocketAddr, service: Service) -> NetErrorKind {
+    error_kind(caller.connect_to(&address.to_string(), service).await)
 }
 
 /// Passes one connection on, and lets `tamper` see and change what the caller sends, with its offset.
@@ -57,7 +57,7 @@ async fn tap(to: SocketAddr, mut tamper: impl FnMut(usize, &mut [u8]) + Send + '
 
 #[tokio::test]
 async fn frames_of_any_size_arrive_whole() {
-    let keys = make();
+    let keys = generate();
     let (_, address) = start(worker(keys.path(), 1), echo);
     for service in [Service::Control, Service::Shuffle] {
         check_frames(worker(keys.path(), 2).connect_to(&address.to_string(), service).await.unwrap()).await;
@@ -66,7 +66,7 @@ async fn frames_of_any_size_arrive_whole() {
 
 #[tokio::test]
 async fn the_wire_shows_nothing_and_a_changed_bit_ends_the_connection() {
-    let keys = make();
+    let keys = generate();
     let (_, address) = start(worker(keys.path(), 1), echo);
     let (caller, seen) = (worker(keys.path(), 2), Arc::new(Mutex::new(Vec::new())));
     let (noted, frame) = (seen.clone(), b"Larkspur".repeat(1000));
@@ -83,27 +83,27 @@ async fn the_wire_shows_nothing_and_a_changed_bit_ends_the_connection() {
 }
 
 #[tokio::test]
-async fn neither_end_does_without_or_takes_another_set() {
-    let (keys, others) = (make(), make());
+async fn missing_or_foreign_credentials_are_refused() {
+    let (keys, others) = (generate(), generate());
     let (open_caller, secured) = start(worker(keys.path(), 1), echo);
     let (_, open) = start(dialer(7, 1, None), echo);
-    assert!(matches!(refusal(&open_caller, secured, Service::Client).await, Trouble::Locked));
-    assert!(matches!(refusal(&worker(keys.path(), 2), open, Service::Client).await, Trouble::Open));
+    assert!(matches!(refusal(&open_caller, secured, Service::Client).await, NetErrorKind::CredentialsRequired));
+    assert!(matches!(refusal(&worker(keys.path(), 2), open, Service::Client).await, NetErrorKind::PeerHasNoCredentials));
     assert!(matches!(
         refusal(&worker(others.path(), 2), secured, Service::Client).await,
-        Trouble::Untrusted(_)
+        NetErrorKind::Untrusted(_)
     ));
     // This one trusts the listener, so it is the listener that refuses.
     fs::copy(keys.path().join("ca.pem"), others.path().join("ca.pem")).unwrap();
     assert!(matches!(
         refusal(&worker(others.path(), 2), secured, Service::Client).await,
-        Trouble::Untrusted(_)
+        NetErrorKind::Untrusted(_)
     ));
 }
 
 #[tokio::test]
 async fn two_sets_work_together_while_both_authorities_are_trusted() {
-    let sets = [make(), make()];
+    let sets = [generate(), generate()];
     let both = sets.each_ref().map(|keys| fs::read(keys.path().join("ca.pem")).unwrap()).concat();
     sets.iter().for_each(|keys| fs::write(keys.path().join("ca.pem"), &both).unwrap());
     let (_, address) = start(worker(sets[0].path(), 1), echo);
@@ -111,19 +111,19 @@ async fn two_sets_work_together_while_both_authorities_are_trusted() {
 }
 
 #[tokio::test]
-async fn a_client_cannot_pass_for_a_worker() {
-    let (keys, admitted) = (make(), Arc::new(Mutex::new(Vec::new())));
+async fn a_client_cannot_impersonate_a_worker() {
+    let (keys, admitted) = (generate(), Arc::new(Mutex::new(Vec::new())));
     let noted = admitted.clone();
     let (_, address) = start(worker(keys.path(), 1), move |connection| {
         noted.lock().push(connection.service());
         echo(connection)
     });
-    let honest = client(keys.path(), Identity::UNKNOWN);
-    let liar = client(keys.path(), Identity { cluster: ClusterId(7), worker: WorkerId(2) });
+    let honest = client(keys.path(), PeerIdentity::UNKNOWN);
+    let liar = client(keys.path(), PeerIdentity { cluster: ClusterId(7), worker: WorkerId(2) });
     for (caller, service) in
         [(&honest, Service::Control), (&honest, Service::Shuffle), (&liar, Service::Store)]
     {
-        assert!(matches!(refusal(caller, address, service).await, Trouble::Forbidden));
+        assert!(matches!(refusal(caller, address, service).await, NetErrorKind::Forbidden));
     }
     honest.set_address(SERVER, &address.to_string());
     for service in [Service::Client, Service::Store] {
@@ -135,24 +135,24 @@ async fn a_client_cannot_pass_for_a_worker() {
     let (_, impostor) = start(honest, echo);
     assert!(matches!(
         refusal(&worker(keys.path(), 2), impostor, Service::Store).await,
-        Trouble::Untrusted(_)
+        NetErrorKind::Untrusted(_)
     ));
     fs::copy(keys.path().join("gateway.pem"), keys.path().join("client.pem")).unwrap();
-    let gateway = client(keys.path(), Identity::UNKNOWN);
-    assert!(matches!(refusal(&gateway, address, Service::Client).await, Trouble::Untrusted(_)));
+    let gateway = client(keys.path(), PeerIdentity::UNKNOWN);
+    assert!(matches!(refusal(&gateway, address, Service::Client).await, NetErrorKind::Untrusted(_)));
     let (_, impostor) = start(gateway, echo);
     assert!(matches!(
         refusal(&worker(keys.path(), 2), impostor, Service::Store).await,
-        Trouble::Untrusted(_)
+        NetErrorKind::Untrusted(_)
     ));
-    for host in [credentials::WORKER, "*.tidewater.invalid"] {
-        assert!(credentials::make(&keys.path().join("more"), &[host.into()]).is_err());
+    for host in [credentials::WORKER_NAME, "*.tidewater.invalid"] {
+        assert!(credentials::generate(&keys.path().join("more"), &[host.into()]).is_err());
     }
 }
 
 #[tokio::test]
 async fn unframed_bytes_survive_stalls_at_both_ends() {
-    let keys = make();
+    let keys = generate();
     let bytes: Arc<[u8]> = (0..20_000_000).map(|n| (n % 251) as u8).collect();
     let sent = bytes.clone();
     let (_, address) = start(worker(keys.path(), 1), move |mut connection| {
@@ -173,7 +173,7 @@ async fn unframed_bytes_survive_stalls_at_both_ends() {
         tokio::time::sleep(Duration::from_millis(10)).await;
         let first = connection.receive_some(piece, Duration::ZERO).await.unwrap();
         assert_eq!(
-            first + connection.receive_some(&mut piece[first..], PATIENCE).await.unwrap(),
+            first + connection.receive_some(&mut piece[first..], IO_TIMEOUT).await.unwrap(),
             piece.len()
         );
     }
@@ -182,8 +182,8 @@ async fn unframed_bytes_survive_stalls_at_both_ends() {
 }
 
 #[tokio::test]
-async fn stalled_handshakes_keep_nobody_out() {
-    let keys = make();
+async fn stalled_handshakes_do_not_block_others() {
+    let keys = generate();
     let (_, address) = start(worker(keys.path(), 1), echo);
     let mut preface = Vec::new();
     let mut probe = TcpStream::connect(address).await.unwrap();

@@ -21,5 +21,5 @@ mod worker;
 
 pub use runs::RunBudget;
 pub use scan::ScanBudget;
-pub use task::{FixedNeeds, MapNeeds, Shares, TaskBudget};
-pub use worker::{ConnectionLimits, MemoryPlan};
+pub use task::{QueryRequirements, MapRequirements, OperatorBudgets, TaskBudget};
+pub use worker::{ConnectionLimits, WorkerBudget};

@@ -30,7 +30,7 @@ impl ScanBudget {
     }
 
     /// The most of that for stashed pages, which cost far less on disk than a dictionary does.
-    pub fn stashed_pages(self) -> usize {
+    pub fn buffered_pages(self) -> usize {
         self.total / 4
     }
 

@@ -23,7 +23,7 @@ const INPUT_COLUMN_BYTES: usize = 96 << 10;
 /// And what the scan sets aside for its batches, at most.
 const INPUT_BATCH_BYTES: usize = 5 << 19;
 /// [`WORKING_BYTES`] has room for batches of rows whose strings take up to this much.
-const ORDINARY_ROW_BYTES: usize = 16 << 10;
+const TYPICAL_ROW_BYTES: usize = 16 << 10;
 /// A longer row is in a batch, in its lanes, in a table that must take it, and in the batch and the block that
 /// leave the table. Some of those buffers grow by doubling.
 const LONG_ROW_COPIES: usize = 8;
@@ -32,7 +32,7 @@ const WIDE_RESULT_COLUMNS: usize = 200;
 
 /// What a query takes from each of its tasks, whatever the data.
 #[derive(Clone, Copy, Debug)]
-pub struct FixedNeeds {
+pub struct QueryRequirements {
     pub has_expressions: bool,
     /// The code of its expressions is resident while they run, and counts against the cap.
     pub program_text: ByteCount,
@@ -43,7 +43,7 @@ pub struct FixedNeeds {
 
 /// What is known of a map task's input.
 #[derive(Clone, Copy, Debug)]
-pub struct MapNeeds {
+pub struct MapRequirements {
     pub columns: usize,
     /// What the input's Parquet dictionaries were seen to take.
     pub dictionaries: ByteCount,
@@ -53,7 +53,7 @@ pub struct MapNeeds {
 
 /// Bytes for each of a task's parts. Those that it does not have are zero.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Shares {
+pub struct OperatorBudgets {
     /// The input's decoder, or transfers under way.
     pub input: usize,
     /// Parquet dictionaries that are too large for `input`. One that spills costs more than a small buffer.
@@ -91,15 +91,15 @@ impl TaskBudget {
     pub const EXPRESSION_SLICE_BYTES: usize = 1 << 20;
 
     /// `task` is [`MemoryPlan::task`](crate::MemoryPlan::task), or less.
-    pub fn new(task: ByteCount, needs: FixedNeeds) -> Self {
-        let task = Self::allocation_limit(task, needs.program_text);
-        let reserved = u64::from(needs.has_expressions) * EXPRESSION_VALUE_BYTES
-            + u64::from(needs.reads_s3) * S3_CLIENT_BYTES;
+    pub fn new(task: ByteCount, requirements: QueryRequirements) -> Self {
+        let task = Self::allocation_limit(task, requirements.program_text);
+        let reserved = u64::from(requirements.has_expressions) * EXPRESSION_VALUE_BYTES
+            + u64::from(requirements.reads_s3) * S3_CLIENT_BYTES;
         let rest = task.0 - reserved.min(task.0 / 2);
-        Self::of(ByteCount(rest - needs.overhead.0.min(rest / 4 * 3)))
+        Self::from_bytes(ByteCount(rest - requirements.overhead.0.min(rest / 4 * 3)))
     }
 
-    pub fn of(bytes: ByteCount) -> Self {
+    pub fn from_bytes(bytes: ByteCount) -> Self {
         Self { available: bytes, full: bytes }
     }
 
@@ -113,13 +113,13 @@ impl TaskBudget {
         ByteCount(memory.0 - program_text.0.min(memory.0 / 2))
     }
 
-    pub fn lowered_to(self, bytes: ByteCount) -> Self {
+    pub fn limited_to(self, bytes: ByteCount) -> Self {
         Self { available: self.available.min(bytes), ..self }
     }
 
     /// Leaves room for the passing copies of rows whose strings take `row_bytes`.
-    pub fn beside_long_rows(self, row_bytes: usize) -> Self {
-        let copies = (LONG_ROW_COPIES * row_bytes.saturating_sub(ORDINARY_ROW_BYTES)) as u64;
+    pub fn reserve_for_long_rows(self, row_bytes: usize) -> Self {
+        let copies = (LONG_ROW_COPIES * row_bytes.saturating_sub(TYPICAL_ROW_BYTES)) as u64;
         let available = ByteCount(self.available.0 - copies.min(self.available.0 / 2)).max(Self::MIN);
         Self { available, ..self }
     }
@@ -135,13 +135,13 @@ impl TaskBudget {
     }
 
     /// What is enough to read so many columns, however large their pages are.
-    pub fn ample_input(columns: usize) -> usize {
+    pub fn sufficient_input(columns: usize) -> usize {
         columns * INPUT_COLUMN_BYTES + (columns * INPUT_COLUMN_BYTES / 8).min(INPUT_BATCH_BYTES)
     }
 
     /// The most that a map task gives to reading a wide input.
     pub fn max_input(self) -> usize {
-        Self::of(self.full).percent(80)
+        Self::from_bytes(self.full).percent(80)
     }
 
     /// What is left for the parts beside the working memory.
@@ -162,11 +162,11 @@ impl TaskBudget {
         self.buffer(self.percent(percent))
     }
 
-    pub fn map(self, needs: MapNeeds) -> Shares {
+    pub fn map(self, requirements: MapRequirements) -> OperatorBudgets {
         let usable = self.usable();
         let usual_input =
-            self.percent(if needs.columns <= NARROW_COLUMNS { 27 } else { 30 }).min(MAX_USUAL_INPUT_BYTES);
-        let input = usual_input.max(Self::ample_input(needs.columns).min(self.max_input()));
+            self.percent(if requirements.columns <= NARROW_COLUMNS { 27 } else { 30 }).min(MAX_USUAL_INPUT_BYTES);
+        let input = usual_input.max(Self::sufficient_input(requirements.columns).min(self.max_input()));
         // A scan cannot do with less, so a task whose memory has been lowered takes it all from the other parts.
         // Batches of many columns also need more than the usual working memory.
         let rest = usable.saturating_sub(input + (input - usual_input) / 4).max(usable / 10);
@@ -175,34 +175,34 @@ impl TaskBudget {
             (self.percent(percent) as u128 * rest as u128 / (usable - usual_input) as u128) as usize
         };
         // Those that the sample missed may be a little larger, and the scan sets some of this aside.
-        let wanted = needs.dictionaries.as_usize() / 4 * 5;
+        let wanted = requirements.dictionaries.as_usize() / 4 * 5;
         let dictionaries = wanted.saturating_sub(input / 5).min(part(40));
-        let combiner = if needs.combines { part(45) - dictionaries / 2 } else { part(4) };
+        let combiner = if requirements.combines { part(45) - dictionaries / 2 } else { part(4) };
         let combiner = combiner.min(MAX_MAP_COMBINER_BYTES);
         let buffer = self.buffer(rest - dictionaries - combiner);
-        Shares { input, dictionaries, combiner, buffer, ..Shares::default() }
+        OperatorBudgets { input, dictionaries, combiner, buffer, ..OperatorBudgets::default() }
     }
 
     /// For a merge that writes mostly rows, which are not combined, or mostly pairs and partials.
-    pub fn merge(self, writes_rows: bool) -> Shares {
+    pub fn merge(self, writes_rows: bool) -> OperatorBudgets {
         // Decoding blocks and tracking many buckets take more than other tasks' working memory.
         let slack = self.percent(9);
         let input = self.percent(16).min(MAX_FETCH_BYTES);
         let combiner = self.percent(if writes_rows { 6 } else { 45 });
         let buffer = self.buffer(self.usable() - input - combiner - slack);
-        Shares { input, combiner, buffer, ..Shares::default() }
+        OperatorBudgets { input, combiner, buffer, ..OperatorBudgets::default() }
     }
 
-    fn reduce(self) -> Shares {
-        Shares { input: self.percent(10).min(MAX_FETCH_BYTES), ..Shares::default() }
+    fn reduce(self) -> OperatorBudgets {
+        OperatorBudgets { input: self.percent(10).min(MAX_FETCH_BYTES), ..OperatorBudgets::default() }
     }
 
     /// For a reduce whose input may have rows, or has only pairs and partials.
-    pub fn distinct(self, has_rows: bool) -> Shares {
+    pub fn distinct(self, has_rows: bool) -> OperatorBudgets {
         let reduce = self.reduce();
         match has_rows {
             // Short of the whole, since sorting a range again stages a second spill, beside the run's.
-            true => Shares {
+            true => OperatorBudgets {
                 // A large task needs less than its tenth for fetching, and larger spans take fewer requests.
                 rows: self.buffer(self.percent(49) - reduce.input),
                 table: self.percent(5),
@@ -211,7 +211,7 @@ impl TaskBudget {
                 buffer: self.buffer_percent(9),
                 ..reduce
             },
-            false => Shares {
+            false => OperatorBudgets {
                 table: self.percent(45),
                 overflow: self.buffer_percent(15),
                 combiner: self.percent(20),
@@ -222,9 +222,9 @@ impl TaskBudget {
     }
 
     /// For a reduce that completes groups, and writes them as the result.
-    pub fn group(self, result_columns: usize) -> Shares {
+    pub fn group(self, result_columns: usize) -> OperatorBudgets {
         let wide_result = self.wide_result(result_columns);
-        Shares {
+        OperatorBudgets {
             table: self.percent(55) - wide_result,
             overflow: self.buffer_percent(18),
             result: self.percent(17),
@@ -234,8 +234,8 @@ impl TaskBudget {
     }
 
     /// For one that sends them on to be sorted.
-    pub fn group_to_order(self) -> Shares {
-        Shares {
+    pub fn group_to_order(self) -> OperatorBudgets {
+        OperatorBudgets {
             table: self.percent(50),
             overflow: self.buffer_percent(15),
             result: self.percent(10),
@@ -244,9 +244,9 @@ impl TaskBudget {
         }
     }
 
-    pub fn order(self, result_columns: usize) -> Shares {
+    pub fn order(self, result_columns: usize) -> OperatorBudgets {
         let wide_result = self.wide_result(result_columns);
-        Shares {
+        OperatorBudgets {
             table: self.percent(65) - wide_result,
             result: self.percent(25),
             wide_result,

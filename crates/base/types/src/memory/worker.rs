@@ -6,7 +6,7 @@ use crate::{ByteCount, Failure};
 
 /// A worker's one budget, divided up front. The parts add up to no more than the cap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MemoryPlan {
+pub struct WorkerBudget {
     /// Program text, stacks, consensus, the catalog, connections, and the allocator's slack.
     pub process: ByteCount,
     /// Large control messages, requests and replies, while they arrive or wait to be read. The largest is a
@@ -40,9 +40,9 @@ impl ConnectionLimits {
     }
 }
 
-impl MemoryPlan {
+impl WorkerBudget {
     /// Below this, the program itself leaves a task too little.
-    pub const SMALLEST_CAP: ByteCount = ByteCount::mib(48);
+    pub const MIN_CAP: ByteCount = ByteCount::mib(48);
 
     /// The most that large requests from clients take together while they arrive, and so the largest plan.
     pub const CLIENT_FRAMES: ByteCount = ByteCount::mib(4);
@@ -51,51 +51,51 @@ impl MemoryPlan {
     pub const CLIENT_REPLIES: ByteCount = ByteCount::mib(2);
 
     /// The catalog must fit one snapshot message, whatever the cap. This is about 1.5 million files.
-    pub const MAX_TABLES: ByteCount = ByteCount::mib(56);
+    pub const MAX_CATALOG_SIZE: ByteCount = ByteCount::mib(56);
 
     /// A second task is started only when each can have this much.
     const MIN_SHARED_TASK: u64 = 48 << 20;
     /// Past this, a task gains less from more memory than runs do from staying off the disk.
-    const AMPLE_TASK: u64 = 128 << 20;
+    const MAX_USEFUL_TASK: u64 = 128 << 20;
 
     pub fn check_cap(cap: ByteCount) -> Result<(), Failure> {
-        if cap < Self::SMALLEST_CAP {
+        if cap < Self::MIN_CAP {
             return Err(Failure::invalid(format!(
                 "a memory cap of {cap} is too small to work: give each worker at least {}",
-                Self::SMALLEST_CAP
+                Self::MIN_CAP
             )));
         }
         Ok(())
     }
 
     /// What the catalog's tables may take: about 70,000 files at 64 MiB.
-    pub fn tables(cap: ByteCount) -> ByteCount {
-        ByteCount(cap.0 / 24).min(Self::MAX_TABLES)
+    pub fn max_catalog_size(cap: ByteCount) -> ByteCount {
+        ByteCount(cap.0 / 24).min(Self::MAX_CATALOG_SIZE)
     }
 
     /// The largest plan that a job may have: about 80,000 files at 64 MiB.
-    pub fn largest_plan(cap: ByteCount) -> ByteCount {
+    pub fn max_plan_size(cap: ByteCount) -> ByteCount {
         ByteCount(cap.0 / 32).min(Self::CLIENT_FRAMES)
     }
 
     /// The most that a client's request may take once decoded. One this large is given a slot's memory.
-    pub fn largest_request(cap: ByteCount) -> ByteCount {
+    pub fn max_request_size(cap: ByteCount) -> ByteCount {
         ByteCount(cap.0 / 3)
     }
 
     /// Takes from the tasks what the open jobs' plans need, which are long when they list many files.
-    pub fn beside_plans(self, plans: ByteCount) -> Self {
+    pub fn reserve_for_plans(self, plans: ByteCount) -> Self {
         /// A plan is held in the log, in the catalog and by its tasks, and twice more during a snapshot.
         const COPIES: u64 = 5;
         /// `process` has this much room for them. They are charged in steps, so that few changes count.
-        const ROOM: u64 = 1 << 20;
+        const FREE_BYTES: u64 = 1 << 20;
         const STEP: u64 = 256 << 10;
-        self.taking((COPIES * plans.0).saturating_sub(ROOM).next_multiple_of(STEP))
+        self.take_from_tasks((COPIES * plans.0).saturating_sub(FREE_BYTES).next_multiple_of(STEP))
     }
 
     /// Takes from the tasks what TLS needs, if it is in use: its code, and each connection's keys.
-    pub fn beside_encryption(self, is_encrypted: bool) -> Self {
-        self.taking(if is_encrypted { 4 << 20 } else { 0 })
+    pub fn reserve_for_tls(self, is_encrypted: bool) -> Self {
+        self.take_from_tasks(if is_encrypted { 4 << 20 } else { 0 })
     }
 
     /// What a task divides among its buffers after it has run out of memory.
@@ -104,7 +104,7 @@ impl MemoryPlan {
     }
 
     /// Whether the other slots and the runs have enough to be worth taking, for a task that needs more than its share.
-    pub fn has_much_more_than_a_task(&self) -> bool {
+    pub fn has_memory_to_lend(&self) -> bool {
         self.slots > 1 || self.runs.0 > self.task.0 / 8
     }
 
@@ -114,7 +114,7 @@ impl MemoryPlan {
     }
 
     /// Bounds what a broken executor can make its worker allocate. The largest calls list a task's buckets.
-    pub fn largest_call(&self) -> usize {
+    pub fn max_call_bytes(&self) -> usize {
         self.task.as_usize() / 8
     }
 
@@ -133,17 +133,17 @@ impl MemoryPlan {
         self.task < ByteCount::mib(100)
     }
 
-    fn taking(self, bytes: u64) -> Self {
+    fn take_from_tasks(self, bytes: u64) -> Self {
         let taken = (bytes / u64::from(self.slots)).min(self.task.0 / 3 * 2);
         let process = ByteCount(self.process.0 + taken * u64::from(self.slots));
         Self { process, task: ByteCount(self.task.0 - taken), ..self }
     }
 
-    pub fn divide(cap: ByteCount, cores: u32) -> Self {
-        let cap = cap.max(Self::SMALLEST_CAP).0;
+    pub fn new(cap: ByteCount, cores: u32) -> Self {
+        let cap = cap.max(Self::MIN_CAP).0;
         // The catalog and the connections grow with the cap.
         let process = (8 << 20) + cap / 48;
-        let frames = Self::tables(ByteCount(cap)) + Self::CLIENT_FRAMES + ByteCount::mib(1);
+        let frames = Self::max_catalog_size(ByteCount(cap)) + Self::CLIENT_FRAMES + ByteCount::mib(1);
         // Four slots read through at most 32 buffers at once.
         let serving = (cap / 32).min((cap / 128).max(u64::from(cores.max(4)) * (8 << 20))).min(128 << 20);
         let store = (cap / 64).min(64 << 20);
@@ -153,7 +153,7 @@ impl MemoryPlan {
         let slots = (for_tasks / Self::MIN_SHARED_TASK).clamp(1, u64::from(cores.max(1)));
         let share = for_tasks / slots;
         // A large worker is likely to be in a large cluster, where only large buckets keep the requests few.
-        let task = share.min(Self::AMPLE_TASK.max(share / 4));
+        let task = share.min(Self::MAX_USEFUL_TASK.max(share / 4));
         Self {
             process: ByteCount(process),
             frames,

@@ -98,7 +98,7 @@ impl Cluster {
         self.kill(at);
         let machine = &mut self.machines[at];
         let (address, label, cores) = (at.to_string(), String::new(), machine.cores);
-        let me = Member { id: WorkerId(0), address, label, memory: ByteCount::mib(64), cores };
+        let me = Member { id: WorkerId(0), address, failure_domain: label, memory: ByteCount::mib(64), cores };
         let peers = (0..self.founders).map(|at| at.to_string()).collect();
         let mut config = Config::new(me, peers, self.random.random());
         (config.trust_disk, config.compact_after) = (self.trust_disks, ByteCount::kib(2));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{
-    ByteCount, Destination, FailureKind, FileId, InputFile, JobId, JobLabel, JobPlan, Location, OutputReport,
+    ByteCount, OutputDestination, FailureKind, FileId, InputFile, JobId, JobMetadata, JobPlan, FileLocation, OutputReport,
     RedoneReport, WorkerId,
 };
 
@@ -76,8 +76,8 @@ pub(crate) struct NewJob {
     pub reads: Option<Version>,
     /// The start of its text, for lists.
     pub sql: String,
-    pub label: JobLabel,
-    pub destination: Destination,
+    pub label: JobMetadata,
+    pub destination: OutputDestination,
     pub disk: ByteCount,
     /// Left encoded until a worker has a task of it.
     pub plan: Bytes,
@@ -90,9 +90,9 @@ impl NewJob {
         let mut plan: JobPlan = crate::decode_from_log(&self.plan);
         if plan.input.files.is_empty() {
             let input = |file: &File| InputFile {
-                location: Location::Stored { id: file.id, holders: file.holders().collect() },
+                location: FileLocation::Stored { id: file.id, holders: file.holders().collect() },
                 size: file.size,
-                cuts: Vec::new(),
+                split_offsets: Vec::new(),
             };
             plan.input.files = table.files.iter().map(input).collect();
             self.plan = crate::encode(&plan);

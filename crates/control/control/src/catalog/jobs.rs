@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, JobId, JobLabel, JobPlan, OutputReport, RedoneReport, WorkerId,
+    ByteCount, Failure, FailureKind, JobId, JobMetadata, JobPlan, OutputReport, RedoneReport, WorkerId,
 };
 
 use super::{Ending, Instalment, NewJob, refusal};
@@ -68,7 +68,7 @@ pub(crate) struct EndedJob {
     pub seconds: f64,
     pub sql: String,
     pub table: Option<String>,
-    pub label: JobLabel,
+    pub label: JobMetadata,
     pub report: Bytes,
 }
 

@@ -98,11 +98,11 @@ impl Members {
 }
 
 fn domains<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
-    members.map(|member| &member.label).collect::<BTreeSet<_>>().len()
+    members.map(|member| &member.failure_domain).collect::<BTreeSet<_>>().len()
 }
 
 /// The label of these members, if there are several and they have no other.
 fn only_label<'a>(mut members: impl Iterator<Item = &'a Member>) -> Option<&'a str> {
     let (first, second) = (members.next()?, members.next()?);
-    (second.label == first.label && members.all(|member| member.label == first.label)).then_some(&first.label)
+    (second.failure_domain == first.failure_domain && members.all(|member| member.failure_domain == first.failure_domain)).then_some(&first.failure_domain)
 }

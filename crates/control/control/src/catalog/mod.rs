@@ -17,7 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Roster;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, InputFile, JobId, JobPlan, Location, MemoryPlan, WorkerId,
+    ByteCount, Failure, FailureKind, FileId, InputFile, JobId, JobPlan, FileLocation, WorkerBudget, WorkerId,
 };
 
 pub(crate) use self::command::{Command, Ending, Instalment, NewJob};
@@ -132,7 +132,7 @@ impl Catalog {
         let mut files: Vec<&File> = table.files.iter().collect();
         files.sort_unstable_by_key(|file| file.id);
         let moved = |input: InputFile| {
-            let Location::Stored { id, holders } = &input.location else { return None };
+            let FileLocation::Stored { id, holders } = &input.location else { return None };
             let file = files[files.binary_search_by_key(id, |file| file.id).ok()?];
             file.holders().any(|holder| !holders.contains(&holder)).then(|| (*id, file.holders().collect()))
         };
@@ -142,7 +142,7 @@ impl Catalog {
     /// Refuses when the tables have used up their share of the smallest worker's memory.
     pub fn check_room(&self, more_files: usize) -> Result<(), Failure> {
         let cap = self.members.smallest_cap();
-        let room = MemoryPlan::tables(cap);
+        let room = WorkerBudget::max_catalog_size(cap);
         if self.tables.footprint(more_files) > room {
             return Err(refusal(format!(
                 "the list of tables and their files would outgrow the {room} that a worker of {cap} keeps \
@@ -155,7 +155,7 @@ impl Catalog {
     /// Refuses a plan that would leave the smallest worker's tasks too little.
     pub fn check_plan(&self, plan: &[u8]) -> Result<(), Failure> {
         let (size, cap) = (ByteCount(plan.len() as u64), self.members.smallest_cap());
-        let most = MemoryPlan::largest_plan(cap);
+        let most = WorkerBudget::max_plan_size(cap);
         if size > most {
             return Err(refusal(format!(
                 "the job's plan and list of files take {size}, and a worker of {cap} has room for {most}: \
@@ -208,7 +208,7 @@ impl Catalog {
         let Some(job) = self.jobs.end(id, &ending) else { return };
         if let Some((schema, files)) = result {
             let files = files.expect("what went ahead of an open job's end is never given up");
-            let table = Table::new(id, job.destination.copies, schema, &files, &self.members);
+            let table = Table::new(id, job.destination.replicas, schema, &files, &self.members);
             self.tables.publish(self.version, job.destination.table, table);
         }
         changes.push(Change::JobEnded(id));

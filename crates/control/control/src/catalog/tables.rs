@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_types::{ByteCount, FileId, JobId, Manifest, StoredFile, WorkerId};
+use tidewater_types::{ByteCount, FileId, JobId, TableManifest, StoredFile, WorkerId};
 
 use super::{Members, listing};
 use crate::protocol::Version;
@@ -103,8 +103,8 @@ impl Table {
         Self { made_by, standing: Standing::Unnamed, copies, schema, files }
     }
 
-    pub fn manifest(&self) -> Manifest {
-        Manifest { schema: self.schema.clone(), files: self.files.iter().map(File::stored).collect() }
+    pub fn manifest(&self) -> TableManifest {
+        TableManifest { schema: self.schema.clone(), files: self.files.iter().map(File::stored).collect() }
     }
 }
 

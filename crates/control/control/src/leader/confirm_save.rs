@@ -29,9 +29,9 @@ pub(super) fn is_replicated(cx: &Context, barrier: u64) -> bool {
 }
 
 pub(super) fn reply(cx: &Context) -> Reply {
-    Reply::SaveConfirmed(QuorumRisk::of(cx.catalog.members.iter()))
+    Reply::SaveConfirmed(QuorumRisk::find(cx.catalog.members.iter()))
 }
 
 fn count_labels<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
-    members.map(|member| &member.label).collect::<BTreeSet<_>>().len()
+    members.map(|member| &member.failure_domain).collect::<BTreeSet<_>>().len()
 }

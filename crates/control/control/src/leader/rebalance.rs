@@ -141,7 +141,7 @@ impl<'a> TableLoad<'a> {
 
     /// The holder outside the copyset that gives its replica up. It must stay fuller than the target, so moves cannot go in a circle.
     fn donor(&self, file: &File, target: WorkerId, partners: &[WorkerId]) -> Option<WorkerId> {
-        let label = |worker| self.cx.catalog.members.get(worker).map(|member| &member.label);
+        let label = |worker| self.cx.catalog.members.get(worker).map(|member| &member.failure_domain);
         let can_give = |&donor: &WorkerId| {
             let left = self.bytes.get(&donor).map_or(0, |held| held.saturating_sub(file.size.0));
             let others = || file.holders().filter(move |&holder| holder != donor);

@@ -206,7 +206,7 @@ impl Health {
             has_room && !file.is_held_by(worker) && has_time(worker)
         };
         let to = placement.choose(&self.sound, self.sound.len() + 1, file.id.0, usable).pop()?;
-        let label = |worker| cx.catalog.members.get(worker).map(|member| &member.label);
+        let label = |worker| cx.catalog.members.get(worker).map(|member| &member.failure_domain);
         let unsound = || file.holders().filter(|holder| !self.sound.contains(holder));
         let is_full = file.holders().count() >= self.wanted;
         let least_use =

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, JobId, JobLabel, LARGEST_FILE, Manifest, StoredFile, WorkerId,
+    ByteCount, Failure, FailureKind, JobId, JobMetadata, MAX_FILE_SIZE, TableManifest, StoredFile, WorkerId,
 };
 
 use super::repair::DISK_RESERVE;
@@ -86,9 +86,9 @@ impl Leader {
                 check_name(table)?;
                 cx.catalog.members.check_labels()?;
             }
-            check_copies(plan.destination.copies)?;
+            check_copies(plan.destination.replicas)?;
             plan.input.check()?;
-            if !self.has_disk(cx, id, plan.disk)? {
+            if !self.has_disk(cx, id, plan.peak_disk)? {
                 return Ok(Step::Busy);
             }
             cx.catalog.check_room(0)?;
@@ -112,9 +112,9 @@ impl Leader {
             as_of,
             reads,
             sql: listed(&plan.sql),
-            label: JobLabel { request_id: label.request_id.as_deref().map(listed), ..*label },
+            label: JobMetadata { request_id: label.request_id.as_deref().map(listed), ..*label },
             destination: plan.destination.clone(),
-            disk: plan.disk,
+            disk: plan.peak_disk,
             plan: Bytes::new(),
         };
         let command = Command::Accept(job, instalments::last(cx, id, &encoded));
@@ -126,7 +126,7 @@ impl Leader {
         &mut self,
         cx: &mut Context,
         id: JobId,
-        manifest: &Manifest,
+        manifest: &TableManifest,
         request: &Request,
     ) -> Result<Step, Failure> {
         if cx.catalog.jobs.upload_copies(id).is_none() {
@@ -273,7 +273,7 @@ fn check_copies(copies: u8) -> Result<(), Failure> {
 }
 
 fn check_files(files: &[StoredFile]) -> Result<(), Failure> {
-    match files.iter().find(|file| file.size > LARGEST_FILE || file.holders.len() > MOST_COPIES) {
+    match files.iter().find(|file| file.size > MAX_FILE_SIZE || file.holders.len() > MOST_COPIES) {
         Some(file) => {
             Err(Failure::invalid(format!("file {} is too large, or has too many holders", file.id)))
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::sync::Arc;
 
-use tidewater_types::{AttemptId, JobId, JobPlan, RunMove, Sealed, Task, TaskError, TaskKey};
+use tidewater_types::{AttemptId, JobId, JobPlan, RunRedirect, TaskOutput, TaskDescription, TaskError, TaskKey};
 
 use crate::channel::Channel;
 use crate::context::Context;
@@ -26,7 +26,7 @@ pub(super) struct Attempts {
 }
 
 struct WaitingAttempt {
-    task: Arc<Task>,
+    task: Arc<TaskDescription>,
     accepted: Version,
 }
 
@@ -49,7 +49,7 @@ struct Job {
     begun: Begun,
     timeline: Timeline,
     /// Kept until the job ends, because it is all that a new leader can rebuild the job from.
-    sealed: BTreeMap<AttemptId, Arc<Sealed>>,
+    sealed: BTreeMap<AttemptId, Arc<TaskOutput>>,
 }
 
 impl Attempts {
@@ -81,7 +81,7 @@ impl Attempts {
         !self.jobs.is_empty()
     }
 
-    pub fn enqueue(&mut self, task: Arc<Task>, accepted: Version, begun: Begun) {
+    pub fn enqueue(&mut self, task: Arc<TaskDescription>, accepted: Version, begun: Begun) {
         self.jobs.entry(task.job).and_modify(|job| job.begun = begun);
         self.waiting.push_back(WaitingAttempt { task, accepted });
     }
@@ -138,7 +138,7 @@ impl Attempts {
         news: &mut Channel<News>,
         job: JobId,
         attempt: AttemptId,
-        result: Result<Sealed, TaskError>,
+        result: Result<TaskOutput, TaskError>,
     ) {
         let Some(RunningAttempt { standing, .. }) = self.running.remove(&(job, attempt)) else { return };
         let result = match (self.jobs.get_mut(&job), standing) {
@@ -166,7 +166,7 @@ impl Attempts {
         self.call_off_running(cx, |key| key == (job, attempt));
     }
 
-    pub fn redirect(&mut self, cx: &mut Context, job: JobId, attempt: AttemptId, moves: Arc<[RunMove]>) {
+    pub fn redirect(&mut self, cx: &mut Context, job: JobId, attempt: AttemptId, moves: Arc<[RunRedirect]>) {
         match self.waiting.iter_mut().find(|it| (it.task.job, it.task.attempt) == (job, attempt)) {
             Some(waiting) => {
                 Arc::make_mut(&mut waiting.task).sources = waiting.task.sources.redirected(&moves)

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_consensus::Roster;
-use tidewater_types::{AttemptId, JobId, Load, Sealed, TaskError, WorkerId};
+use tidewater_types::{AttemptId, JobId, WorkerLoad, TaskOutput, TaskError, WorkerId};
 
 use self::attempts::Attempts;
 use self::crashes::CrashReporter;
@@ -99,7 +99,7 @@ impl Worker {
         cx: &mut Context,
         job: JobId,
         attempt: AttemptId,
-        result: Result<Sealed, TaskError>,
+        result: Result<TaskOutput, TaskError>,
     ) {
         self.attempts.ended(cx, &mut self.channel, job, attempt, result);
     }
@@ -110,7 +110,7 @@ impl Worker {
     }
 
     /// A worker that keeps being paused may not be awake for its next heartbeat, so it reports at once.
-    pub fn record_load(&mut self, load: Load) {
+    pub fn record_load(&mut self, load: WorkerLoad) {
         self.health.load = Some(load);
         if load.pauses.busy_percent >= URGENT_PAUSE_PERCENT {
             self.next_report = Duration::ZERO;

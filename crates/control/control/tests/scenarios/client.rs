@@ -6,8 +6,8 @@ use tidewater_control::protocol::{
 };
 use tidewater_control::{Event, Ticket};
 use tidewater_types::{
-    ByteCount, Destination, Exchange, FileId, Format, Input, InputFile, JobId, JobPlan, JobReport, JobState,
-    Location, Manifest, StoredFile, WorkerId,
+    ByteCount, OutputDestination, Exchange, FileId, InputFormat, JobInput, InputFile, JobId, JobPlan, JobReport, JobState,
+    FileLocation, TableManifest, StoredFile, WorkerId,
 };
 
 use crate::world::{SECOND, World};
@@ -17,31 +17,31 @@ pub const READER: Reader = Reader(7);
 pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
     let size = ByteCount::mib(1);
     let file = InputFile {
-        location: Location::Path { path: "input".into(), modified_ns: 0 },
+        location: FileLocation::Path { path: "input".into(), modified_ns: 0 },
         size: ByteCount(size.0 * splits),
-        cuts: Vec::new(),
+        split_offsets: Vec::new(),
     };
     JobPlan {
         sql: task_ms.to_string(),
-        input: Input {
-            format: Format::Parquet,
+        input: JobInput {
+            format: InputFormat::Parquet,
             files: [file].into_iter().collect(),
             split_size: size,
-            folders: Default::default(),
+            partition_columns: Default::default(),
         },
         exchanges: vec![Exchange {
             name: "group".into(),
             ranges: splits.min(4) as u32,
             merges: Vec::new(),
-            merges_on_reducers: false,
+            is_reduce_side_merge: false,
             is_splittable: false,
         }],
-        program: Bytes::new(),
+        physical_plan: Bytes::new(),
         result_schema: Bytes::new(),
-        destination: Destination { table: table.map(String::from), copies: 3 },
+        destination: OutputDestination { table: table.map(String::from), replicas: 3 },
         grouping_sets: 1,
-        disk: size,
-        expected: Default::default(),
+        peak_disk: size,
+        estimates: Default::default(),
     }
 }
 
@@ -123,7 +123,7 @@ impl World {
     }
 
     /// Stores the files of an upload, and does not publish them.
-    pub fn upload(&mut self, files: u32) -> (JobId, Manifest) {
+    pub fn upload(&mut self, files: u32) -> (JobId, TableManifest) {
         let (id, as_of) = (JobId(self.fresh()), self.cluster().as_of);
         let upload = Upload { id, as_of, copies: 3, size: ByteCount(100), first_file: 0, files };
         let Reply::Copysets(copysets) = self.ask(Request::Upload(upload)) else { panic!() };
@@ -132,10 +132,10 @@ impl World {
             holders.iter().for_each(|&holder| self.store(self.place_of(holder), file, id));
             StoredFile { id: file, size: ByteCount(100), rows: 1, holders }
         };
-        (id, Manifest { schema: Bytes::new(), files: copysets.into_iter().map(store).collect() })
+        (id, TableManifest { schema: Bytes::new(), files: copysets.into_iter().map(store).collect() })
     }
 
-    pub fn put(&mut self, name: &str, files: u32) -> Manifest {
+    pub fn put(&mut self, name: &str, files: u32) -> TableManifest {
         let (id, manifest) = self.upload(files);
         assert_eq!(
             self.ask(Request::Publish { id, name: name.into(), manifest: manifest.clone() }),
@@ -144,7 +144,7 @@ impl World {
         manifest
     }
 
-    pub fn open(&mut self, name: &str) -> Option<(Version, Manifest)> {
+    pub fn open(&mut self, name: &str) -> Option<(Version, TableManifest)> {
         match self.ask(Request::Open { what: Readable::Table(name.into()), reader: READER }) {
             Reply::Opened { version, manifest } => Some((version, manifest)),
             _ => None,
@@ -160,9 +160,9 @@ impl World {
         let (version, manifest) = self.open(name).unwrap();
         let mut submission = self.submission(plan(1, task_ms, None));
         let input = |file: StoredFile| InputFile {
-            location: Location::Stored { id: file.id, holders: file.holders },
+            location: FileLocation::Stored { id: file.id, holders: file.holders },
             size: submission.plan.input.split_size,
-            cuts: Vec::new(),
+            split_offsets: Vec::new(),
         };
         submission.plan.input.files = manifest.files.into_iter().map(input).collect();
         submission.reads = Some(version);
@@ -171,7 +171,7 @@ impl World {
         submission.id
     }
 
-    pub fn is_whole(&self, table: &Manifest) -> bool {
+    pub fn is_whole(&self, table: &TableManifest) -> bool {
         table.files.iter().all(|file| self.copies(file.id) == 3)
     }
 }

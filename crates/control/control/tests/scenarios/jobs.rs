@@ -268,7 +268,7 @@ fn a_cancelled_job_publishes_nothing_and_leaves_nothing() {
 fn jobs_are_refused_or_queued_for_want_of_disk() {
     let mut world = World::new(3);
     let needing =
-        |disks: u64| tidewater_types::JobPlan { disk: ByteCount(FREE_DISK.0 * disks), ..plan(30, 100, None) };
+        |disks: u64| tidewater_types::JobPlan { peak_disk: ByteCount(FREE_DISK.0 * disks), ..plan(30, 100, None) };
     let too_large = world.submission(needing(4));
     let Reply::Refused(failure) = world.ask(Request::Submit(too_large.clone())) else { panic!() };
     assert_eq!(failure.kind, FailureKind::Refused);
@@ -285,7 +285,7 @@ fn jobs_are_refused_or_queued_for_want_of_disk() {
 #[test]
 fn a_job_is_not_refused_for_the_runs_of_one_that_has_just_ended() {
     let mut world = World::new(3);
-    let large = || tidewater_types::JobPlan { disk: FREE_DISK + FREE_DISK, ..plan(30, 100, None) };
+    let large = || tidewater_types::JobPlan { peak_disk: FREE_DISK + FREE_DISK, ..plan(30, 100, None) };
     let first = world.submit(large());
     for at in 0..3 {
         let free_disk = ByteCount(FREE_DISK.0 / 2);
@@ -302,7 +302,7 @@ fn a_disk_that_workers_share_is_counted_once() {
     (0..3).for_each(|at| world.give(at, Event::Vitals(Vitals { free_disk: FREE_DISK, ..Vitals::default() })));
     world.pass(SECOND);
     let mut submission = world.submission(plan(1, 1, None));
-    submission.plan.disk = FREE_DISK + FREE_DISK;
+    submission.plan.peak_disk = FREE_DISK + FREE_DISK;
     assert!(matches!(world.ask(Request::Submit(submission)), Reply::Refused(_)));
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_control::protocol::{LEASE, Reply, Request, Submission};
-use tidewater_types::{ByteCount, InputFile, Location};
+use tidewater_types::{ByteCount, InputFile, FileLocation};
 
 use crate::client::plan;
 use crate::world::{MS, SECOND, World};
@@ -15,12 +15,12 @@ const GIGABIT: Duration = Duration::from_nanos(10);
 fn long_submission(world: &mut World, files: u64) -> Submission {
     let mut long = plan(1, 1, None);
     let file = |_| InputFile {
-        location: Location::Path {
+        location: FileLocation::Path {
             path: format!("/scans/{:016x}", world.fresh()),
             modified_ns: world.fresh() as i64,
         },
         size: ByteCount(100),
-        cuts: Vec::new(),
+        split_offsets: Vec::new(),
     };
     (long.input.files, long.input.split_size) = ((0..files).map(file).collect(), ByteCount::mib(64));
     world.submission(long)

@@ -7,7 +7,7 @@ use tidewater_consensus::{Config, Saved, Write};
 use tidewater_control::protocol::Reply;
 use tidewater_control::{Action, Control, Event, Message, Ticket, Vitals};
 use tidewater_types::{
-    AttemptId, ByteCount, FileId, JobId, JobPlan, Member, Sealed, Stage, StoredFile, Task, TaskError,
+    AttemptId, ByteCount, FileId, JobId, JobPlan, Member, TaskOutput, StageKind, StoredFile, TaskDescription, TaskError,
     TaskStats, WorkerId,
 };
 
@@ -45,7 +45,7 @@ pub struct Machine {
 enum Due {
     Event(Box<Event>),
     Write(Write),
-    Attempt(Task, Stage, bool),
+    Attempt(TaskDescription, StageKind, bool),
 }
 
 #[derive(Default)]
@@ -54,7 +54,7 @@ pub struct World {
     pub machines: Vec<Machine>,
     pub replies: BTreeMap<Ticket, Reply>,
     /// Every attempt that has been started, and every death that any machine has been told of.
-    pub started: Vec<Task>,
+    pub started: Vec<TaskDescription>,
     pub deaths: Vec<(usize, WorkerId)>,
     /// Every so many messages, one is lost and the next comes twice, the second time late.
     pub mishap_every: Option<u64>,
@@ -101,7 +101,7 @@ impl World {
     pub fn restart(&mut self, at: usize) {
         self.crash(at);
         let (address, label) = (address_of(at), format!("machine {at}"));
-        let me = Member { id: WorkerId(0), address, label, memory: ByteCount::mib(64), cores: 1 };
+        let me = Member { id: WorkerId(0), address, failure_domain: label, memory: ByteCount::mib(64), cores: 1 };
         let mut config = Config::new(me, (0..self.founders).map(address_of).collect(), self.fresh());
         config.compact_after = ByteCount::kib(2);
         let Disk { log, files } = self.machines[at].disk.clone();
@@ -233,8 +233,8 @@ impl World {
     }
 
     /// Each split has one row, and they all fall in range 0.
-    fn attempt(&mut self, at: usize, task: &Task, stage: Stage, is_last: bool) -> Result<Sealed, TaskError> {
-        for peer in task.sources.iter().map(|source| source.holder).chain(task.copies.iter().copied()) {
+    fn attempt(&mut self, at: usize, task: &TaskDescription, stage: StageKind, is_last: bool) -> Result<TaskOutput, TaskError> {
+        for peer in task.sources.iter().map(|source| source.holder).chain(task.replica_targets.iter().copied()) {
             let machine = self.machines.iter().enumerate().find(|(_, machine)| machine.id == Some(peer));
             if machine.is_none_or(|(place, it)| place != at && (it.control.is_none() || it.is_paused)) {
                 return Err(TaskError::Peer { peer, detail: "silent".into() });
@@ -246,12 +246,12 @@ impl World {
                 return Err(TaskError::RunLost { holder: source.holder, run, detail: "gone".into() });
             }
         }
-        let mut stats = TaskStats { kept_rows: u64::from(stage == Stage::Map), ..TaskStats::default() };
+        let mut stats = TaskStats { kept_rows: u64::from(stage == StageKind::Map), ..TaskStats::default() };
         stats.received_bytes = ByteCount::mib(task.sources.len() as u64);
         let mut files = Vec::new();
         if is_last {
-            stats.grouped_rows = if task.ranges.start == 0 { task.covers.count().into() } else { 0 };
-            let holders: Vec<_> = [self.id(at)].into_iter().chain(task.copies.iter().copied()).collect();
+            stats.grouped_rows = if task.ranges.start == 0 { task.coverage.count().into() } else { 0 };
+            let holders: Vec<_> = [self.id(at)].into_iter().chain(task.replica_targets.iter().copied()).collect();
             let id = FileId(self.fresh());
             for &holder in &holders {
                 let place = self.place_of(holder);
@@ -263,7 +263,7 @@ impl World {
             files.push(StoredFile { id, size: ByteCount(100), rows: 1, holders });
         }
         self.machines[at].runs.insert((task.job, task.attempt));
-        Ok(Sealed::new(task, task.covers.clone(), files, stats))
+        Ok(TaskOutput::new(task, task.coverage.clone(), files, stats))
     }
 
     fn act(&mut self, at: usize, action: Action) {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidewater_types::{AttemptId, Coverage, Source, SourceList, WorkerId};
+use tidewater_types::{AttemptId, Coverage, RunSource, SourceList, WorkerId};
 
 use crate::containers::BitSet;
 use crate::workers::WorkerIdx;
@@ -17,7 +17,7 @@ const MAX_CACHED_ENTRIES: usize = 24 << 10;
 #[derive(Debug)]
 pub struct BatchInputs {
     /// In the order of their workers' indexes.
-    sources: Arc<[Source]>,
+    sources: Arc<[RunSource]>,
     pub holders: BitSet,
     pub covers: Coverage,
 }
@@ -30,7 +30,7 @@ impl BatchInputs {
     ) -> Self {
         runs.sort_unstable();
         let by_holder = || runs.chunk_by(|a, b| a.0 == b.0);
-        let source = |runs: &[(WorkerIdx, AttemptId)]| Source {
+        let source = |runs: &[(WorkerIdx, AttemptId)]| RunSource {
             holder: id_of(runs[0].0),
             runs: runs.iter().map(|&(_, run)| run).collect(),
         };

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, RunMove};
+use tidewater_types::{AttemptId, RunRedirect};
 
 use super::Execution;
 use crate::SchedulerAction;
@@ -68,9 +68,9 @@ impl Execution {
             lost.flat_map(|(input, old)| self.graph.outputs(input).map(move |output| (output, old)));
         let moves = outputs.filter_map(|(output, old)| {
             let (holder, new) = self.graph.accepted(output)?;
-            Some(RunMove { old, new, holder: self.workers[holder].id })
+            Some(RunRedirect { old, new, holder: self.workers[holder].id })
         });
-        let moves: Arc<[RunMove]> = moves.collect();
+        let moves: Arc<[RunRedirect]> = moves.collect();
         for (task, worker) in self.attempts_of_batch(stage, batch).collect::<Vec<_>>() {
             let attempt = self.attempts.get_mut(&(task, worker)).expect("it was just listed");
             // The wait must not make it look like a straggler, or count in the stage's mean time.
@@ -79,7 +79,7 @@ impl Execution {
         }
     }
 
-    fn redirect(&mut self, task: TaskId, worker: WorkerIdx, moves: Arc<[RunMove]>) {
+    fn redirect(&mut self, task: TaskId, worker: WorkerIdx, moves: Arc<[RunRedirect]>) {
         let attempt = self.attempt(task, worker).id;
         self.actions.push_back(SchedulerAction::Redirect(self.workers[worker].id, attempt, moves));
     }

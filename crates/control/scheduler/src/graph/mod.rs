@@ -163,12 +163,12 @@ impl TaskGraph {
         let stage = &self[task.stage];
         match stage.kind {
             _ if task.is_fragment() && !self.is_second_step(task) => self.first_step_covers(task),
-            model::Stage::Map => Coverage::one(task.index),
-            model::Stage::Reduce { .. } => Coverage::all(stage.pieces),
-            model::Stage::Merge { .. } => {
+            model::StageKind::Map => Coverage::one(task.index),
+            model::StageKind::Reduce { .. } => Coverage::all(stage.pieces),
+            model::StageKind::Merge { .. } => {
                 let mut pieces = Vec::new();
                 self.gather_pieces(task, &mut pieces);
-                Coverage::of_pieces(pieces).expect("a task joins one batch")
+                Coverage::from_pieces(pieces).expect("a task joins one batch")
             }
         }
     }

@@ -11,7 +11,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_types::{self as model, ByteCount, Failure, JobPlan, Ranges};
+use tidewater_types::{self as model, ByteCount, Failure, JobPlan, HashRanges};
 
 use super::locality::LocalityGroup;
 use super::reduce_side::ReduceSideMerge;
@@ -110,7 +110,7 @@ pub struct RunBatch {
 
 #[derive(Debug)]
 pub struct StageState {
-    pub kind: model::Stage,
+    pub kind: model::StageKind,
     /// The ranges and the pieces of its exchange.
     pub ranges: u32,
     pub pieces: u32,
@@ -145,13 +145,13 @@ impl StageState {
     pub fn from_plan(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<Vec<Self>, Failure> {
         check_shape(plan)?;
         check_task_count(plan, splits, cap)?;
-        let mut stages = vec![Self::new(model::Stage::Map, plan.exchanges[0].ranges, splits, 1, 1)];
+        let mut stages = vec![Self::new(model::StageKind::Map, plan.exchanges[0].ranges, splits, 1, 1)];
         stages[0].add_tasks(splits);
         let mut pieces = splits;
         for (exchange, exchange_plan) in plan.exchanges.iter().enumerate() {
             let mut before = 1;
             for (level, merge) in exchange_plan.merges.iter().enumerate() {
-                let kind = model::Stage::Merge { exchange, level };
+                let kind = model::StageKind::Merge { exchange, level };
                 let stage = Self::new(kind, exchange_plan.ranges, pieces, merge.parts, before);
                 let fan_in = merge.fan_in.max(1);
                 stages.push(Self {
@@ -163,7 +163,7 @@ impl StageState {
                 });
                 before = merge.parts;
             }
-            let kind = model::Stage::Reduce { exchange };
+            let kind = model::StageKind::Reduce { exchange };
             let mut reduce = Self::new(kind, exchange_plan.ranges, pieces, exchange_plan.ranges, before);
             (0..before).for_each(|part| _ = reduce.add_batch(part, part, 0));
             stages.push(Self { is_splittable: exchange_plan.is_splittable, ..reduce });
@@ -172,7 +172,7 @@ impl StageState {
         Ok(stages)
     }
 
-    fn new(kind: model::Stage, ranges: u32, pieces: u32, parts: u32, parts_before: u32) -> Self {
+    fn new(kind: model::StageKind, ranges: u32, pieces: u32, parts: u32, parts_before: u32) -> Self {
         Self {
             kind,
             ranges,
@@ -216,11 +216,11 @@ impl StageState {
     }
 
     pub fn is_map(&self) -> bool {
-        self.kind == model::Stage::Map
+        self.kind == model::StageKind::Map
     }
 
     pub fn is_merge(&self) -> bool {
-        matches!(self.kind, model::Stage::Merge { .. })
+        matches!(self.kind, model::StageKind::Merge { .. })
     }
 
     pub fn tasks(&self) -> Range<u32> {
@@ -318,28 +318,28 @@ impl StageState {
     /// Which of this stage's slices of the hash space a task reads.
     fn part_of(&self, task: u32) -> u32 {
         match self.kind {
-            model::Stage::Map => 0,
-            model::Stage::Merge { .. } => {
+            model::StageKind::Map => 0,
+            model::StageKind::Merge { .. } => {
                 self.batch_of(task).map_or(0, |it| it.part) * self.width + task % self.width
             }
-            model::Stage::Reduce { .. } => task,
+            model::StageKind::Reduce { .. } => task,
         }
     }
 
-    pub fn ranges_of(&self, task: u32) -> Ranges {
+    pub fn ranges_of(&self, task: u32) -> HashRanges {
         self.ranges_of_part(self.part_of(task))
     }
 
-    fn ranges_of_part(&self, part: u32) -> Ranges {
+    fn ranges_of_part(&self, part: u32) -> HashRanges {
         let first_range = |part: u32| match self.part_bounds.as_ref().filter(|_| self.is_merge()) {
             Some(bounds) => bounds[part as usize],
             None => part * (self.ranges / self.parts),
         };
-        Ranges { start: first_range(part), end: first_range(part + 1) }
+        HashRanges { start: first_range(part), end: first_range(part + 1) }
     }
 
     /// The slice that these ranges are, if they are exactly one.
-    pub fn part_with_ranges(&self, ranges: Ranges) -> Option<u32> {
+    pub fn part_with_ranges(&self, ranges: HashRanges) -> Option<u32> {
         let part = match self.part_bounds.as_ref().filter(|_| self.is_merge()) {
             Some(bounds) => bounds.binary_search(&ranges.start).ok()? as u32,
             None => ranges.start / (self.ranges / self.parts),
@@ -358,7 +358,7 @@ fn check_task_count(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), F
     let mut pieces = u64::from(splits);
     for exchange_plan in &plan.exchanges {
         let merges =
-            |level: &model::Level| pieces.div_ceil(level.batch_pieces.max(1).into()) * u64::from(level.parts);
+            |level: &model::MergeLevel| pieces.div_ceil(level.batch_pieces.max(1).into()) * u64::from(level.parts);
         tasks += exchange_plan.merges.iter().map(merges).sum::<u64>() + u64::from(exchange_plan.ranges);
         pieces = exchange_plan.ranges.into();
     }
@@ -380,7 +380,7 @@ fn check_shape(plan: &JobPlan) -> Result<(), Failure> {
     if plan.exchanges.is_empty() || plan.stages().count() > MAX_STAGES {
         return Err(Failure::invalid(format!("a plan needs an exchange, and at most {MAX_STAGES} stages")));
     }
-    if plan.exchanges.iter().any(|exchange_plan| exchange_plan.merges_on_reducers && exchange_plan.merges.len() != 1) {
+    if plan.exchanges.iter().any(|exchange_plan| exchange_plan.is_reduce_side_merge && exchange_plan.merges.len() != 1) {
         return Err(Failure::invalid("a reduce-side merge must have exactly one merge level"));
     }
     match plan.exchanges.iter().find(|exchange_plan| !divides(exchange_plan)) {

@@ -3,65 +3,65 @@
 use bytes::Bytes;
 use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{
-    ByteCount, Destination, Exchange, FileId, Format, Input, InputFile, JobPlan, Level, Location, Member,
-    Sealed, StoredFile, Task, TaskStats, WorkerId,
+    ByteCount, OutputDestination, Exchange, FileId, InputFormat, JobInput, InputFile, JobPlan, MergeLevel, FileLocation, Member,
+    TaskOutput, StoredFile, TaskDescription, TaskStats, WorkerId,
 };
 
 pub fn member(id: u64, label: u64, slots: u32) -> Member {
     let memory = ByteCount::mib(if slots == 1 { 64 } else { 1024 });
-    Member { id: WorkerId(id), address: String::new(), label: format!("rack {label}"), memory, cores: slots }
+    Member { id: WorkerId(id), address: String::new(), failure_domain: format!("rack {label}"), memory, cores: slots }
 }
 
 /// A table with three copies, placed as `table put` would.
-pub fn table(members: &[Member], files: u64, splits_per_file: u64, split_size: ByteCount) -> Input {
+pub fn table(members: &[Member], files: u64, splits_per_file: u64, split_size: ByteCount) -> JobInput {
     let placement = ReplicaPlacement::new(members);
     let file = |serial| InputFile {
-        location: Location::Stored {
+        location: FileLocation::Stored {
             id: FileId(serial),
             holders: placement.choose(&[], 3, serial, |_| true),
         },
         size: ByteCount(split_size.0 * splits_per_file),
-        cuts: Vec::new(),
+        split_offsets: Vec::new(),
     };
-    Input {
-        format: Format::Parquet,
+    JobInput {
+        format: InputFormat::Parquet,
         files: (0..files).map(file).collect(),
         split_size,
-        folders: Default::default(),
+        partition_columns: Default::default(),
     }
 }
 
 /// Each level is its parts, its fan-in and the pieces in a batch.
 pub fn exchange(ranges: u32, levels: &[(u32, u32, u32)]) -> Exchange {
-    let level = |&(parts, fan_in, batch_pieces)| Level { parts, fan_in, batch_pieces };
+    let level = |&(parts, fan_in, batch_pieces)| MergeLevel { parts, fan_in, batch_pieces };
     Exchange {
         name: "group".into(),
         ranges,
         merges: levels.iter().map(level).collect(),
-        merges_on_reducers: false,
+        is_reduce_side_merge: false,
         is_splittable: false,
     }
 }
 
-pub fn plan(input: Input, exchanges: Vec<Exchange>) -> JobPlan {
+pub fn plan(input: JobInput, exchanges: Vec<Exchange>) -> JobPlan {
     JobPlan {
         sql: String::new(),
         input,
         exchanges,
-        program: Bytes::new(),
+        physical_plan: Bytes::new(),
         result_schema: Bytes::new(),
-        destination: Destination { table: Some("totals".into()), copies: 3 },
+        destination: OutputDestination { table: Some("totals".into()), replicas: 3 },
         grouping_sets: 3,
-        disk: ByteCount(0),
-        expected: Default::default(),
+        peak_disk: ByteCount(0),
+        estimates: Default::default(),
     }
 }
 
 /// What a worker would report of a task that went well.
 #[allow(dead_code, reason = "the model of faults seals true contents instead")]
-pub fn seal(worker: WorkerId, task: Task, stats: TaskStats) -> Sealed {
-    let holders = [worker].into_iter().chain(task.copies.iter().copied()).collect();
+pub fn seal(worker: WorkerId, task: TaskDescription, stats: TaskStats) -> TaskOutput {
+    let holders = [worker].into_iter().chain(task.replica_targets.iter().copied()).collect();
     let file = StoredFile { id: FileId(task.attempt.serial.into()), size: ByteCount(1), rows: 1, holders };
-    let files = if task.copies.is_empty() { Vec::new() } else { vec![file] };
-    Sealed::new(&task, task.covers.clone(), files, stats)
+    let files = if task.replica_targets.is_empty() { Vec::new() } else { vec![file] };
+    TaskOutput::new(&task, task.coverage.clone(), files, stats)
 }

@@ -15,8 +15,8 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tidewater_scheduler::{CompletedJob, ReplicaPlacement, JobScheduler, SchedulerAction};
 use tidewater_types::{
-    AttemptId, ByteCount, Coverage, Failure, FileId, Fragment, JobId, JobPlan, Location, Member,
-    Partitioning, Sealed, Splits, Stage, StoredFile, Task, TaskError, TaskStats, WorkerId,
+    AttemptId, ByteCount, Coverage, Failure, FileId, Fragment, JobId, JobPlan, FileLocation, Member,
+    Partitioning, TaskOutput, InputSplits, StageKind, StoredFile, TaskDescription, TaskError, TaskStats, WorkerId,
 };
 
 const TICK_MS: u64 = 100;
@@ -56,7 +56,7 @@ enum Event {
     Tick,
     Fault(Fault),
     End(usize, AttemptId),
-    Report(usize, AttemptId, Result<Sealed, TaskError>),
+    Report(usize, AttemptId, Result<TaskOutput, TaskError>),
     Declare(usize),
     Clear(usize),
     Return(usize),
@@ -70,8 +70,8 @@ struct Machine {
     refuses: bool,
     health: Health,
     /// Those past its slots are queued.
-    tasks: Vec<Task>,
-    runs: BTreeMap<AttemptId, (Sealed, u64)>,
+    tasks: Vec<TaskDescription>,
+    runs: BTreeMap<AttemptId, (TaskOutput, u64)>,
 }
 
 pub struct SimCluster {
@@ -80,7 +80,7 @@ pub struct SimCluster {
     /// A hash of every task that was handed out.
     pub trace: u64,
     /// Lets a test spoil what workers report.
-    pub tamper: fn(&mut Sealed),
+    pub tamper: fn(&mut TaskOutput),
     /// Multiplies the time that a task takes.
     pub task_length: u64,
     /// How often a running attempt was redirected from one run to several.
@@ -88,7 +88,7 @@ pub struct SimCluster {
     /// The first and the end of the ranges of every merge that was handed out.
     pub merged_ranges: BTreeSet<(u32, u32)>,
     plan: Arc<JobPlan>,
-    splits: Splits,
+    splits: InputSplits,
     term: u32,
     random: StdRng,
     events: BTreeMap<(u64, u64), Event>,
@@ -122,8 +122,8 @@ impl SimCluster {
     pub fn new(seed: u64, members: &[Member], plan: JobPlan) -> Self {
         let plan = Arc::new(plan);
         let stored = plan.input.files.iter().filter_map(|file| match &file.location {
-            Location::Stored { id, holders } => Some((*id, holders.clone())),
-            Location::Path { .. } | Location::Object { .. } => None,
+            FileLocation::Stored { id, holders } => Some((*id, holders.clone())),
+            FileLocation::Path { .. } | FileLocation::Object { .. } => None,
         });
         let mut cluster = Self {
             scheduler: JobScheduler::new(JobId(seed), 1, plan.clone(), members, Duration::ZERO),
@@ -133,7 +133,7 @@ impl SimCluster {
             task_length: 1,
             redirects_to_fragments: 0,
             merged_ranges: BTreeSet::new(),
-            splits: Splits::of(&plan.input),
+            splits: InputSplits::new(&plan.input),
             holders: stored.collect(),
             plan,
             term: 1,
@@ -332,8 +332,8 @@ impl SimCluster {
                 return;
             };
             assert!(!self.machines[worker].is_declared && !self.machines[worker].is_draining);
-            self.trace = hash((self.trace, worker, task.attempt, task.stage, task.ranges, &task.covers));
-            if matches!(self.plan.stage(task.stage), Stage::Merge { .. }) {
+            self.trace = hash((self.trace, worker, task.attempt, task.stage, task.ranges, &task.coverage));
+            if matches!(self.plan.stage(task.stage), StageKind::Merge { .. }) {
                 self.merged_ranges.insert((task.ranges.start, task.ranges.end));
             }
             self.machines[worker].tasks.push(task);
@@ -358,9 +358,9 @@ impl SimCluster {
         self.after(duration, Event::End(worker, task.attempt));
     }
 
-    fn unreachable(&self, worker: usize, task: &Task) -> Option<usize> {
+    fn unreachable(&self, worker: usize, task: &TaskDescription) -> Option<usize> {
         let sources = task.sources.iter().map(|source| (source.holder, false));
-        let mut peers = sources.chain(task.copies.iter().map(|&peer| (peer, true)));
+        let mut peers = sources.chain(task.replica_targets.iter().map(|&peer| (peer, true)));
         let fails = |&(peer, writes): &(WorkerId, bool)| {
             let machine = &self.machines[peer.0 as usize];
             let is_degraded = machine.health == Health::HungDisk || (writes && machine.health == Health::FullDisk);
@@ -369,7 +369,7 @@ impl SimCluster {
         peers.find(fails).map(|(peer, _)| peer.0 as usize)
     }
 
-    fn remove(&mut self, worker: usize, attempt: AttemptId) -> Option<Task> {
+    fn remove(&mut self, worker: usize, attempt: AttemptId) -> Option<TaskDescription> {
         let machine = &mut self.machines[worker];
         let (position, slots) =
             (machine.tasks.iter().position(|it| it.attempt == attempt)?, machine.member.cores);
@@ -397,7 +397,7 @@ impl SimCluster {
         self.after(delay, Event::Report(worker, attempt, result));
     }
 
-    fn execute(&self, worker: usize, task: &Task) -> Result<(Sealed, u64), TaskError> {
+    fn execute(&self, worker: usize, task: &TaskDescription) -> Result<(TaskOutput, u64), TaskError> {
         if self.machines[worker].health == Health::FullDisk {
             return Err(TaskError::Local("the disk is full".into()));
         }
@@ -412,9 +412,9 @@ impl SimCluster {
         self.check_size(task)?;
         let mut stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
         let (covers, mut value) =
-            if stage == Stage::Map { self.map(task, &mut stats)? } else { self.read(task)? };
+            if stage == StageKind::Map { self.map(task, &mut stats)? } else { self.read(task)? };
         let is_repartition = matches!(task.fragment, Some(Fragment::Repartition(_)));
-        if let (Stage::Reduce { exchange }, false) = (stage, is_repartition) {
+        if let (StageKind::Reduce { exchange }, false) = (stage, is_repartition) {
             value = hash((value, task.ranges.start));
             let mut first_bucket = 0;
             if let Some(Fragment::Reduce(partitioning, buckets)) = &task.fragment {
@@ -427,16 +427,16 @@ impl SimCluster {
                     covers.iter().map(rows_of).sum::<u64>() * u64::from(self.plan.grouping_sets);
             }
         }
-        let holders = [WorkerId(worker as u64)].into_iter().chain(task.copies.iter().copied()).collect();
+        let holders = [WorkerId(worker as u64)].into_iter().chain(task.replica_targets.iter().copied()).collect();
         // A file's rows say which range it is of.
         let file =
             StoredFile { id: FileId(value), size: ByteCount(1), rows: task.ranges.start.into(), holders };
         let files = if self.plan.is_last(stage) && !is_repartition { vec![file] } else { Vec::new() };
-        Ok((Sealed::new(task, covers, files, stats), value))
+        Ok((TaskOutput::new(task, covers, files, stats), value))
     }
 
     /// A few slices of each stage are oversize, and which they are changes with the leader.
-    fn check_size(&self, task: &Task) -> Result<(), TaskError> {
+    fn check_size(&self, task: &TaskDescription) -> Result<(), TaskError> {
         let draw = hash((task.stage, task.ranges.start, task.attempt.term / 2));
         if task.max_input_bytes.is_none() || !draw.is_multiple_of(2 + self.machines.len() as u64 / 4) {
             return Ok(());
@@ -445,14 +445,14 @@ impl SimCluster {
         let bytes_by_holder: Vec<_> = task.sources.iter().map(|source| (source.holder, bytes)).collect();
         match bytes_by_holder.is_empty() {
             true => Ok(()),
-            false => Err(TaskError::Oversize { bytes_by_holder, received: ByteCount(0) }),
+            false => Err(TaskError::InputTooLarge { bytes_by_holder, received: ByteCount(0) }),
         }
     }
 
-    fn map(&self, task: &Task, stats: &mut TaskStats) -> Result<(Coverage, u64), TaskError> {
-        let split = task.covers.iter().next().expect("a map task has a split");
+    fn map(&self, task: &TaskDescription, stats: &mut TaskStats) -> Result<(Coverage, u64), TaskError> {
+        let split = task.coverage.iter().next().expect("a map task has a split");
         for slice in self.splits.get(&self.plan.input, split) {
-            if let Location::Stored { id, .. } = self.plan.input.files.get(slice.file).location
+            if let FileLocation::Stored { id, .. } = self.plan.input.files.get(slice.file).location
                 && self.holders[&id].iter().all(|holder| !self.machines[holder.0 as usize].is_alive)
             {
                 return Err(TaskError::FileUnreadable { file: id, detail: "its holders are dead".into() });
@@ -462,7 +462,7 @@ impl SimCluster {
         Ok((Coverage::one(split), hash(split)))
     }
 
-    fn read(&self, task: &Task) -> Result<(Coverage, u64), TaskError> {
+    fn read(&self, task: &TaskDescription) -> Result<(Coverage, u64), TaskError> {
         let (mut sets, mut sum) = (Vec::new(), 0u64);
         for (holder, run) in task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run))) {
             let lost = || TaskError::RunLost { holder, run, detail: "not found".into() };
@@ -472,13 +472,13 @@ impl SimCluster {
                 (_, Some(Fragment::Repartition(made))) => {
                     assert!(matches!(&task.fragment, Some(Fragment::Reduce(read, _)) if read == made));
                     assert_eq!(sealed.ranges, task.ranges);
-                    sealed.covers.clone()
+                    sealed.coverage.clone()
                 }
                 (_, Some(Fragment::Reduce(partitioning, buckets))) => {
                     Coverage::partial(sealed.ranges.start, *partitioning, buckets.clone())
                 }
-                (Stage::Reduce { .. }, _) => Coverage::one(sealed.ranges.start),
-                _ if sealed.ranges.contains(task.ranges) => sealed.covers.clone(),
+                (StageKind::Reduce { .. }, _) => Coverage::one(sealed.ranges.start),
+                _ if sealed.ranges.contains(task.ranges) => sealed.coverage.clone(),
                 _ => panic!("a run of {} was to be read for {}", sealed.ranges, task.ranges),
             });
             sum = sum.wrapping_add(*value);
@@ -497,10 +497,10 @@ impl SimCluster {
         assert!(saved.eq(values), "the result is not exact");
         assert_eq!(finished.receipt.kept_rows, (0..self.splits.count()).map(rows_of).sum::<u64>());
         assert_eq!(self.scheduler.report().input.rows, u64::from(self.splits.count()) * 1000);
-        let domains: BTreeSet<_> = self.machines.iter().map(|machine| &machine.member.label).collect();
+        let domains: BTreeSet<_> = self.machines.iter().map(|machine| &machine.member.failure_domain).collect();
         for file in &finished.manifest.files {
             let holders = || file.holders.iter().map(|id| &self.machines[id.0 as usize]);
-            let domains_used: BTreeSet<_> = holders().map(|machine| &machine.member.label).collect();
+            let domains_used: BTreeSet<_> = holders().map(|machine| &machine.member.failure_domain).collect();
             assert!(holders().all(|machine| !machine.is_declared) && domains_used.len() == file.holders.len());
             assert!(domains_used.len() >= domains.len().min(2), "{file:?} has too few copies");
         }

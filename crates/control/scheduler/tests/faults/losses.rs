@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_scheduler::{CrashRecord, JobScheduler};
 use tidewater_types::{
-    ByteCount, Failure, FileId, InputFile, JobId, Location, Member, Sealed, Task, TaskError, TaskKey,
+    ByteCount, Failure, FileId, InputFile, JobId, FileLocation, Member, TaskOutput, TaskDescription, TaskError, TaskKey,
     TaskStats, WorkerId,
 };
 
@@ -25,7 +25,7 @@ impl Script {
     fn new(workers: u64) -> Self {
         let members: Vec<_> = (0..workers).map(|id| member(id, id, 1)).collect();
         let mut input = table(&members, 1, 1, ByteCount::mib(1));
-        let location = || Location::Path { path: "scans".into(), modified_ns: 0 };
+        let location = || FileLocation::Path { path: "scans".into(), modified_ns: 0 };
         input.files = input.files.iter().map(|file| InputFile { location: location(), ..file }).collect();
         let plan = plan(input, vec![exchange(1, &[])]);
         let scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
@@ -34,7 +34,7 @@ impl Script {
 
     /// Lets time pass until some worker is given a task.
     #[track_caller]
-    fn next_task(&mut self) -> (WorkerId, Task) {
+    fn next_task(&mut self) -> (WorkerId, TaskDescription) {
         loop {
             assert_eq!(self.scheduler.outcome(), None);
             for member in &self.members {
@@ -47,13 +47,13 @@ impl Script {
         }
     }
 
-    fn seal(&mut self, worker: WorkerId, task: &Task) {
-        let sealed = Sealed {
+    fn seal(&mut self, worker: WorkerId, task: &TaskDescription) {
+        let sealed = TaskOutput {
             attempt: task.attempt,
             stage: task.stage,
             ranges: task.ranges,
             fragment: None,
-            covers: task.covers.clone(),
+            coverage: task.coverage.clone(),
             files: Vec::new(),
             stats: TaskStats::default(),
         };

@@ -19,7 +19,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    ByteCount, Exchange, FailureKind, InputFile, JobId, JobPlan, Location, Member, WorkerId,
+    ByteCount, Exchange, FailureKind, InputFile, JobId, JobPlan, FileLocation, Member, WorkerId,
 };
 use cluster::{Fault, Health, SimCluster};
 
@@ -54,7 +54,7 @@ fn random_plan(random: &mut StdRng, members: &[Member]) -> JobPlan {
     let (files, splits) = (random.random_range(0..=2 * workers), random.random_range(1..5));
     let mut input = table(members, files.into(), splits, ByteCount::mib(1));
     if random.random_bool(0.3) {
-        let location = || Location::Path { path: "scans".into(), modified_ns: 0 };
+        let location = || FileLocation::Path { path: "scans".into(), modified_ns: 0 };
         input.files = input.files.iter().map(|file| InputFile { location: location(), ..file }).collect();
     }
     plan(input, (0..random.random_range(1..=3)).map(|_| random_exchange(random, workers)).collect())
@@ -146,7 +146,7 @@ fn reduce_side_exchange(random: &mut StdRng, workers: u32) -> Exchange {
     let level =
         (parts, random.random_range(1..=parts), random.random_range(1 + workers / 4..4 * workers + 4));
 
-    Exchange { merges_on_reducers: true, ..exchange(parts * random.random_range(1..=4), &[level]) }
+    Exchange { is_reduce_side_merge: true, ..exchange(parts * random.random_range(1..=4), &[level]) }
 }
 
 /// Most exchanges are reduce-side merges.
@@ -254,7 +254,7 @@ fn a_straggler_gets_a_speculative_attempt() {
     let mut cluster = grid();
     cluster.plan_fault(10_000, Fault::Degrade(5, Health::Slow));
     cluster.run().unwrap();
-    assert!(cluster.scheduler.report().redone.backup_attempts > 0 && cluster.now_ms < 19_000, "{}", cluster.now_ms);
+    assert!(cluster.scheduler.report().redone.speculative_attempts > 0 && cluster.now_ms < 19_000, "{}", cluster.now_ms);
 }
 
 #[test]
@@ -291,7 +291,7 @@ fn work_that_does_not_add_up_is_never_committed() {
     };
     check(|sealed| sealed.stats.kept_rows += 1, "the rows do not add up");
     check(|sealed| sealed.ranges.end += u32::from(sealed.stage.0 == 1), "was to cover");
-    check(|sealed| sealed.covers = tidewater_types::Coverage::one(0), "was to cover");
+    check(|sealed| sealed.coverage = tidewater_types::Coverage::one(0), "was to cover");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    ByteCount, InputFile, JobId, Location, Measure, Member, Sealed, Slowness, Task, TaskError, TaskStats,
+    ByteCount, InputFile, JobId, FileLocation, LoadMetric, Member, TaskOutput, Slowdown, TaskDescription, TaskError, TaskStats,
     WorkerId,
 };
 
@@ -26,7 +26,7 @@ impl Script {
 
     pub fn with_members(members: &[Member]) -> Self {
         let mut input = table(members, 1, 40, ByteCount::mib(1));
-        let location = || Location::Path { path: "scans".into(), modified_ns: 0 };
+        let location = || FileLocation::Path { path: "scans".into(), modified_ns: 0 };
         input.files = input.files.iter().map(|file| InputFile { location: location(), ..file }).collect();
         let plan = plan(input, vec![exchange(40, &[])]);
         Self {
@@ -40,18 +40,18 @@ impl Script {
         self.scheduler.tick(self.now);
     }
 
-    pub fn take(&mut self, worker: WorkerId) -> Option<Task> {
+    pub fn take(&mut self, worker: WorkerId) -> Option<TaskDescription> {
         self.scheduler.next_task(worker, false, self.now)
     }
 
-    pub fn seal(&mut self, worker: WorkerId, task: &Task) {
+    pub fn seal(&mut self, worker: WorkerId, task: &TaskDescription) {
         let stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
-        let sealed = Sealed::new(task, task.covers.clone(), Vec::new(), stats);
+        let sealed = TaskOutput::new(task, task.coverage.clone(), Vec::new(), stats);
         self.scheduler.attempt_succeeded(worker, sealed, self.now);
     }
 
     /// Each of these workers runs a task if it is given one. Returns the tasks.
-    pub fn round(&mut self, workers: &[u64]) -> Vec<Task> {
+    pub fn round(&mut self, workers: &[u64]) -> Vec<TaskDescription> {
         let take = |&id: &u64| Some((WorkerId(id), self.take(WorkerId(id))?));
         let tasks: Vec<_> = workers.iter().filter_map(take).collect();
         self.advance(TASK_TIME);
@@ -59,7 +59,7 @@ impl Script {
         tasks.into_iter().map(|(_, task)| task).collect()
     }
 
-    pub fn finish(&mut self, workers: &[u64]) -> Vec<Task> {
+    pub fn finish(&mut self, workers: &[u64]) -> Vec<TaskDescription> {
         let mut tasks = Vec::new();
         while self.scheduler.outcome().is_none() {
             tasks.extend(self.round(workers));
@@ -70,7 +70,7 @@ impl Script {
 
     fn slow_down_first(&mut self, serving_bytes_per_second: u64) {
         let slowness =
-            Slowness { measure: Measure::Outbound, rate: 1, peer_rate: 10, serving_bytes_per_second };
+            Slowdown { metric: LoadMetric::Outbound, rate: 1, peer_rate: 10, serving_bytes_per_second };
         self.scheduler.set_slow_workers(&[(FIRST, slowness)], self.now);
     }
 
@@ -94,7 +94,7 @@ fn a_slow_workers_runs_are_recomputed_only_if_fetching_them_would_take_longer() 
         script.slow_down_first(serving_bytes_per_second);
         assert_eq!(script.take(FIRST), None);
         let tasks = script.finish(&[1, 2, 3]);
-        assert!(tasks.iter().all(|task| !task.copies.contains(&FIRST)));
+        assert!(tasks.iter().all(|task| !task.replica_targets.contains(&FIRST)));
         let redone = script.scheduler.redone();
         assert_eq!((redone.tasks, redone.lost_workers.len()), (recomputed as u64, 0));
     }
@@ -119,7 +119,7 @@ fn a_slow_worker_is_used_again_when_it_recovers_or_too_few_others_are_left() {
 fn losing_to_speculative_attempts_does_not_cost_a_worker_its_runs() {
     let mut script = Script::new();
     script.round(&[0, 1, 2, 3]);
-    let mut stuck: Vec<Task> = (0..3).map(|_| script.take(FIRST).unwrap()).collect();
+    let mut stuck: Vec<TaskDescription> = (0..3).map(|_| script.take(FIRST).unwrap()).collect();
     while !stuck.is_empty() {
         let sealed = script.round(&[1, 2, 3]);
         stuck.retain(|task| sealed.iter().all(|other| other.key() != task.key()));

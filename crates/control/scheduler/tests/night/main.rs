@@ -21,7 +21,7 @@ fn nights(night: NightModel) -> (NightResult, [NightResult; 3]) {
 #[test]
 fn a_bad_night_on_800_workers_keeps_its_limits() {
     let (clean, bad) = nights(NightModel::new(800, 0));
-    assert!(clean.report.redone.tasks + clean.report.redone.backup_attempts < 20);
+    assert!(clean.report.redone.tasks + clean.report.redone.speculative_attempts < 20);
     assert!(clean.progress_error < 0.2, "{}", clean.progress_error);
     for night in bad.iter().chain([&clean]) {
         assert!(night.seconds < 1.15 * clean.seconds + 5.0, "{} s against {}", night.seconds, clean.seconds);

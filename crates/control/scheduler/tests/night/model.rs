@@ -13,7 +13,7 @@ use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    AttemptId, ByteCount, Exchange, Fragment, JobId, JobPlan, JobReport, Stage, Task, TaskError, TaskStats,
+    AttemptId, ByteCount, Exchange, Fragment, JobId, JobPlan, JobReport, StageKind, TaskDescription, TaskError, TaskStats,
     WorkerId,
 };
 
@@ -89,7 +89,7 @@ struct Run {
 }
 
 struct SimAttempt {
-    task: Task,
+    task: TaskDescription,
     /// Present if it is to be handed back.
     oversize: Option<TaskError>,
     stats: TaskStats,
@@ -214,7 +214,7 @@ impl NightModel {
             let batch_pieces =
                 std::mem::replace(&mut pieces, ranges).div_ceil(self.workers / parts * self.batches[at]);
             let shape = exchange(ranges, &[(parts, fan_in, batch_pieces)][..usize::from(parts > 1)]);
-            Exchange { merges_on_reducers: is_reduce_side, is_splittable: self.is_splittable, ..shape }
+            Exchange { is_reduce_side_merge: is_reduce_side, is_splittable: self.is_splittable, ..shape }
         });
         let plan = Arc::new(plan(input, exchanges.collect()));
         let slowest = 2.0 / (1.0 + self.spread);
@@ -252,7 +252,7 @@ impl Cluster {
                     let worker = worker.0 as usize;
                     let mut attempts = std::mem::take(&mut self.machines[worker].attempts);
                     for attempt in attempts.iter_mut().filter(|attempt| attempt.task.attempt == id) {
-                        let task = Task { sources: attempt.task.sources.redirected(&moves), ..attempt.task.clone() };
+                        let task = TaskDescription { sources: attempt.task.sources.redirected(&moves), ..attempt.task.clone() };
                         *attempt = SimAttempt { left: attempt.left, ..self.estimate_cost(worker, task) };
                     }
                     self.machines[worker].attempts = attempts;
@@ -271,7 +271,7 @@ impl Cluster {
         }
     }
 
-    fn estimate_cost(&mut self, worker: usize, task: Task) -> SimAttempt {
+    fn estimate_cost(&mut self, worker: usize, task: TaskDescription) -> SimAttempt {
         let mut attempt = SimAttempt {
             task,
             oversize: None,
@@ -281,7 +281,7 @@ impl Cluster {
             left: 1.0,
         };
         let stage = self.plan.stage(attempt.task.stage);
-        let input = if stage == Stage::Map {
+        let input = if stage == StageKind::Map {
             self.read_split(worker, &mut attempt)
         } else {
             self.read_runs(worker, &mut attempt)
@@ -293,13 +293,13 @@ impl Cluster {
         let rows = input.rows + input.hot_rows;
         let evenly = |rows, ranges| Run { rows, ranges, hot_rows: 0.0 };
         let (row_s, made) = match (stage, &attempt.task.fragment) {
-            (Stage::Map, _) => (costs.map_row_s, input),
-            (Stage::Merge { .. }, _) => (costs.merge_row_s, input),
+            (StageKind::Map, _) => (costs.map_row_s, input),
+            (StageKind::Merge { .. }, _) => (costs.merge_row_s, input),
             (_, Some(Fragment::Repartition(it))) if it.spreads_values => {
                 (SPREAD_ROW_S, evenly(rows * PAIRS_PER_ROW, 1))
             }
             (_, Some(Fragment::Repartition(_))) => (costs.merge_row_s, evenly(rows, 1)),
-            (Stage::Reduce { .. }, _) => {
+            (StageKind::Reduce { .. }, _) => {
                 (costs.reduce_row_s, evenly(rows * REDUCTION, self.plan.exchanges[1].ranges))
             }
         };
@@ -310,7 +310,7 @@ impl Cluster {
     }
 
     fn read_split(&self, worker: usize, attempt: &mut SimAttempt) -> Run {
-        let (input, split) = (&self.plan.input, attempt.task.covers.iter().next().expect("a split"));
+        let (input, split) = (&self.plan.input, attempt.task.coverage.iter().next().expect("a split"));
         let file = input.files.get(split / self.splits_per_file);
         let holders = || file.holders().iter().map(|id| id.0 as usize);
         if holders().all(|holder| holder != worker) {
@@ -346,13 +346,13 @@ impl Cluster {
             let bytes = if is_oversize { ByteCount(0) } else { bytes };
             let mut wire_s = 0.0;
             if source.holder.0 as usize != worker {
-                attempt.stats.count_transfer(bytes);
+                attempt.stats.record_transfer(bytes);
                 wire_s = self.night.costs.request_s + bytes.0 as f64 * WIRE_BYTE_S;
             }
             attempt.sources.push((source.holder.0 as usize, wire_s + RUN_READ_S * source.runs.len() as f64));
             attempt.own_s += wire_s;
         }
-        attempt.oversize = is_oversize.then_some(TaskError::Oversize { bytes_by_holder, received: ByteCount(0) });
+        attempt.oversize = is_oversize.then_some(TaskError::InputTooLarge { bytes_by_holder, received: ByteCount(0) });
         input
     }
 

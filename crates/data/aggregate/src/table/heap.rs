@@ -1,11 +1,11 @@
 //! The strings of a table's groups. A group's word holds a string's start in its high half and its length in its low.
 
-use tidewater_sys::{Pages, prefetch};
+use tidewater_sys::{PageBuffer, prefetch};
 
 use crate::function::Merge;
 
 pub struct StringHeap {
-    bytes: Pages,
+    bytes: PageBuffer,
     used: usize,
     /// Where a merge writes a state that replaces the one it was given.
     replacement: Vec<u8>,
@@ -25,7 +25,7 @@ fn word_for(start: usize, length: usize) -> i64 {
 
 impl StringHeap {
     pub fn new() -> Self {
-        Self { bytes: Pages::empty(), used: 0, replacement: Vec::new() }
+        Self { bytes: PageBuffer::empty(), used: 0, replacement: Vec::new() }
     }
 
     pub fn used(&self) -> usize {

@@ -14,7 +14,7 @@ mod update;
 
 use std::sync::Arc;
 
-use tidewater_sys::Pages;
+use tidewater_sys::PageBuffer;
 
 use crate::duplicates::Duplicates;
 use crate::state::MergeOp;
@@ -51,8 +51,8 @@ impl TableSchema {
 pub struct GroupTable {
     schema: TableSchema,
     layout: GroupLayout,
-    rows: Pages,
-    index: Pages,
+    rows: PageBuffer,
+    index: PageBuffer,
     perfect_hash: PerfectHashCache,
     heap: StringHeap,
     groups: usize,
@@ -67,8 +67,8 @@ impl GroupTable {
     pub fn new(schema: TableSchema) -> Self {
         Self {
             layout: GroupLayout::new(&schema),
-            rows: Pages::empty(),
-            index: Pages::empty(),
+            rows: PageBuffer::empty(),
+            index: PageBuffer::empty(),
             perfect_hash: PerfectHashCache::default(),
             heap: StringHeap::new(),
             groups: 0,
@@ -151,8 +151,8 @@ impl GroupTable {
         let spare = limit.min(MAX_BYTES).saturating_sub(min_bytes);
         // Its capacity was granted to narrower groups. Filled with these, it would be far over the limit.
         if self.groups == 0 && self.capacity > 0 && !new_vectors.is_empty() && spare == 0 {
-            self.rows = Pages::empty();
-            self.index = Pages::empty();
+            self.rows = PageBuffer::empty();
+            self.index = PageBuffer::empty();
             self.capacity = 0;
             return self.try_reserve(batch, new_groups, limit);
         }
@@ -188,8 +188,8 @@ impl GroupTable {
     fn grow(&mut self, capacity: usize) {
         self.capacity = capacity;
         self.rows.resize(capacity * self.layout.width() * size_of::<i64>());
-        self.index = Pages::empty();
-        self.index = Pages::huge(capacity * INDEX_BYTES_PER_GROUP);
+        self.index = PageBuffer::empty();
+        self.index = PageBuffer::huge(capacity * INDEX_BYTES_PER_GROUP);
         // Even a fresh page is cleared: if read before it is written, it faults twice, and interrupts every core.
         self.index.fill(0);
         self.rebuild_index();
@@ -243,7 +243,7 @@ impl GroupTable {
     pub fn move_to_huge_pages(&mut self) {
         assert_eq!(self.groups, 0);
         let bytes = self.rows.len();
-        self.rows = Pages::empty();
-        self.rows = Pages::huge(bytes);
+        self.rows = PageBuffer::empty();
+        self.rows = PageBuffer::huge(bytes);
     }
 }

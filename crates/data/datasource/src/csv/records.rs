@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use csv_core::{ReadRecordResult, Reader};
-use tidewater_sys::Reservation;
+use tidewater_sys::MemoryReservation;
 
 use super::quotes::QuoteState;
 use crate::budget::ScanMemory;
@@ -27,7 +27,7 @@ pub(super) struct RecordReader {
     ends: Vec<usize>,
     pub fields: usize,
     budget: ScanMemory,
-    reserved: Option<Reservation>,
+    reserved: Option<MemoryReservation>,
 }
 
 impl RecordReader {

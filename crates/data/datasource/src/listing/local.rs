@@ -5,7 +5,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use tidewater_types::{ByteCount, Failure, Format, InputFile, Location};
+use tidewater_types::{ByteCount, Failure, InputFormat, InputFile, FileLocation};
 
 use super::table_format::{self, MARKERS, Marker};
 use super::{ListedFile, WILDCARDS, check_skippable, format_of, is_hidden, wildcards};
@@ -19,7 +19,7 @@ pub(super) fn list(given: &str) -> Result<Vec<ListedFile>, Failure> {
     let path = Path::new(given);
     if path.is_file() {
         let metadata = fs::metadata(path).map_err(|error| unreadable(path, &error))?;
-        return Ok(vec![listed_file(path, &metadata, format_of_file(path)?.unwrap_or(Format::Csv))?]);
+        return Ok(vec![listed_file(path, &metadata, format_of_file(path)?.unwrap_or(InputFormat::Csv))?]);
     }
     let mut walker = Walker::default();
     if path.exists() || !given.contains(WILDCARDS) {
@@ -138,7 +138,7 @@ fn canonical(path: &Path) -> Result<PathBuf, Failure> {
     path.canonicalize().map_err(|error| unreadable(path, &error))
 }
 
-fn format_of_file(path: &Path) -> Result<Option<Format>, Failure> {
+fn format_of_file(path: &Path) -> Result<Option<InputFormat>, Failure> {
     format_of(&path.to_string_lossy(), || {
         let mut start = Vec::new();
         let read = File::open(path).and_then(|file| file.take(MAGIC.len() as u64).read_to_end(&mut start));
@@ -146,13 +146,13 @@ fn format_of_file(path: &Path) -> Result<Option<Format>, Failure> {
     })
 }
 
-fn listed_file(path: &Path, metadata: &Metadata, format: Format) -> Result<ListedFile, Failure> {
+fn listed_file(path: &Path, metadata: &Metadata, format: InputFormat) -> Result<ListedFile, Failure> {
     // Workers do not share the client's working folder.
     let absolute: PathBuf = std::path::absolute(path).map_err(|error| unreadable(path, &error))?;
     let name =
         absolute.to_str().ok_or_else(|| Failure::invalid(format!("{} is not UTF-8", path.display())))?;
-    let location = Location::Path { path: name.into(), modified_ns: modified_ns(metadata) };
-    let file = InputFile { location, size: ByteCount(metadata.len()), cuts: Vec::new() };
+    let location = FileLocation::Path { path: name.into(), modified_ns: modified_ns(metadata) };
+    let file = InputFile { location, size: ByteCount(metadata.len()), split_offsets: Vec::new() };
     Ok(ListedFile { format, file, path: path.to_string_lossy().into() })
 }
 

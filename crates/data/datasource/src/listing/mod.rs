@@ -12,7 +12,7 @@ mod wildcards;
 
 use glob::{MatchOptions, Pattern};
 use tidewater_s3::S3Url;
-use tidewater_types::{Failure, Format, InputFile};
+use tidewater_types::{Failure, InputFormat, InputFile};
 
 use crate::parquet::MAGIC;
 
@@ -27,7 +27,7 @@ const SHELL_MATCH_OPTIONS: MatchOptions =
     MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
 
 pub(crate) struct ListedFile {
-    pub format: Format,
+    pub format: InputFormat,
     pub file: InputFile,
     /// Its path as it was given or found, without the working folder.
     pub path: String,
@@ -66,24 +66,24 @@ fn lowercase_name(path: &str) -> String {
 fn format_of(
     path: &str,
     start: impl FnOnce() -> Result<Vec<u8>, Failure>,
-) -> Result<Option<Format>, Failure> {
+) -> Result<Option<InputFormat>, Failure> {
     if let Some(format) = format_by_suffix(path) {
         return Ok(Some(format));
     }
     let name = lowercase_name(path);
     if let Some((inner, suffix)) = name.rsplit_once('.')
         && COMPRESSION_SUFFIXES.contains(&suffix)
-        && format_by_suffix(inner) == Some(Format::Csv)
+        && format_by_suffix(inner) == Some(InputFormat::Csv)
     {
         return Err(Failure::invalid(format!("{path} is compressed as a whole: unpack it first")));
     }
-    Ok((start()? == MAGIC).then_some(Format::Parquet))
+    Ok((start()? == MAGIC).then_some(InputFormat::Parquet))
 }
 
-fn format_by_suffix(path: &str) -> Option<Format> {
+fn format_by_suffix(path: &str) -> Option<InputFormat> {
     match lowercase_name(path).rsplit_once('.')?.1 {
-        "parquet" | "parq" | "pq" => Some(Format::Parquet),
-        "csv" => Some(Format::Csv),
+        "parquet" | "parq" | "pq" => Some(InputFormat::Parquet),
+        "csv" => Some(InputFormat::Csv),
         _ => None,
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use glob::Pattern;
 use tidewater_s3::{S3ErrorKind, ListedObject, S3Url};
-use tidewater_types::{ByteCount, Failure, Format, InputFile, Location};
+use tidewater_types::{ByteCount, Failure, InputFormat, InputFile, FileLocation};
 
 use super::table_format::{self, MARKERS, Marker};
 use super::{
@@ -29,7 +29,7 @@ pub(super) fn list(url: &S3Url) -> Result<Vec<ListedFile>, Failure> {
     };
     if may_be_an_object && !key.is_empty() {
         match url.head() {
-            Ok(object) => return Ok(Vec::from_iter(listed_object(object.into(), Some(Format::Csv))?)),
+            Ok(object) => return Ok(Vec::from_iter(listed_object(object.into(), Some(InputFormat::Csv))?)),
             Err(error) if error.kind == S3ErrorKind::Unavailable => return Err(error.into_client_failure()),
             Err(_) => {}
         }
@@ -65,7 +65,7 @@ fn matching(url: &S3Url, mut listed: Vec<ListedObject>) -> Result<Vec<ListedObje
         let key = object.key();
         let mut ends = key.match_indices('/').map(|(slash, _)| slash).chain([0, key.len()]);
         // Tools stand an empty object in for a folder. An empty Parquet file is a truncated one.
-        let is_truncated = || format_by_suffix(key) == Some(Format::Parquet) && !parents.contains(key);
+        let is_truncated = || format_by_suffix(key) == Some(InputFormat::Parquet) && !parents.contains(key);
         (*size > 0 || is_truncated())
             && ends.any(|end| pattern.matches_with(&key[..end], SHELL_MATCH_OPTIONS))
             && !is_hidden_by_wildcard(url.key(), key)
@@ -80,7 +80,7 @@ fn matching(url: &S3Url, mut listed: Vec<ListedObject>) -> Result<Vec<ListedObje
 }
 
 /// `otherwise` is the format of an object that shows none.
-fn listed_object(listed: ListedObject, otherwise: Option<Format>) -> Result<Option<ListedFile>, Failure> {
+fn listed_object(listed: ListedObject, otherwise: Option<InputFormat>) -> Result<Option<ListedFile>, Failure> {
     let object = listed.into_object().map_err(tidewater_s3::S3Error::into_client_failure)?;
     let path = object.url.to_string();
     let format = format_of(&path, || {
@@ -90,8 +90,8 @@ fn listed_object(listed: ListedObject, otherwise: Option<Format>) -> Result<Opti
     let Some(format) = format.or(otherwise) else {
         return check_skippable(&path, object.size).map(|()| None);
     };
-    let location = Location::Object { url: path.as_str().into(), etag: object.etag.into() };
-    let file = InputFile { location, size: ByteCount(object.size), cuts: Vec::new() };
+    let location = FileLocation::Object { url: path.as_str().into(), etag: object.etag.into() };
+    let file = InputFile { location, size: ByteCount(object.size), split_offsets: Vec::new() };
     Ok(Some(ListedFile { format, file, path }))
 }
 

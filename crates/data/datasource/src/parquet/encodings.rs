@@ -4,7 +4,7 @@
 //! of the others only has to give its next value's plain bytes.
 
 use parquet::basic::Type;
-use tidewater_sys::Reservation;
+use tidewater_sys::MemoryReservation;
 
 use super::footer::LeafColumn;
 use super::rle::RleDecoder;
@@ -66,7 +66,7 @@ pub(super) trait Decoder: Send {
 pub(super) struct ValueBuffer {
     pub bytes: Vec<u8>,
     pub max_batch_bytes: usize,
-    reserved: Option<Reservation>,
+    reserved: Option<MemoryReservation>,
     budget: ScanMemory,
 }
 

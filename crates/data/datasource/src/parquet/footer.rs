@@ -12,7 +12,7 @@ use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{ConvertedType, SortOrder, Type};
 use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::schema::types::ColumnDescriptor;
-use tidewater_sys::Reservation;
+use tidewater_sys::MemoryReservation;
 
 use super::calendar::{Calendar, Rebase};
 use super::created_by::CreatedBy;
@@ -103,7 +103,7 @@ pub(crate) struct Footer {
     /// Just past the schema.
     reader: RangeReader,
     data: Range<u64>,
-    _reserved: Reservation,
+    _reserved: MemoryReservation,
 }
 
 impl Footer {

@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
-use tidewater_sys::Reservation;
+use tidewater_sys::MemoryReservation;
 use zstd::zstd_safe::DCtx;
 
 use super::lz4;
@@ -72,9 +72,9 @@ pub(super) struct PageStream {
     /// Room for bytes left from the block before, and then a block.
     window: Vec<u8>,
     unread: Range<usize>,
-    reserved: Option<Reservation>,
+    reserved: Option<MemoryReservation>,
     /// Present while the window is larger than a block.
-    enlarged: Option<(SpillableReservation, Reservation)>,
+    enlarged: Option<(SpillableReservation, MemoryReservation)>,
 }
 
 impl PageStream {

@@ -2,7 +2,7 @@
 
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::NullBuffer;
-use tidewater_sys::Reservation;
+use tidewater_sys::MemoryReservation;
 
 use crate::budget::ScanMemory;
 use crate::byte_stream::{ByteStream, unexpected_eof};
@@ -137,7 +137,7 @@ pub(super) struct DefinitionLevels {
     next_header: usize,
     run: Run,
     run_left: usize,
-    _reserved: Reservation,
+    _reserved: MemoryReservation,
 }
 
 enum Run {

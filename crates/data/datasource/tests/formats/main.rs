@@ -15,7 +15,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use tidewater_datasource::{PathOpener, cast_to_schema, build_input, resolve_table, scan};
-use tidewater_types::{ByteCount, FailureKind, Splits, TaskError};
+use tidewater_types::{ByteCount, FailureKind, InputSplits, TaskError};
 
 const MEMORY: usize = 1 << 20;
 
@@ -23,7 +23,7 @@ const MEMORY: usize = 1 << 20;
 fn batches(path: &Path, split_size: u64) -> Result<Vec<RecordBatch>, TaskError> {
     let source = resolve_table(path.to_str().unwrap())?;
     let input = build_input(&source, ByteCount(split_size), &PathOpener)?;
-    let splits = Splits::of(&input);
+    let splits = InputSplits::new(&input);
     let one = |split| scan(&input, splits.get(&input, split), source.schema.clone(), MEMORY, Arc::new(PathOpener));
     (0..splits.count()).flat_map(one).collect()
 }
@@ -39,7 +39,7 @@ fn read(path: &Path, split_size: u64) -> RecordBatch {
 #[track_caller]
 fn check_refused(path: &Path, words: &[&str]) {
     match batches(path, 1 << 20).map(drop) {
-        Err(TaskError::Fatal(failure) | TaskError::Unfit(failure))
+        Err(TaskError::Fatal(failure) | TaskError::UnsuitableWorker(failure))
             if words.iter().all(|word| failure.message.contains(word)) => {}
         other => panic!("wanted a failure with {words:?}, got {other:?}"),
     }

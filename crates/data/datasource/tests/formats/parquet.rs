@@ -13,7 +13,7 @@ use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DataType, Int32Type, Schema, TimeUnit};
 use rand::prelude::*;
 use tidewater_datasource::{FileOpener, PathOpener, ReadAt, ResultWriter, RowFilter, ScanOutput, cast_to_schema, build_input, resolve_table, scan};
-use tidewater_types::{ByteCount, InputFile, Splits, TaskError};
+use tidewater_types::{ByteCount, InputFile, InputSplits, TaskError};
 
 use crate::parquet_writers::edit_row_groups;
 use crate::{MEMORY, batches, check_refused, read};
@@ -138,7 +138,7 @@ fn columns_stay_aligned_whichever_batches_a_filter_rejects() {
         let written = random_file(&path, if seed % 2 == 0 { 120_000 } else { 3_000 }, &mut random);
         let source = resolve_table(path.to_str().unwrap()).unwrap();
         let input = build_input(&source, ByteCount::mib(1024), &PathOpener).unwrap();
-        let whole = Splits::of(&input).get(&input, 0);
+        let whole = InputSplits::new(&input).get(&input, 0);
         let mut scan = scan(&input, whole, source.schema.clone(), MEMORY, Arc::new(PathOpener));
         let reads = Vec::from_iter((0..written.num_columns()).map(|_| random.random_bool(0.4)));
         let share_kept = *[0.03, 0.5].choose(&mut random).unwrap();
@@ -213,7 +213,7 @@ fn damage_gives_an_error_that_names_the_file_and_never_a_panic() {
                 *byte =
                     *[0, 0xFF, 0x7F, *byte ^ 1, *byte ^ 0x80, random.random()].choose(&mut random).unwrap();
             }
-            let whole = Splits::of(&input).get(&input, 0);
+            let whole = InputSplits::new(&input).get(&input, 0);
             for batch in scan(&input, whole, source.schema.clone(), MEMORY, Arc::new(InMemory(bytes))) {
                 match batch {
                     Ok(batch) => {
@@ -353,7 +353,7 @@ fn reads_only_the_columns_asked_for_beside_nested_ones_or_none_at_all() {
     let source = resolve_table(path.to_str().unwrap()).unwrap();
     let input = build_input(&source, ByteCount::mib(1), &PathOpener).unwrap();
     let columns = |schema: Schema| {
-        scan(&input, Splits::of(&input).get(&input, 0), schema.into(), MEMORY, Arc::new(PathOpener))
+        scan(&input, InputSplits::new(&input).get(&input, 0), schema.into(), MEMORY, Arc::new(PathOpener))
     };
     assert_eq!(columns(Schema::empty()).map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 9_000);
     assert_eq!(
@@ -381,7 +381,7 @@ fn a_result_is_read_back_with_the_types_of_its_table() {
     let input = build_input(&resolve_table(path.to_str().unwrap()).unwrap(), ByteCount::mib(1024), &PathOpener).unwrap();
     let schema =
         tidewater_datasource::decode_schema(&tidewater_datasource::encode_schema(&rows.schema())).unwrap();
-    let batches = scan(&input, Splits::of(&input).get(&input, 0), schema.clone(), MEMORY, Arc::new(PathOpener));
+    let batches = scan(&input, InputSplits::new(&input).get(&input, 0), schema.clone(), MEMORY, Arc::new(PathOpener));
     let batches: Vec<_> = batches.map(|batch| cast_to_schema(&batch.unwrap(), &schema).unwrap()).collect();
     assert!(arrow::compute::concat_batches(&schema, &batches).unwrap() == rows);
 }

@@ -24,7 +24,7 @@ use arrow::datatypes::DataType;
 use bytes::Bytes;
 use tempfile::TempDir;
 use tidewater_datasource::{PathOpener, build_input, resolve_table, scan};
-use tidewater_types::{ByteCount, Splits};
+use tidewater_types::{ByteCount, InputSplits};
 
 use crate::{MEMORY, check_refused, read};
 
@@ -96,7 +96,7 @@ fn numbers(path: &Path) -> Vec<i64> {
 fn prunable_row_groups(path: &Path, column: usize) -> u64 {
     let source = resolve_table(path.to_str().unwrap()).unwrap();
     let input = build_input(&source, ByteCount(WHOLE_FILE), &PathOpener).unwrap();
-    let batches = scan(&input, Splits::of(&input).get(&input, 0), source.schema, MEMORY, Arc::new(PathOpener));
+    let batches = scan(&input, InputSplits::new(&input).get(&input, 0), source.schema, MEMORY, Arc::new(PathOpener));
     let mut batches = batches.with_pruning(Box::new(move |extents| extents[column].is_none()));
     batches.by_ref().for_each(|batch| drop(batch.unwrap()));
     batches.pruned_row_groups()

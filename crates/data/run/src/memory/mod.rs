@@ -24,7 +24,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_sys::{Allowance, PAGE_BYTES, PagePool, Pages, Reservation, Withheld};
+use tidewater_sys::{MemoryPool, PAGE_BYTES, PagePool, PageBuffer, MemoryReservation, PagePoolReservation};
 use tidewater_types::{JobId, RunBudget, StageId};
 
 pub(crate) use self::group::RunGroup;
@@ -47,7 +47,7 @@ pub struct RunMemory(Arc<RunMemoryState>);
 struct RunMemoryState {
     budget: RunBudget,
     pool: Arc<PagePool>,
-    indexes: Allowance,
+    indexes: MemoryPool,
     groups: Mutex<Vec<Weak<RunGroup>>>,
     /// Held by the one thread that evicts or compacts.
     evicting: Mutex<()>,
@@ -58,8 +58,8 @@ struct RunMemoryState {
 /// Memory for an index, which cannot be evicted.
 #[derive(Debug)]
 pub(crate) struct IndexReservation {
-    _share: Reservation,
-    _bytes: Withheld,
+    _share: MemoryReservation,
+    _bytes: PagePoolReservation,
 }
 
 impl RunMemory {
@@ -69,7 +69,7 @@ impl RunMemory {
         Self(Arc::new(RunMemoryState {
             budget,
             pool: PagePool::new(budget.pool()),
-            indexes: Allowance::new(budget.max_indexes()),
+            indexes: MemoryPool::new(budget.max_indexes()),
             groups: Mutex::default(),
             evicting: Mutex::default(),
             background_thread: OnceLock::new(),
@@ -91,9 +91,9 @@ impl RunMemory {
 
     /// Takes memory from the runs until the result is dropped. It waits for what must be evicted first, and returns
     /// `None` if the runs have too little or the disk refuses them.
-    pub fn reclaim(&self, bytes: usize) -> Option<Withheld> {
+    pub fn reclaim(&self, bytes: usize) -> Option<PagePoolReservation> {
         let RunMemoryState { pool, evicting, .. } = &*self.0;
-        let withheld = pool.withhold(bytes)?;
+        let withheld = pool.reserve(bytes)?;
         while !pool.is_within_limit() {
             let _evicting = evicting.lock();
             if pool.used_bytes() <= pool.limit() {
@@ -222,7 +222,7 @@ impl RunMemory {
         };
         let served = best(BucketLog::served).filter(|(_, victims)| total_size(victims) >= batch_bytes / 4);
         let Some((group, victims)) = served.or_else(|| best(BucketLog::resident)) else { return Ok(false) };
-        group.evict(victims, batch_bytes, &mut Pages::huge(self.0.budget.write_buffer())).map(|()| true)
+        group.evict(victims, batch_bytes, &mut PageBuffer::huge(self.0.budget.write_buffer())).map(|()| true)
     }
 
     /// A failure here harms nothing: a writer meets it again, and reports it.

@@ -17,7 +17,7 @@ impl Cluster {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         self.workers[0].dialer.set_address(SOURCE, &listener.address().unwrap().to_string());
         let runs = self.workers[1].runs.clone();
         self.runtime.spawn(listener.serve(self.workers[1].dialer.clone(), move |arrival| {
@@ -26,7 +26,7 @@ impl Cluster {
     }
 
     /// Starts fetching each bucket as a span of its own.
-    fn fetcher(&self, task: &Task, attempt: &AttemptHandle) -> ShuffleFetcher {
+    fn fetcher(&self, task: &TaskDescription, attempt: &AttemptHandle) -> ShuffleFetcher {
         let stats = self.workers[0].map_output_stats(task, 0..BUCKETS, BUCKETS, attempt).unwrap();
         let spans = (0..BUCKETS).map(|bucket| bucket..bucket + 1).collect();
         self.workers[0].fetch_spans(task, &stats, spans, buffers(BUFFER_BYTES), attempt)
@@ -70,7 +70,7 @@ fn a_suspended_reader_waits_for_as_long_as_the_runs_of_a_restarted_source_take_t
         attempt.redirects.add(Arc::default());
         scope.spawn(|| read_span(&mut fetcher, 0, &mut fetched).unwrap());
         std::thread::sleep(crate::retry::LOSS_NOTICE_TIMEOUT + Duration::from_secs(1));
-        attempt.redirects.add([RunMove { old, new, holder: WorkerId(3) }].into());
+        attempt.redirects.add([RunRedirect { old, new, holder: WorkerId(3) }].into());
     });
     assert!(fetched.keys().eq([&(new, 0)]));
 }
@@ -119,7 +119,7 @@ fn a_reader_that_is_redirected_part_way_through_a_source_reads_no_row_twice() {
                 transfers += 1;
                 if transfers == redirect_after {
                     is_inside_lost_source = transfer.holder == SOURCE && !transfer.is_last_of_source;
-                    attempt.redirects.add([RunMove { old, new, holder: WorkerId(3) }].into());
+                    attempt.redirects.add([RunRedirect { old, new, holder: WorkerId(3) }].into());
                 }
             }
             Ok(())

@@ -13,7 +13,7 @@ use std::time::Duration;
 use clap::{ArgGroup, Args, Parser, Subcommand, value_parser};
 use tidewater_client::PlannerLimits;
 use tidewater_rpc::ClusterId;
-use tidewater_types::{ByteCount, JobId, MemoryPlan, Speeds, WorkerId};
+use tidewater_types::{ByteCount, JobId, WorkerBudget, IoLimits, WorkerId};
 
 use self::deadline::Deadline;
 use self::security::{CredentialsCommand, CredentialArgs, AccessArgs};
@@ -258,7 +258,7 @@ pub struct HardwareArgs {
     pub link_bandwidth: Option<ByteCount>,
 }
 
-impl From<HardwareArgs> for Speeds {
+impl From<HardwareArgs> for IoLimits {
     fn from(limits: HardwareArgs) -> Self {
         Self {
             link_bytes_per_s: limits.link_bandwidth.map(|rate| rate.0),
@@ -502,7 +502,7 @@ fn named_path(text: &str) -> Result<(String, String), &'static str> {
 
 fn memory_cap(text: &str) -> Result<ByteCount, String> {
     let cap = text.parse()?;
-    MemoryPlan::check_cap(cap).map(|()| cap).map_err(|failure| failure.message)
+    WorkerBudget::check_cap(cap).map(|()| cap).map_err(|failure| failure.message)
 }
 
 #[cfg(test)]

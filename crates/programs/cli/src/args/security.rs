@@ -54,11 +54,11 @@ pub struct ListenerArgs {
 
 impl CredentialArgs {
     pub fn of_client(&self) -> Result<Option<Credentials>, Failure> {
-        self.credentials.as_deref().map(Credentials::of_client).transpose()
+        self.credentials.as_deref().map(Credentials::for_client).transpose()
     }
 
     pub fn of_worker(&self) -> Result<Option<Credentials>, Failure> {
-        self.credentials.as_deref().map(Credentials::of_worker).transpose()
+        self.credentials.as_deref().map(Credentials::for_worker).transpose()
     }
 }
 

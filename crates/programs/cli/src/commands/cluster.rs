@@ -6,7 +6,7 @@ use std::time::Instant;
 use serde::Serialize;
 use tidewater_client::{Cluster, WorkerState, WorkerStatus};
 use tidewater_rpc::ClusterId;
-use tidewater_types::{ByteCount, QuorumRisk, Resource, Speeds, WorkerId};
+use tidewater_types::{ByteCount, QuorumRisk, Resource, IoLimits, WorkerId};
 
 use super::{ClusterLocation, connect, warn_of_quorum_risk};
 use crate::args::security::AccessArgs;
@@ -105,7 +105,7 @@ struct WorkerDetails {
     memory_bytes: ByteCount,
     peak_rss_bytes: ByteCount,
     free_disk_bytes: ByteCount,
-    speeds: Speeds,
+    speeds: IoLimits,
 }
 
 #[derive(Serialize)]
@@ -162,14 +162,14 @@ impl Status {
                 draining: worker.draining,
                 slow: worker
                     .slowness
-                    .map(|it| Slow { resource: it.measure.resource(), relative_rate: it.relative_rate() }),
+                    .map(|it| Slow { resource: it.metric.resource(), relative_rate: it.relative_rate() }),
                 excluded: worker.exclusion.as_ref().map(|it| Excluded {
                     job: it.job.to_string(),
                     reason: it.reason.clone(),
                     ended_s_ago: it.ago.as_secs(),
                 }),
                 down_for_s: worker.down_for.map(|time| time.as_secs()),
-                failure_domain: worker.member.label.clone(),
+                failure_domain: worker.member.failure_domain.clone(),
                 cores: worker.member.cores,
                 memory_bytes: worker.member.memory,
                 peak_rss_bytes: worker.peak_rss,
@@ -252,7 +252,7 @@ fn slowness_warning(worker: &WorkerStatus) -> Option<String> {
     Some(format!(
         "{} has a slow {}, with {} of the other workers' rate, and gets no tasks until it recovers",
         worker.member.id,
-        slowness.measure.resource(),
+        slowness.metric.resource(),
         percent(slowness.relative_rate())
     ))
 }

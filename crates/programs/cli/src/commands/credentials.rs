@@ -9,7 +9,7 @@ use crate::terminal::note;
 
 pub fn execute(CredentialsCommand::New { dir, mut hosts }: CredentialsCommand) -> Result<()> {
     hosts.extend(["localhost", "127.0.0.1", "::1"].map(String::from));
-    credentials::make(&dir, &hosts)?;
+    credentials::generate(&dir, &hosts)?;
     let (_, advice) = examples::CREDENTIALS.split_once("\n\n").unwrap_or_default();
     note(format!("Made credentials in {}. {advice}", dir.display()));
     Ok(())

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_client::{Client, JobIdentity, JobOptions, PlanOverrides, Planner, PlannerLimits, CheckedQuery};
 use tidewater_datagen::{DatasetSpec, ROLLUP};
-use tidewater_types::Destination;
+use tidewater_types::OutputDestination;
 
 use super::monitor::JobMonitor;
 use super::run::run_job;
@@ -62,7 +62,7 @@ async fn run_query(
     save: Option<&str>,
     interrupts: &Interrupts,
 ) -> Result<JobMonitor> {
-    let destination = Destination { table: save.map(String::from), copies: 3 };
+    let destination = OutputDestination { table: save.map(String::from), replicas: 3 };
     let options = JobOptions { destination, overrides: PlanOverrides::default() };
     let prepared = interrupts
         .guard(async {

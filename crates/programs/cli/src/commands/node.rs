@@ -2,7 +2,7 @@
 
 use tidewater_rpc::credentials::NODE_FILE;
 use tidewater_types::{Failure, FailureKind};
-use tidewater_worker::Config;
+use tidewater_worker::WorkerConfig;
 
 use crate::args::NodeArgs;
 use crate::args::security::is_loopback;
@@ -20,9 +20,9 @@ pub fn serve(node: NodeArgs) -> Result<()> {
     if credentials.is_none() {
         node.listener.check_plaintext(node.listen, NODE_FILE)?;
     }
-    let config = Config {
+    let config = WorkerConfig {
         credentials,
-        allowed: node.listener.access.allowed(is_loopback(node.listen))?,
+        allowed_paths: node.listener.access.allowed(is_loopback(node.listen))?,
         data: node.data,
         runtime_dir: node.runtime_dir,
         listen: node.listen,
@@ -31,9 +31,9 @@ pub fn serve(node: NodeArgs) -> Result<()> {
         peers: node.peers,
         memory: node.memory,
         cores: node.cores.unwrap_or(local::usable_cores() as u32),
-        label: node.failure_domain,
+        failure_domain: node.failure_domain,
         network_rate: node.network_rate,
-        speeds: node.limits.into(),
+        io_limits: node.limits.into(),
         trust_disk: node.trust_disk,
         grace: node.grace,
     };

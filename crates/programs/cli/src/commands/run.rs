@@ -4,7 +4,7 @@ use tidewater_client::{
     Client, CostEstimate, ExplainMode, InputState, JobIdentity, JobOptions, PlanOverrides, Planner, PreparedJob, CheckedQuery,
     check_table_names,
 };
-use tidewater_types::{Destination, Failure, FailureKind, Speeds};
+use tidewater_types::{OutputDestination, Failure, FailureKind, IoLimits};
 
 use super::monitor::JobMonitor;
 use super::{ClusterLocation, warn_of_single_replica};
@@ -144,7 +144,7 @@ impl QueryRun {
         let size = size_for_one_query(self.args.size);
         if query.needs_no_cluster() {
             let link_bytes_per_s = size.network_rate.map(|rate| rate.0);
-            let speeds = Speeds { link_bytes_per_s, ..Speeds::default() };
+            let speeds = IoLimits { link_bytes_per_s, ..IoLimits::default() };
             let planning = query.plan_for(hypothetical_members(size), speeds, self.options());
             let planned = with_spinner(PLANNING, planning).await?;
             self.explain(&planned.explanation, planned.estimate, ExplainMode::Plan)?;
@@ -176,7 +176,7 @@ impl QueryRun {
         let PlanOverrideArgs { fan_in, levels, merge_on_reducers, task_memory, split_size, compress } =
             self.args.tuning;
         JobOptions {
-            destination: Destination { table: self.args.save.clone(), copies: self.args.replicas.replicas },
+            destination: OutputDestination { table: self.args.save.clone(), replicas: self.args.replicas.replicas },
             overrides: PlanOverrides {
                 fan_in,
                 levels,

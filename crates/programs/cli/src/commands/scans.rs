@@ -6,7 +6,7 @@ use std::path::Path;
 
 use tidewater_client::{JobIdentity, Readable};
 use tidewater_datagen::{ResultDigest, DatasetSpec, ROLLUP};
-use tidewater_types::{Destination, Failure};
+use tidewater_types::{OutputDestination, Failure};
 use tokio::task::JoinSet;
 
 use super::connect;
@@ -22,7 +22,7 @@ pub async fn execute(command: ScansCommand) -> Result<()> {
     match command {
         ScansCommand::Write { dir, night } => write(night.into(), &dir).await,
         ScansCommand::Save { name, night, replicas, target } => {
-            save(night.into(), Destination { table: Some(name), copies: replicas.replicas }, &target).await
+            save(night.into(), OutputDestination { table: Some(name), replicas: replicas.replicas }, &target).await
         }
         ScansCommand::Sql => Ok(print(ROLLUP.trim_end())?),
         ScansCommand::Expect { night } => Ok(print(DatasetSpec::from(night).reference())?),
@@ -53,7 +53,7 @@ pub async fn write(night: DatasetSpec, folder: &Path) -> Result<()> {
     writing.join_all().await.into_iter().try_for_each(|written| written.map_err(Error::from))
 }
 
-async fn save(night: DatasetSpec, destination: Destination, target: &ClusterArgs) -> Result<()> {
+async fn save(night: DatasetSpec, destination: OutputDestination, target: &ClusterArgs) -> Result<()> {
     let (client, interrupts, name) = (connect(target)?, Interrupts::listen()?, JobIdentity::new(None));
     let prepared = interrupts.guard(client.prepare_scans(night, destination)).await?;
     let mut monitor = JobMonitor::new(name.id, DeliveryArgs::default()).await?;

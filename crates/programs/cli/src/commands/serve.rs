@@ -69,7 +69,7 @@ async fn listen(args: &ServeArgs, address: SocketAddr) -> Result<GatewayListener
     let folder = args.listener.access.keys.credentials.as_deref();
     let tls = folder
         .filter(|folder| folder.join(GATEWAY_FILE).exists())
-        .map(credentials::of_gateway)
+        .map(credentials::gateway_config)
         .transpose()?;
     if tls.is_none() {
         args.listener.check_plaintext(address, GATEWAY_FILE)?;

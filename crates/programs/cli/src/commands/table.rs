@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tidewater_client::{OutputLocation, Readable, TableSummary};
-use tidewater_types::{ByteCount, Manifest};
+use tidewater_types::{ByteCount, TableManifest};
 
 use super::{connect, export, print_rows, warn_of_single_replica, warn_of_quorum_risk};
 use crate::args::{TableCommand, ClusterArgs};
@@ -54,7 +54,7 @@ pub async fn execute(command: TableCommand) -> Result<()> {
     }
 }
 
-fn report(done: &str, name: &str, manifest: &Manifest, target: &ClusterArgs) -> Result<()> {
+fn report(done: &str, name: &str, manifest: &TableManifest, target: &ClusterArgs) -> Result<()> {
     let (rows, bytes, files) = (manifest.rows(), manifest.size(), manifest.files.len() as u64);
     note(format!("{done}: {}, {bytes}.", count(rows, "row")));
     if target.json {

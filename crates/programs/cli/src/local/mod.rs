@@ -33,7 +33,7 @@ use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::ClusterId;
 use tidewater_sys::available_memory;
 use tidewater_types::{ByteCount, Failure, FailureKind, Member, WorkerId};
-use tidewater_worker::{DEFAULT_RUNTIME_DIR, Layout, departure_mark, mark_departure, remove_restart_markers};
+use tidewater_worker::{DEFAULT_RUNTIME_DIR, DataFolderLayout, departure_marker, mark_departure, remove_restart_markers};
 
 pub use process::{die_with, lock_exclusive};
 pub use start::StartedCluster;
@@ -87,7 +87,7 @@ impl LocalWorker {
     }
 
     fn is_removed(&self) -> bool {
-        departure_mark(&self.data).exists()
+        departure_marker(&self.data).exists()
     }
 }
 
@@ -138,7 +138,7 @@ impl LocalCluster {
         config.cores = size.cores.or(config.cores);
         config.grow_to(wanted.max(config.addresses.len()))?;
         for worker in empty.iter().take(wanted - present) {
-            fs::remove_file(departure_mark(&worker.data)).map_err(invalid_path(&worker.data))?;
+            fs::remove_file(departure_marker(&worker.data)).map_err(invalid_path(&worker.data))?;
         }
         cluster.save().map_err(invalid_path(folder))?;
         Ok(cluster)
@@ -171,7 +171,7 @@ impl LocalCluster {
     pub fn id(&self) -> Option<ClusterId> {
         let mut folders = BTreeMap::<u64, usize>::new();
         for worker in self.workers() {
-            for cluster in Layout::new(&worker.data).marked_clusters().unwrap_or_default() {
+            for cluster in DataFolderLayout::new(&worker.data).marked_clusters().unwrap_or_default() {
                 *folders.entry(cluster.0).or_default() += 1;
             }
         }
@@ -293,7 +293,7 @@ pub fn hypothetical_members(size: ClusterSize) -> Vec<Member> {
     let member = |number: usize| Member {
         id: WorkerId(number as u64),
         address: if are_apart { format!("host-{number}:0") } else { String::new() },
-        label: failure_domain(number),
+        failure_domain: failure_domain(number),
         memory: size.memory.unwrap_or(DEFAULT_MEMORY),
         cores: size.cores.unwrap_or(cores_per_worker(workers)),
     };

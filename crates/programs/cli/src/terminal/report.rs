@@ -2,7 +2,7 @@
 
 use indicatif::HumanCount;
 use tidewater_types::{
-    ByteCount, JobReport, JobState, PrunedReport, Receipt, SlowWorkerReport, WorkerReport,
+    ByteCount, JobReport, JobState, PrunedReport, CoverageReport, SlowWorkerReport, WorkerReport,
 };
 
 use super::text_table::TextTable;
@@ -151,7 +151,7 @@ fn details(report: &JobReport) -> Vec<(&'static str, String)> {
     details.extend(describe_skew(workers, "peaked at", |worker| worker.peak_rss_bytes).map(|detail| ("memory", detail)));
     let lost =
         if redone.lost_workers.is_empty() { "no worker".into() } else { redone.lost_workers.join(", ") };
-    let (tasks, backups) = (count(redone.tasks, "task"), count(redone.backup_attempts, "backup attempt"));
+    let (tasks, backups) = (count(redone.tasks, "task"), count(redone.speculative_attempts, "backup attempt"));
     details.push(("redone", format!("{tasks} and {} of input; {backups}; lost {lost}", redone.input_bytes)));
     details.extend(report.slow_workers.iter().map(|worker| ("slow", slow_worker(worker))));
     details.extend(report.excluded_workers.iter().map(|worker| {
@@ -182,7 +182,7 @@ fn describe_skew(
     })
 }
 
-fn coverage(receipt: &Receipt) -> String {
+fn coverage(receipt: &CoverageReport) -> String {
     let exchanges = receipt.exchanges.iter().map(|exchange| {
         let (ranges, pieces) =
             (count(exchange.ranges.into(), "range"), count(exchange.pieces.into(), "piece"));

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use tidewater_control::protocol::{Reply, Request};
-use tidewater_rpc::{Connection, Credentials, Dialer, Identity, Service, Trouble};
-use tidewater_types::{ByteCount, FileId, JobId, Manifest, StoredFile, WorkerId};
+use tidewater_rpc::{Connection, Credentials, Dialer, PeerIdentity, Service, NetErrorKind};
+use tidewater_types::{ByteCount, FileId, JobId, TableManifest, StoredFile, WorkerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -62,13 +62,13 @@ impl Flood {
         }
         for start in [&u32::MAX.to_le_bytes()[..], b"\x03\0\0\0\xff\xff\xff"] {
             let mut connection = connect().await;
-            connection.set_patience(HANG_TIMEOUT);
+            connection.set_timeout(HANG_TIMEOUT);
             connection.send_some(start, HANG_TIMEOUT).await.unwrap();
-            match connection.receive_message(1 << 20).await.map_err(|error| error.trouble) {
+            match connection.receive_message(1 << 20).await.map_err(|error| error.kind) {
                 Ok(Reply::Refused(why)) if service == Service::Client && start.len() > 4 => {
                     assert!(why.message.contains("malformed"))
                 }
-                refusal => assert!(matches!(refusal, Err(Trouble::Closed | Trouble::Io(_))), "{refusal:?}"),
+                refusal => assert!(matches!(refusal, Err(NetErrorKind::Closed | NetErrorKind::Io(_))), "{refusal:?}"),
             }
         }
         for size in [3_000u32, 400_000, 1_000_000, 4_000_000].into_iter().cycle().take(40) {
@@ -89,7 +89,7 @@ async fn send_oversized_requests(address: &str, client: &Dialer) {
     let mut asking = JoinSet::new();
     for files in [20_000, 130_000, 130_000, 130_000, 790_000] {
         let file = StoredFile { id: FileId(1), size: ByteCount(1), rows: 1, holders: vec![WorkerId(1)] };
-        let manifest = Manifest { schema: Default::default(), files: vec![file; files] };
+        let manifest = TableManifest { schema: Default::default(), files: vec![file; files] };
         let request = Request::Publish { id: JobId(1), name: "t".into(), manifest };
         let (address, client) = (address.to_owned(), client.clone());
         let ask = async move || {
@@ -118,9 +118,9 @@ fn a_flooded_leader_finishes_its_jobs_within_its_cap() {
     };
 
     let (runtime, leader) = (tokio::runtime::Runtime::new().unwrap(), cluster.leader().address);
-    let dialer = |credentials| Dialer::secured(Identity::UNKNOWN, None, Some(credentials));
-    let worker = dialer(Credentials::of_worker(Path::new(&keys.folder())).unwrap());
-    let client = dialer(Credentials::of_client(Path::new(&keys.folder())).unwrap());
+    let dialer = |credentials| Dialer::with_credentials(PeerIdentity::UNKNOWN, None, Some(credentials));
+    let worker = dialer(Credentials::for_worker(Path::new(&keys.folder())).unwrap());
+    let client = dialer(Credentials::for_client(Path::new(&keys.folder())).unwrap());
     let flooding = runtime.spawn(async move {
         let mut flood = Flood::default();
         send_oversized_requests(&leader, &client).await;

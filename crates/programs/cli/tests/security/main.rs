@@ -17,8 +17,8 @@ use tempfile::TempDir;
 use tidewater_control::protocol::{Reply, Request};
 use tidewater_datasource::{PathOpener, resolve_table};
 use tidewater_plan::PlanOverrides;
-use tidewater_rpc::{Connection, Dialer, Identity, NetError, Service};
-use tidewater_types::{Destination, Failure, JobId, JobPlan};
+use tidewater_rpc::{Connection, Dialer, PeerIdentity, NetError, Service};
+use tidewater_types::{OutputDestination, Failure, JobId, JobPlan};
 
 use crate::common::{Cluster, HANG_TIMEOUT, scratch, tidewater};
 
@@ -83,9 +83,9 @@ struct RawClient {
 impl RawClient {
     fn new(cluster: &Cluster) -> Self {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let (dialer, leader) = (Dialer::new(Identity::UNKNOWN, None), cluster.leader().address);
+        let (dialer, leader) = (Dialer::new(PeerIdentity::UNKNOWN, None), cluster.leader().address);
         let mut connection = runtime.block_on(dialer.connect_to(&leader, Service::Client)).unwrap();
-        connection.set_patience(HANG_TIMEOUT);
+        connection.set_timeout(HANG_TIMEOUT);
         Self { runtime, connection }
     }
 
@@ -105,7 +105,7 @@ impl RawClient {
         let workers: Vec<_> = self.cluster().workers.into_iter().map(|worker| worker.member).collect();
         let source = resolve_table(path).unwrap();
         let query = tidewater_sql::plan(sql, &source.schema).unwrap().query;
-        let (destination, open) = (Destination { table: None, copies: 2 }, &PathOpener);
+        let (destination, open) = (OutputDestination { table: None, replicas: 2 }, &PathOpener);
         let request = tidewater_plan::PlanRequest {
             sql,
             query,

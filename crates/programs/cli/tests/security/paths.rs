@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use tidewater_types::{InputFile, Location};
+use tidewater_types::{InputFile, FileLocation};
 
 use crate::common::Cluster;
 use crate::{RawClient, TOTALS, TOTALS_CSV, trips};
@@ -36,7 +36,7 @@ fn no_link_or_dots_lead_out_of_the_allowed_paths() {
     let mut raw_client = RawClient::new(&cluster);
     let valid = raw_client.plan(TOTALS, &path("data/trips.csv"), Default::default());
     let mut read = |path: String| {
-        let (mut plan, location) = (valid.clone(), Location::Path { path, modified_ns: 0 });
+        let (mut plan, location) = (valid.clone(), FileLocation::Path { path, modified_ns: 0 });
         plan.input.files = [InputFile { location, ..valid.input.files.get(0) }].into_iter().collect();
         raw_client.run(plan, 1000).unwrap().unwrap().message
     };

@@ -101,14 +101,14 @@ fn corrupt(valid: &JobPlan, random: &mut StdRng) -> Option<JobPlan> {
     let mut plan = valid.clone();
     match random.random_range(0..5) {
         0 => {
-            (plan.sql, plan.program, plan.result_schema) = Default::default();
+            (plan.sql, plan.physical_plan, plan.result_schema) = Default::default();
             plan = postcard::from_bytes(&mutate(&postcard::to_stdvec(&plan).unwrap(), random)).ok()?;
-            (plan.program, plan.disk) = (valid.program.clone(), valid.disk);
+            (plan.physical_plan, plan.peak_disk) = (valid.physical_plan.clone(), valid.peak_disk);
         }
-        1 | 2 => plan.program = rename(&valid.program, random).into(),
-        _ => plan.program = mutate(&valid.program, random).into(),
+        1 | 2 => plan.physical_plan = rename(&valid.physical_plan, random).into(),
+        _ => plan.physical_plan = mutate(&valid.physical_plan, random).into(),
     }
-    let is_query = matches!(postcard::from_bytes(&plan.program), Ok(tidewater_plan::JobKind::Query(_)));
+    let is_query = matches!(postcard::from_bytes(&plan.physical_plan), Ok(tidewater_plan::JobKind::Query(_)));
     is_query.then_some(plan)
 }
 
@@ -131,7 +131,7 @@ fn a_corrupt_plan_fails_only_its_job() {
     let (mut random, mut deaths) = (StdRng::seed_from_u64(count as u64), BTreeMap::new());
     let mut pid = cluster.leader().pid.unwrap();
     for plan in valid.iter().cycle().filter_map(|plan| corrupt(plan, &mut random)).take(count) {
-        let program = plan.program.clone();
+        let program = plan.physical_plan.clone();
         if raw_client.run(plan, 5).is_err() || peak_mib(pid) > 64.0 {
             let log = fs::read_to_string(cluster.path("cluster/logs/1.log")).unwrap();
             let words = log.split_once("panicked at").map_or("no panic", |(_, words)| words);
@@ -153,18 +153,18 @@ fn a_plan_that_is_too_deep_or_too_large_fails_its_job() {
     let valid = raw_client.plan("SELECT count(*) FROM t WHERE fare IS NULL", &path, PlanOverrides::default());
     // IS NULL, of one operand.
     let step = [2, 2, 1];
-    let at = valid.program.windows(5).position(|bytes| bytes == [2, 2, 1, 0, 0]).unwrap();
+    let at = valid.physical_plan.windows(5).position(|bytes| bytes == [2, 2, 1, 0, 0]).unwrap();
     let mut outcomes = Vec::new();
     for depth in (6..19).map(|power| 1 << power) {
-        let program = [&valid.program[..at], &step.repeat(depth), &valid.program[at..]].concat();
-        outcomes.push(raw_client.run(JobPlan { program: program.into(), ..valid.clone() }, 1000).unwrap());
+        let program = [&valid.physical_plan[..at], &step.repeat(depth), &valid.physical_plan[at..]].concat();
+        outcomes.push(raw_client.run(JobPlan { physical_plan: program.into(), ..valid.clone() }, 1000).unwrap());
     }
     assert_eq!(outcomes[..4], [None, None, None, None]);
     assert!(outcomes.last().unwrap().as_ref().unwrap().message.contains("malformed"));
 
     let mut plan = raw_client.plan(TOTALS, &path, PlanOverrides::default());
     let vast = tidewater_types::InputFile { size: ByteCount(1 << 40), ..plan.input.files.get(0) };
-    (plan.input.format, plan.input.split_size) = (tidewater_types::Format::Parquet, ByteCount(1));
+    (plan.input.format, plan.input.split_size) = (tidewater_types::InputFormat::Parquet, ByteCount(1));
     plan.input.files = [vast].into_iter().collect();
     assert!(raw_client.run(plan, 1000).unwrap().unwrap().message.contains("use a larger --split-size"));
     assert!(peak_mib(cluster.leader().pid.unwrap()) <= 64.0);

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_control::protocol::Fingerprint;
 use tidewater_datasource::{FileOpener, ResultWriter};
 use tidewater_s3::S3Url;
-use tidewater_sys::{DirectFile, Pages};
+use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::{ByteCount, InputFile, StoredFile};
 
 use self::folder::LocalFolder;
@@ -129,7 +129,7 @@ impl TableSnapshot {
 
 fn read(open: &dyn FileOpener, file: &InputFile, offset: u64, count: usize) -> Result<Vec<u8>> {
     let bytes = offset..offset + count as u64;
-    let mut buffer = Pages::new(DirectFile::room_for(&bytes));
+    let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&bytes));
     let place = open.open(file)?.read(bytes, &mut buffer)?;
     Ok(buffer[place].to_vec())
 }

@@ -17,7 +17,7 @@ use tidewater_datasource::{AllowedPaths, FileOpener, PathOpener, ReadAt, InputTa
 use tidewater_plan::PlannedJob;
 use tidewater_sql::{PLANNING_STACK_BYTES, StatementPlan, PruningPredicate};
 use tidewater_sys::{DirectFile, child, process};
-use tidewater_types::{ByteCount, Failure, Folders, Format, InputFile, TaskError};
+use tidewater_types::{ByteCount, Failure, PartitionColumns, InputFormat, InputFile, TaskError};
 
 use super::protocol::{BoundStatement, JobRequest, StatementKind, PlannerStep, ToChild, ToParent, encode_batch};
 use crate::InputState;
@@ -119,7 +119,7 @@ impl Session {
 
     fn open_table(&mut self, files: Vec<InputFile>, schema: &[u8]) -> Result<(), Failure> {
         let schema = decode_schema(schema)?;
-        let source = InputTable { format: Format::Parquet, files, schema, folders: Folders::default() };
+        let source = InputTable { format: InputFormat::Parquet, files, schema, folders: PartitionColumns::default() };
         self.input = Some((source, Arc::new(TableFiles(self.parent.clone()))));
         Ok(())
     }
@@ -201,7 +201,7 @@ impl Session {
             0 => InputState::Absent,
             _ => InputState::Files { listed, read: digest_files(&source.files) },
         };
-        let csv_size = if source.format == Format::Csv { size_of_files(&source.files) } else { ByteCount(0) };
+        let csv_size = if source.format == InputFormat::Csv { size_of_files(&source.files) } else { ByteCount(0) };
         let binding = BoundStatement { explain: statement.explain, state, csv_size };
         self.input = Some((source, open));
         self.reading = Some(StatementPlan::Job(statement));
@@ -275,7 +275,7 @@ struct TableFile {
 
 impl ReadAt for TableFile {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
-        let filled = DirectFile::place_of(&bytes);
+        let filled = DirectFile::position_in_buffer(&bytes);
         buffer[filled.clone()].copy_from_slice(&self.parent.read(self.file.clone(), bytes)?);
         Ok(filled)
     }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_datasource::FileOpener;
-use tidewater_sys::child::{self, LastOutput, StandardError};
-use tidewater_sys::{DirectFile, Pages};
+use tidewater_sys::child::{self, LastOutput, CapturedStderr};
+use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::{ByteCount, Failure, FailureKind, InputFile};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -23,7 +23,7 @@ use super::protocol::{PlannerStep, ToChild, ToParent};
 pub struct PlannerProcess {
     child: Child,
     socket: UnixStream,
-    stderr: StandardError,
+    stderr: CapturedStderr,
     memory: ByteCount,
     /// Each gives the message that answers a read. The child reads ahead, so they can outlast a step. Each of its
     /// threads waits for its read, which bounds their number.
@@ -101,7 +101,7 @@ async fn receive(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<ToParent> 
 
 /// Blocks, and gives the message to send.
 fn answer_read(open: &dyn FileOpener, id: u64, file: &InputFile, bytes: Range<u64>) -> io::Result<Vec<u8>> {
-    let mut buffer = Pages::new(DirectFile::room_for(&bytes));
+    let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&bytes));
     let filled = open.open(file).and_then(|file| file.read(bytes, &mut buffer));
     child::encode(&ToChild::Bytes {
         id,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_datasource::AllowedPaths;
 use tidewater_plan::PlanOverrides;
 use tidewater_sql::ExplainMode;
-use tidewater_types::{ByteCount, Destination, Failure, InputFile, Member, Speeds, TaskError};
+use tidewater_types::{ByteCount, OutputDestination, Failure, InputFile, Member, IoLimits, TaskError};
 
 use crate::InputState;
 
@@ -71,9 +71,9 @@ pub struct BoundStatement {
 pub struct JobRequest {
     pub sql: String,
     pub workers: Vec<Member>,
-    pub speeds: Speeds,
+    pub speeds: IoLimits,
     pub is_encrypted: bool,
-    pub destination: Destination,
+    pub destination: OutputDestination,
     pub overrides: PlanOverrides,
 }
 

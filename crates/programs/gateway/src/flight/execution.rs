@@ -11,7 +11,7 @@ use tidewater_client::{
     Client, Error, ExplainMode, JobIdentity, JobOptions, Planner, PreparedJob, CheckedQuery, Readable, Result, TableSnapshot,
     StatementKind, TableHandle,
 };
-use tidewater_types::{Destination, Failure, FailureKind, JobId, JobReport, JobState};
+use tidewater_types::{OutputDestination, Failure, FailureKind, JobId, JobReport, JobState};
 use tokio::runtime::Handle;
 
 use crate::Gateway;
@@ -99,7 +99,7 @@ impl CheckedStatement {
 }
 
 async fn prepare(gateway: &Gateway, sql: String, planner: Planner) -> Result<PreparedJob> {
-    let destination = Destination { table: None, copies: RESULT_COPIES };
+    let destination = OutputDestination { table: None, replicas: RESULT_COPIES };
     let query = CheckedQuery::check_within(sql, gateway.tables.clone(), gateway.allowed.clone(), planner).await?;
     gateway.client.prepare(query, JobOptions { destination, overrides: Default::default() }).await
 }

@@ -90,9 +90,9 @@ fn worker(worker: &WorkerStatus, view: &ClusterView) -> Value {
     json!({
         "id": member.id.to_string(),
         "address": member.address,
-        "label": member.label,
+        "label": member.failure_domain,
         "health": WorkerHealth::of(worker),
-        "slow": worker.slowness.map(|it| json!({"resource": it.measure.resource(), "relative_rate": it.relative_rate()})),
+        "slow": worker.slowness.map(|it| json!({"resource": it.metric.resource(), "relative_rate": it.relative_rate()})),
         "excluded": worker.exclusion.as_ref().map(|it| json!({"job": it.job.to_string(), "reason": it.reason, "ended_s_ago": it.ago.as_secs()})),
         "down_for_s": worker.down_for.map(|time| time.as_secs()),
         "answers": view.reachable.as_ref().map(|reachable| reachable.contains(&member.id)),

@@ -143,7 +143,7 @@ fn register_view(registry: &mut Registry, view: &ClusterView) {
     let slow = view.workers().iter().filter_map(|it| {
         let slowness = it.slowness?;
         let mut labels = worker_labels(it);
-        labels.push(("resource", slowness.measure.resource().to_string()));
+        labels.push(("resource", slowness.metric.resource().to_string()));
         Some((labels, slowness.relative_rate()))
     });
     gauge(registry, "worker_slow_ratio", "A slow resource's rate over that of the other workers", slow);

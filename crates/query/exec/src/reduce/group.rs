@@ -42,7 +42,7 @@ fn finish_groups(
                 unreachable!("only partials come this far")
             };
             stats.grouped_rows += job.grouping.rows_in(set, &groups);
-            job.grouping.offer_hot_keys(set, &groups, &mut stats.hottest);
+            job.grouping.offer_hot_keys(set, &groups, &mut stats.hot_keys);
             let (keys, aggregates) = job.grouping.finish(set, &groups)?;
             evaluator.slices(set, groups.rows, keys, aggregates).try_for_each(|finished| {
                 reduce.attempt.report_progress();

@@ -8,7 +8,7 @@ mod result;
 
 use std::ops::Range;
 
-use tidewater_plan::{ExchangeKind, Shares};
+use tidewater_plan::{ExchangeKind, OperatorBudgets};
 use tidewater_types::{Fragment, TaskError, TaskStats};
 
 use crate::context::TaskContext;
@@ -39,7 +39,7 @@ pub fn run(attempt: &TaskContext, exchange: usize) -> Result<TaskStats, TaskErro
 struct ReduceContext<'a> {
     attempt: &'a TaskContext<'a>,
     exchange: usize,
-    budget: Shares,
+    budget: OperatorBudgets,
     input: &'a InputStats,
 }
 

@@ -35,7 +35,7 @@ fn checked(allocate: impl Fn() -> *mut u8, layout: Layout) -> *mut u8 {
 
 #[cold]
 fn retry(allocate: &dyn Fn() -> *mut u8, layout: Layout) -> *mut u8 {
-    tidewater_sys::release_spare_pages();
+    tidewater_sys::release_retained_pages();
     let pointer = allocate();
     if pointer.is_null() && ABORTS_ON_FAILURE.load(Relaxed) {
         handle_alloc_error(layout);

@@ -14,8 +14,8 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use tidewater_exec::PreparedJob;
-use tidewater_sys::{SharedMemory, child, keep_spare_pages, process, spare_page_bytes};
-use tidewater_types::{ByteCount, JobPlan, MemoryPlan, TaskError};
+use tidewater_sys::{SharedMemory, child, retain_free_pages, process, retained_page_bytes};
+use tidewater_types::{ByteCount, JobPlan, WorkerBudget, TaskError};
 
 pub use self::allocator::ExecutorAllocator;
 use self::channel::Channel;
@@ -37,7 +37,7 @@ fn serve() -> io::Result<()> {
     let mut socket = child::attach(c"tidewater-task")?;
     ExecutorAllocator::abort_on_failure();
     let shared = SharedMemory::map(File::from(io::stdout().as_fd().try_clone_to_owned()?))?;
-    tidewater_sys::DiskUse::publish_in(shared.clone());
+    tidewater_sys::DiskStats::publish_in(shared.clone());
     let ExecutorSetup { memory, allowed, temp_dir } = child::receive(&mut socket, usize::MAX)?;
     process::configure_allocator(1, memory.retained_heap().as_usize());
 
@@ -50,7 +50,7 @@ fn serve() -> io::Result<()> {
         let LaunchTask { task, is_new_plan, budget, limit } = child::receive(&mut *socket, usize::MAX)?;
         if last_stage.replace((task.job, task.stage, limit)) != Some((task.job, task.stage, limit)) {
             // Spare pages count against the limit like any others, so they need no memory of their own.
-            keep_spare_pages(limit.as_usize());
+            retain_free_pages(limit.as_usize());
             process::release_program_text();
         }
         if is_new_plan {
@@ -76,7 +76,7 @@ fn serve() -> io::Result<()> {
             process::release_free_memory();
         }
         socket = channel.lock();
-        child::send(&mut *socket, &ExecutorCall::Finished { outcome, spare_bytes: spare_page_bytes() as u64 })?;
+        child::send(&mut *socket, &ExecutorCall::Finished { outcome, spare_bytes: retained_page_bytes() as u64 })?;
     }
 }
 
@@ -87,7 +87,7 @@ struct CachedJob {
 }
 
 impl CachedJob {
-    fn prepare(&mut self, memory: &MemoryPlan, budget: ByteCount) -> Result<&PreparedJob, TaskError> {
+    fn prepare(&mut self, memory: &WorkerBudget, budget: ByteCount) -> Result<&PreparedJob, TaskError> {
         let prepared = match self.prepared.take().filter(|(prepared_for, _)| *prepared_for == budget) {
             Some((_, prepared)) => prepared,
             None => PreparedJob::new(self.plan.clone(), *memory, budget)?,

@@ -15,8 +15,8 @@ use tidewater_datasource::{FileOpener, PathOpener, ReadAt};
 use tidewater_exec::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 use tidewater_run::{Buckets, SpillSink, SpillSummary};
 use tidewater_storage::{LocalReplica, ReplicaReader};
-use tidewater_sys::{DirectFile, Pages, SharedSlice, align_down};
-use tidewater_types::{InputFile, Location, TaskError};
+use tidewater_sys::{DirectFile, PageBuffer, SharedSlice, align_down};
+use tidewater_types::{InputFile, FileLocation, TaskError};
 
 use super::channel::Channel;
 use crate::protocol::{ExecutorCall, Delivery};
@@ -49,7 +49,7 @@ impl WorkerServices for RemoteServices {
     }
 
     fn fetch(&self, spans: &[Range<u32>], memory: usize) -> Result<Box<dyn ShuffleInput + '_>, TaskError> {
-        let reservation = Pages::sparse(memory);
+        let reservation = PageBuffer::sparse(memory);
         self.channel.call::<()>(&ExecutorCall::StartFetch { spans: spans.to_vec(), memory })?;
         Ok(Box::new(Fetch { channel: &self.channel, delivered: None, _reservation: reservation }))
     }
@@ -62,7 +62,7 @@ impl WorkerServices for RemoteServices {
     }
 
     fn create_result_file(&self, memory: usize) -> Result<Box<dyn ResultFile>, TaskError> {
-        let reservation = Pages::sparse(memory);
+        let reservation = PageBuffer::sparse(memory);
         self.channel.call::<()>(&ExecutorCall::CreateResultFile { memory })?;
         let writer = BufWriter::with_capacity(RESULT_BUFFER_BYTES, ResultBytes(self.channel.clone()));
         Ok(Box::new(RemoteResultFile { writer, _reservation: reservation }))
@@ -80,7 +80,7 @@ impl WorkerServices for RemoteServices {
 struct Fetch<'a> {
     channel: &'a Channel,
     delivered: Option<SharedSlice>,
-    _reservation: Pages,
+    _reservation: PageBuffer,
 }
 
 impl ShuffleInput for Fetch<'_> {
@@ -140,7 +140,7 @@ impl Write for ResultBytes {
 
 struct RemoteResultFile {
     writer: BufWriter<ResultBytes>,
-    _reservation: Pages,
+    _reservation: PageBuffer,
 }
 
 impl Write for RemoteResultFile {
@@ -165,7 +165,7 @@ pub struct TableFiles(pub Arc<Channel>);
 
 impl FileOpener for TableFiles {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
-        let Location::Stored { id, .. } = &file.location else { return PathOpener.open(file) };
+        let FileLocation::Stored { id, .. } = &file.location else { return PathOpener.open(file) };
         let replica: Option<LocalReplica> = self.0.call(&ExecutorCall::FindReplica(*id))?;
         let local = replica.and_then(|replica| replica.open().ok());
         Ok(Arc::new(TableFile { channel: self.0.clone(), file: file.clone(), local }))
@@ -185,7 +185,7 @@ impl ReadAt for TableFile {
         if let Some(Ok(filled)) = self.local.as_ref().map(|local| local.read(bytes.clone(), buffer)) {
             return Ok(filled);
         }
-        let filled = DirectFile::place_of(&bytes);
+        let filled = DirectFile::position_in_buffer(&bytes);
         let mut unfilled = &mut buffer[filled.clone()];
         let mut start = bytes.start;
         while start < bytes.end {

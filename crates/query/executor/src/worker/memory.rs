@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use tidewater_sys::process::Resident;
+use tidewater_sys::process::ResidentMemory;
 use tidewater_types::ByteCount;
 
 #[derive(Clone, Copy, Debug)]
@@ -21,12 +21,12 @@ pub struct MemoryMonitor(Mutex<State>);
 #[derive(Default)]
 struct State {
     /// Each executor's latest measurement, by process id.
-    executors: BTreeMap<u32, Resident>,
+    executors: BTreeMap<u32, ResidentMemory>,
     peak: u64,
 }
 
 impl State {
-    fn total_with(&self, worker: Resident) -> u64 {
+    fn total_with(&self, worker: ResidentMemory) -> u64 {
         let executors = || self.executors.values();
         let private: u64 = executors().map(|executor| executor.anonymous).sum();
         let shared: u64 = executors().map(|executor| executor.shared).sum();
@@ -37,7 +37,7 @@ impl State {
 
 impl MemoryMonitor {
     pub fn add(&self, pid: u32) {
-        self.0.lock().executors.insert(pid, Resident::default());
+        self.0.lock().executors.insert(pid, ResidentMemory::default());
     }
 
     pub fn remove(&self, pid: u32) {
@@ -47,8 +47,8 @@ impl MemoryMonitor {
     /// Samples miss short peaks, so the kernel's high-water mark for an executor is used too. Call this when
     /// its attempt ends: if the mark rose during the attempt, the rest of the worker was then about as it is now.
     pub fn record_peak_of(&self, pid: u32) {
-        let worker = Resident::of(std::process::id());
-        let executor = Resident::of(pid);
+        let worker = ResidentMemory::of(std::process::id());
+        let executor = ResidentMemory::of(pid);
         let mut state = self.0.lock();
         let earlier = state.executors.insert(pid, executor).unwrap_or_default();
         if executor.peak > earlier.peak {
@@ -58,13 +58,13 @@ impl MemoryMonitor {
     }
 
     pub fn measure(&self) -> MemoryUsage {
-        let worker = Resident::of(std::process::id());
+        let worker = ResidentMemory::of(std::process::id());
         let pids: Vec<u32> = self.0.lock().executors.keys().copied().collect();
-        let measured: Vec<_> = pids.into_iter().map(|pid| (pid, Resident::of(pid))).collect();
+        let measured: Vec<_> = pids.into_iter().map(|pid| (pid, ResidentMemory::of(pid))).collect();
         let mut state = self.0.lock();
         for (pid, resident) in measured {
             // Keep the old high-water mark, for `record_peak_of` to compare with.
-            state.executors.entry(pid).and_modify(|known| *known = Resident { peak: known.peak, ..resident });
+            state.executors.entry(pid).and_modify(|known| *known = ResidentMemory { peak: known.peak, ..resident });
         }
         let now = state.total_with(worker);
         state.peak = state.peak.max(now).max(worker.peak);

@@ -16,9 +16,9 @@ use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::{Connection, Dialer};
 use tidewater_run::RunMemory;
 use tidewater_shuffle::{AttemptHandle, StoredRun, RunStore, ShuffleService};
-use tidewater_storage::Store;
-use tidewater_sys::{Cancel, Withheld};
-use tidewater_types::{AttemptId, ByteCount, Failure, JobId, JobPlan, MemoryPlan, Sealed, Task, TaskError};
+use tidewater_storage::ReplicaStore;
+use tidewater_sys::{CancellationToken, PagePoolReservation};
+use tidewater_types::{AttemptId, ByteCount, Failure, JobId, JobPlan, WorkerBudget, TaskOutput, TaskDescription, TaskError};
 use tokio::runtime::Handle;
 
 pub use self::usage::ResourceUsage;
@@ -45,8 +45,8 @@ const LOAN_STEPS: usize = 32;
 pub struct ExecutorPoolConfig {
     /// The folder for runs. Its contents are removed at start, because runs do not outlive their worker's process.
     pub folder: PathBuf,
-    pub memory: MemoryPlan,
-    pub store: Arc<Store>,
+    pub memory: WorkerBudget,
+    pub store: Arc<ReplicaStore>,
     /// The paths that plans may read, besides cluster tables.
     pub allowed: AllowedPaths,
     pub dialer: Dialer,
@@ -57,10 +57,10 @@ pub struct ExecutorPoolConfig {
 /// The state that all of a worker's slots share.
 pub struct ExecutorPool {
     folder: PathBuf,
-    memory: MemoryPlan,
+    memory: WorkerBudget,
     slot_memory: SlotMemory,
     run_memory: RunMemory,
-    store: Arc<Store>,
+    store: Arc<ReplicaStore>,
     allowed: AllowedPaths,
     shuffle: ShuffleService,
     runtime: Handle,
@@ -165,10 +165,10 @@ impl TaskSlot {
         &mut self,
         plan: &Arc<JobPlan>,
         plans: ByteCount,
-        task: &Task,
+        task: &TaskDescription,
         handle: &AttemptHandle,
-    ) -> Result<Sealed, TaskError> {
-        let output = self.compute(plan, self.worker.memory.beside_plans(plans), task, handle);
+    ) -> Result<TaskOutput, TaskError> {
+        let output = self.compute(plan, self.worker.memory.reserve_for_plans(plans), task, handle);
         self.idle_since = Instant::now();
         self.seal(plan, task, output?, &handle.cancel)
     }
@@ -177,11 +177,11 @@ impl TaskSlot {
     fn compute(
         &mut self,
         plan: &Arc<JobPlan>,
-        memory: MemoryPlan,
-        task: &Task,
+        memory: WorkerBudget,
+        task: &TaskDescription,
         handle: &AttemptHandle,
     ) -> Result<AttemptOutput, TaskError> {
-        let Task { job, attempt, .. } = task;
+        let TaskDescription { job, attempt, .. } = task;
         self.acquire_own_share(&handle.cancel)?;
         let mut limit = memory.task;
         let mut outcome = self.launch(plan, task, memory.task, limit, handle);
@@ -190,7 +190,7 @@ impl TaskSlot {
             tracing::warn!(%job, %attempt, %limit, "a task ran out of memory, and is retried with smaller buffers");
             outcome = self.launch(plan, task, memory.reduced_task(), limit, handle);
         }
-        if matches!(outcome, Err(ExecutorLoss::OutOfMemory)) && memory.has_much_more_than_a_task() {
+        if matches!(outcome, Err(ExecutorLoss::OutOfMemory)) && memory.has_memory_to_lend() {
             let _loans;
             (limit, _loans) = self.claim_whole_worker(memory, &handle.cancel)?;
             tracing::warn!(%job, %attempt, %limit, "a task ran out of memory again, and gets all that the worker has");
@@ -200,7 +200,7 @@ impl TaskSlot {
         outcome.map_err(|loss| to_task_error(loss, limit))?
     }
 
-    fn acquire_own_share(&mut self, cancel: &Cancel) -> Result<(), TaskError> {
+    fn acquire_own_share(&mut self, cancel: &CancellationToken) -> Result<(), TaskError> {
         if self.permit.is_none() || self.worker.slot_memory.is_claimed() {
             self.release_memory();
             self.permit = Some(self.worker.shuffle.block_on(self.worker.slot_memory.own_share(), cancel)?);
@@ -212,9 +212,9 @@ impl TaskSlot {
     /// Returns the total, and the loans from the runs.
     fn claim_whole_worker(
         &mut self,
-        memory: MemoryPlan,
-        cancel: &Cancel,
-    ) -> Result<(ByteCount, Vec<Withheld>), TaskError> {
+        memory: WorkerBudget,
+        cancel: &CancellationToken,
+    ) -> Result<(ByteCount, Vec<PagePoolReservation>), TaskError> {
         // Release first, because two slots that each kept their share would deadlock.
         self.release_memory();
         let ExecutorPool { slot_memory, run_memory, shuffle, .. } = &*self.worker;
@@ -234,7 +234,7 @@ impl TaskSlot {
     fn launch(
         &mut self,
         plan: &Arc<JobPlan>,
-        task: &Task,
+        task: &TaskDescription,
         budget: ByteCount,
         limit: ByteCount,
         handle: &AttemptHandle,
@@ -272,10 +272,10 @@ impl TaskSlot {
     fn seal(
         &self,
         plan: &JobPlan,
-        task: &Task,
+        task: &TaskDescription,
         output: AttemptOutput,
-        cancel: &Cancel,
-    ) -> Result<Sealed, TaskError> {
+        cancel: &CancellationToken,
+    ) -> Result<TaskOutput, TaskError> {
         let AttemptOutput { covers, run, files, mut stats } = output;
         // Evictions belong to no task, so each is reported by the job's next attempt to end.
         stats.spilled_bytes += ByteCount(self.worker.run_memory.take_evicted_bytes(task.job));
@@ -292,7 +292,7 @@ impl TaskSlot {
                 StoredRun { run, stage: task.stage, covers },
             );
         }
-        Ok(Sealed::new(task, covers, files, stats))
+        Ok(TaskOutput::new(task, covers, files, stats))
     }
 }
 

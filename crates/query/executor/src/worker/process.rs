@@ -9,9 +9,9 @@ use std::process::Child;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use tidewater_sys::child::{self, LastOutput, StandardError};
-use tidewater_sys::{Cancel, SharedMemory, process};
-use tidewater_types::{ByteCount, JobPlan, MemoryPlan, StageId, Task, TaskError, TaskStats};
+use tidewater_sys::child::{self, LastOutput, CapturedStderr};
+use tidewater_sys::{CancellationToken, SharedMemory, process};
+use tidewater_types::{ByteCount, JobPlan, WorkerBudget, StageId, TaskDescription, TaskError, TaskStats};
 
 use super::usage::{UsageMonitor, Registration};
 use super::memory::MemoryMonitor;
@@ -47,9 +47,9 @@ pub enum ExecutorLoss {
 pub struct Executor {
     child: Child,
     socket: UnixStream,
-    stderr: StandardError,
+    stderr: CapturedStderr,
     shared: SharedMemory,
-    memory: MemoryPlan,
+    memory: WorkerBudget,
     temp_dir: PathBuf,
     monitor: Arc<MemoryMonitor>,
     _registration: Registration,
@@ -116,10 +116,10 @@ impl Executor {
     pub fn run(
         &mut self,
         plan: &Arc<JobPlan>,
-        task: &Task,
+        task: &TaskDescription,
         budget: ByteCount,
         limit: ByteCount,
-        cancel: &Cancel,
+        cancel: &CancellationToken,
         mut answer: impl FnMut(ExecutorCall) -> Vec<u8>,
     ) -> Result<Result<TaskStats, TaskError>, ExecutorLoss> {
         let previous = self.latest.replace((Arc::downgrade(plan), task.stage));
@@ -128,7 +128,7 @@ impl Executor {
             // SAFETY: the last attempt's session has ended, and this one's has not started to fetch.
             unsafe { self.shared.release_from(SharedLayout::new(&self.memory).transfers.start) };
         }
-        let max_call_bytes = self.memory.largest_call();
+        let max_call_bytes = self.memory.max_call_bytes();
         let mut socket = WatchedSocket {
             socket: &self.socket,
             cancel,
@@ -189,7 +189,7 @@ impl Drop for Executor {
 /// A socket whose calls fail when the attempt is cancelled, or when the executor computes for too long.
 struct WatchedSocket<'a> {
     socket: &'a UnixStream,
-    cancel: &'a Cancel,
+    cancel: &'a CancellationToken,
     pid: u32,
     max_cpu: Duration,
     /// The executor's processor time at the first check after its last message.

@@ -11,9 +11,9 @@ use serde::Serialize;
 use tidewater_datasource::FileOpener;
 use tidewater_run::{Buckets, Run, RunBuilder, ChecksumSeed, SpillSink};
 use tidewater_shuffle::{AttemptHandle, ShuffleFetcher, MapOutputStats};
-use tidewater_storage::FileWriter;
+use tidewater_storage::ReplicatedWriter;
 use tidewater_sys::{DirectFile, SharedMemory, SharedSlice};
-use tidewater_types::{Coverage, Failure, InputFile, Location, StoredFile, Task, TaskError, TaskStats};
+use tidewater_types::{Coverage, Failure, InputFile, FileLocation, StoredFile, TaskDescription, TaskError, TaskStats};
 
 use super::ExecutorPool;
 use crate::protocol::{ExecutorCall, Delivery, SharedLayout};
@@ -29,7 +29,7 @@ pub struct AttemptOutput {
 
 pub struct AttemptSession<'a> {
     worker: &'a ExecutorPool,
-    task: &'a Task,
+    task: &'a TaskDescription,
     attempt: &'a AttemptHandle,
     shared: SharedMemory,
     layout: SharedLayout,
@@ -38,7 +38,7 @@ pub struct AttemptSession<'a> {
     /// The number and the size of the attempt's shuffle transfers.
     traffic: TaskStats,
     run: Option<RunBuilder>,
-    open_file: Option<FileWriter>,
+    open_file: Option<ReplicatedWriter>,
     saved_files: Vec<StoredFile>,
 }
 
@@ -59,7 +59,7 @@ fn encode<T: Serialize>(answer: Result<T, TaskError>) -> Vec<u8> {
 impl<'a> AttemptSession<'a> {
     pub fn new(
         worker: &'a ExecutorPool,
-        task: &'a Task,
+        task: &'a TaskDescription,
         attempt: &'a AttemptHandle,
         shared: SharedMemory,
     ) -> Self {
@@ -103,7 +103,7 @@ impl<'a> AttemptSession<'a> {
         let TaskStats { received_bytes, transfers, .. } = self.traffic;
         Ok(AttemptOutput {
             stats: TaskStats { received_bytes, transfers, ..outcome? },
-            covers: self.fetcher.as_ref().map_or(Ok(&self.task.covers), ShuffleFetcher::covers)?.clone(),
+            covers: self.fetcher.as_ref().map_or(Ok(&self.task.coverage), ShuffleFetcher::covers)?.clone(),
             run: self.run.map(RunBuilder::finish),
             files: self.saved_files,
         })
@@ -119,7 +119,7 @@ impl<'a> AttemptSession<'a> {
     }
 
     fn input_stats(&mut self, buckets: Range<u32>, ahead: u32) -> Result<(Vec<u64>, u64), TaskError> {
-        require(self.task.stage.0 > 0 && buckets.len() <= self.worker.memory.largest_call())?;
+        require(self.task.stage.0 > 0 && buckets.len() <= self.worker.memory.max_call_bytes())?;
         let input = self.worker.shuffle.map_output_stats(self.task, buckets, ahead, self.attempt)?;
         let input = self.input.insert(input);
         Ok((input.packed_sizes.clone(), input.estimated_rows))
@@ -164,7 +164,7 @@ impl<'a> AttemptSession<'a> {
 
     fn create_run(&mut self, buckets: Buckets) -> Result<PathBuf, TaskError> {
         require(self.run.is_none())?;
-        let Task { job, attempt, stage, .. } = *self.task;
+        let TaskDescription { job, attempt, stage, .. } = *self.task;
         let path = self.worker.folder.join(format!("{job}-{attempt}.run"));
         let memory = self.worker.run_memory.clone();
         self.run =
@@ -179,8 +179,8 @@ impl<'a> AttemptSession<'a> {
     /// The read runs on another thread, so that an unresponsive holder does not delay a cancellation.
     fn read_table_file(&self, file: InputFile, bytes: Range<u64>) -> Result<Range<usize>, TaskError> {
         let is_in_file = bytes.start <= bytes.end && bytes.end <= file.size.0;
-        require(is_in_file && matches!(file.location, Location::Stored { .. }))?;
-        let mut buffer = self.staged(DirectFile::room_for(&bytes))?;
+        require(is_in_file && matches!(file.location, FileLocation::Stored { .. }))?;
+        let mut buffer = self.staged(DirectFile::buffer_len_for(&bytes))?;
         let store = self.worker.store.clone();
         let reading = self.worker.runtime.spawn_blocking(move || store.open(&file)?.read(bytes, &mut buffer));
         self.worker.shuffle.block_on(reading, &self.attempt.cancel)?.unwrap_or(Err(TaskError::Cancelled))
@@ -189,7 +189,7 @@ impl<'a> AttemptSession<'a> {
     fn create_result_file(&mut self, memory: usize) -> Result<(), TaskError> {
         require(self.open_file.is_none())?;
         self.open_file =
-            Some(self.worker.store.create(self.task.job, &self.task.copies, memory, &self.attempt.cancel)?);
+            Some(self.worker.store.create(self.task.job, &self.task.replica_targets, memory, &self.attempt.cancel)?);
         Ok(())
     }
 

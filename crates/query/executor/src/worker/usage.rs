@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_sys::{DiskUse, SharedMemory, process};
+use tidewater_sys::{DiskStats, SharedMemory, process};
 
 /// Either the totals of one process, or the increase of several processes' totals over an interval.
 #[derive(Clone, Copy, Debug, Default)]
@@ -14,7 +14,7 @@ pub struct ResourceUsage {
     /// The time for which tasks ran or waited for a core.
     pub runnable_time: Duration,
     /// Each process's busy time counts, even where they overlap.
-    pub disk: DiskUse,
+    pub disk: DiskStats,
 }
 
 #[derive(Default)]
@@ -42,14 +42,14 @@ impl UsageMonitor {
         let worker = ResourceUsage {
             cpu_time: process::cpu_time(std::process::id()).unwrap_or_default(),
             runnable_time: Duration::ZERO,
-            disk: DiskUse::of_this_process(),
+            disk: DiskStats::current(),
         };
         sum.add_growth(&mut self.worker.lock(), worker);
         for (&pid, (shared, earlier)) in self.executors.lock().iter_mut() {
             let executor = ResourceUsage {
                 cpu_time: process::cpu_time(pid).unwrap_or_default(),
                 runnable_time: process::runnable_time(pid).unwrap_or_default(),
-                disk: DiskUse::published_in(shared),
+                disk: DiskStats::published_in(shared),
             };
             sum.add_growth(earlier, executor);
         }

@@ -1,23 +1,23 @@
 //! Tests of the topology that the planner chooses for rows like the rollup's, on several kinds of machine.
 
-use tidewater_types::{MemoryPlan, Speeds};
+use tidewater_types::{WorkerBudget, IoLimits};
 
 use super::*;
-use crate::Shares;
+use crate::OperatorBudgets;
 use crate::strategy::RecordFlow;
 
 /// The first exchange's topology.
-fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, speeds: Speeds) -> Topology {
-    let plan = MemoryPlan::divide(memory, cores);
+fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, speeds: IoLimits) -> Topology {
+    let plan = WorkerBudget::new(memory, cores);
     let share = |percent| plan.task.as_usize() * percent / 100;
     let rows = rows_each * f64::from(workers);
     let flows = [ExchangeFlow {
         kind: ExchangeKind::Distinct,
         parts: vec![RecordFlow { records: rows, record_bytes: 24.0, key_stats: None, compression_ratio: 0.82 }],
         max_ranges: u32::MAX,
-        producer: Shares { buffer: share(62), ..Shares::default() },
-        merger: Shares { buffer: share(62), ..Shares::default() },
-        reducer: Shares { rows: share(35), table: share(5), ..Shares::default() },
+        producer: OperatorBudgets { buffer: share(62), ..OperatorBudgets::default() },
+        merger: OperatorBudgets { buffer: share(62), ..OperatorBudgets::default() },
+        reducer: OperatorBudgets { rows: share(35), table: share(5), ..OperatorBudgets::default() },
     }];
     let slots = workers * plan.slots;
     let cluster = ClusterModel { workers, slots, memory, run_memory: plan.runs, speeds, shares_one_host: false };
@@ -27,8 +27,8 @@ fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, speeds: S
     exchanges(&flows, cluster, map, PlanOverrides::default())[0].topology
 }
 
-fn speeds(link_mb: u64, disk_mb: u64, reads: u64) -> Speeds {
-    Speeds {
+fn speeds(link_mb: u64, disk_mb: u64, reads: u64) -> IoLimits {
+    IoLimits {
         link_bytes_per_s: Some(link_mb * 1_000_000),
         disk_bytes_per_s: Some(disk_mb * 1_000_000),
         disk_operations_per_s: Some(reads),

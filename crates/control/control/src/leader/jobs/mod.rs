@@ -20,8 +20,8 @@ use std::time::Duration;
 use tidewater_consensus::MAX_COMMAND;
 use tidewater_scheduler::{CompletedJob, JobScheduler, SchedulerAction};
 use tidewater_types::{
-    AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, LEADER_RESTS_FROM, RedoneReport,
-    Sealed, TaskError, WorkerId,
+    AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, MIN_WORKERS_FOR_DEDICATED_LEADER, RedoneReport,
+    TaskOutput, TaskError, WorkerId,
 };
 
 use self::exclusions::Exclusions;
@@ -130,7 +130,7 @@ impl Jobs {
     }
 
     /// A job with sealed work was admitted by an earlier leader, and does not queue again.
-    pub fn adopt(&mut self, cx: &Context, links: &Links, worker: WorkerId, id: JobId, sealed: Sealed) {
+    pub fn adopt(&mut self, cx: &Context, links: &Links, worker: WorkerId, id: JobId, sealed: TaskOutput) {
         if let Some(open) = cx.catalog.jobs.open(id) {
             self.start(cx, links, open).schedule.adopt(worker, sealed, cx.awake);
         }
@@ -164,14 +164,14 @@ impl Jobs {
         worker: WorkerId,
         id: JobId,
         attempt: AttemptId,
-        result: Result<Sealed, TaskError>,
+        result: Result<TaskOutput, TaskError>,
     ) {
         let Some(job) = self.running.get_mut(&id) else { return };
         job.attempts = job.attempts.saturating_sub(1);
         match result {
             Ok(sealed) => job.tell(|schedule| schedule.attempt_succeeded(worker, sealed, cx.awake)),
             Err(error) => {
-                if !matches!(error, TaskError::Cancelled | TaskError::Oversize { .. }) {
+                if !matches!(error, TaskError::Cancelled | TaskError::InputTooLarge { .. }) {
                     tracing::warn!(job = %id, %attempt, %worker, %error, "attempt failed");
                 }
                 job.tell(|schedule| schedule.attempt_failed(worker, attempt, error, cx.awake));
@@ -376,7 +376,7 @@ fn saves(cx: &Context, id: JobId) -> bool {
 
 fn takes_no_tasks(cx: &Context, worker: WorkerId) -> bool {
     let members = &cx.catalog.members;
-    members.is_draining(worker) || (worker == cx.me && members.count() >= LEADER_RESTS_FROM)
+    members.is_draining(worker) || (worker == cx.me && members.count() >= MIN_WORKERS_FOR_DEDICATED_LEADER)
 }
 
 /// Half an entry is left for the report.

@@ -28,7 +28,7 @@ impl Running {
             if is_new && self.slow_workers.len() < MAX_REPORTED_SLOW_WORKERS {
                 self.slow_workers.push(SlowWorkerReport {
                     id,
-                    resource: slowness.measure.resource(),
+                    resource: slowness.metric.resource(),
                     relative_rate: slowness.relative_rate(),
                     at_s: age_s,
                 });

@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_types::{Load, Measure, Probe, Resource, Slowness, WorkerId};
+use tidewater_types::{WorkerLoad, LoadMetric, ResourceProbe, Resource, Slowdown, WorkerId};
 
 use super::meters::{Meters, Summary};
 use crate::message::Order;
@@ -51,7 +51,7 @@ pub struct SlowWorkers {
     trials: Vec<Trial>,
     next_trial: Duration,
     /// For each measure, the rate at which the latest controls were saturated, and when.
-    capacities: [Option<(u64, Duration)>; Measure::ALL.len()],
+    capacities: [Option<(u64, Duration)>; LoadMetric::ALL.len()],
     /// Workers take turns as controls and peers, so that no one of them spoils every probe.
     turn: usize,
     orders: Vec<(WorkerId, Order)>,
@@ -61,12 +61,12 @@ pub struct SlowWorkers {
 struct History {
     has_new_load: bool,
     /// The latest sign against it, and in how many windows in a row there has been one.
-    sign: Option<(Measure, u8)>,
+    sign: Option<(LoadMetric, u8)>,
     /// Until then it owes the result of a probe.
     probing_until: Duration,
     next_probe: Duration,
     /// For each measure, so that an acquittal by one does not hide a fault that another shows.
-    acquitted_until: [Duration; Measure::ALL.len()],
+    acquitted_until: [Duration; LoadMetric::ALL.len()],
     acquittals: u32,
     /// Whether it has lost a trial while its present sign has lasted.
     has_lost_trial: bool,
@@ -75,7 +75,7 @@ struct History {
 }
 
 struct Trial {
-    measure: Measure,
+    measure: LoadMetric,
     max_rate: u64,
     /// The suspect and then the controls, with the results of their probes.
     results: Vec<(WorkerId, Option<u64>)>,
@@ -83,17 +83,17 @@ struct Trial {
 }
 
 struct Verdict {
-    slowness: Slowness,
+    slowness: Slowdown,
     since: Duration,
     good_probes: u8,
 }
 
 impl SlowWorkers {
-    pub fn get(&self, worker: WorkerId) -> Option<Slowness> {
+    pub fn get(&self, worker: WorkerId) -> Option<Slowdown> {
         self.verdicts.get(&worker).map(|verdict| verdict.slowness)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (WorkerId, Slowness)> {
+    pub fn iter(&self) -> impl Iterator<Item = (WorkerId, Slowdown)> {
         self.verdicts.iter().map(|(&worker, verdict)| (worker, verdict.slowness))
     }
 
@@ -103,7 +103,7 @@ impl SlowWorkers {
         worker: WorkerId,
         address: &str,
         device: u64,
-        slowness: Option<Slowness>,
+        slowness: Option<Slowdown>,
         now: Duration,
     ) {
         self.meters.add(worker, address, device);
@@ -119,7 +119,7 @@ impl SlowWorkers {
         self.trials.retain(|trial| trial.results.iter().all(|&(other, _)| other != worker));
     }
 
-    pub fn record_load(&mut self, worker: WorkerId, load: Load, now: Duration) {
+    pub fn record_load(&mut self, worker: WorkerId, load: WorkerLoad, now: Duration) {
         self.meters.record(worker, load, now);
         self.workers.entry(worker).and_modify(|history| history.has_new_load = true);
     }
@@ -181,7 +181,7 @@ impl SlowWorkers {
         }
     }
 
-    fn begin_trial(&mut self, suspect: WorkerId, measure: Measure, summary: &Summary, now: Duration) {
+    fn begin_trial(&mut self, suspect: WorkerId, measure: LoadMetric, summary: &Summary, now: Duration) {
         let mut max_rate = self.meters.throughput(suspect, measure, now).saturating_mul(PROBE_FACTOR);
         // A disk or a processor that does next to nothing while it is busy still has to match the others.
         if measure.resource() != Resource::Link {
@@ -225,20 +225,20 @@ impl SlowWorkers {
             return;
         }
         // Oversubscribed cores starve one process or another for a second or two, and a link's probe needs a core too.
-        let needs_two_trials = !matches!(measure, Measure::Pauses | Measure::Disk);
+        let needs_two_trials = !matches!(measure, LoadMetric::Pauses | LoadMetric::Disk);
         if needs_two_trials && !std::mem::replace(&mut history.has_lost_trial, true) {
             return;
         }
         let serving_bytes_per_second = match measure {
             // Every request may have to wait out a pause, however little it asks for.
-            Measure::Pauses => 0,
+            LoadMetric::Pauses => 0,
             // Whatever the cause is may limit serving too, so only what it is seen to send can be counted on.
-            Measure::Processor | Measure::Inbound => {
+            LoadMetric::Processor | LoadMetric::Inbound => {
                 self.meters.load(suspect, now).map_or(0, |load| load.sent_bytes_per_second)
             }
-            Measure::Disk | Measure::Outbound => results[0].1.unwrap_or(0),
+            LoadMetric::Disk | LoadMetric::Outbound => results[0].1.unwrap_or(0),
         };
-        let slowness = Slowness { measure, rate, peer_rate, serving_bytes_per_second };
+        let slowness = Slowdown { metric: measure, rate, peer_rate, serving_bytes_per_second };
         for worker in [suspect].into_iter().chain(self.meters.sharers(suspect, measure)).collect::<Vec<_>>() {
             if self.verdicts.len() < self.max_slow_workers() && !self.verdicts.contains_key(&worker) {
                 self.declare_slow(worker, slowness, now);
@@ -246,20 +246,20 @@ impl SlowWorkers {
         }
     }
 
-    fn declare_slow(&mut self, worker: WorkerId, slowness: Slowness, now: Duration) {
+    fn declare_slow(&mut self, worker: WorkerId, slowness: Slowdown, now: Duration) {
         let history = self.workers.get_mut(&worker).expect("a worker with a meter has a session");
         let is_relapse = history.cleared_at.is_some_and(|at| now < at + MAX_SLOW_TIME);
         let relapses = if is_relapse { history.relapses + 1 } else { 0 };
         *history = History { relapses, next_probe: now + PROBE_INTERVAL, ..History::default() };
         let percent_of_peers = (100.0 * slowness.relative_rate()) as u32;
-        tracing::warn!(%worker, resource = %slowness.measure.resource(), percent_of_peers, "is slow");
+        tracing::warn!(%worker, resource = %slowness.metric.resource(), percent_of_peers, "is slow");
         self.verdicts.insert(worker, Verdict { slowness, since: now, good_probes: 0 });
         self.orders.push((worker, Order::Slow(Some(slowness))));
     }
 
     /// Clears the slow workers that have recovered, and has the others probe again.
     fn review_verdicts(&mut self, now: Duration) {
-        for (worker, Slowness { measure, peer_rate, .. }) in self.iter().collect::<Vec<_>>() {
+        for (worker, Slowdown { metric: measure, peer_rate, .. }) in self.iter().collect::<Vec<_>>() {
             let Verdict { since, good_probes, .. } = self.verdicts[&worker];
             let history = self.workers.get_mut(&worker).expect("a slow worker has a session");
             let min_time = MIN_SLOW_TIME * (1 << history.relapses.min(8));
@@ -273,7 +273,7 @@ impl SlowWorkers {
                 self.orders.push((worker, Order::Slow(None)));
             } else if self.may_probe(worker, measure, now) {
                 // A link that is full in one direction is slow in both, so it must recover in both.
-                let directions = [Measure::Outbound, Measure::Inbound];
+                let directions = [LoadMetric::Outbound, LoadMetric::Inbound];
                 let is_link = directions.contains(&measure);
                 let measure = if is_link { directions[usize::from(good_probes % 2)] } else { measure };
                 self.probe(worker, measure, peer_rate, now);
@@ -282,17 +282,17 @@ impl SlowWorkers {
         }
     }
 
-    fn probe(&mut self, worker: WorkerId, measure: Measure, max_rate: u64, now: Duration) {
+    fn probe(&mut self, worker: WorkerId, measure: LoadMetric, max_rate: u64, now: Duration) {
         let mut peers = Vec::new();
         if measure.resource() == Resource::Link {
             peers.extend(self.healthy_peers(worker, measure, now).into_iter().cycle().take(LINK_PROBE_PEERS));
         }
         self.workers.entry(worker).and_modify(|history| history.probing_until = now + PROBE_TIMEOUT);
-        self.orders.push((worker, Order::Probe(Probe { measure, max_rate, peers })));
+        self.orders.push((worker, Order::Probe(ResourceProbe { metric: measure, max_rate, peers })));
     }
 
     /// Workers that share a resource would divide it between their probes, so they take turns.
-    fn may_probe(&self, worker: WorkerId, measure: Measure, now: Duration) -> bool {
+    fn may_probe(&self, worker: WorkerId, measure: LoadMetric, now: Duration) -> bool {
         now >= self.workers[&worker].next_probe
             && !self.is_probing(worker, now)
             && !self.meters.sharers(worker, measure).any(|other| self.is_probing(other, now))
@@ -304,7 +304,7 @@ impl SlowWorkers {
     }
 
     /// The workers that report, have no sign against them, and do not share the resource with this one.
-    fn healthy_peers(&mut self, worker: WorkerId, measure: Measure, now: Duration) -> Vec<WorkerId> {
+    fn healthy_peers(&mut self, worker: WorkerId, measure: LoadMetric, now: Duration) -> Vec<WorkerId> {
         let is_healthy = |&(&peer, history): &(&WorkerId, &History)| {
             history.sign.is_none()
                 && !self.verdicts.contains_key(&peer)

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use tidewater_types::{Load, Measure, WorkerId};
+use tidewater_types::{WorkerLoad, LoadMetric, WorkerId};
 
 /// A saturated resource is a sign if its rate is under the median divided by this.
 const SUSPECT_FACTOR: u64 = 3;
@@ -25,14 +25,14 @@ pub struct Meters(BTreeMap<WorkerId, Meter>);
 struct Meter {
     host: String,
     device: u64,
-    load: Option<(Load, Duration)>,
+    load: Option<(WorkerLoad, Duration)>,
     /// For each measure, the latest rate and when it was reported.
-    rates: [Option<(u64, Duration)>; Measure::ALL.len()],
+    rates: [Option<(u64, Duration)>; LoadMetric::ALL.len()],
 }
 
 /// What one review works out once for all workers.
 pub struct Summary {
-    pub median_rates: [Option<u64>; Measure::ALL.len()],
+    pub median_rates: [Option<u64>; LoadMetric::ALL.len()],
     /// The workers that many readers are waiting for.
     awaited: Vec<WorkerId>,
 }
@@ -47,21 +47,21 @@ impl Meters {
         self.0.remove(&worker);
     }
 
-    pub fn record(&mut self, worker: WorkerId, load: Load, now: Duration) {
+    pub fn record(&mut self, worker: WorkerId, load: WorkerLoad, now: Duration) {
         let Some(meter) = self.0.get_mut(&worker) else { return };
         meter.load = Some((load, now));
-        for (latest, measure) in meter.rates.iter_mut().zip(Measure::ALL) {
-            *latest = measure.of(&load).rate.map(|rate| (rate, now)).or(*latest);
+        for (latest, measure) in meter.rates.iter_mut().zip(LoadMetric::ALL) {
+            *latest = measure.usage_in(&load).rate.map(|rate| (rate, now)).or(*latest);
         }
     }
 
-    pub fn load(&self, worker: WorkerId, now: Duration) -> Option<&Load> {
+    pub fn load(&self, worker: WorkerId, now: Duration) -> Option<&WorkerLoad> {
         let (load, at) = self.0.get(&worker)?.load.as_ref()?;
         (now < *at + LOAD_LIFETIME).then_some(load)
     }
 
     pub fn summarize(&self, now: Duration) -> Summary {
-        let median = |measure: Measure| {
+        let median = |measure: LoadMetric| {
             let rates = self.0.values().filter_map(|meter| meter.rates[measure as usize]);
             let mut rates: Vec<u64> =
                 rates.filter(|&(_, at)| now < at + RATE_LIFETIME).map(|(rate, _)| rate).collect();
@@ -75,64 +75,64 @@ impl Meters {
         // In a grid, a worker has about as many readers as the square root of the cluster's size.
         let min_readers = self.0.len().isqrt().div_ceil(2).max(MIN_WAITING_READERS);
         waiting_readers.retain(|_, readers| *readers >= min_readers);
-        Summary { median_rates: Measure::ALL.map(median), awaited: waiting_readers.into_keys().collect() }
+        Summary { median_rates: LoadMetric::ALL.map(median), awaited: waiting_readers.into_keys().collect() }
     }
 
     /// The measures by which a worker seems to be held back, or to hold others back.
-    pub fn signs(&self, worker: WorkerId, summary: &Summary, now: Duration) -> impl Iterator<Item = Measure> {
+    pub fn signs(&self, worker: WorkerId, summary: &Summary, now: Duration) -> impl Iterator<Item = LoadMetric> {
         let load = self.load(worker, now).copied().unwrap_or_default();
         let is_awaited = summary.awaited.contains(&worker);
-        Measure::ALL.into_iter().filter(move |&measure| {
-            let usage = measure.of(&load);
+        LoadMetric::ALL.into_iter().filter(move |&measure| {
+            let usage = measure.usage_in(&load);
             let median = summary.median_rates[measure as usize].unwrap_or(0);
             let is_low = |rate: u64| rate.saturating_mul(SUSPECT_FACTOR) < median;
             let is_saturated_and_low =
                 || usage.busy_percent >= SATURATED_PERCENT && usage.rate.is_some_and(is_low);
             match measure {
-                Measure::Pauses | Measure::Processor => is_saturated_and_low(),
-                Measure::Disk => {
+                LoadMetric::Pauses | LoadMetric::Processor => is_saturated_and_low(),
+                LoadMetric::Disk => {
                     (is_awaited || load.processor.busy_percent <= MAX_STARVED_PROCESSOR_PERCENT)
                         && is_saturated_and_low()
                 }
                 // A link that carries nothing is cut, or its peers are dead. Timeouts deal with both.
-                Measure::Inbound => usage.throughput > 0 && is_saturated_and_low(),
+                LoadMetric::Inbound => usage.throughput > 0 && is_saturated_and_low(),
                 // Readers that wait for one source measure no rate, so there is nothing to compare it with.
-                Measure::Outbound => usage.throughput > 0 && is_awaited,
+                LoadMetric::Outbound => usage.throughput > 0 && is_awaited,
             }
         })
     }
 
     /// The latest throughput of a worker's resource, with that of the workers that share it.
-    pub fn throughput(&self, worker: WorkerId, measure: Measure, now: Duration) -> u64 {
-        let own = self.load(worker, now).map_or(0, |load| measure.of(load).throughput);
+    pub fn throughput(&self, worker: WorkerId, measure: LoadMetric, now: Duration) -> u64 {
+        let own = self.load(worker, now).map_or(0, |load| measure.usage_in(load).throughput);
         self.machine_rate(worker, measure, own, now)
     }
 
     /// A worker's `rate`, allowing for the workers that it competes with. Their bytes add up. The rate of a
     /// processor is that of one slot, so there the best of them counts.
-    pub fn machine_rate(&self, worker: WorkerId, measure: Measure, rate: u64, now: Duration) -> u64 {
+    pub fn machine_rate(&self, worker: WorkerId, measure: LoadMetric, rate: u64, now: Duration) -> u64 {
         let loads = self.sharers(worker, measure).filter_map(|other| self.load(other, now));
-        let combine = if measure == Measure::Processor { u64::max } else { u64::saturating_add };
-        loads.map(|load| measure.of(load).throughput).fold(rate, combine)
+        let combine = if measure == LoadMetric::Processor { u64::max } else { u64::saturating_add };
+        loads.map(|load| measure.usage_in(load).throughput).fold(rate, combine)
     }
 
     /// The other workers that compete with this one for a resource.
-    pub fn sharers(&self, worker: WorkerId, measure: Measure) -> impl Iterator<Item = WorkerId> {
+    pub fn sharers(&self, worker: WorkerId, measure: LoadMetric) -> impl Iterator<Item = WorkerId> {
         self.0.keys().copied().filter(move |&other| other != worker && self.share(worker, other, measure))
     }
 
     /// Whether two workers use the same resource. Traffic over the loopback interface uses no link.
-    pub fn share(&self, first: WorkerId, second: WorkerId, measure: Measure) -> bool {
+    pub fn share(&self, first: WorkerId, second: WorkerId, measure: LoadMetric) -> bool {
         let [one, other] = [first, second].map(|worker| &self.0[&worker]);
         let is_loopback =
             || one.host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
         first == second
             || one.host == other.host
                 && match measure {
-                    Measure::Pauses => false,
-                    Measure::Processor => true,
-                    Measure::Disk => one.device == other.device,
-                    Measure::Inbound | Measure::Outbound => !is_loopback(),
+                    LoadMetric::Pauses => false,
+                    LoadMetric::Processor => true,
+                    LoadMetric::Disk => one.device == other.device,
+                    LoadMetric::Inbound | LoadMetric::Outbound => !is_loopback(),
                 }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_types::{Load, Measure, Usage, WorkerId};
+use tidewater_types::{WorkerLoad, LoadMetric, Utilization, WorkerId};
 
 use super::SlowWorkers;
 use crate::message::Order;
@@ -29,7 +29,7 @@ impl Cluster {
     }
 
     /// Returns the workers that are slow after this many windows. A probe takes one.
-    fn run(&mut self, windows: u32, load_of: impl Fn(u64) -> Load) -> Vec<(u64, Measure)> {
+    fn run(&mut self, windows: u32, load_of: impl Fn(u64) -> WorkerLoad) -> Vec<(u64, LoadMetric)> {
         for _ in 0..windows {
             self.now += WINDOW;
             (0..self.size).for_each(|id| self.slow.record_load(WorkerId(id), load_of(id), self.now));
@@ -40,7 +40,7 @@ impl Cluster {
                 }
             }
         }
-        self.slow.iter().map(|(id, slowness)| (id.0, slowness.measure)).collect()
+        self.slow.iter().map(|(id, slowness)| (id.0, slowness.metric)).collect()
     }
 }
 
@@ -48,33 +48,33 @@ fn first_has_a_tenth(id: u64) -> u64 {
     if id == 0 { 100 } else { 1000 }
 }
 
-fn usage(busy_percent: u8, rate: u64) -> Usage {
-    Usage { busy_percent, rate: Some(rate), throughput: rate * u64::from(busy_percent) / 100 }
+fn usage(busy_percent: u8, rate: u64) -> Utilization {
+    Utilization { busy_percent, rate: Some(rate), throughput: rate * u64::from(busy_percent) / 100 }
 }
 
 /// The loads when each worker's resource is saturated at `rate`. Readers wait for the first worker, and so
 /// measure no rate themselves.
-fn saturated(measure: Measure, rate: fn(u64) -> u64) -> impl Fn(u64) -> Load {
+fn saturated(measure: LoadMetric, rate: fn(u64) -> u64) -> impl Fn(u64) -> WorkerLoad {
     move |id| {
         let usage = usage(100, rate(id));
-        let idle = Load::default();
+        let idle = WorkerLoad::default();
         match measure {
-            Measure::Pauses => Load { pauses: usage, ..idle },
-            Measure::Processor => Load { processor: usage, ..idle },
-            Measure::Disk => Load { disk: usage, ..idle },
-            Measure::Inbound => Load { inbound: usage, ..idle },
-            Measure::Outbound if id == 0 => Load { sent_bytes_per_second: rate(id), ..idle },
-            Measure::Outbound => Load { awaited_peer: Some(WorkerId(0)), ..idle },
+            LoadMetric::Pauses => WorkerLoad { pauses: usage, ..idle },
+            LoadMetric::Processor => WorkerLoad { processor: usage, ..idle },
+            LoadMetric::Disk => WorkerLoad { disk: usage, ..idle },
+            LoadMetric::Inbound => WorkerLoad { inbound: usage, ..idle },
+            LoadMetric::Outbound if id == 0 => WorkerLoad { sent_bytes_per_second: rate(id), ..idle },
+            LoadMetric::Outbound => WorkerLoad { awaited_peer: Some(WorkerId(0)), ..idle },
         }
     }
 }
 
 #[test]
 fn a_tenth_of_any_resource_is_slow_after_two_windows_and_its_trials() {
-    for measure in Measure::ALL {
+    for measure in LoadMetric::ALL {
         for size in [3, 16, 400] {
             let mut cluster = Cluster::new(size, 1, first_has_a_tenth);
-            let windows = 2 + u32::from(!matches!(measure, Measure::Pauses | Measure::Disk));
+            let windows = 2 + u32::from(!matches!(measure, LoadMetric::Pauses | LoadMetric::Disk));
             assert_eq!(cluster.run(windows, saturated(measure, first_has_a_tenth)), []);
             assert_eq!(cluster.run(1, saturated(measure, first_has_a_tenth)), [(0, measure)]);
         }
@@ -83,9 +83,9 @@ fn a_tenth_of_any_resource_is_slow_after_two_windows_and_its_trials() {
 
 #[test]
 fn a_slow_link_is_found_while_every_processor_and_disk_is_busy() {
-    for measure in [Measure::Inbound, Measure::Outbound] {
+    for measure in [LoadMetric::Inbound, LoadMetric::Outbound] {
         let busy = usage(100, 1000);
-        let load = |id| Load { processor: busy, disk: busy, ..saturated(measure, first_has_a_tenth)(id) };
+        let load = |id| WorkerLoad { processor: busy, disk: busy, ..saturated(measure, first_has_a_tenth)(id) };
         assert_eq!(Cluster::new(16, 1, first_has_a_tenth).run(4, load), [(0, measure)]);
     }
 }
@@ -94,10 +94,10 @@ fn a_slow_link_is_found_while_every_processor_and_disk_is_busy() {
 fn nobody_is_slow_if_all_are_or_if_machines_differ_twofold() {
     let capacities: [fn(u64) -> u64; 3] =
         [|id| if id == 0 { 500 } else { 1000 }, |_| 10, |id| if id < 8 { 100 } else { 1000 }];
-    for measure in Measure::ALL {
+    for measure in LoadMetric::ALL {
         for capacity in capacities {
             // Only the first worker is awaited, so by that measure the third cluster has just one suspect.
-            if measure != Measure::Outbound || capacity(1) != 100 {
+            if measure != LoadMetric::Outbound || capacity(1) != 100 {
                 assert_eq!(Cluster::new(16, 1, capacity).run(20, saturated(measure, capacity)), []);
             }
         }
@@ -106,7 +106,7 @@ fn nobody_is_slow_if_all_are_or_if_machines_differ_twofold() {
 
 #[test]
 fn a_worker_that_is_only_short_of_its_share_is_acquitted_and_seldom_probed() {
-    for measure in Measure::ALL {
+    for measure in LoadMetric::ALL {
         let mut cluster = Cluster::new(16, 1, |_| 1000);
         assert_eq!(cluster.run(120, saturated(measure, first_has_a_tenth)), []);
         assert!((3..=30).contains(&cluster.probes), "{}", cluster.probes);
@@ -116,22 +116,22 @@ fn a_worker_that_is_only_short_of_its_share_is_acquitted_and_seldom_probed() {
 #[test]
 fn a_source_that_sends_as_fast_as_the_last_controls_is_not_probed_again() {
     let mut cluster = Cluster::new(16, 1, |_| 1000);
-    assert_eq!(cluster.run(50, saturated(Measure::Outbound, |_| 1000)), []);
+    assert_eq!(cluster.run(50, saturated(LoadMetric::Outbound, |_| 1000)), []);
     assert_eq!(cluster.probes, 3);
     cluster.capacity = first_has_a_tenth;
-    assert_eq!(cluster.run(4, saturated(Measure::Outbound, first_has_a_tenth)), [(0, Measure::Outbound)]);
+    assert_eq!(cluster.run(4, saturated(LoadMetric::Outbound, first_has_a_tenth)), [(0, LoadMetric::Outbound)]);
 }
 
 #[test]
 fn a_link_that_stays_slow_in_either_direction_is_not_cleared() {
-    for slow_direction in [Measure::Inbound, Measure::Outbound] {
+    for slow_direction in [LoadMetric::Inbound, LoadMetric::Outbound] {
         let mut cluster = Cluster::new(16, 1, first_has_a_tenth);
-        assert_eq!(cluster.run(4, saturated(Measure::Inbound, first_has_a_tenth)), [(0, Measure::Inbound)]);
+        assert_eq!(cluster.run(4, saturated(LoadMetric::Inbound, first_has_a_tenth)), [(0, LoadMetric::Inbound)]);
         for _ in 0..100 {
             cluster.now += WINDOW;
             for (worker, order) in cluster.slow.review(cluster.now) {
                 let Order::Probe(probe) = order else { panic!("{order:?}") };
-                cluster.slow.record_probe(worker, if probe.measure == slow_direction { 100 } else { 1000 });
+                cluster.slow.record_probe(worker, if probe.metric == slow_direction { 100 } else { 1000 });
             }
         }
     }
@@ -139,13 +139,13 @@ fn a_link_that_stays_slow_in_either_direction_is_not_cleared() {
 
 #[test]
 fn a_slow_disk_that_keeps_the_processor_busy_is_harmless() {
-    let load = |id| Load { processor: usage(90, 1000), ..saturated(Measure::Disk, first_has_a_tenth)(id) };
+    let load = |id| WorkerLoad { processor: usage(90, 1000), ..saturated(LoadMetric::Disk, first_has_a_tenth)(id) };
     assert_eq!(Cluster::new(16, 1, first_has_a_tenth).run(20, load), []);
 }
 
 #[test]
 fn a_worker_that_loses_out_to_others_on_its_machine_is_not_slow() {
-    for measure in [Measure::Processor, Measure::Disk, Measure::Inbound] {
+    for measure in [LoadMetric::Processor, LoadMetric::Disk, LoadMetric::Inbound] {
         for workers_per_host in [4, 16] {
             let mut cluster = Cluster::new(16, workers_per_host, first_has_a_tenth);
             assert_eq!(cluster.run(20, saturated(measure, first_has_a_tenth)), []);
@@ -155,7 +155,7 @@ fn a_worker_that_loses_out_to_others_on_its_machine_is_not_slow() {
 
 #[test]
 fn all_the_workers_of_a_slow_machine_are_named_together() {
-    for measure in [Measure::Processor, Measure::Disk, Measure::Inbound] {
+    for measure in [LoadMetric::Processor, LoadMetric::Disk, LoadMetric::Inbound] {
         let share = |id| first_has_a_tenth(id / 4);
         let named = Cluster::new(16, 4, share).run(4, saturated(measure, share));
         assert_eq!(named, [0, 1, 2, 3].map(|id| (id, measure)));
@@ -164,10 +164,10 @@ fn all_the_workers_of_a_slow_machine_are_named_together() {
 
 #[test]
 fn a_source_that_readers_wait_for_is_slow_only_if_it_sends_little() {
-    let check = |sent: fn(u64) -> u64, expected: &[(u64, Measure)]| {
-        assert_eq!(Cluster::new(16, 1, sent).run(5, saturated(Measure::Outbound, sent)), expected);
+    let check = |sent: fn(u64) -> u64, expected: &[(u64, LoadMetric)]| {
+        assert_eq!(Cluster::new(16, 1, sent).run(5, saturated(LoadMetric::Outbound, sent)), expected);
     };
-    check(first_has_a_tenth, &[(0, Measure::Outbound)]);
+    check(first_has_a_tenth, &[(0, LoadMetric::Outbound)]);
     check(|id| if id == 0 { 500 } else { 1000 }, &[]);
     check(|id| if id == 0 { 0 } else { 1000 }, &[]);
 }
@@ -175,15 +175,15 @@ fn a_source_that_readers_wait_for_is_slow_only_if_it_sends_little() {
 #[test]
 fn good_probes_clear_a_worker_and_a_relapse_makes_that_take_longer() {
     let mut cluster = Cluster::new(16, 1, first_has_a_tenth);
-    let idle = |_| Load::default();
-    let verdict = [(0, Measure::Disk)];
-    cluster.run(3, saturated(Measure::Disk, first_has_a_tenth));
+    let idle = |_| WorkerLoad::default();
+    let verdict = [(0, LoadMetric::Disk)];
+    cluster.run(3, saturated(LoadMetric::Disk, first_has_a_tenth));
     assert_eq!(cluster.run(100, idle), verdict);
     cluster.capacity = |_| 900;
     assert_eq!(cluster.run(9, idle), []);
 
     cluster.capacity = first_has_a_tenth;
-    assert_eq!(cluster.run(3, saturated(Measure::Disk, first_has_a_tenth)), verdict);
+    assert_eq!(cluster.run(3, saturated(LoadMetric::Disk, first_has_a_tenth)), verdict);
     cluster.capacity = |_| 900;
     assert_eq!(cluster.run(15, idle), verdict);
     assert_eq!(cluster.run(1, idle), []);

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{Exchange, Ranges};
+use tidewater_types::{Exchange, HashRanges};
 
 use super::{MemberQueue, Membership, QueueKind, StageState, TaskGraph, TaskId};
 use crate::containers::{TaskQueue, splitmix64};
@@ -50,7 +50,7 @@ struct Throughput {
 
 impl ReduceSideMerge {
     pub(super) fn of(exchange: &Exchange) -> Option<Self> {
-        let level = exchange.merges.first().filter(|_| exchange.merges_on_reducers)?;
+        let level = exchange.merges.first().filter(|_| exchange.is_reduce_side_merge)?;
         let source_sets = level.parts.div_ceil(level.fan_in.max(1)).min(MAX_SOURCE_SETS);
         let buckets = exchange.level_buckets(0);
         let speeds = (buckets > level.parts).then(BTreeMap::new);
@@ -83,7 +83,7 @@ impl StageState {
     }
 
     /// For each slice of a merge stage, the position of its owner in a row.
-    pub fn owners_in(&self, row: usize, adopted: impl Iterator<Item = (Ranges, WorkerIdx)>) -> Vec<u32> {
+    pub fn owners_in(&self, row: usize, adopted: impl Iterator<Item = (HashRanges, WorkerIdx)>) -> Vec<u32> {
         let members = &self.groups[row].members;
         if self.reduce_side.is_none() {
             let owner = |slice| (slice + row as u32) % self.width % members.len().max(1) as u32;
@@ -186,7 +186,7 @@ impl TaskGraph {
     }
 
     /// Gives a stage the parts that an earlier leader chose, if it has left merged runs for these ranges.
-    pub fn restore_parts(&mut self, stage: usize, runs: impl Iterator<Item = Ranges>) {
+    pub fn restore_parts(&mut self, stage: usize, runs: impl Iterator<Item = HashRanges>) {
         let StageState { ranges, parts, reduce_side: Some(ref mut state), .. } = self[stage] else { return };
         let buckets = state.buckets;
         let width = ranges / buckets;

@@ -74,7 +74,7 @@ function figures({ state, input, output, shuffle, stages }) {
 }
 
 function losses({ redone, input, state, taken_over_at_s: takenOver }) {
-  const { lost_workers: lost, lost_at_s: times, tasks, backup_attempts: backups, input_bytes: again } = redone;
+  const { lost_workers: lost, lost_at_s: times, tasks, speculative_attempts: backups, input_bytes: again } = redone;
   if (!lost.length && !tasks && !backups) return card('losses', 'Lost and redone', null, h('small', 'Nothing was lost, and no task ran twice.'));
   const moments = new Map();
   for (const id of lost) {

@@ -17,23 +17,23 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_datasource::{FileOpener, PathOpener, ReadAt};
-use tidewater_rpc::{Connection, Dialer, PATIENCE, Service};
+use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT, Service};
 use tidewater_sys::align_down;
-use tidewater_types::{FileId, InputFile, Location, StoredFile, TaskError, WorkerId};
+use tidewater_types::{FileId, InputFile, FileLocation, StoredFile, TaskError, WorkerId};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
-use crate::buffers::{Buffers, on_disk};
-use crate::put::Put;
-use crate::shelf::Tag;
-use crate::transfer::{Digest, Request, Source, TransferError, hear};
+use crate::buffers::{BufferPool, run_blocking};
+use crate::upload::Upload;
+use crate::folder::ReplicaMeta;
+use crate::transfer::{Digest, StoreRequest, BodySource, TransferError, receive_response};
 
 /// How long a holder has to answer before the next is asked as well.
-const HEDGE_AFTER: Duration = Duration::from_millis(100);
+const HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// How long a holder may stall part way through, while there are others to try.
-const FIRST_STALL: Duration = Duration::from_secs(1);
+const FIRST_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a holder that failed or dawdled is asked last.
-const SHUNNED_FOR: Duration = Duration::from_secs(30);
+const DEPRIORITIZE_TIME: Duration = Duration::from_secs(30);
 
 /// A download is asked for in pieces, so that a change of holder repeats little.
 const DOWNLOAD_PIECE_BYTES: u64 = 4 << 20;
@@ -41,40 +41,40 @@ const UPLOAD_BUFFER_BYTES: usize = 3 << 20;
 
 /// Clones share their connections and what they have learnt.
 #[derive(Clone)]
-pub struct Remote {
+pub struct ReplicaClient {
     pub(crate) dialer: Dialer,
     pub(crate) runtime: Handle,
-    shunned: Arc<Mutex<HashMap<WorkerId, Instant>>>,
+    deprioritized: Arc<Mutex<HashMap<WorkerId, Instant>>>,
 }
 
 /// One read's holders that are still worth asking, and what went wrong with the others.
 pub(crate) struct Candidates {
     file: FileId,
     holders: Vec<WorkerId>,
-    complaints: Vec<String>,
+    errors: Vec<String>,
 }
 
 impl Candidates {
     pub fn new(file: FileId, holders: &[WorkerId]) -> Self {
-        Self { file, holders: holders.to_vec(), complaints: Vec::new() }
+        Self { file, holders: holders.to_vec(), errors: Vec::new() }
     }
 
-    pub fn strike(&mut self, holder: WorkerId, error: &TransferError) {
+    pub fn remove(&mut self, holder: WorkerId, error: &TransferError) {
         self.holders.retain(|&other| other != holder);
-        self.complaints.push(format!("{holder}: {error}"));
+        self.errors.push(format!("{holder}: {error}"));
     }
 
     fn exhausted(&self) -> TaskError {
         let detail =
-            if self.complaints.is_empty() { "it has no holder".into() } else { self.complaints.join("; ") };
+            if self.errors.is_empty() { "it has no holder".into() } else { self.errors.join("; ") };
         TaskError::FileUnreadable { file: self.file, detail }
     }
 }
 
-impl Remote {
+impl ReplicaClient {
     /// The runtime is the one that the dialer's connections belong to.
     pub fn new(dialer: Dialer, runtime: Handle) -> Self {
-        Self { dialer, runtime, shunned: Arc::default() }
+        Self { dialer, runtime, deprioritized: Arc::default() }
     }
 
     /// Writes the whole of a stored file to `out`, from its start.
@@ -87,7 +87,7 @@ impl Remote {
             self.read(Candidates::new(file.id, &file.holders), offset, &mut piece).await?;
             let out = out.clone();
             piece =
-                on_disk(move || out.write_all_at(&piece, offset).map(|()| piece)).await.map_err(failed)?;
+                run_blocking(move || out.write_all_at(&piece, offset).map(|()| piece)).await.map_err(failed)?;
         }
         Ok(())
     }
@@ -96,21 +96,21 @@ impl Remote {
     /// buffer with the file's bytes from an offset, and may block.
     pub async fn upload(
         &self,
-        tag: Tag,
+        meta: ReplicaMeta,
         read_at: impl Fn(&mut [u8], u64) -> io::Result<()> + Send + Sync + 'static,
         holders: &[WorkerId],
     ) -> Result<(), TaskError> {
-        let source: Source = Arc::new(move |bytes: Range<u64>, buffer: &mut [u8]| {
+        let source: BodySource = Arc::new(move |bytes: Range<u64>, buffer: &mut [u8]| {
             let count = (bytes.end - bytes.start) as usize;
             read_at(&mut buffer[..count], bytes.start).map(|()| 0..count)
         });
-        let buffers = Buffers::within(UPLOAD_BUFFER_BYTES);
-        let puts = holders.iter().map(async |&peer| {
-            let mut put = Put::open(&self.dialer, peer, tag).await?;
-            put.send_all(source.clone(), tag.size.0, &buffers).await?;
-            put.confirm(&self.dialer).await
+        let buffers = BufferPool::with_memory(UPLOAD_BUFFER_BYTES);
+        let uploads = holders.iter().map(async |&peer| {
+            let mut upload = Upload::open(&self.dialer, peer, meta).await?;
+            upload.send_all(source.clone(), meta.size.0, &buffers).await?;
+            upload.confirm(&self.dialer).await
         });
-        try_join_all(puts.collect::<Vec<_>>()).await.map(drop)
+        try_join_all(uploads.collect::<Vec<_>>()).await.map(drop)
     }
 
     /// Fills the buffer with the file's bytes from `offset` on.
@@ -124,17 +124,17 @@ impl Remote {
         loop {
             let (mut connection, _) =
                 self.first_to_answer(&mut candidates, offset..offset + buffer.len() as u64).await?;
-            let stall = if quick_tries > 0 { FIRST_STALL } else { PATIENCE };
+            let stall = if quick_tries > 0 { FIRST_STALL_TIMEOUT } else { IO_TIMEOUT };
             match receive_body(&mut connection, buffer, stall).await {
                 Ok(true) => {
                     self.dialer.release(connection);
                     return Ok(());
                 }
                 Ok(false) if quick_tries > 0 => quick_tries -= 1,
-                Ok(false) => candidates.strike(connection.peer(), &TransferError::Peer("it stalled".into())),
-                Err(error) => candidates.strike(connection.peer(), &error),
+                Ok(false) => candidates.remove(connection.peer(), &TransferError::Peer("it stalled".into())),
+                Err(error) => candidates.remove(connection.peer(), &error),
             }
-            self.shun(connection.peer());
+            self.deprioritize(connection.peer());
         }
     }
 
@@ -144,23 +144,23 @@ impl Remote {
         &self,
         candidates: &mut Candidates,
         bytes: Range<u64>,
-    ) -> Result<(Connection, Tag), TaskError> {
-        let request = Request::Read { file: candidates.file, bytes };
+    ) -> Result<(Connection, ReplicaMeta), TaskError> {
+        let request = StoreRequest::Read { file: candidates.file, bytes };
         let mut waiting = self.best_first(&candidates.holders).into_iter();
         let mut asked = FuturesUnordered::new();
         let mut latest = None;
         loop {
             if let Some(holder) = waiting.next() {
-                latest.replace(holder).inspect(|&passed_over| self.shun(passed_over));
+                latest.replace(holder).inspect(|&passed_over| self.deprioritize(passed_over));
                 asked.push(self.ask(holder, &request));
             }
             tokio::select! {
                 answer = asked.next() => match answer {
                     Some((_, Ok(answer))) => return Ok(answer),
-                    Some((holder, Err(error))) => candidates.strike(holder, &error),
+                    Some((holder, Err(error))) => candidates.remove(holder, &error),
                     None => return Err(candidates.exhausted()),
                 },
-                () = sleep(HEDGE_AFTER), if waiting.len() > 0 => {}
+                () = sleep(HEDGE_DELAY), if waiting.len() > 0 => {}
             }
         }
     }
@@ -168,30 +168,30 @@ impl Remote {
     async fn ask(
         &self,
         holder: WorkerId,
-        request: &Request,
-    ) -> (WorkerId, Result<(Connection, Tag), TransferError>) {
+        request: &StoreRequest,
+    ) -> (WorkerId, Result<(Connection, ReplicaMeta), TransferError>) {
         let asking = async {
             let mut connection = self.dialer.call(holder, Service::Store, request).await?;
-            let tag = hear(&mut connection).await?;
-            Ok((connection, tag))
+            let meta = receive_response(&mut connection).await?;
+            Ok((connection, meta))
         };
         (holder, asking.await)
     }
 
-    fn shun(&self, holder: WorkerId) {
-        self.shunned.lock().insert(holder, Instant::now());
+    fn deprioritize(&self, holder: WorkerId) {
+        self.deprioritized.lock().insert(holder, Instant::now());
     }
 
     fn best_first(&self, holders: &[WorkerId]) -> Vec<WorkerId> {
-        let mut shunned = self.shunned.lock();
-        shunned.retain(|_, since| since.elapsed() < SHUNNED_FOR);
+        let mut deprioritized = self.deprioritized.lock();
+        deprioritized.retain(|_, since| since.elapsed() < DEPRIORITIZE_TIME);
         let mut holders = holders.to_vec();
-        holders.sort_by_key(|holder| shunned.get(holder).copied());
+        holders.sort_by_key(|holder| deprioritized.get(holder).copied());
         holders
     }
 
     pub(crate) fn file(&self, id: FileId, holders: &[WorkerId]) -> Arc<dyn ReadAt> {
-        Arc::new(RemoteFile { remote: self.clone(), id, holders: holders.to_vec() })
+        Arc::new(RemoteFile { replica_client: self.clone(), id, holders: holders.to_vec() })
     }
 
     /// As [`ReadAt::read`]. It blocks, so it must not be called on the runtime.
@@ -219,9 +219,9 @@ async fn receive_body(
     }
     let mut digest = Digest::default();
     digest.add(buffer);
-    connection.set_patience(stall);
+    connection.set_timeout(stall);
     match digest.check(connection).await {
-        Err(TransferError::Net(error)) if matches!(error.trouble, tidewater_rpc::Trouble::Silent(_)) => {
+        Err(TransferError::Net(error)) if matches!(error.kind, tidewater_rpc::NetErrorKind::TimedOut(_)) => {
             Ok(false)
         }
         checked => checked.map(|()| true),
@@ -229,22 +229,22 @@ async fn receive_body(
 }
 
 struct RemoteFile {
-    remote: Remote,
+    replica_client: ReplicaClient,
     id: FileId,
     holders: Vec<WorkerId>,
 }
 
 impl ReadAt for RemoteFile {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
-        self.remote.read_at(Candidates::new(self.id, &self.holders), bytes, buffer)
+        self.replica_client.read_at(Candidates::new(self.id, &self.holders), bytes, buffer)
     }
 }
 
-impl FileOpener for Remote {
+impl FileOpener for ReplicaClient {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
         match &file.location {
-            Location::Path { .. } | Location::Object { .. } => PathOpener.open(file),
-            Location::Stored { id, holders } => Ok(self.file(*id, holders)),
+            FileLocation::Path { .. } | FileLocation::Object { .. } => PathOpener.open(file),
+            FileLocation::Stored { id, holders } => Ok(self.file(*id, holders)),
         }
     }
 }

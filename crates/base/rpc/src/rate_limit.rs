@@ -19,26 +19,26 @@ const SMALL_MESSAGE_BYTES: usize = 512;
 const MAX_SKIPPED_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
-pub(crate) struct Pace {
+pub(crate) struct RateLimiter {
     bytes_per_s: u64,
     /// When everything that has been paid for may have moved.
-    paid_until: Mutex<Instant>,
+    next_free: Mutex<Instant>,
 }
 
-impl Pace {
+impl RateLimiter {
     pub fn new(rate: ByteCount) -> Arc<Self> {
-        Arc::new(Self { bytes_per_s: rate.0.max(1), paid_until: Mutex::new(Instant::now()) })
+        Arc::new(Self { bytes_per_s: rate.0.max(1), next_free: Mutex::new(Instant::now()) })
     }
 
-    async fn pay(&self, wanted: usize) -> usize {
+    async fn acquire(&self, wanted: usize) -> usize {
         let slice = (self.bytes_per_s / 100).clamp(1 << 10, 1 << 20) as usize;
         let bytes = wanted.min(slice);
         let now = Instant::now();
         let due = {
-            let mut paid_until = self.paid_until.lock();
-            let start = (*paid_until).max(now.checked_sub(BURST).unwrap_or(now));
-            *paid_until = start + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64);
-            *paid_until
+            let mut next_free = self.next_free.lock();
+            let start = (*next_free).max(now.checked_sub(BURST).unwrap_or(now));
+            *next_free = start + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64);
+            *next_free
         };
         let may_skip = if wanted <= SMALL_MESSAGE_BYTES { MAX_SKIPPED_WAIT } else { Duration::ZERO };
         if due > now + may_skip {
@@ -50,29 +50,29 @@ impl Pace {
 
 /// One connection's account with a [`Pace`], if there is one.
 #[derive(Debug)]
-pub(crate) struct Meter {
-    pace: Option<Arc<Pace>>,
+pub(crate) struct TrafficMeter {
+    limiter: Option<Arc<RateLimiter>>,
     credit: usize,
     /// The bytes of all the data connections in this direction, if this is one of them.
     total: Option<Arc<AtomicU64>>,
 }
 
-impl Meter {
-    pub fn new(pace: Option<Arc<Pace>>, total: Option<Arc<AtomicU64>>) -> Self {
-        Self { pace, credit: 0, total }
+impl TrafficMeter {
+    pub fn new(limiter: Option<Arc<RateLimiter>>, total: Option<Arc<AtomicU64>>) -> Self {
+        Self { limiter, credit: 0, total }
     }
 
     /// Waits until some of the wanted bytes may move, and says how many, and how long it waited.
     pub async fn allow(&mut self, wanted: usize) -> (usize, Duration) {
-        let Some(pace) = &self.pace else { return (wanted, Duration::ZERO) };
+        let Some(limiter) = &self.limiter else { return (wanted, Duration::ZERO) };
         let asked = Instant::now();
         if self.credit == 0 {
-            self.credit = pace.pay(wanted).await;
+            self.credit = limiter.acquire(wanted).await;
         }
         (wanted.min(self.credit), asked.elapsed())
     }
 
-    pub fn spend(&mut self, bytes: usize) {
+    pub fn consume(&mut self, bytes: usize) {
         self.credit = self.credit.saturating_sub(bytes);
         if let Some(total) = &self.total {
             total.fetch_add(bytes as u64, Ordering::Relaxed);

@@ -17,13 +17,13 @@ use tidewater_rpc::{ClusterId, Dialer};
 use tidewater_sys::DirectFile;
 use tidewater_types::{ByteCount, FileId, JobId};
 
-use crate::copy::CopyWriter;
+use crate::checksum::ChecksumWriter;
 use crate::local::{LocalReplica, ReplicaReader};
-use crate::offline::CopyName;
+use crate::offline::ReplicaName;
 
 /// What every copy of a file carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tag {
+pub struct ReplicaMeta {
     pub id: FileId,
     /// The job or upload that wrote the file. While that lasts, the file may be in no manifest.
     pub owner: JobId,
@@ -31,24 +31,24 @@ pub struct Tag {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Held {
-    pub tag: Tag,
+pub struct ReplicaStatus {
+    pub meta: ReplicaMeta,
     /// A damaged copy is still served, since its sound pages may be the only ones left.
-    pub damaged: bool,
+    pub is_damaged: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Change {
+pub enum ReplicaEvent {
     /// A sound copy is now durable here.
-    Stored(Tag),
+    Stored(ReplicaMeta),
     /// A copy was found to be corrupt or missing.
     Damaged(FileId),
     Deleted(FileId),
 }
 
-const DRAFT: &str = "draft";
+const TEMP_EXTENSION: &str = "draft";
 
-pub(crate) struct Shelf {
+pub(crate) struct ReplicaFolder {
     pub folder: PathBuf,
     /// The cluster of the copies that were there at the start. The worker can join no other.
     found_cluster: Option<ClusterId>,
@@ -57,34 +57,34 @@ pub(crate) struct Shelf {
     /// Damage has been found since the scrub last began a pass.
     pub is_suspect: AtomicBool,
     /// Never held across a call to the disk, and always while a change is told, to keep their order.
-    held: Mutex<BTreeMap<FileId, Held>>,
-    on_change: Box<dyn Fn(Change) + Send + Sync>,
+    inventory: Mutex<BTreeMap<FileId, ReplicaStatus>>,
+    on_change: Box<dyn Fn(ReplicaEvent) + Send + Sync>,
 }
 
-impl Shelf {
+impl ReplicaFolder {
     pub fn open(
         folder: PathBuf,
         dialer: Dialer,
-        on_change: Box<dyn Fn(Change) + Send + Sync>,
+        on_change: Box<dyn Fn(ReplicaEvent) + Send + Sync>,
     ) -> io::Result<Arc<Self>> {
         fs::create_dir_all(&folder)?;
-        let mut held = BTreeMap::new();
+        let mut inventory = BTreeMap::new();
         let mut found_cluster = None;
         for entry in fs::read_dir(&folder)? {
             let path = entry?.path();
-            if path.extension().is_some_and(|extension| extension == DRAFT) {
+            if path.extension().is_some_and(|extension| extension == TEMP_EXTENSION) {
                 fs::remove_file(&path)?;
-            } else if let Some(CopyName { cluster, tag }) = CopyName::of(&path) {
+            } else if let Some(ReplicaName { cluster, meta }) = ReplicaName::parse(&path) {
                 let first = *found_cluster.get_or_insert(cluster);
                 if first != cluster {
                     let message = format!("it holds table files of two clusters, {first} and {cluster}");
                     return Err(io::Error::other(message));
                 }
-                held.insert(tag.id, Held { tag, damaged: false });
+                inventory.insert(meta.id, ReplicaStatus { meta, is_damaged: false });
             }
         }
         // The last process may have died between a rename and its fsync.
-        if !held.is_empty() {
+        if !inventory.is_empty() {
             File::open(&folder)?.sync_all()?;
         }
         Ok(Arc::new(Self {
@@ -92,107 +92,107 @@ impl Shelf {
             found_cluster,
             dialer,
             is_suspect: AtomicBool::new(false),
-            held: Mutex::new(held),
+            inventory: Mutex::new(inventory),
             on_change,
         }))
     }
 
-    fn path_of(&self, tag: Tag) -> PathBuf {
+    fn path_of(&self, meta: ReplicaMeta) -> PathBuf {
         let cluster = self.found_cluster.unwrap_or_else(|| self.dialer.identity().cluster);
-        self.folder.join(CopyName { cluster, tag }.to_string())
+        self.folder.join(ReplicaName { cluster, meta }.to_string())
     }
 
-    pub fn inventory(&self) -> Vec<Held> {
-        self.held.lock().values().copied().collect()
+    pub fn inventory(&self) -> Vec<ReplicaStatus> {
+        self.inventory.lock().values().copied().collect()
     }
 
-    pub fn find(&self, id: FileId) -> Option<Held> {
-        self.held.lock().get(&id).copied()
+    pub fn find(&self, id: FileId) -> Option<ReplicaStatus> {
+        self.inventory.lock().get(&id).copied()
     }
 
     pub fn delete(&self, id: FileId) -> io::Result<()> {
         let unlisted = {
-            let mut held = self.held.lock();
-            (self.on_change)(Change::Deleted(id));
-            held.remove(&id)
+            let mut inventory = self.inventory.lock();
+            (self.on_change)(ReplicaEvent::Deleted(id));
+            inventory.remove(&id)
         };
-        let Some(held) = unlisted else { return Ok(()) };
-        match fs::remove_file(self.path_of(held.tag)) {
+        let Some(inventory) = unlisted else { return Ok(()) };
+        match fs::remove_file(self.path_of(inventory.meta)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             removed => removed,
         }
     }
 
     /// Starts a copy, which nobody sees until it is committed.
-    pub fn draft(self: &Arc<Self>, id: FileId) -> io::Result<(Draft, CopyWriter)> {
-        let path = self.folder.join(format!("{:016x}.{DRAFT}", rand::random::<u64>()));
+    pub fn create_temp(self: &Arc<Self>, id: FileId) -> io::Result<(TempReplica, ChecksumWriter)> {
+        let path = self.folder.join(format!("{:016x}.{TEMP_EXTENSION}", rand::random::<u64>()));
         let file = Arc::new(DirectFile::create(&path)?);
-        Ok((Draft { shelf: self.clone(), path, file: file.clone() }, CopyWriter::new(file, id)))
+        Ok((TempReplica { replicas: self.clone(), path, file: file.clone() }, ChecksumWriter::new(file, id)))
     }
 
     /// The reader keeps up to `cached` pages of checksums.
-    pub fn read(self: &Arc<Self>, tag: Tag, cached: usize) -> io::Result<Shelved> {
+    pub fn read(self: &Arc<Self>, meta: ReplicaMeta, cached: usize) -> io::Result<OpenReplica> {
         let reader =
-            self.locate(tag).open_caching(cached).inspect_err(|error| self.suspect(tag.id, error))?;
-        Ok(Shelved { shelf: self.clone(), reader })
+            self.locate(meta).open_caching(cached).inspect_err(|error| self.record_error(meta.id, error))?;
+        Ok(OpenReplica { replicas: self.clone(), reader })
     }
 
-    pub fn locate(&self, tag: Tag) -> LocalReplica {
-        LocalReplica { path: self.path_of(tag), file: tag.id, size: tag.size }
+    pub fn locate(&self, meta: ReplicaMeta) -> LocalReplica {
+        LocalReplica { path: self.path_of(meta), file: meta.id, size: meta.size }
     }
 
-    fn suspect(&self, id: FileId, error: &io::Error) {
+    fn record_error(&self, id: FileId, error: &io::Error) {
         const EIO: i32 = 5;
         let lasting =
             matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData | ErrorKind::UnexpectedEof);
         if !lasting && error.raw_os_error() != Some(EIO) {
             return;
         }
-        let mut held = self.held.lock();
-        if let Some(copy) = held.get_mut(&id).filter(|copy| !copy.damaged) {
-            copy.damaged = true;
+        let mut inventory = self.inventory.lock();
+        if let Some(replica) = inventory.get_mut(&id).filter(|replica| !replica.is_damaged) {
+            replica.is_damaged = true;
             self.is_suspect.store(true, Ordering::Relaxed);
             tracing::warn!(file = %id, %error, "a copy is damaged");
-            (self.on_change)(Change::Damaged(id));
+            (self.on_change)(ReplicaEvent::Damaged(id));
         }
     }
 }
 
 /// A copy that is being written. It is removed if it is dropped uncommitted.
-pub(crate) struct Draft {
-    shelf: Arc<Shelf>,
+pub(crate) struct TempReplica {
+    replicas: Arc<ReplicaFolder>,
     path: PathBuf,
     pub file: Arc<DirectFile>,
 }
 
-impl Draft {
+impl TempReplica {
     /// Makes the finished copy durable and lists it, in place of any earlier copy of the same file.
-    pub fn commit(self, tag: Tag) -> io::Result<()> {
+    pub fn commit(self, meta: ReplicaMeta) -> io::Result<()> {
         self.file.file().sync_all()?;
-        let path = self.shelf.path_of(tag);
+        let path = self.replicas.path_of(meta);
         fs::rename(&self.path, &path)?;
-        File::open(&self.shelf.folder)?.sync_all()?;
-        let mut held = self.shelf.held.lock();
-        held.insert(tag.id, Held { tag, damaged: false });
-        (self.shelf.on_change)(Change::Stored(tag));
+        File::open(&self.replicas.folder)?.sync_all()?;
+        let mut inventory = self.replicas.inventory.lock();
+        inventory.insert(meta.id, ReplicaStatus { meta, is_damaged: false });
+        (self.replicas.on_change)(ReplicaEvent::Stored(meta));
         Ok(())
     }
 }
 
-impl Drop for Draft {
+impl Drop for TempReplica {
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.path);
     }
 }
 
 /// A listed copy, open for reading. Damage that a read finds is reported.
-pub(crate) struct Shelved {
-    shelf: Arc<Shelf>,
+pub(crate) struct OpenReplica {
+    replicas: Arc<ReplicaFolder>,
     reader: ReplicaReader,
 }
 
-impl Shelved {
+impl OpenReplica {
     pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
-        self.reader.read(bytes, buffer).inspect_err(|error| self.shelf.suspect(self.reader.file, error))
+        self.reader.read(bytes, buffer).inspect_err(|error| self.replicas.record_error(self.reader.file, error))
     }
 }

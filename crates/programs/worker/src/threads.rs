@@ -15,67 +15,67 @@ use parking_lot::Mutex;
 use tidewater_consensus::Write;
 use tidewater_control::{Event, Vitals};
 use tidewater_executor::{AttemptHandle, ExecutorPool, TaskSlot};
-use tidewater_storage::Store;
+use tidewater_storage::ReplicaStore;
 use tidewater_sys::process;
 use tidewater_types::{
-    AttemptId, ByteCount, FileId, JobId, JobPlan, RunMove, Speeds, StoredFile, Task, TaskError,
+    AttemptId, ByteCount, FileId, JobId, JobPlan, RunRedirect, IoLimits, StoredFile, TaskDescription, TaskError,
 };
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::startup::MarkedLog;
 
-const VITALS_EVERY: Duration = Duration::from_secs(1);
-const LOG_RETRY: Duration = Duration::from_millis(200);
+const VITALS_INTERVAL: Duration = Duration::from_secs(1);
+const LOG_RETRY_DELAY: Duration = Duration::from_millis(200);
 
-pub(crate) type Events = UnboundedSender<Box<Event>>;
+pub(crate) type EventSender = UnboundedSender<Box<Event>>;
 
-pub(crate) fn tell(events: &Events, event: Event) {
+pub(crate) fn send_event(events: &EventSender, event: Event) {
     // The driver is gone only when the process is ending.
     let _ = events.send(Box::new(event));
 }
 
-pub(crate) enum Chore {
+pub(crate) enum CleanupTask {
     DropRun(JobId, AttemptId),
     DropJob(JobId),
     DeleteFiles(Vec<FileId>),
 }
 
-struct Attempt {
+struct QueuedAttempt {
     plan: Arc<JobPlan>,
     plans: ByteCount,
-    task: Task,
+    task: TaskDescription,
     handle: AttemptHandle,
 }
 
 struct Shared {
     executors: Arc<ExecutorPool>,
-    store: Arc<Store>,
-    events: Events,
-    speeds: Speeds,
+    store: Arc<ReplicaStore>,
+    events: EventSender,
+    io_limits: IoLimits,
     running: Mutex<HashMap<(JobId, AttemptId), AttemptHandle>>,
 }
 
-pub(crate) struct Hands {
+pub(crate) struct WorkerThreads {
     shared: Arc<Shared>,
-    attempts: crossbeam_channel::Sender<Attempt>,
-    chores: Sender<Chore>,
+    attempts: crossbeam_channel::Sender<QueuedAttempt>,
+    cleanups: Sender<CleanupTask>,
     writes: Sender<Write>,
     data_runtime: Handle,
 }
 
-impl Hands {
+impl WorkerThreads {
     pub fn start(
         slots: u32,
         executors: Arc<ExecutorPool>,
-        store: Arc<Store>,
+        store: Arc<ReplicaStore>,
         log: MarkedLog,
         data_runtime: Handle,
-        events: Events,
-        speeds: Speeds,
+        events: EventSender,
+        io_limits: IoLimits,
     ) -> io::Result<Self> {
-        let shared = Arc::new(Shared { executors, store, events, speeds, running: Mutex::default() });
-        shared.tell_vitals();
+        let shared = Arc::new(Shared { executors, store, events, io_limits, running: Mutex::default() });
+        shared.report_vitals();
         let named = |name: &str| thread::Builder::new().name(name.into());
 
         let (attempts, waiting) = crossbeam_channel::unbounded();
@@ -86,19 +86,19 @@ impl Hands {
             named("slot").spawn(move || shared.run_attempts(slot, &waiting))?;
         }
 
-        let ((chores, waiting), doer) = (mpsc::channel(), shared.clone());
-        named("chores").spawn(move || doer.do_chores(&waiting))?;
+        let ((cleanups, waiting), for_cleanup) = (mpsc::channel(), shared.clone());
+        named("cleanup").spawn(move || for_cleanup.run_cleanups(&waiting))?;
 
         let ((writes, waiting), events) = (mpsc::channel(), shared.events.clone());
         named("log").spawn(move || write_log(log, &waiting, &events))?;
 
-        Ok(Self { shared, attempts, chores, writes, data_runtime })
+        Ok(Self { shared, attempts, cleanups, writes, data_runtime })
     }
 
-    pub fn run(&self, plan: Arc<JobPlan>, plans: ByteCount, task: Task) {
+    pub fn run(&self, plan: Arc<JobPlan>, plans: ByteCount, task: TaskDescription) {
         let handle = AttemptHandle::default();
         self.shared.running.lock().insert((task.job, task.attempt), handle.clone());
-        self.attempts.send(Attempt { plan, plans, task, handle }).expect("task threads outlive their queue");
+        self.attempts.send(QueuedAttempt { plan, plans, task, handle }).expect("task threads outlive their queue");
     }
 
     pub fn cancel(&self, job: JobId, attempt: AttemptId) {
@@ -107,14 +107,14 @@ impl Hands {
         }
     }
 
-    pub fn redirect(&self, job: JobId, attempt: AttemptId, moves: Arc<[RunMove]>) {
+    pub fn redirect(&self, job: JobId, attempt: AttemptId, moves: Arc<[RunRedirect]>) {
         if let Some(handle) = self.shared.running.lock().get(&(job, attempt)) {
             handle.redirects.add(moves);
         }
     }
 
-    pub fn chore(&self, chore: Chore) {
-        self.chores.send(chore).expect("the thread outlives its queue");
+    pub fn cleanup(&self, cleanup: CleanupTask) {
+        self.cleanups.send(cleanup).expect("the thread outlives its queue");
     }
 
     pub fn write(&self, write: Write) {
@@ -128,21 +128,21 @@ impl Hands {
                 Ok(()) => tracing::info!(file = %file.id, "fetched a copy"),
                 Err(error) => tracing::warn!(file = %file.id, %error, "could not fetch a copy"),
             }
-            tell(&shared.events, Event::FetchEnded(file.id));
+            send_event(&shared.events, Event::FetchEnded(file.id));
         });
     }
 }
 
 impl Shared {
-    fn run_attempts(&self, mut slot: TaskSlot, waiting: &crossbeam_channel::Receiver<Attempt>) {
+    fn run_attempts(&self, mut slot: TaskSlot, waiting: &crossbeam_channel::Receiver<QueuedAttempt>) {
         // The executor inherits this priority.
-        process::yield_to_control();
+        process::lower_thread_priority();
         loop {
             let next = match slot.poll_idle() {
                 Some(interval) => waiting.recv_timeout(interval),
                 None => waiting.recv().map_err(Into::into),
             };
-            let Attempt { plan, plans, task, handle } = match next {
+            let QueuedAttempt { plan, plans, task, handle } = match next {
                 Ok(attempt) => attempt,
                 Err(crossbeam_channel::RecvTimeoutError::Timeout) => continue,
                 Err(crossbeam_channel::RecvTimeoutError::Disconnected) => return,
@@ -154,38 +154,38 @@ impl Shared {
                     tracing::debug!(%job, %attempt, stage = task.stage.0, took = ?started.elapsed(), "sealed")
                 }
                 Err(TaskError::Cancelled) => tracing::debug!(%job, %attempt, "an attempt was called off"),
-                Err(TaskError::Oversize { .. }) => tracing::debug!(%job, %attempt, "a task is handed back"),
+                Err(TaskError::InputTooLarge { .. }) => tracing::debug!(%job, %attempt, "a task is handed back"),
                 Err(error) => tracing::warn!(%job, %attempt, %error, "an attempt failed"),
             }
             self.running.lock().remove(&(job, attempt));
-            self.tell_vitals();
-            tell(&self.events, Event::AttemptEnded { job, attempt, result });
+            self.report_vitals();
+            send_event(&self.events, Event::AttemptEnded { job, attempt, result });
         }
     }
 
-    fn do_chores(&self, waiting: &Receiver<Chore>) {
-        let mut vitals_due = Instant::now() + VITALS_EVERY;
+    fn run_cleanups(&self, waiting: &Receiver<CleanupTask>) {
+        let mut vitals_due = Instant::now() + VITALS_INTERVAL;
         loop {
             match waiting.recv_timeout(vitals_due.saturating_duration_since(Instant::now())) {
-                Ok(chore) => self.do_chore(chore),
+                Ok(cleanup) => self.run_cleanup(cleanup),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             if Instant::now() >= vitals_due {
-                self.tell_vitals();
-                vitals_due = Instant::now() + VITALS_EVERY;
+                self.report_vitals();
+                vitals_due = Instant::now() + VITALS_INTERVAL;
             }
         }
     }
 
-    fn do_chore(&self, chore: Chore) {
-        match chore {
-            Chore::DropRun(job, attempt) => self.executors.drop_run(job, attempt),
-            Chore::DropJob(job) => {
+    fn run_cleanup(&self, cleanup: CleanupTask) {
+        match cleanup {
+            CleanupTask::DropRun(job, attempt) => self.executors.drop_run(job, attempt),
+            CleanupTask::DropJob(job) => {
                 self.executors.drop_job(job);
                 process::release_free_memory();
             }
-            Chore::DeleteFiles(files) => {
+            CleanupTask::DeleteFiles(files) => {
                 for file in files {
                     if let Err(error) = self.store.delete(file) {
                         tracing::warn!(%file, %error, "could not delete a copy");
@@ -196,8 +196,8 @@ impl Shared {
     }
 
     /// A disk that cannot say how much room it has is taken to have none.
-    fn tell_vitals(&self) {
-        let disk = self.store.disk().unwrap_or_default();
+    fn report_vitals(&self) {
+        let disk = self.store.disk_space().unwrap_or_default();
         let memory = self.executors.memory_usage();
         let vitals = Vitals {
             device: self.store.device().unwrap_or_default(),
@@ -205,15 +205,15 @@ impl Shared {
             disk_size: ByteCount(disk.size_bytes),
             rss: memory.now,
             peak_rss: memory.peak,
-            speeds: self.speeds,
+            speeds: self.io_limits,
         };
-        tell(&self.events, Event::Vitals(vitals));
+        send_event(&self.events, Event::Vitals(vitals));
     }
 }
 
 /// A write that fails is tried until it works. Meanwhile consensus sees a stalled disk, the
 /// worker gives up its runs to make room, and the cluster goes on without it.
-fn write_log(mut log: MarkedLog, writes: &Receiver<Write>, events: &Events) {
+fn write_log(mut log: MarkedLog, writes: &Receiver<Write>, events: &EventSender) {
     for write in writes {
         let mut failures = 0u64;
         while let Err(error) = log.write(&write) {
@@ -221,8 +221,8 @@ fn write_log(mut log: MarkedLog, writes: &Receiver<Write>, events: &Events) {
             if failures.is_power_of_two() {
                 tracing::error!(%error, failures, "could not write the log");
             }
-            thread::sleep(LOG_RETRY);
+            thread::sleep(LOG_RETRY_DELAY);
         }
-        tell(events, Event::Written);
+        send_event(events, Event::Written);
     }
 }

@@ -15,44 +15,44 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::callers::Call;
+use crate::server::Inbound;
 
 /// One more turns the oldest away, so that silent callers cannot keep a probe out.
-const MOST_PROBES: usize = 32;
-const MOST_REQUEST_BYTES: u64 = 4096;
-const PATIENCE: Duration = Duration::from_secs(5);
-const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
+const MAX_CONNECTIONS: usize = 32;
+const MAX_REQUEST_BYTES: u64 = 4096;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
-type Calls = mpsc::Sender<Box<Call>>;
+type InboundSender = mpsc::Sender<Box<Inbound>>;
 
 /// Answers from now on. Call it on the control thread.
-pub(crate) fn answer(listener: std::net::TcpListener, calls: Calls) -> io::Result<()> {
+pub(crate) fn serve(listener: std::net::TcpListener, inbound: InboundSender) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
     tokio::spawn(async move {
         let mut probes = VecDeque::<JoinHandle<_>>::new();
         loop {
             let Ok((stream, _)) = listener.accept().await else {
-                sleep(PAUSE_AFTER_ERROR).await;
+                sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             };
             probes.retain(|probe| !probe.is_finished());
-            if probes.len() == MOST_PROBES {
+            if probes.len() == MAX_CONNECTIONS {
                 probes.pop_front().inspect(|oldest| oldest.abort());
             }
-            probes.push_back(tokio::spawn(timeout(PATIENCE, answer_one(stream, calls.clone()))));
+            probes.push_back(tokio::spawn(timeout(REQUEST_TIMEOUT, serve_one(stream, inbound.clone()))));
         }
     });
     Ok(())
 }
 
-async fn answer_one(mut stream: TcpStream, calls: Calls) -> io::Result<()> {
+async fn serve_one(mut stream: TcpStream, inbound: InboundSender) -> io::Result<()> {
     let (reader, mut writer) = stream.split();
-    let mut reader = BufReader::with_capacity(512, reader.take(MOST_REQUEST_BYTES));
+    let mut reader = BufReader::with_capacity(512, reader.take(MAX_REQUEST_BYTES));
     let mut request = String::new();
     reader.read_line(&mut request).await?;
     let (status, text) = match request.split([' ', '?']).take(2).collect::<Vec<_>>()[..] {
-        ["GET", path @ ("/healthz" | "/readyz")] => match unreadiness(&calls).await? {
+        ["GET", path @ ("/healthz" | "/readyz")] => match unreadiness(&inbound).await? {
             Some(reason) if path == "/readyz" => ("503 Service Unavailable", reason),
             _ => ("200 OK", "ok"),
         },
@@ -67,8 +67,8 @@ async fn answer_one(mut stream: TcpStream, calls: Calls) -> io::Result<()> {
     tokio::io::copy_buf(&mut reader, &mut tokio::io::sink()).await.map(drop)
 }
 
-async fn unreadiness(calls: &Calls) -> io::Result<Option<&'static str>> {
+async fn unreadiness(inbound: &InboundSender) -> io::Result<Option<&'static str>> {
     let (reply_to, reply) = oneshot::channel();
-    let _ = calls.send(Box::new(Call::Probe(reply_to))).await;
+    let _ = inbound.send(Box::new(Inbound::Probe(reply_to))).await;
     reply.await.map_err(io::Error::other)
 }

@@ -13,14 +13,14 @@ use tidewater_sys::{ALIGN, DirectFile, align_down, align_up};
 use tidewater_types::FileId;
 
 const PAGE: u64 = ALIGN as u64;
-const SUMS_PER_PAGE: usize = ALIGN / 4;
+const CHECKSUMS_PER_PAGE: usize = ALIGN / 4;
 /// The data that one page of checksums covers.
-const SEGMENT: u64 = SUMS_PER_PAGE as u64 * PAGE;
+const SEGMENT: u64 = CHECKSUMS_PER_PAGE as u64 * PAGE;
 
 #[repr(align(4096))]
-struct Sums([u8; ALIGN]);
+struct ChecksumPage([u8; ALIGN]);
 
-impl Sums {
+impl ChecksumPage {
     fn new() -> Box<Self> {
         Box::new(Self([0; ALIGN]))
     }
@@ -36,11 +36,11 @@ fn checksum(id: FileId, offset: u64, page: &[u8]) -> [u8; 4] {
     hasher.finalize().to_le_bytes()
 }
 
-fn sums_on_disk(segment: u64) -> u64 {
+fn checksum_page_offset(segment: u64) -> u64 {
     segment * (SEGMENT + PAGE)
 }
 
-fn on_disk(offset: u64) -> u64 {
+fn physical_offset(offset: u64) -> u64 {
     offset + (offset / SEGMENT + 1) * PAGE
 }
 
@@ -49,16 +49,16 @@ fn within_segment(offset: u64, bytes: usize) -> usize {
     bytes.min((SEGMENT - offset % SEGMENT) as usize)
 }
 
-pub(crate) struct CopyWriter {
+pub(crate) struct ChecksumWriter {
     file: Arc<DirectFile>,
     id: FileId,
     size: u64,
-    sums: Box<Sums>,
+    checksums: Box<ChecksumPage>,
 }
 
-impl CopyWriter {
+impl ChecksumWriter {
     pub fn new(file: Arc<DirectFile>, id: FileId) -> Self {
-        Self { file, id, size: 0, sums: Sums::new() }
+        Self { file, id, size: 0, checksums: ChecksumPage::new() }
     }
 
     /// Clears the rest of the page in which the first `bytes` end, so that nothing stale is stored.
@@ -73,13 +73,13 @@ impl CopyWriter {
         let mut offset = self.size;
         while !pages.is_empty() {
             let (piece, rest) = pages.split_at(within_segment(offset, pages.len()));
-            self.file.write(on_disk(offset), piece)?;
+            self.file.write(physical_offset(offset), piece)?;
             for page in piece.chunks(ALIGN) {
-                self.sums.of_page(offset).copy_from_slice(&checksum(self.id, offset, page));
+                self.checksums.of_page(offset).copy_from_slice(&checksum(self.id, offset, page));
                 offset += PAGE;
             }
             if offset.is_multiple_of(SEGMENT) {
-                self.file.write(sums_on_disk(offset / SEGMENT - 1), &self.sums.0)?;
+                self.file.write(checksum_page_offset(offset / SEGMENT - 1), &self.checksums.0)?;
             }
             pages = rest;
         }
@@ -90,22 +90,22 @@ impl CopyWriter {
     /// Writes the last checksums, and gives the file's size.
     pub fn finish(&mut self) -> io::Result<u64> {
         if !align_up(self.size).is_multiple_of(SEGMENT) {
-            self.file.write(sums_on_disk(self.size / SEGMENT), &self.sums.0)?;
+            self.file.write(checksum_page_offset(self.size / SEGMENT), &self.checksums.0)?;
         }
         Ok(self.size)
     }
 }
 
 /// A page of checksums that was read, and the number of its segment.
-type Cached = Mutex<Option<(u64, Box<Sums>)>>;
+type Cached = Mutex<Option<(u64, Box<ChecksumPage>)>>;
 
-pub(crate) struct CopyReader {
+pub(crate) struct ChecksumReader {
     file: Arc<DirectFile>,
     id: FileId,
     cache: Box<[Cached]>,
 }
 
-impl CopyReader {
+impl ChecksumReader {
     /// Keeps up to `cached` pages of checksums. One is enough for reading in order.
     pub fn new(file: Arc<DirectFile>, id: FileId, cached: usize) -> Self {
         Self { file, id, cache: (0..cached).map(|_| Mutex::new(None)).collect() }
@@ -114,10 +114,10 @@ impl CopyReader {
     /// As [`DirectFile::read`]. A page that fails its check is [`io::ErrorKind::InvalidData`].
     pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
         let first = align_down(bytes.start);
-        let (mut offset, mut pages) = (first, &mut buffer[..DirectFile::room_for(&bytes)]);
+        let (mut offset, mut pages) = (first, &mut buffer[..DirectFile::buffer_len_for(&bytes)]);
         while !pages.is_empty() {
             let (piece, rest) = pages.split_at_mut(within_segment(offset, pages.len()));
-            self.file.read(on_disk(offset)..on_disk(offset) + piece.len() as u64, piece)?;
+            self.file.read(physical_offset(offset)..physical_offset(offset) + piece.len() as u64, piece)?;
             self.verify(offset, piece)?;
             offset += piece.len() as u64;
             pages = rest;
@@ -128,21 +128,21 @@ impl CopyReader {
     fn verify(&self, start: u64, pages: &[u8]) -> io::Result<()> {
         let segment = start / SEGMENT;
         let mut cached = self.cache[segment as usize % self.cache.len()].lock();
-        let mut sums = match cached.take() {
-            Some((held, sums)) if held == segment => sums,
+        let mut checksums = match cached.take() {
+            Some((cached_segment, checksums)) if cached_segment == segment => checksums,
             other => {
-                let mut sums = other.map_or_else(Sums::new, |(_, sums)| sums);
-                self.file.read(sums_on_disk(segment)..sums_on_disk(segment) + PAGE, &mut sums.0)?;
-                sums
+                let mut checksums = other.map_or_else(ChecksumPage::new, |(_, checksums)| checksums);
+                self.file.read(checksum_page_offset(segment)..checksum_page_offset(segment) + PAGE, &mut checksums.0)?;
+                checksums
             }
         };
         for (offset, page) in (start..).step_by(ALIGN).zip(pages.chunks(ALIGN)) {
-            if *sums.of_page(offset) != checksum(self.id, offset, page) {
-                let complaint = format!("the page at byte {offset} fails its checksum");
-                return Err(io::Error::new(io::ErrorKind::InvalidData, complaint));
+            if *checksums.of_page(offset) != checksum(self.id, offset, page) {
+                let message = format!("the page at byte {offset} fails its checksum");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
         }
-        *cached = Some((segment, sums));
+        *cached = Some((segment, checksums));
         Ok(())
     }
 }

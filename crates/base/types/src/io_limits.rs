@@ -7,7 +7,7 @@ use crate::ByteCount;
 /// A limit that has not been stated is `None`. It is then that of an ordinary server, with a link of
 /// 10 Gbit/s and a SATA SSD.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Speeds {
+pub struct IoLimits {
     /// In each direction.
     pub link_bytes_per_s: Option<u64>,
     /// For reading, and again for writing.
@@ -15,7 +15,7 @@ pub struct Speeds {
     pub disk_operations_per_s: Option<u64>,
 }
 
-impl Speeds {
+impl IoLimits {
     pub fn link(self) -> ByteCount {
         ByteCount(self.link_bytes_per_s.unwrap_or(1_250_000_000).max(1))
     }

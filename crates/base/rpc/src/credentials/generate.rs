@@ -14,21 +14,21 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::ServerName;
 use tidewater_types::Failure;
 
-use super::{AUTHORITY_FILE, CLIENT_FILE, GATEWAY_FILE, NODE_FILE, TOKEN_FILE, WORKER, unusable};
+use super::{AUTHORITY_FILE, CLIENT_FILE, GATEWAY_FILE, NODE_FILE, TOKEN_FILE, WORKER_NAME, unusable};
 
 const PUBLIC: u32 = 0o644;
 const SECRET: u32 = 0o600;
 
 /// Fills a new or empty folder. `hosts` are the names and IP addresses by which the gateway is reached.
-pub fn make(folder: &Path, hosts: &[String]) -> Result<(), Failure> {
+pub fn generate(folder: &Path, hosts: &[String]) -> Result<(), Failure> {
     // The gateway must not be able to pass for a worker, by name or by wildcard.
     let is_host = |host: &str| {
-        ServerName::try_from(host).is_ok() && !host.trim_end_matches('.').eq_ignore_ascii_case(WORKER)
+        ServerName::try_from(host).is_ok() && !host.trim_end_matches('.').eq_ignore_ascii_case(WORKER_NAME)
     };
     if let Some(host) = hosts.iter().find(|host| !is_host(host)) {
         return Err(Failure::invalid(format!("'{host}' is not the name or the IP address of a host")));
     }
-    let files = draw(hosts).map_err(|error| Failure::internal(format!("could not make keys: {error}")))?;
+    let files = generate_files(hosts).map_err(|error| Failure::internal(format!("could not make keys: {error}")))?;
     let made = DirBuilder::new().recursive(true).mode(0o700).create(folder).and_then(|()| folder.read_dir());
     if made.map_err(|error| unusable(folder, error))?.next().is_some() {
         return Err(unusable(folder, "it is not empty, and credentials are never overwritten"));
@@ -43,7 +43,7 @@ pub fn make(folder: &Path, hosts: &[String]) -> Result<(), Failure> {
 }
 
 /// Each file's name, mode and text.
-fn draw(hosts: &[String]) -> Result<[(&'static str, u32, String); 5], rcgen::Error> {
+fn generate_files(hosts: &[String]) -> Result<[(&'static str, u32, String); 5], rcgen::Error> {
     // Each authority has a name of its own, so that two can be trusted while one replaces the other.
     let mut authority = named(&format!("Tidewater authority {}", random_hex::<4>()?), Vec::new())?;
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -59,7 +59,7 @@ fn draw(hosts: &[String]) -> Result<[(&'static str, u32, String); 5], rcgen::Err
     };
     Ok([
         (AUTHORITY_FILE, PUBLIC, public),
-        (NODE_FILE, SECRET, issue("worker", vec![WORKER.into()], &[ServerAuth, ClientAuth])?),
+        (NODE_FILE, SECRET, issue("worker", vec![WORKER_NAME.into()], &[ServerAuth, ClientAuth])?),
         (CLIENT_FILE, SECRET, issue("client", vec!["client.tidewater.invalid".into()], &[ClientAuth])?),
         (GATEWAY_FILE, SECRET, issue("gateway", hosts.into(), &[ServerAuth])?),
         (TOKEN_FILE, SECRET, random_hex::<32>()? + "\n"),

@@ -16,7 +16,7 @@ use io_uring::{IoUring, cqueue, opcode, types};
 use crate::disk_meter::metered;
 use crate::{DirectFile, align_down};
 
-const DEPTH: usize = 64;
+const QUEUE_DEPTH: usize = 64;
 
 thread_local! {
     static RING: RefCell<Option<IoUring>> = RefCell::new(open_ring().inspect_err(log_fallback).ok());
@@ -25,7 +25,7 @@ thread_local! {
 /// Opens a ring and passes one empty operation through it, because a seccomp filter may allow
 /// `io_uring_setup` and still deny `io_uring_enter`.
 fn open_ring() -> io::Result<IoUring> {
-    let mut ring = IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(DEPTH as u32)?;
+    let mut ring = IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(QUEUE_DEPTH as u32)?;
     // SAFETY: the operation refers to no buffer and no file.
     unsafe { ring.submission().push(&opcode::Nop::new().build()) }.expect("an empty queue");
     complete(&mut ring, 1, |_| {})?;
@@ -47,26 +47,26 @@ fn log_fallback(error: &io::Error) {
 }
 
 /// What [`DirectFile::read`] takes.
-pub struct Read<'a> {
+pub struct DirectRead<'a> {
     pub file: &'a DirectFile,
     pub bytes: Range<u64>,
     pub buffer: &'a mut [u8],
 }
 
 /// Does each read as [`DirectFile::read`] would, and gives their outcomes in order.
-pub fn read_together(reads: &mut [Read]) -> Vec<io::Result<Range<usize>>> {
+pub fn read_batch(reads: &mut [DirectRead]) -> Vec<io::Result<Range<usize>>> {
     let mut filled = vec![0; reads.len()];
     RING.with_borrow_mut(|slot| {
         let Some(ring) = slot.as_mut().filter(|_| reads.len() > 1) else { return };
-        let mut batches = reads.chunks_mut(DEPTH).zip(filled.chunks_mut(DEPTH));
+        let mut batches = reads.chunks_mut(QUEUE_DEPTH).zip(filled.chunks_mut(QUEUE_DEPTH));
         if let Err(error) = batches.try_for_each(|(reads, filled)| submit(ring, reads, filled)) {
             log_fallback(&error);
             // Its queue still points at these buffers, so it must never be entered again.
             *slot = None;
         }
     });
-    let outcome = |(read, filled): (&mut Read, usize)| match DirectFile::place_of(&read.bytes) {
-        place if place.end <= filled => Ok(place),
+    let outcome = |(read, filled): (&mut DirectRead, usize)| match DirectFile::position_in_buffer(&read.bytes) {
+        position if position.end <= filled => Ok(position),
         // A short or failed read is tried again in the plain way, which says what is wrong.
         _ => read.file.read(read.bytes.clone(), read.buffer),
     };
@@ -74,9 +74,9 @@ pub fn read_together(reads: &mut [Read]) -> Vec<io::Result<Range<usize>>> {
 }
 
 /// Notes in `filled` how many bytes each read gave. After an error, the ring must be dropped.
-fn submit(ring: &mut IoUring, reads: &mut [Read], filled: &mut [usize]) -> io::Result<()> {
+fn submit(ring: &mut IoUring, reads: &mut [DirectRead], filled: &mut [usize]) -> io::Result<()> {
     for (number, read) in (0..).zip(reads.iter_mut()) {
-        let buffer = &mut read.buffer[..DirectFile::room_for(&read.bytes)];
+        let buffer = &mut read.buffer[..DirectFile::buffer_len_for(&read.bytes)];
         let entry = opcode::Read::new(
             types::Fd(read.file.file().as_raw_fd()),
             buffer.as_mut_ptr(),
@@ -89,7 +89,7 @@ fn submit(ring: &mut IoUring, reads: &mut [Read], filled: &mut [usize]) -> io::R
         };
         pushed.expect("no more reads than the ring is deep");
     }
-    let bytes = reads.iter().map(|read| DirectFile::room_for(&read.bytes)).sum();
+    let bytes = reads.iter().map(|read| DirectFile::buffer_len_for(&read.bytes)).sum();
     let on_end = |ended: cqueue::Entry| filled[ended.user_data() as usize] = ended.result().max(0) as usize;
     metered(bytes, || complete(ring, reads.len(), on_end))
 }
@@ -121,7 +121,7 @@ mod tests {
     use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
     use super::*;
-    use crate::{ALIGN, Pages};
+    use crate::{ALIGN, PageBuffer};
 
     /// Makes one system call fail on the calling thread.
     fn deny(syscall: i64, errno: i32) {
@@ -133,14 +133,14 @@ mod tests {
     }
 
     fn check_reads(file: &DirectFile, contents: &[u8]) {
-        let mut pages = Pages::new(contents.len());
+        let mut pages = PageBuffer::new(contents.len());
         let mut reads = Vec::new();
         for (start, buffer) in (7..).step_by(ALIGN).zip(pages.chunks_mut(ALIGN)) {
-            reads.push(Read { file, bytes: start..start + 100, buffer });
+            reads.push(DirectRead { file, bytes: start..start + 100, buffer });
         }
-        for (place, read) in read_together(&mut reads).into_iter().zip(&reads) {
+        for (position, read) in read_batch(&mut reads).into_iter().zip(&reads) {
             assert_eq!(
-                read.buffer[place.unwrap()],
+                read.buffer[position.unwrap()],
                 contents[read.bytes.start as usize..read.bytes.end as usize]
             );
         }
@@ -150,7 +150,7 @@ mod tests {
     fn reads_succeed_whichever_call_a_seccomp_filter_denies() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("file");
-        let contents: Vec<u8> = (0..2 * DEPTH * ALIGN).map(|n| (n % 251) as u8).collect();
+        let contents: Vec<u8> = (0..2 * QUEUE_DEPTH * ALIGN).map(|n| (n % 251) as u8).collect();
         std::fs::write(&path, &contents).unwrap();
         let file = DirectFile::open(&path).unwrap();
         for syscall in [libc::SYS_io_uring_setup, libc::SYS_io_uring_enter] {
@@ -161,7 +161,7 @@ mod tests {
                     continue;
                 }
                 for has_ring_already in [false, true] {
-                    let on_its_own_thread = || {
+                    let on_new_thread = || {
                         if has_ring_already {
                             check_reads(&file, &contents);
                         }
@@ -169,7 +169,7 @@ mod tests {
                         check_reads(&file, &contents);
                         check_reads(&file, &contents);
                     };
-                    std::thread::scope(|scope| scope.spawn(on_its_own_thread).join().unwrap());
+                    std::thread::scope(|scope| scope.spawn(on_new_thread).join().unwrap());
                 }
             }
         }

@@ -8,30 +8,30 @@ use serde::{Deserialize, Serialize};
 use crate::HotKey;
 
 /// A report goes in the replicated log, and each task's list to the leader.
-const MOST_GROUPS: usize = 5;
+const MAX_HOT_KEYS: usize = 5;
 
 /// Each group's rows and its key in words, the largest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hottest(Vec<(u64, String)>);
+pub struct HotKeyTracker(Vec<(u64, String)>);
 
-impl Hottest {
+impl HotKeyTracker {
     /// A group gets in only with more rows than this. One row alone is never hot.
-    pub fn rows_to_beat(&self) -> u64 {
-        self.0.get(MOST_GROUPS - 1).map_or(1, |(rows, _)| *rows)
+    pub fn threshold_rows(&self) -> u64 {
+        self.0.get(MAX_HOT_KEYS - 1).map_or(1, |(rows, _)| *rows)
     }
 
     /// A grouping set may be named twice, and its groups are then offered twice.
     pub fn offer(&mut self, rows: u64, key: impl FnOnce() -> String) {
-        if rows > self.rows_to_beat() {
+        if rows > self.threshold_rows() {
             let group = (rows, key());
             if !self.0.contains(&group) {
                 self.0.insert(self.0.partition_point(|(more, _)| *more >= rows), group);
-                self.0.truncate(MOST_GROUPS);
+                self.0.truncate(MAX_HOT_KEYS);
             }
         }
     }
 
-    pub fn add(&mut self, other: &Self) {
+    pub fn merge(&mut self, other: &Self) {
         other.0.iter().for_each(|(rows, key)| self.offer(*rows, || key.clone()));
     }
 
@@ -50,11 +50,11 @@ mod tests {
 
     #[test]
     fn the_largest_are_kept_once_each() {
-        let mut hottest = Hottest::default();
+        let mut hot_keys = HotKeyTracker::default();
         for rows in [3, 50, 1, 7, 50, 2, 9, 4, 8] {
-            hottest.offer(rows, || format!("k={rows}"));
+            hot_keys.offer(rows, || format!("k={rows}"));
         }
-        let report = hottest.report(100, true);
+        let report = hot_keys.report(100, true);
         assert_eq!(report.iter().map(|key| key.rows).collect::<Vec<_>>(), [50, 9, 8, 7, 4]);
         assert_eq!((report[0].key.as_str(), report[0].share), ("k=50", 0.5));
     }

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tidewater_datasource::FileOpener;
-use tidewater_rpc::{ClusterId, Dialer, Identity, Listener, Service};
-use tidewater_storage::{Change, FileWriter, Remote, Store, StoreConfig, Tag};
-use tidewater_sys::{Cancel, DirectFile, Pages};
-use tidewater_types::{ByteCount, FileId, InputFile, JobId, Location, StoredFile, TaskError, WorkerId};
+use tidewater_rpc::{ClusterId, Dialer, PeerIdentity, RpcListener, Service};
+use tidewater_storage::{ReplicaEvent, ReplicatedWriter, ReplicaClient, ReplicaStore, ReplicaStoreConfig, ReplicaMeta};
+use tidewater_sys::{CancellationToken, DirectFile, PageBuffer};
+use tidewater_types::{ByteCount, FileId, InputFile, JobId, FileLocation, StoredFile, TaskError, WorkerId};
 use tokio::runtime::Runtime;
 
 const JOB: JobId = JobId(5);
@@ -23,18 +23,18 @@ const FROZEN: WorkerId = WorkerId(99);
 
 /// Workers w1, w2 and so on, each with the store's share of a 64 MiB cap.
 struct Cluster {
-    stores: Vec<Arc<Store>>,
+    stores: Vec<Arc<ReplicaStore>>,
     client: Dialer,
     damage: mpsc::Receiver<(WorkerId, FileId)>,
     runtime: Runtime,
     folder: TempDir,
-    _frozen: Listener,
+    _frozen: RpcListener,
 }
 
 impl Cluster {
     fn new(size: u64) -> Self {
         let (runtime, folder) = (Runtime::new().unwrap(), tempfile::tempdir().unwrap());
-        let bind = || Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let bind = || RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (listeners, frozen): (Vec<_>, _) =
             ((1..=size).map(|id| (WorkerId(id), bind())).collect(), bind());
         let mut addresses: Vec<_> = listeners.iter().map(|(id, one)| (*id, one.address().unwrap())).collect();
@@ -45,15 +45,15 @@ impl Cluster {
             dialer
         };
         let (report, damage) = mpsc::channel();
-        let start = |(worker, listener): (WorkerId, Listener)| {
-            let (dialer, report) = (dialer(Identity { cluster: ClusterId(1), worker }), report.clone());
-            let store = Store::new(StoreConfig {
+        let start = |(worker, listener): (WorkerId, RpcListener)| {
+            let (dialer, report) = (dialer(PeerIdentity { cluster: ClusterId(1), worker }), report.clone());
+            let store = ReplicaStore::new(ReplicaStoreConfig {
                 folder: folder.path().join(worker.to_string()),
                 memory: ByteCount::mib(1),
                 dialer: dialer.clone(),
                 runtime: runtime.handle().clone(),
                 on_change: Box::new(move |change| {
-                    if let Change::Damaged(file) = change {
+                    if let ReplicaEvent::Damaged(file) = change {
                         report.send((worker, file)).unwrap();
                     }
                 }),
@@ -66,17 +66,17 @@ impl Cluster {
             store
         };
         let stores = listeners.into_iter().map(start).collect();
-        Self { stores, client: dialer(Identity::UNKNOWN), damage, runtime, folder, _frozen: frozen }
+        Self { stores, client: dialer(PeerIdentity::UNKNOWN), damage, runtime, folder, _frozen: frozen }
     }
 
-    fn remote(&self) -> Remote {
-        Remote::new(self.client.clone(), self.runtime.handle().clone())
+    fn replica_client(&self) -> ReplicaClient {
+        ReplicaClient::new(self.client.clone(), self.runtime.handle().clone())
     }
 
     fn download(&self, file: &StoredFile, holders: &[u64]) -> Result<Vec<u8>, TaskError> {
         let out = tempfile::NamedTempFile::new().unwrap();
         let file = StoredFile { holders: workers(holders), ..file.clone() };
-        self.runtime.block_on(self.remote().download(&file, out.as_file()))?;
+        self.runtime.block_on(self.replica_client().download(&file, out.as_file()))?;
         Ok(fs::read(out.path()).unwrap())
     }
 
@@ -102,30 +102,30 @@ fn content(size: usize) -> Vec<u8> {
     (0..size as u64).map(|n| (n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8).collect()
 }
 
-fn create(store: &Store, copies: &[u64]) -> FileWriter {
-    store.create(JOB, &workers(copies), 1 << 20, &Cancel::default()).unwrap()
+fn create(store: &ReplicaStore, targets: &[u64]) -> ReplicatedWriter {
+    store.create(JOB, &workers(targets), 1 << 20, &CancellationToken::default()).unwrap()
 }
 
-fn save(store: &Store, bytes: &[u8], copies: &[u64]) -> Result<StoredFile, TaskError> {
-    let mut writer = create(store, copies);
+fn save(store: &ReplicaStore, bytes: &[u8], targets: &[u64]) -> Result<StoredFile, TaskError> {
+    let mut writer = create(store, targets);
     writer.write_all(bytes).unwrap();
     writer.save(1)
 }
 
 fn check_ranges(open: &dyn FileOpener, file: &StoredFile, bytes: &[u8]) {
-    let location = Location::Stored { id: file.id, holders: file.holders.clone() };
-    let reader = open.open(&InputFile { location, size: file.size, cuts: vec![] }).unwrap();
+    let location = FileLocation::Stored { id: file.id, holders: file.holders.clone() };
+    let reader = open.open(&InputFile { location, size: file.size, split_offsets: vec![] }).unwrap();
     let size = bytes.len();
     for range in [0..size, 0..0, size / 3..size / 2, size.saturating_sub(5000)..size, size..size] {
         let wanted = range.start as u64..range.end as u64;
-        let mut buffer = Pages::new(DirectFile::room_for(&wanted));
+        let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&wanted));
         let at = reader.read(wanted, &mut buffer).unwrap();
         assert!(buffer[at] == bytes[range.clone()], "{range:?} of {size}");
     }
 }
 
 #[test]
-fn files_of_any_size_read_back_near_and_far() {
+fn files_of_any_size_read_back_locally_and_remotely() {
     let cluster = Cluster::new(3);
     for size in [0, 1, 4095, 4096, 4097, 300_000, SEGMENT - 1, SEGMENT, SEGMENT + 1, 2 * SEGMENT + 77] {
         let bytes = content(size);
@@ -138,21 +138,21 @@ fn files_of_any_size_read_back_near_and_far() {
 }
 
 #[test]
-fn an_upload_is_found_after_a_restart_and_a_draft_is_not() {
+fn an_upload_survives_a_restart_and_a_temporary_file_does_not() {
     let cluster = Cluster::new(2);
     let bytes = content(1_000_001);
     let size = ByteCount(bytes.len() as u64);
     let read_at = move |out: &mut [u8], offset: u64| (&bytes[offset as usize..]).read_exact(out);
-    let (remote, holders) = (cluster.remote(), workers(&[1, 2]));
-    let tag = Tag { id: FileId(3), owner: JOB, size };
-    cluster.runtime.block_on(remote.upload(tag, read_at, &holders)).unwrap();
+    let (replica_client, holders) = (cluster.replica_client(), workers(&[1, 2]));
+    let meta = ReplicaMeta { id: FileId(3), owner: JOB, size };
+    cluster.runtime.block_on(replica_client.upload(meta, read_at, &holders)).unwrap();
     std::mem::forget(create(&cluster.stores[1], &[]));
-    let restarted = Store::new(StoreConfig {
+    let restarted = ReplicaStore::new(ReplicaStoreConfig {
         folder: cluster.folder.path().join("w2"),
         memory: ByteCount::mib(1),
-        dialer: Dialer::new(Identity::UNKNOWN, None),
+        dialer: Dialer::new(PeerIdentity::UNKNOWN, None),
         runtime: cluster.runtime.handle().clone(),
-        on_change: Box::new(|change| assert!(!matches!(change, Change::Damaged(_)))),
+        on_change: Box::new(|change| assert!(!matches!(change, ReplicaEvent::Damaged(_)))),
     });
     let restarted = restarted.unwrap();
     assert_eq!(restarted.inventory(), cluster.stores[0].inventory());
@@ -185,7 +185,7 @@ fn a_flipped_bit_is_read_around_reported_and_repaired() {
 }
 
 #[test]
-fn the_scrub_finds_corrupt_short_and_missing_copies() {
+fn the_scrub_finds_corrupt_short_and_missing_replicas() {
     let cluster = Cluster::new(4);
     let file = save(&cluster.stores[0], &content(100_000), &[2, 3, 4]).unwrap();
     cluster.flip_a_bit(1, 100_000);
@@ -196,7 +196,7 @@ fn the_scrub_finds_corrupt_short_and_missing_copies() {
 }
 
 #[test]
-fn damage_that_a_reader_meets_ends_the_scrubs_rest() {
+fn damage_found_by_a_reader_starts_a_scrub() {
     let cluster = Cluster::new(1);
     let store = cluster.stores[0].clone();
     let [read, unread] = [(); 2].map(|()| save(&store, &content(100_000), &[]).unwrap());
@@ -205,8 +205,8 @@ fn damage_that_a_reader_meets_ends_the_scrubs_rest() {
     }
     cluster.runtime.spawn(async move { store.scrub().await });
     cluster.download(&read, &[1]).unwrap_err();
-    let before_the_rest_is_over = Duration::from_secs(15);
-    let found = [(); 2].map(|()| cluster.damage.recv_timeout(before_the_rest_is_over).unwrap().1);
+    let before_the_next_scrub = Duration::from_secs(15);
+    let found = [(); 2].map(|()| cluster.damage.recv_timeout(before_the_next_scrub).unwrap().1);
     assert_eq!(found, [read.id, unread.id]);
 }
 
@@ -216,9 +216,9 @@ fn a_frozen_holder_is_not_waited_for() {
     let bytes = content(2 * SEGMENT);
     let file = save(&cluster.stores[0], &bytes, &[]).unwrap();
     let file = StoredFile { holders: vec![FROZEN, WorkerId(1)], ..file };
-    let (remote, out) = (cluster.remote(), tempfile::tempfile().unwrap());
-    let before_any_deadline = tidewater_rpc::PATIENCE - Duration::from_secs(1);
-    let download = async { tokio::time::timeout(before_any_deadline, remote.download(&file, &out)).await };
+    let (replica_client, out) = (cluster.replica_client(), tempfile::tempfile().unwrap());
+    let before_any_deadline = tidewater_rpc::IO_TIMEOUT - Duration::from_secs(1);
+    let download = async { tokio::time::timeout(before_any_deadline, replica_client.download(&file, &out)).await };
     cluster.runtime.block_on(download).unwrap().unwrap();
 }
 
@@ -228,7 +228,7 @@ fn a_save_that_fails_or_is_cancelled_leaves_nothing_here() {
     fs::remove_dir(cluster.folder.path().join("w2")).unwrap();
     let refused = save(&cluster.stores[0], &content(100_000), &[2]);
     assert!(matches!(refused, Err(TaskError::Peer { peer: WorkerId(2), .. })), "{refused:?}");
-    let cancel = Cancel::default();
+    let cancel = CancellationToken::default();
     cancel.cancel();
     assert_eq!(
         cluster.stores[0].create(JOB, &[FROZEN], 0, &cancel).unwrap().save(0),
@@ -247,27 +247,27 @@ fn eventually(is_so: impl Fn() -> bool) {
 }
 
 #[test]
-fn a_copy_grows_as_the_file_does_and_counts_only_once_saved() {
+fn a_replica_grows_with_the_file_and_counts_only_once_saved() {
     let (cluster, bytes) = (Cluster::new(3), content(SEGMENT + 77));
     let start = |holder| {
         let mut writer = create(&cluster.stores[0], &[holder]);
         writer.write_all(&bytes[..SEGMENT / 2]).unwrap();
-        eventually(|| cluster.on_disk(holder).iter().any(|draft| draft.metadata().unwrap().len() > 1 << 20));
+        eventually(|| cluster.on_disk(holder).iter().any(|temp| temp.metadata().unwrap().len() > 1 << 20));
         writer
     };
     let (mut slow, abandoned) = (start(2), start(3));
     drop(abandoned);
     eventually(|| cluster.on_disk(3).is_empty());
     // A task may have nothing to write for longer than a holder waits for a silent peer.
-    std::thread::sleep(tidewater_rpc::PATIENCE + Duration::from_secs(1));
+    std::thread::sleep(tidewater_rpc::IO_TIMEOUT + Duration::from_secs(1));
     assert!(cluster.stores.iter().all(|store| store.inventory().is_empty()));
     slow.write_all(&bytes[SEGMENT / 2..]).unwrap();
     assert!(cluster.download(&slow.save(1).unwrap(), &[2]).unwrap() == bytes);
 }
 
 #[test]
-fn a_writer_that_waits_for_a_frozen_holder_can_be_called_off() {
-    let (cluster, cancel) = (Cluster::new(1), Cancel::default());
+fn a_writer_that_waits_for_a_frozen_holder_can_be_cancelled() {
+    let (cluster, cancel) = (Cluster::new(1), CancellationToken::default());
     let mut writer = cluster.stores[0].create(JOB, &[FROZEN], 0, &cancel).unwrap();
     let writing = std::thread::spawn(move || writer.write_all(&content(SEGMENT)).map(|()| writer.save(1)));
     cancel.cancel();
@@ -290,8 +290,8 @@ fn everyone_sends_to_everyone_beside_paused_peers() {
             scope.spawn(move || save(store, bytes, &others).unwrap());
         }
     });
-    for held in cluster.stores[3].inventory() {
-        let file = StoredFile { id: held.tag.id, ..first.clone() };
+    for status in cluster.stores[3].inventory() {
+        let file = StoredFile { id: status.meta.id, ..first.clone() };
         assert!(cluster.download(&file, &[1]).unwrap() == bytes);
     }
     assert_eq!(cluster.stores[3].inventory().len(), 4);
@@ -300,7 +300,7 @@ fn everyone_sends_to_everyone_beside_paused_peers() {
     let mut resumed = vec![0; bytes.len()];
     cluster.runtime.block_on(async {
         paused[11].receive(100).await.unwrap();
-        paused[11].receive_some(&mut resumed, tidewater_rpc::PATIENCE).await.unwrap();
+        paused[11].receive_some(&mut resumed, tidewater_rpc::IO_TIMEOUT).await.unwrap();
     });
     assert!(resumed == bytes);
 }

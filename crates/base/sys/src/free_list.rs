@@ -1,0 +1,174 @@
+//! A pool of the pages that a process has finished with, so that its next task need not fault them in again.
+//!
+//! The kernel clears every fresh page, which costs about as much as filling it. The pool is a best-fit free
+//! list: a spare mapping is split to serve a smaller request, and its parts are joined when they come back.
+//!
+//! The pool should never be the reason that a process runs out of memory. So a fresh mapping first evicts spare
+//! ones, until spare and used pages together take no more than the *ceiling*: the most that was in use at once, or a
+//! stated minimum. If an allocation fails all the same, [`release_spare_pages`] empties the pool.
+
+use std::sync::{Mutex, MutexGuard};
+
+use crate::pages::Mapping;
+
+/// Keeps the search short.
+const MAX_MAPPINGS: usize = 1024;
+
+static FREE_LIST: Mutex<FreeList> = Mutex::new(FreeList::new());
+
+/// Nothing allocates under this lock, because the allocator takes it when it fails.
+pub(crate) fn free_list() -> MutexGuard<'static, FreeList> {
+    FREE_LIST.lock().expect("a panic ends the process")
+}
+
+/// Lets the process keep up to `max_bytes` of pages that nobody uses. At first it keeps none.
+///
+/// Call it again when the work changes, because it also lowers the ceiling, to half of `max_bytes`.
+pub fn retain_free_pages(max_bytes: usize) {
+    let mut list = Vec::with_capacity(MAX_MAPPINGS + 1);
+    let mut free_list = free_list();
+    list.append(&mut free_list.oldest_first);
+    std::mem::swap(&mut free_list.oldest_first, &mut list);
+    free_list.max_retained_bytes = max_bytes;
+    free_list.ceiling = max_bytes / 2;
+    let room = free_list.ceiling.saturating_sub(free_list.used_bytes);
+    free_list.evict_down_to(room);
+}
+
+/// Returns every spare page to the kernel.
+pub fn release_retained_pages() {
+    free_list().evict_down_to(0);
+}
+
+pub fn retained_page_bytes() -> usize {
+    free_list().retained_bytes
+}
+
+pub(crate) struct FreeList {
+    oldest_first: Vec<Mapping>,
+    retained_bytes: usize,
+    max_retained_bytes: usize,
+    used_bytes: usize,
+    ceiling: usize,
+}
+
+impl FreeList {
+    const fn new() -> Self {
+        Self { oldest_first: Vec::new(), retained_bytes: 0, max_retained_bytes: 0, used_bytes: 0, ceiling: 0 }
+    }
+
+    /// Takes the start of the smallest spare mapping that is long enough.
+    pub fn take(&mut self, len: usize, is_huge: bool) -> Option<Mapping> {
+        let (index, _) = self.fitting(len, is_huge).min_by_key(|(_, retained)| retained.len)?;
+        Some(self.take_from(index, len))
+    }
+
+    /// As [`Pool::take`], but from the largest, so that the buffer can go on growing in place.
+    pub fn take_to_grow(&mut self, len: usize, is_huge: bool) -> Option<Mapping> {
+        let (index, _) = self.fitting(len, is_huge).max_by_key(|(_, retained)| retained.len)?;
+        Some(self.take_from(index, len))
+    }
+
+    /// Lengthens a mapping in place, if enough spare pages follow it.
+    pub fn extend(&mut self, mapping: &mut Mapping, extra: usize) -> bool {
+        let found = self.fitting(extra, mapping.is_huge).find(|(_, retained)| mapping.is_followed_by(retained));
+        let Some((index, _)) = found else { return false };
+        mapping.join(self.take_from(index, extra));
+        true
+    }
+
+    /// Call it before taking this many bytes from the kernel.
+    pub fn evict_for(&mut self, bytes: usize) {
+        self.used_bytes += bytes;
+        self.ceiling = self.ceiling.max(self.used_bytes);
+        self.evict_down_to(self.ceiling - self.used_bytes);
+    }
+
+    /// Returns the mapping if it is too large to keep, so that it can be unmapped without the lock.
+    #[must_use]
+    pub fn insert(&mut self, mut mapping: Mapping) -> Option<Mapping> {
+        self.used_bytes -= mapping.len;
+        if mapping.len > self.max_retained_bytes {
+            return Some(mapping);
+        }
+        self.retained_bytes += mapping.len;
+        if let Some(index) = self.oldest_first.iter().position(|retained| mapping.is_followed_by(retained)) {
+            mapping.join(self.oldest_first.remove(index));
+        }
+        if let Some(index) = self.oldest_first.iter().position(|retained| retained.is_followed_by(&mapping)) {
+            let mut before = self.oldest_first.remove(index);
+            before.join(mapping);
+            mapping = before;
+        }
+        self.oldest_first.push(mapping);
+        self.evict_down_to(self.max_retained_bytes);
+        None
+    }
+
+    /// Huge pages may serve any request.
+    fn fitting(&self, len: usize, is_huge: bool) -> impl Iterator<Item = (usize, &Mapping)> {
+        self.oldest_first
+            .iter()
+            .enumerate()
+            .filter(move |(_, retained)| (retained.is_huge || !is_huge) && retained.len >= len)
+    }
+
+    fn take_from(&mut self, index: usize, len: usize) -> Mapping {
+        self.retained_bytes -= len;
+        self.used_bytes += len;
+        self.ceiling = self.ceiling.max(self.used_bytes);
+        let retained = &mut self.oldest_first[index];
+        if retained.len == len {
+            return self.oldest_first.remove(index);
+        }
+        let rest = retained.split_off(len);
+        std::mem::replace(retained, rest)
+    }
+
+    fn evict_down_to(&mut self, bytes: usize) {
+        while self.retained_bytes > bytes || self.oldest_first.len() > MAX_MAPPINGS {
+            self.retained_bytes -= self.oldest_first.remove(0).len;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ALIGN;
+
+    fn free_list_of(pages: &[usize], ceiling_pages: usize) -> FreeList {
+        let mut free_list = FreeList { max_retained_bytes: 100 * ALIGN, ceiling: ceiling_pages * ALIGN, ..FreeList::new() };
+        let mappings = Vec::from_iter(pages.iter().map(|pages| Mapping::new(pages * ALIGN, false)));
+        mappings.iter().for_each(|mapping| free_list.evict_for(mapping.len));
+        mappings.into_iter().for_each(|mapping| drop(free_list.insert(mapping)));
+        free_list
+    }
+
+    fn retained_pages(free_list: &FreeList) -> Vec<usize> {
+        free_list.oldest_first.iter().map(|retained| retained.len / ALIGN).collect()
+    }
+
+    #[test]
+    fn a_mapping_is_split_for_smaller_requests_and_joined_again() {
+        let mut free_list = free_list_of(&[50, 20], 0);
+        let [mut first, second, third] = [5, 12, 10].map(|pages| free_list.take(pages * ALIGN, false).unwrap());
+        assert_eq!(retained_pages(&free_list), [40, 3]);
+        assert!(free_list.take(41 * ALIGN, false).is_none() && free_list.take(ALIGN, true).is_none());
+        assert!(!free_list.extend(&mut first, ALIGN));
+        assert!(free_list.insert(second).is_none());
+        assert!(free_list.extend(&mut first, ALIGN));
+        assert!(free_list.insert(third).is_none() && free_list.insert(first).is_none());
+        assert_eq!((retained_pages(&free_list), free_list.used_bytes), (vec![50, 20], 0));
+    }
+
+    #[test]
+    fn retained_pages_never_raise_the_peak_above_the_ceiling() {
+        let mut free_list = free_list_of(&[10, 20, 30], 70);
+        free_list.evict_for(10 * ALIGN);
+        assert_eq!(retained_pages(&free_list), [10, 20, 30]);
+        free_list.evict_for(15 * ALIGN);
+        assert_eq!(retained_pages(&free_list), [30]);
+        assert_eq!(retained_pages(&free_list_of(&[60, 101, 50], 0)), [50]);
+    }
+}

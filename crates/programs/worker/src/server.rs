@@ -1,0 +1,204 @@
+//! Connections that others make to this worker.
+//!
+//! Peers' control messages and clients' requests are read on the control thread and queued for the
+//! driver. Data connections move to the data runtime as soon as they have said hello.
+//!
+//! Callers decide how much they send, so all that they can make this worker hold is counted. Connections
+//! take seats. Large frames, and large replies that wait to be read, take room in [`MemoryPlan::frames`].
+//! A request so large that it would not fit there once decoded claims a slot's memory.
+
+use std::sync::Arc;
+
+use tidewater_consensus::MAX_MESSAGE;
+use tidewater_control::Message;
+use tidewater_control::protocol::{MOST_MESSAGE_BYTES, Reply, Request};
+use tidewater_executor::ExecutorPool;
+use tidewater_rpc::{
+    IncomingConnection, Connection, NO_WORKER, NetError, SMALL_FRAME_BYTES, ConnectionLimiter, LogThrottle, Service, NetErrorKind,
+};
+use tidewater_storage::ReplicaStore;
+use tidewater_sys::process;
+use tidewater_types::{ByteCount, ConnectionLimits, Failure, WorkerBudget, DECODE_LIMIT_EXCEEDED, decode_untrusted};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
+
+/// When this many wait for the driver, callers are read no further and TCP holds them back.
+const MAX_QUEUED: usize = 128;
+
+/// Decoded, and copied on its way to the log, a request takes about this many times its size.
+const REQUEST_GROWTH: usize = 8;
+
+// A snapshot has the tables, the open jobs' plans, and under 1 MiB of all else.
+const _: () =
+    assert!(WorkerBudget::MAX_CATALOG_SIZE.0 + WorkerBudget::CLIENT_FRAMES.0 + (1 << 20) <= MAX_MESSAGE as u64);
+
+pub(crate) enum Inbound {
+    /// With the room that it takes until the driver has it.
+    Peer(Message, SemaphorePermit<'static>),
+    Client(Request, oneshot::Sender<Reply>),
+    /// Answered with the reason that this worker is not ready, if there is one.
+    Probe(oneshot::Sender<Option<&'static str>>),
+}
+
+pub(crate) struct Server {
+    inbound: mpsc::Sender<Box<Inbound>>,
+    executors: Arc<ExecutorPool>,
+    store: Arc<ReplicaStore>,
+    data_runtime: Handle,
+    /// Each kind of connection has its own, so that none can crowd another out.
+    peer_limiter: ConnectionLimiter,
+    data_limiter: ConnectionLimiter,
+    client_limiter: ConnectionLimiter,
+    client_data_limiter: ConnectionLimiter,
+    frame_memory_bytes: usize,
+    cap: ByteCount,
+    /// A permit for each byte, for all callers. Clients first need as many of one of the next two, so
+    /// they always leave some for the peers.
+    frame_memory: Semaphore,
+    request_memory: Semaphore,
+    reply_memory: Semaphore,
+}
+
+impl Server {
+    /// It lasts as long as the process.
+    pub fn new(
+        cap: ByteCount,
+        executors: Arc<ExecutorPool>,
+        store: Arc<ReplicaStore>,
+        data_runtime: Handle,
+    ) -> (&'static Self, mpsc::Receiver<Box<Inbound>>) {
+        let (inbound, queued) = mpsc::channel(MAX_QUEUED);
+        let frame_memory = WorkerBudget::new(cap, 1).frames.as_usize();
+        let limits = ConnectionLimits::for_cap(cap);
+        let server = Self {
+            inbound,
+            executors,
+            store,
+            data_runtime,
+            peer_limiter: ConnectionLimiter::new(limits.peers),
+            data_limiter: ConnectionLimiter::new(limits.peer_data),
+            client_limiter: ConnectionLimiter::new(limits.clients),
+            client_data_limiter: ConnectionLimiter::new(limits.client_data),
+            frame_memory_bytes: frame_memory,
+            cap,
+            frame_memory: Semaphore::new(frame_memory),
+            request_memory: Semaphore::new(MOST_MESSAGE_BYTES),
+            reply_memory: Semaphore::new(WorkerBudget::CLIENT_REPLIES.as_usize()),
+        };
+        (Box::leak(Box::new(server)), queued)
+    }
+
+    pub fn inbound(&self) -> mpsc::Sender<Box<Inbound>> {
+        self.inbound.clone()
+    }
+
+    /// Call it on the control thread.
+    pub fn admit(&'static self, incoming: IncomingConnection) {
+        let (here, data) = (&Handle::current(), &self.data_runtime);
+        let data_limiter = if incoming.peer() == NO_WORKER { &self.client_data_limiter } else { &self.data_limiter };
+        match incoming.service() {
+            Service::Control => self.peer_limiter.admit(incoming, here, |it| log_errors(self.serve_peer(it))),
+            Service::Client => self.client_limiter.admit(incoming, here, |it| log_errors(self.serve_client(it))),
+            Service::Shuffle => data_limiter.admit(incoming, data, |it| self.executors.serve(it)),
+            Service::Store => data_limiter.admit(incoming, data, |it| self.store.serve(it)),
+        }
+    }
+
+    async fn serve_peer(&'static self, mut connection: Connection) -> Result<(), NetError> {
+        while let Some(size) = connection.next_length(MAX_MESSAGE.min(self.frame_memory_bytes)).await? {
+            let frame_memory = connection.reserve_memory(&self.frame_memory, size).await?;
+            make_way_for(size);
+            let frame = connection.receive_reserved(size, &[&self.frame_memory]).await?;
+            let call = Message::decode(frame).map(|message| Box::new(Inbound::Peer(message, frame_memory)));
+            let _ =
+                self.inbound.send(call.ok_or(net_error(postcard::Error::DeserializeBadEncoding.into()))?).await;
+        }
+        Ok(())
+    }
+
+    async fn serve_client(&self, mut connection: Connection) -> Result<(), NetError> {
+        while let Some(size) = connection.next_length(MOST_MESSAGE_BYTES).await? {
+            // Boxed, so that a client that asks nothing costs little.
+            let Some(reply) = Box::pin(self.handle_request(&mut connection, size)).await? else { break };
+            // Waiting for room would keep the reply in memory all the same. The client asks again.
+            let permits = if reply.len() > SMALL_FRAME_BYTES {
+                reply.len().min(WorkerBudget::CLIENT_REPLIES.as_usize()) as u32
+            } else {
+                0
+            };
+            let frame_memory = [&self.reply_memory, &self.frame_memory].map(|frame_memory| frame_memory.try_acquire_many(permits));
+            if frame_memory.iter().any(Result::is_err) {
+                return Err(net_error(NetErrorKind::TooSlow));
+            }
+            connection.send(&[&reply]).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads a request of this size, and gives the encoded reply.
+    async fn handle_request(
+        &self,
+        connection: &mut Connection,
+        size: usize,
+    ) -> Result<Option<Vec<u8>>, NetError> {
+        let decoded_size = if size > SMALL_FRAME_BYTES { size * REQUEST_GROWTH } else { 0 };
+        let _share = connection.reserve_memory(&self.request_memory, decoded_size.min(MOST_MESSAGE_BYTES)).await?;
+        let _frame_memory = connection.reserve_memory(&self.frame_memory, decoded_size.min(MOST_MESSAGE_BYTES)).await?;
+        make_way_for(size);
+        let frame = connection.receive_reserved(size, &[&self.request_memory, &self.frame_memory]).await?;
+        // Most of a sound request is strings and long numbers, so it has at most a value for every two bytes.
+        let decode_limit = ByteCount((2 * REQUEST_GROWTH * size.max(SMALL_FRAME_BYTES)) as u64);
+        let light = (decoded_size <= MOST_MESSAGE_BYTES).then(|| decode_untrusted(&frame, decode_limit));
+        let light = light.filter(|decoded| !matches!(decoded, Err(DECODE_LIMIT_EXCEEDED)));
+        let is_heavy = light.is_none();
+        let _grant = tokio::select! {
+            biased;
+            grant = self.executors.slot_memory().claim(is_heavy.into()) => grant,
+            () = connection.closed() => return Ok(None),
+            () = tokio::time::sleep(tidewater_rpc::IO_TIMEOUT) => return Ok(None),
+        };
+        let reply = match light
+            .unwrap_or_else(|| decode_untrusted(&frame, WorkerBudget::max_request_size(self.cap)))
+        {
+            Ok(request) => {
+                drop(frame);
+                let (reply_to, reply) = oneshot::channel();
+                let _ = self.inbound.send(Box::new(Inbound::Client(request, reply_to))).await;
+                // The control plane answers every request in bounded time.
+                reply.await.ok()
+            }
+            Err(_) => {
+                let why = format!("the request is malformed, or lists too much for a worker of {}", self.cap);
+                Some(Reply::Refused(Failure::invalid(why)))
+            }
+        };
+        if is_heavy {
+            process::release_free_memory();
+        }
+        Ok(reply.map(|reply| postcard::to_stdvec(&reply).expect("plain data")))
+    }
+}
+
+/// A frame this large is rare, and the code that has been run and left behind is some megabytes.
+fn make_way_for(frame_bytes: usize) {
+    if frame_bytes > 256 << 10 {
+        process::release_program_text();
+    }
+}
+
+fn net_error(net_error: NetErrorKind) -> NetError {
+    NetError { peer: NO_WORKER, kind: net_error }
+}
+
+/// Not an `async fn`, which would hold its argument twice over.
+fn log_errors(serving: impl Future<Output = Result<(), NetError>>) -> impl Future<Output = ()> {
+    static WARNING: LogThrottle = LogThrottle::new();
+    let serving = Box::pin(serving);
+    async {
+        match serving.await {
+            Err(NetError { kind: NetErrorKind::Closed | NetErrorKind::Io(_), .. }) | Ok(()) => {}
+            Err(error) if WARNING.should_log() => tracing::warn!(%error, "dropped a caller"),
+            Err(error) => tracing::debug!(%error, "dropped a caller"),
+        }
+    }
+}
