@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_consensus::Config;
-use tidewater_control::protocol::{Readable, Reader, Reply, Request, Submission, Upload, Version};
-use tidewater_control::{Action, Control, Event, Message, Ticket, Vitals};
+use tidewater_consensus::ConsensusConfig;
+use tidewater_control::protocol::{ReadTarget, ReaderId, ClientReply, ClientRequest, JobSubmission, UploadRequest, CatalogVersion};
+use tidewater_control::{ControlAction, ControlPlane, ControlEvent, ControlMessage, CallId, WorkerResources};
 use tidewater_types::*;
 
 use crate::encode;
@@ -18,7 +18,7 @@ const MAX_REQUESTS: usize = 32;
 
 /// Three workers on virtual time, whose tasks all succeed at once.
 struct Cluster {
-    workers: Vec<Control>,
+    workers: Vec<ControlPlane>,
     now: Duration,
     /// Every message and reply so far.
     frames: Vec<Vec<u8>>,
@@ -29,10 +29,10 @@ impl Cluster {
         let worker = |at: u64| {
             let (address, label) = (at.to_string(), at.to_string());
             let me = Member { id: WorkerId(0), address, failure_domain: label, memory: MEMORY_CAP, cores: 1 };
-            let config = Config::new(me, (0..3).map(|peer| peer.to_string()).collect(), at);
-            let mut control = Control::new(config, None, Duration::ZERO);
-            let vitals = Vitals { device: at, free_disk: ByteCount(1 << 40), ..Vitals::default() };
-            control.handle(Duration::ZERO, Event::Vitals(vitals));
+            let config = ConsensusConfig::new(me, (0..3).map(|peer| peer.to_string()).collect(), at);
+            let mut control = ControlPlane::new(config, None, Duration::ZERO);
+            let vitals = WorkerResources { device: at, free_disk: ByteCount(1 << 40), ..WorkerResources::default() };
+            control.handle(Duration::ZERO, ControlEvent::Resources(vitals));
             control
         };
         let mut cluster =
@@ -43,7 +43,7 @@ impl Cluster {
 
     fn tick(&mut self) {
         self.now += TICK;
-        self.workers.iter_mut().for_each(|worker| worker.handle(self.now, Event::Timeout));
+        self.workers.iter_mut().for_each(|worker| worker.handle(self.now, ControlEvent::Timeout));
         for _ in 0..MAX_ACTIONS_PER_TICK {
             let next = self.workers.iter_mut().enumerate().find_map(|(at, it)| Some((at, it.poll_action()?)));
             let Some((at, action)) = next else { return };
@@ -53,30 +53,30 @@ impl Cluster {
         }
     }
 
-    fn perform(&mut self, at: usize, action: Action) -> Option<(usize, Event)> {
+    fn perform(&mut self, at: usize, action: ControlAction) -> Option<(usize, ControlEvent)> {
         match action {
-            Action::Send { to, message } => {
+            ControlAction::Send { to, message } => {
                 self.frames.push(message.encode().concat());
-                Some((to.parse().ok()?, Event::Message(message)))
+                Some((to.parse().ok()?, ControlEvent::Message(message)))
             }
-            Action::Reply { reply, .. } => {
+            ControlAction::Reply { reply, .. } => {
                 self.frames.push(encode(&reply));
                 None
             }
-            Action::Write(_) => Some((at, Event::Written)),
-            Action::Start { task: task @ TaskDescription { job, attempt, .. }, .. } => {
+            ControlAction::WriteLog(_) => Some((at, ControlEvent::LogWritten)),
+            ControlAction::StartAttempt { task: task @ TaskDescription { job, attempt, .. }, .. } => {
                 let sealed = TaskOutput::new(&task, task.coverage.clone(), Vec::new(), TaskStats::default());
-                Some((at, Event::AttemptEnded { job, attempt, result: Ok(sealed) }))
+                Some((at, ControlEvent::AttemptEnded { job, attempt, result: Ok(sealed) }))
             }
             _ => None,
         }
     }
 
     fn handle_requests(&mut self, conversation: &[u8]) {
-        let requests: Vec<Request> = decode_untrusted(conversation, MEMORY_CAP).unwrap_or_default();
-        for (ticket, request) in (0..).map(Ticket).zip(requests).take(MAX_REQUESTS) {
+        let requests: Vec<ClientRequest> = decode_untrusted(conversation, MEMORY_CAP).unwrap_or_default();
+        for (call_id, request) in (0..).map(CallId).zip(requests).take(MAX_REQUESTS) {
             for worker in &mut self.workers {
-                worker.handle(self.now, Event::Request { ticket, request: request.clone() });
+                worker.handle(self.now, ControlEvent::Request { call_id, request: request.clone() });
             }
             self.tick();
         }
@@ -85,37 +85,37 @@ impl Cluster {
 }
 
 pub fn serve(conversation: &[u8]) {
-    if decode_untrusted::<Vec<Request>>(conversation, MEMORY_CAP).is_ok() {
+    if decode_untrusted::<Vec<ClientRequest>>(conversation, MEMORY_CAP).is_ok() {
         Cluster::start().handle_requests(conversation);
     }
 }
 
 pub fn conversations() -> Vec<Vec<u8>> {
-    let (id, as_of, reader) = (JobId(1), Version(0), Reader(1));
+    let (id, as_of, reader) = (JobId(1), CatalogVersion(0), ReaderId(1));
     let upload =
-        Request::Upload(Upload { id, as_of, copies: 3, size: ByteCount(9), first_file: 0, files: 2 });
-    let put = [upload, Request::Publish { id, name: "t".into(), manifest: manifest() }];
-    let open = Request::Open { what: Readable::Table("t".into()), reader };
-    let read = (4..12).map(|version| submit(version, Some(Version(version)), Vec::new()));
+        ClientRequest::Upload(UploadRequest { id, as_of, copies: 3, size: ByteCount(9), first_file: 0, files: 2 });
+    let put = [upload, ClientRequest::Publish { id, name: "t".into(), manifest: manifest() }];
+    let open = ClientRequest::Open { what: ReadTarget::Table("t".into()), reader };
+    let read = (4..12).map(|version| submit(version, Some(CatalogVersion(version)), Vec::new()));
     let file = |location| InputFile { location, size: ByteCount(3000), split_offsets: vec![1000] };
     let path = file(FileLocation::Path { path: "/t".into(), modified_ns: 1 });
     let stored = file(FileLocation::Stored { id: FileId(1), holders: vec![WorkerId(1), WorkerId(2)] });
     let job = JobId(2);
-    let asked = [Request::Watch(job), Request::Open { what: Readable::Result(job), reader }, Request::Jobs];
-    let ended = [Request::Cancel(job), Request::Release(job), Request::Abandon(id), Request::Cluster];
-    let dropped = [Request::DropTable { id: JobId(3), name: "t".into(), as_of }, Request::Tables];
-    let leaving = [Request::Drain(WorkerId(1)), Request::Remove(WorkerId(2))];
-    let conversations: [Vec<Request>; 3] = [
+    let asked = [ClientRequest::Watch(job), ClientRequest::Open { what: ReadTarget::Result(job), reader }, ClientRequest::Jobs];
+    let ended = [ClientRequest::Cancel(job), ClientRequest::Release(job), ClientRequest::Abandon(id), ClientRequest::Cluster];
+    let dropped = [ClientRequest::DropTable { id: JobId(3), name: "t".into(), as_of }, ClientRequest::Tables];
+    let leaving = [ClientRequest::Drain(WorkerId(1)), ClientRequest::Remove(WorkerId(2))];
+    let conversations: [Vec<ClientRequest>; 3] = [
         put.iter().cloned().chain([open]).chain(read).chain(dropped).collect(),
         [submit(2, None, vec![path, stored])].into_iter().chain(asked).chain(ended).collect(),
         put.into_iter().chain(leaving).collect(),
     ];
     let encoded: Vec<_> = conversations.iter().map(encode).collect();
-    assert!(encoded.iter().all(|it| decode_untrusted::<Vec<Request>>(it, MEMORY_CAP).is_ok()));
+    assert!(encoded.iter().all(|it| decode_untrusted::<Vec<ClientRequest>>(it, MEMORY_CAP).is_ok()));
     encoded
 }
 
-fn submit(id: u64, reads: Option<Version>, files: Vec<InputFile>) -> Request {
+fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> ClientRequest {
     let grid = vec![MergeLevel { parts: 2, fan_in: 2, batch_pieces: 3 }];
     let exchange = |ranges, merges| Exchange {
         name: "group".into(),
@@ -140,10 +140,10 @@ fn submit(id: u64, reads: Option<Version>, files: Vec<InputFile>) -> Request {
         peak_disk: ByteCount(100),
         estimates: Default::default(),
     };
-    Request::Submit(Submission {
+    ClientRequest::Submit(JobSubmission {
         id: JobId(id),
         fingerprint: Some(Default::default()),
-        as_of: Version(0),
+        as_of: CatalogVersion(0),
         reads,
         plan,
         label: Default::default(),
@@ -152,11 +152,11 @@ fn submit(id: u64, reads: Option<Version>, files: Vec<InputFile>) -> Request {
 
 /// Whatever is understood must come out the same when it is passed on.
 pub fn decode(frame: &[u8]) {
-    if let Some(message) = Message::decode(frame.to_vec().into()) {
+    if let Some(message) = ControlMessage::decode(frame.to_vec().into()) {
         let again = message.encode().concat();
-        assert_eq!(Message::decode(again.clone().into()).map(|it| it.encode().concat()), Some(again));
+        assert_eq!(ControlMessage::decode(again.clone().into()).map(|it| it.encode().concat()), Some(again));
     }
-    let _ = (decode_untrusted::<Request>(frame, MEMORY_CAP), postcard::from_bytes::<Reply>(frame));
+    let _ = (decode_untrusted::<ClientRequest>(frame, MEMORY_CAP), postcard::from_bytes::<ClientReply>(frame));
 }
 
 /// One frame of each size.

@@ -4,18 +4,18 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tidewater_control::protocol::{LEASE, Readable, Reader, Reply, Request, Submission, Upload, Version};
+use tidewater_control::protocol::{LEASE_DURATION, ReadTarget, ReaderId, ClientReply, ClientRequest, JobSubmission, UploadRequest, CatalogVersion};
 use tidewater_types::{ByteCount, Failure, JobId, JobState, TableManifest, StoredFile, WorkerId};
 
-use crate::engine::Reach;
+use crate::engine::Reachability;
 use crate::executor::Sim;
-use crate::ledger::ChangeId;
+use crate::history::ChangeId;
 use crate::workload::{self, COPIES, Content, FILE_SIZE};
-use crate::world::{Call, Happening};
-use crate::{Bug, Poison, Promise};
+use crate::world::{Call, SimEvent};
+use crate::{InjectedBug, Poison, Invariant};
 
 pub const TABLES: [&str; 2] = ["routes", "depots"];
-const PATIENCE: Duration = Duration::from_millis(1200);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A leader that has been deposed goes on renewing leases until it finds out.
 const LEASE_MARGIN: Duration = Duration::from_secs(5);
 
@@ -29,8 +29,8 @@ pub struct Client {
 /// A version that is open.
 pub struct Opened {
     pub manifest: TableManifest,
-    version: Version,
-    reader: Reader,
+    version: CatalogVersion,
+    reader: ReaderId,
     safe_until: Duration,
 }
 
@@ -39,7 +39,7 @@ impl Client {
         Self { sim, leader: None, deliveries: 0 }
     }
 
-    pub async fn keep_busy(&mut self, until: Duration) {
+    pub async fn run_workload(&mut self, until: Duration) {
         while self.sim.now() < until {
             let table = *TABLES.choose(&mut self.sim.world().random).expect("there are tables");
             let choice = self.sim.world().random.random_range(0..20);
@@ -54,7 +54,7 @@ impl Client {
     }
 
     /// Insists until a leader answers.
-    pub async fn ask(&mut self, request: Request) -> Reply {
+    pub async fn request(&mut self, request: ClientRequest) -> ClientReply {
         self.deliveries = 0;
         loop {
             let call = {
@@ -64,13 +64,13 @@ impl Client {
                 let call = Call(world.running.0, world.next_serial());
                 world.calls.insert(call, None);
                 self.deliveries +=
-                    world.carry(to, || Happening::Request { to, call, request: request.clone().into() });
+                    world.transmit(to, || SimEvent::Request { to, call, request: request.clone().into() });
                 call
             };
-            let reply = self.sim.wait_for(PATIENCE, |world| world.calls.get_mut(&call)?.take()).await;
+            let reply = self.sim.wait_for(REQUEST_TIMEOUT, |world| world.calls.get_mut(&call)?.take()).await;
             self.sim.world().calls.remove(&call);
             match reply {
-                Some(Reply::NotLeader { leader, .. }) => {
+                Some(ClientReply::NotLeader { leader, .. }) => {
                     self.leader = leader.map(|address| address.parse().expect("an address"));
                     self.sim.sleep_ms(1..100).await;
                 }
@@ -80,8 +80,8 @@ impl Client {
         }
     }
 
-    async fn as_of(&mut self) -> Version {
-        let Reply::Cluster(cluster) = self.ask(Request::Cluster).await else { panic!("the wrong reply") };
+    async fn as_of(&mut self) -> CatalogVersion {
+        let ClientReply::Cluster(cluster) = self.request(ClientRequest::Cluster).await else { panic!("the wrong reply") };
         cluster.as_of
     }
 
@@ -98,13 +98,13 @@ impl Client {
         }
         for is_after_end in [false, true] {
             if self.sim.chance(0.15) {
-                self.sim.world().note("jobs submitted again", id);
+                self.sim.world().count("jobs submitted again", id);
                 self.submit(id, table).await;
             }
             if !is_after_end && self.sim.chance(0.15) {
                 self.sim.sleep_ms(0..3000).await;
-                self.sim.world().ledger.jobs.entry(id).or_default().may_be_cancelled = true;
-                self.ask_about(id, Request::Cancel(id)).await;
+                self.sim.world().history.jobs.entry(id).or_default().may_be_cancelled = true;
+                self.query_job(id, ClientRequest::Cancel(id)).await;
             }
             if self.wait_for_end(id).await == Some(JobState::Succeeded) && !is_after_end {
                 self.fetch_result(id, table.is_some()).await;
@@ -128,22 +128,22 @@ impl Client {
             if world.scenario.splits_tasks {
                 workload::allow_splitting(&mut world.random, &mut plan);
             }
-            let is_poisoned = world.ledger.jobs.get(&id).is_some_and(|job| job.is_poisoned);
+            let is_poisoned = world.history.jobs.get(&id).is_some_and(|job| job.is_poisoned);
             if is_poisoned && manifest.is_none() && world.scenario.poison == Some(Poison::AbortEverywhere) {
                 // With far more tasks than workers, the job must not try each of them once before it fails.
                 workload::lengthen(&mut plan, 20);
             }
-            plan.result_schema = world.ledger.next_change().as_schema();
+            plan.result_schema = world.history.next_change().as_schema();
             let change = world.begin_change(id, table, Some(workload::reference(&plan)));
             world.trace(format_args!("submitting {id} as {change:?} to {save_as:?}: {:?}", plan.exchanges));
-            let is_lost = world.has_bug(Bug::RequestIdLost) && world.ledger.jobs.contains_key(&id);
+            let is_lost = world.has_bug(InjectedBug::RequestIdLost) && world.history.jobs.contains_key(&id);
             let (id, reads) = (JobId(id.0 ^ u64::from(is_lost)), input.as_ref().map(|it| it.version));
             if reads.is_some() {
                 plan.input.files = Default::default();
             }
             (
                 change,
-                Submission {
+                JobSubmission {
                     id,
                     fingerprint: Some(Default::default()),
                     as_of,
@@ -154,35 +154,35 @@ impl Client {
             )
         };
         let is_large = submission.plan.peak_disk > workload::SMALL_JOB_DISK;
-        let reply = self.ask(Request::Submit(submission)).await;
-        if let Reply::Refused(failure) = &reply {
+        let reply = self.request(ClientRequest::Submit(submission)).await;
+        if let ClientReply::Refused(failure) = &reply {
             let has_lapsed = input.as_ref().is_some_and(|opened| self.sim.now() >= opened.safe_until);
             self.refused(change, failure, is_large || has_lapsed);
         } else {
-            self.sim.world().note_accepted(id);
+            self.sim.world().record_accepted(id);
         }
         if let Some(opened) = input {
             self.close(opened).await;
         }
-        reply == Reply::Done
+        reply == ClientReply::Done
     }
 
     /// Another copy of the request that is still on its way may fare better.
-    fn refused(&self, change: ChangeId, failure: &Failure, has_excuse: bool) {
+    fn refused(&self, change: ChangeId, failure: &Failure, is_expected: bool) {
         let mut world = self.sim.world();
-        world.note("requests refused", failure);
+        world.count("requests refused", failure);
         if self.deliveries == 1 {
-            world.note_no_effect(change, "it was refused");
+            world.record_no_effect(change, "it was refused");
         }
-        if !has_excuse && !world.is_stormy() {
-            world.violate(Promise::Ends, format!("a request was refused without good cause: {failure}"));
+        if !is_expected && !world.may_have_lost_majority() {
+            world.violate(Invariant::Ends, format!("a request was refused without good cause: {failure}"));
         }
     }
 
-    async fn ask_about(&mut self, id: JobId, request: Request) -> Option<JobState> {
+    async fn query_job(&mut self, id: JobId, request: ClientRequest) -> Option<JobState> {
         let asked = self.sim.now();
-        let report = match self.ask(request).await {
-            Reply::Job(report) => Some(report),
+        let report = match self.request(request).await {
+            ClientReply::Job(report) => Some(report),
             _ => None,
         };
         self.sim.world().check_job(id, asked, report.as_deref());
@@ -192,7 +192,7 @@ impl Client {
     /// Gives nothing if the cluster has never heard of the job.
     pub async fn wait_for_end(&mut self, id: JobId) -> Option<JobState> {
         loop {
-            match self.ask_about(id, Request::Job(id)).await? {
+            match self.query_job(id, ClientRequest::Job(id)).await? {
                 JobState::Queued | JobState::Running => self.watch(id).await,
                 state => return Some(state),
             }
@@ -203,7 +203,7 @@ impl Client {
     async fn watch(&mut self, id: JobId) {
         for _ in 0..5 {
             let asked = self.sim.now();
-            if let Reply::Job(report) = self.ask(Request::Watch(id)).await
+            if let ClientReply::Job(report) = self.request(ClientRequest::Watch(id)).await
                 && matches!(report.state, JobState::Succeeded | JobState::Failed)
             {
                 return self.sim.world().check_job(id, asked, Some(&report));
@@ -212,13 +212,13 @@ impl Client {
     }
 
     async fn fetch_result(&mut self, id: JobId, is_named: bool) {
-        match self.open(Readable::Result(id)).await {
+        match self.open(ReadTarget::Result(id)).await {
             Some((opened, _)) => self.read_files(opened).await,
             None if is_named => {}
-            None => self.sim.world().violate(Promise::Saved, format!("the result of {id} is missing")),
+            None => self.sim.world().violate(Invariant::Saved, format!("the result of {id} is missing")),
         }
         if !is_named {
-            self.ask(Request::Release(id)).await;
+            self.request(ClientRequest::Release(id)).await;
         }
     }
 
@@ -230,24 +230,24 @@ impl Client {
 
     pub async fn open_table(&mut self, table: &str) -> Option<Opened> {
         let asked = self.sim.now();
-        let (opened, change) = self.open(Readable::Table(table.into())).await.unzip();
-        self.sim.world().note("tables read", format_args!("{table} is {change:?}"));
+        let (opened, change) = self.open(ReadTarget::Table(table.into())).await.unzip();
+        self.sim.world().count("tables read", format_args!("{table} is {change:?}"));
         self.sim.world().check_read(table, asked, change);
         opened
     }
 
-    async fn open(&mut self, what: Readable) -> Option<(Opened, ChangeId)> {
-        let (asked, reader) = (self.sim.now(), Reader(self.sim.world().random.random()));
-        let Reply::Opened { version, manifest } = self.ask(Request::Open { what, reader }).await else {
+    async fn open(&mut self, what: ReadTarget) -> Option<(Opened, ChangeId)> {
+        let (asked, reader) = (self.sim.now(), ReaderId(self.sim.world().random.random()));
+        let ClientReply::Opened { version, manifest } = self.request(ClientRequest::Open { what, reader }).await else {
             return None;
         };
         let change = self.sim.world().check_version(version, &manifest);
-        let opened = Opened { manifest, version, reader, safe_until: asked + LEASE };
-        self.look_at_files(&opened);
+        let opened = Opened { manifest, version, reader, safe_until: asked + LEASE_DURATION };
+        self.check_files(&opened);
         Some((opened, change))
     }
 
-    fn look_at_files(&self, opened: &Opened) {
+    fn check_files(&self, opened: &Opened) {
         if self.sim.now() < opened.safe_until {
             self.sim.world().check_copies(&opened.manifest);
         }
@@ -257,19 +257,19 @@ impl Client {
     async fn read_files(&mut self, mut opened: Opened) {
         let renewals = if self.sim.chance(0.1) { 12 } else { 0 };
         for _ in 0..renewals {
-            self.sim.sleep(LEASE / 10).await;
+            self.sim.sleep(LEASE_DURATION / 10).await;
             let (asked, Opened { version, reader, .. }) = (self.sim.now(), &opened);
-            let reply = self.ask(Request::Renew { version: *version, reader: *reader }).await;
-            if reply == Reply::Done && self.sim.now() < opened.safe_until {
-                opened.safe_until = asked + LEASE - LEASE_MARGIN;
+            let reply = self.request(ClientRequest::Renew { version: *version, reader: *reader }).await;
+            if reply == ClientReply::Done && self.sim.now() < opened.safe_until {
+                opened.safe_until = asked + LEASE_DURATION - LEASE_MARGIN;
             }
-            self.look_at_files(&opened);
+            self.check_files(&opened);
         }
         self.close(opened).await;
     }
 
     pub async fn close(&mut self, Opened { version, reader, .. }: Opened) {
-        self.ask(Request::Close { version, reader }).await;
+        self.request(ClientRequest::Close { version, reader }).await;
     }
 
     pub async fn upload(&mut self, table: &str) {
@@ -280,8 +280,8 @@ impl Client {
         };
         let began = self.sim.now();
         let size = ByteCount(FILE_SIZE.0 * u64::from(count));
-        let upload = Upload { id, as_of, copies: COPIES, size, first_file: 0, files: count };
-        let Reply::Copysets(copysets) = self.ask(Request::Upload(upload)).await else { return };
+        let upload = UploadRequest { id, as_of, copies: COPIES, size, first_file: 0, files: count };
+        let ClientReply::Copysets(copysets) = self.request(ClientRequest::Upload(upload)).await else { return };
         let (mut files, mut contents) = (Vec::new(), Vec::new());
         for holders in copysets {
             contents.push(Content { sum: self.sim.world().random.random(), rows: 1 });
@@ -290,26 +290,26 @@ impl Client {
         }
         // A client that dies here leaves files that nobody will claim.
         if self.sim.chance(0.1) {
-            return self.sim.world().note("uploads forsaken", id);
+            return self.sim.world().count("uploads forsaken", id);
         }
         let change = self.sim.world().begin_change(id, Some(table.into()), Some(contents));
         let is_whole = files.iter().all(|file| file.holders.len() >= 2);
         let copysets: Vec<_> = files.iter().map(|file| file.holders.clone()).collect();
         let manifest = TableManifest { schema: change.as_schema(), files };
-        match self.ask(Request::Publish { id, name: table.into(), manifest }).await {
-            Reply::Refused(_) if !is_whole => _ = self.ask(Request::Abandon(id)).await,
+        match self.request(ClientRequest::Publish { id, name: table.into(), manifest }).await {
+            ClientReply::Refused(_) if !is_whole => _ = self.request(ClientRequest::Abandon(id)).await,
             // Unlike a job, an upload cannot make a file again when its holders die.
-            Reply::Refused(failure) => {
-                let has_lapsed = self.sim.now() >= began + LEASE;
-                let is_frail = |holders: &Vec<WorkerId>| {
+            ClientReply::Refused(failure) => {
+                let has_lapsed = self.sim.now() >= began + LEASE_DURATION;
+                let is_under_replicated = |holders: &Vec<WorkerId>| {
                     let world = self.sim.world();
                     holders.iter().filter(|&&holder| !world.was_silenced_since(holder, began)).count() < 2
                 };
-                self.refused(change, &failure, has_lapsed || copysets.iter().any(is_frail));
+                self.refused(change, &failure, has_lapsed || copysets.iter().any(is_under_replicated));
             }
             _ => {
-                self.sim.world().note("uploads published", format_args!("{change:?} to {table}"));
-                self.sim.world().note_effect(change);
+                self.sim.world().count("uploads published", format_args!("{change:?} to {table}"));
+                self.sim.world().record_effect(change);
             }
         }
     }
@@ -318,8 +318,8 @@ impl Client {
     fn put_file(&self, owner: JobId, content: Content, mut holders: Vec<WorkerId>) -> StoredFile {
         let mut world = self.sim.world();
         let id = world.new_file(owner, content, None);
-        holders.retain(|&holder| match world.reach(None, holder) {
-            Reach::Open(at) if world.machines[at].full == 0 => {
+        holders.retain(|&holder| match world.reachability(None, holder) {
+            Reachability::Open(at) if world.machines[at].full == 0 => {
                 world.store_file(at, id, owner);
                 true
             }
@@ -331,8 +331,8 @@ impl Client {
     async fn drop_table(&mut self, table: &str) {
         let (as_of, id) = (self.as_of().await, JobId(self.sim.world().random.random()));
         let change = self.sim.world().begin_change(id, Some(table.into()), None);
-        self.ask(Request::DropTable { id, name: table.into(), as_of }).await;
-        self.sim.world().note("tables dropped", table);
-        self.sim.world().note_effect(change);
+        self.request(ClientRequest::DropTable { id, name: table.into(), as_of }).await;
+        self.sim.world().count("tables dropped", table);
+        self.sim.world().record_effect(change);
     }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_control::Event;
+use tidewater_control::ControlEvent;
 use tidewater_types::{
     ByteCount, Coverage, Failure, FileId, Fragment, JobPlan, FileLocation, ResourceProbe, HashRanges, Resource, TaskOutput,
     RunSource, SourceList, InputSplits, StageKind, StoredFile, TaskDescription, TaskError, TaskStats, WorkerId,
@@ -21,16 +21,16 @@ use crate::executor::Sim;
 use crate::machine::Pid;
 use crate::workload::{self, Content};
 use crate::world::World;
-use crate::{Bug, poison, slow};
+use crate::{InjectedBug, poison, slow};
 
 /// How long a connection waits without progress.
-const PATIENCE: Duration = Duration::from_secs(15);
+const IO_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a reader that was refused waits to hear that its source is lost.
 const LOSS_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL: Duration = Duration::from_millis(100);
 const SCRUB_EVERY_MS: u64 = 20_000;
 
-pub enum Errand {
+pub enum Operation {
     WriteLog,
     Attempt {
         plan: Arc<JobPlan>,
@@ -52,7 +52,7 @@ pub struct Run {
     content: Content,
 }
 
-pub enum Reach {
+pub enum Reachability {
     Open(usize),
     Silent,
     Refused,
@@ -60,54 +60,54 @@ pub enum Reach {
 
 impl World {
     /// What comes of asking a worker for data, from a machine or from a client.
-    pub fn reach(&self, from: Option<usize>, worker: WorkerId) -> Reach {
-        let Some(&to) = self.homes.get(&worker) else { return Reach::Refused };
+    pub fn reachability(&self, from: Option<usize>, worker: WorkerId) -> Reachability {
+        let Some(&to) = self.machine_of.get(&worker) else { return Reachability::Refused };
         let machine = &self.machines[to];
         let is_cut = from.is_some_and(|from| self.network.is_cut(from, to) || self.network.is_cut(to, from));
         match &machine.process {
-            _ if is_cut || machine.is_off => Reach::Silent,
-            Some(process) if process.paused.is_some() => Reach::Silent,
-            Some(process) if process.control.consensus().id() != Some(worker) => Reach::Refused,
-            Some(_) if machine.hung > 0 => Reach::Silent,
-            Some(_) => Reach::Open(to),
-            None => Reach::Refused,
+            _ if is_cut || machine.is_off => Reachability::Silent,
+            Some(process) if process.paused.is_some() => Reachability::Silent,
+            Some(process) if process.control.consensus().id() != Some(worker) => Reachability::Refused,
+            Some(_) if machine.hung > 0 => Reachability::Silent,
+            Some(_) => Reachability::Open(to),
+            None => Reachability::Refused,
         }
     }
 
     /// Reading a damaged copy is how its holder finds out.
     fn read_copy(&mut self, at: usize, file: FileId) -> bool {
-        let is_sound = self.has_sound_copy(at, file);
-        if !is_sound && self.machines[at].disk.files.contains_key(&file) {
-            self.tell(at, Event::FileDamaged(file));
+        let is_intact = self.has_intact_replica(at, file);
+        if !is_intact && self.machines[at].disk.files.contains_key(&file) {
+            self.deliver(at, ControlEvent::FileCorrupted(file));
         }
-        is_sound
+        is_intact
     }
 }
 
-pub async fn run_errand(sim: Sim, pid: Pid, errand: Errand) {
-    let mut hand = Hand { sim, pid, cancel: Rc::default(), is_suspended: Cell::default() };
-    match errand {
-        Errand::WriteLog => hand.write_log().await,
-        Errand::Attempt { plan, task, cancel } => {
-            hand.cancel = cancel;
-            hand.attempt(&plan, &task).await;
+pub async fn run_operation(sim: Sim, pid: Pid, operation: Operation) {
+    let mut thread = WorkerThread { sim, pid, cancel: Rc::default(), is_suspended: Cell::default() };
+    match operation {
+        Operation::WriteLog => thread.write_log().await,
+        Operation::Attempt { plan, task, cancel } => {
+            thread.cancel = cancel;
+            thread.attempt(&plan, &task).await;
         }
-        Errand::Fetch(file) => hand.fetch(file).await,
-        Errand::Delete(files) => {
-            hand.use_disk().await;
+        Operation::Fetch(file) => thread.fetch(file).await,
+        Operation::Delete(files) => {
+            thread.use_disk().await;
             for file in files {
-                hand.sim.world().trace(format_args!("machine {} deletes {file}", pid.at));
-                hand.sim.world().delete_file(pid.at, file);
+                thread.sim.world().trace(format_args!("machine {} deletes {file}", pid.at));
+                thread.sim.world().delete_file(pid.at, file);
             }
         }
-        Errand::Scrub => hand.scrub().await,
-        Errand::MeasureLoad => slow::measure_load(&hand.sim, pid).await,
-        Errand::Probe(probe) => slow::probe(&hand.sim, pid, &probe).await,
+        Operation::Scrub => thread.scrub().await,
+        Operation::MeasureLoad => slow::measure_load(&thread.sim, pid).await,
+        Operation::Probe(probe) => slow::probe(&thread.sim, pid, &probe).await,
     }
 }
 
 /// One thread of one process.
-struct Hand {
+struct WorkerThread {
     sim: Sim,
     pid: Pid,
     cancel: Rc<Cell<bool>>,
@@ -115,7 +115,7 @@ struct Hand {
     is_suspended: Cell<bool>,
 }
 
-impl Hand {
+impl WorkerThread {
     async fn write_log(&self) {
         self.use_disk().await;
         // The log's ballast lets some writes through a full disk.
@@ -127,7 +127,7 @@ impl Hand {
         world.mark_write(self.pid.at, write.id());
         world.machines[self.pid.at].reported_write = Some(write.id());
         world.write_log(self.pid.at, write);
-        world.tell(self.pid.at, Event::Written);
+        world.deliver(self.pid.at, ControlEvent::LogWritten);
     }
 
     async fn scrub(&self) {
@@ -145,11 +145,11 @@ impl Hand {
         self.use_disk().await;
         let mut world = self.sim.world();
         if source.is_ok() && world.machines[self.pid.at].full == 0 {
-            world.note("copies repaired", format_args!("{} to machine {}", file.id, self.pid.at));
-            let owner = world.ledger.files[&file.id].owner;
+            world.count("copies repaired", format_args!("{} to machine {}", file.id, self.pid.at));
+            let owner = world.history.files[&file.id].owner;
             world.store_file(self.pid.at, file.id, owner);
         }
-        world.tell(self.pid.at, Event::FetchEnded(file.id));
+        world.deliver(self.pid.at, ControlEvent::FetchEnded(file.id));
     }
 
     async fn attempt(&self, plan: &JobPlan, task: &TaskDescription) {
@@ -161,14 +161,14 @@ impl Hand {
         let result = self.compute(plan, task).await;
         let mut world = self.sim.world();
         match &result {
-            Ok(_) => world.note("attempts sealed", format_args!("{job} {attempt}")),
+            Ok(_) => world.count("attempts sealed", format_args!("{job} {attempt}")),
             Err(error) => {
-                world.note("attempts failed", format_args!("{job} {attempt} on machine {at}: {error}"))
+                world.count("attempts failed", format_args!("{job} {attempt} on machine {at}: {error}"))
             }
         }
         world.process(self.pid).attempts.remove(&(*job, *attempt));
         world.process(self.pid).redirects.remove(&(*job, *attempt));
-        world.tell(at, Event::AttemptEnded { job: *job, attempt: *attempt, result });
+        world.deliver(at, ControlEvent::AttemptEnded { job: *job, attempt: *attempt, result });
     }
 
     async fn compute(&self, plan: &JobPlan, task: &TaskDescription) -> Result<TaskOutput, TaskError> {
@@ -207,7 +207,7 @@ impl Hand {
             StageKind::Merge { exchange, level } => {
                 let shape = &plan.exchanges[exchange];
                 if task.ranges.count() * shape.merges[level].parts != shape.ranges {
-                    self.sim.world().note("merges of unequal parts", task.attempt);
+                    self.sim.world().count("merges of unequal parts", task.attempt);
                 }
             }
             StageKind::Reduce { .. } => {}
@@ -242,7 +242,7 @@ impl Hand {
             Some(Fragment::Reduce(..)) => "fragments by hash",
             Some(Fragment::Repartition(_)) | None => return,
         };
-        self.sim.world().note(what, task.attempt);
+        self.sim.world().count(what, task.attempt);
     }
 
     async fn scan(&self, plan: &JobPlan, task: &TaskDescription) -> Result<Content, TaskError> {
@@ -257,7 +257,7 @@ impl Hand {
             if !self.sim.world().read_copy(self.pid.at, *id)
                 && let Err(error) = self.find_copy(*id, &holders).await
             {
-                self.sim.world().note_unreadable(task.job, *id);
+                self.sim.world().record_unreadable(task.job, *id);
                 return Err(error);
             }
         }
@@ -280,7 +280,7 @@ impl Hand {
                 }
                 covers.push(run.covers.clone());
                 content = content + run.content;
-                if world.has_bug(Bug::RunCountedTwice) && id.term != task.attempt.term && covers.len() == 1 {
+                if world.has_bug(InjectedBug::RunCountedTwice) && id.term != task.attempt.term && covers.len() == 1 {
                     content = content + Content { rows: 0, ..run.content };
                 }
             }
@@ -303,7 +303,7 @@ impl Hand {
             for moves in redirects.into_iter().flatten() {
                 self.is_suspended.set(moves.is_empty());
                 if !moves.is_empty() {
-                    self.sim.world().note("redirects followed", task.attempt);
+                    self.sim.world().count("redirects followed", task.attempt);
                     *unread = SourceList::new(unread.drain(..).collect(), 0)
                         .redirected(&moves)
                         .iter()
@@ -313,16 +313,16 @@ impl Hand {
                 }
             }
             let Some(source) = unread.front().cloned() else { return Ok(None) };
-            let timeout = match self.reach(source.holder) {
-                Reach::Open(at) => {
+            let timeout = match self.reachability(source.holder) {
+                Reachability::Open(at) => {
                     unread.pop_front();
                     return Ok(Some((at, source)));
                 }
-                Reach::Silent if self.sim.world().has_bug(Bug::WaitWithNoDeadline) => {
+                Reachability::Silent if self.sim.world().has_bug(InjectedBug::WaitWithNoDeadline) => {
                     std::future::pending().await
                 }
-                Reach::Silent => PATIENCE,
-                Reach::Refused => LOSS_NOTICE_TIMEOUT,
+                Reachability::Silent => IO_TIMEOUT,
+                Reachability::Refused => LOSS_NOTICE_TIMEOUT,
             };
             if !self.is_suspended.get() && self.sim.now() >= requested_at + timeout {
                 return Err(self.failure_to_reach(source.holder));
@@ -350,13 +350,13 @@ impl Hand {
 
     /// Asks all the holders at once, and takes the first sound copy.
     async fn find_copy(&self, file: FileId, holders: &[WorkerId]) -> Result<(), TaskError> {
-        let deadline = self.sim.now() + PATIENCE;
+        let deadline = self.sim.now() + IO_TIMEOUT;
         loop {
             let mut is_any_silent = false;
             for &holder in holders {
-                match self.reach(holder) {
-                    Reach::Open(at) if self.sim.world().read_copy(at, file) => return Ok(()),
-                    Reach::Silent => is_any_silent = true,
+                match self.reachability(holder) {
+                    Reachability::Open(at) if self.sim.world().read_copy(at, file) => return Ok(()),
+                    Reachability::Silent => is_any_silent = true,
                     _ => {}
                 }
             }
@@ -368,34 +368,34 @@ impl Hand {
     }
 
     async fn dial(&self, peer: WorkerId) -> Result<usize, TaskError> {
-        let deadline = self.sim.now() + PATIENCE;
+        let deadline = self.sim.now() + IO_TIMEOUT;
         loop {
-            match self.reach(peer) {
-                Reach::Open(at) => return Ok(at),
-                Reach::Silent if self.sim.world().has_bug(Bug::WaitWithNoDeadline) => {
+            match self.reachability(peer) {
+                Reachability::Open(at) => return Ok(at),
+                Reachability::Silent if self.sim.world().has_bug(InjectedBug::WaitWithNoDeadline) => {
                     std::future::pending().await
                 }
-                Reach::Silent if self.sim.now() < deadline => self.pause(POLL).await?,
+                Reachability::Silent if self.sim.now() < deadline => self.pause(POLL).await?,
                 _ => return Err(self.failure_to_reach(peer)),
             }
         }
     }
 
     fn failure_to_reach(&self, peer: WorkerId) -> TaskError {
-        match self.reach(peer) {
-            Reach::Silent => TaskError::Unresponsive { peer, detail: "no answer".into() },
+        match self.reachability(peer) {
+            Reachability::Silent => TaskError::Unresponsive { peer, detail: "no answer".into() },
             _ => TaskError::Peer { peer, detail: "connection refused".into() },
         }
     }
 
     /// Calls to a worker that has been declared dead, or has left, end at once.
-    fn reach(&self, peer: WorkerId) -> Reach {
+    fn reachability(&self, peer: WorkerId) -> Reachability {
         let mut world = self.sim.world();
         let process = world.process(self.pid);
-        if process.dead.contains(&peer) || process.control.consensus().roster().member(peer).is_none() {
-            return Reach::Refused;
+        if process.dead.contains(&peer) || process.control.consensus().membership().member(peer).is_none() {
+            return Reachability::Refused;
         }
-        world.reach(Some(self.pid.at), peer)
+        world.reachability(Some(self.pid.at), peer)
     }
 
     /// Half of a task's time.
@@ -418,7 +418,7 @@ impl Hand {
         let is_slowed = |world: &World| {
             let own = world.machines[self.pid.at].slow_resource;
             let is_slow =
-                |peer| world.homes.get(peer).is_some_and(|&at| world.machines[at].slow_resource.is_some());
+                |peer| world.machine_of.get(peer).is_some_and(|&at| world.machines[at].slow_resource.is_some());
             own.is_some_and(|resource| resource != Resource::Link || !peers.is_empty())
                 || peers.iter().any(is_slow)
         };

@@ -12,15 +12,15 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use crate::machine::Pid;
-use crate::world::{Happening, World};
-use crate::{Summary, Violation, engine};
+use crate::world::{SimEvent, World};
+use crate::{SimulationSummary, Violation, engine};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ScriptId(u64);
+pub struct SimTaskId(u64);
 
-type Script = Pin<Box<dyn Future<Output = ()>>>;
+type SimTask = Pin<Box<dyn Future<Output = ()>>>;
 
-type Spawned = Vec<(Option<Pid>, Script)>;
+type Spawned = Vec<(Option<Pid>, SimTask)>;
 
 /// A script's handle on the world.
 #[derive(Clone)]
@@ -31,32 +31,32 @@ pub struct Sim {
 
 impl Sim {
     /// Runs until `main` ends or a promise is broken.
-    pub fn run(world: World, main: impl AsyncFnOnce(Self) + 'static) -> Result<Summary, Violation> {
+    pub fn run(world: World, main: impl AsyncFnOnce(Self) + 'static) -> Result<SimulationSummary, Violation> {
         let sim = Self { world: Rc::new(RefCell::new(world)), spawned: Rc::default() };
-        let mut scripts = BTreeMap::new();
+        let mut tasks = BTreeMap::new();
         let mut started = 0;
         sim.spawn(main);
         loop {
-            for (pid, errand) in std::mem::take(&mut sim.world().errands) {
+            for (pid, operation) in std::mem::take(&mut sim.world().operations) {
                 sim.spawned
                     .borrow_mut()
-                    .push((Some(pid), Box::pin(engine::run_errand(sim.clone(), pid, errand))));
+                    .push((Some(pid), Box::pin(engine::run_operation(sim.clone(), pid, operation))));
             }
-            for (owner, script) in sim.spawned.take() {
-                scripts.insert(ScriptId(started), script);
-                sim.world().schedule(Duration::ZERO, Happening::Wake(ScriptId(started), owner));
+            for (owner, task) in sim.spawned.take() {
+                tasks.insert(SimTaskId(started), task);
+                sim.world().schedule(Duration::ZERO, SimEvent::Wake(SimTaskId(started), owner));
                 started += 1;
             }
-            if sim.world().violation.is_some() || !scripts.contains_key(&ScriptId(0)) {
-                return sim.world().verdict();
+            if sim.world().violation.is_some() || !tasks.contains_key(&SimTaskId(0)) {
+                return sim.world().outcome();
             }
             let Some((id, is_orphan)) = sim.world().step() else { continue };
             let context = &mut Context::from_waker(Waker::noop());
-            if scripts
+            if tasks
                 .get_mut(&id)
-                .is_some_and(|script| is_orphan || script.as_mut().poll(context).is_ready())
+                .is_some_and(|task| is_orphan || task.as_mut().poll(context).is_ready())
             {
-                scripts.remove(&id);
+                tasks.remove(&id);
             }
         }
     }
@@ -78,9 +78,9 @@ impl Sim {
         self.world().chance(chance)
     }
 
-    pub fn spawn(&self, script: impl AsyncFnOnce(Self) + 'static) {
+    pub fn spawn(&self, task: impl AsyncFnOnce(Self) + 'static) {
         let sim = self.clone();
-        self.spawned.borrow_mut().push((None, Box::pin(async move { script(sim).await })));
+        self.spawned.borrow_mut().push((None, Box::pin(async move { task(sim).await })));
     }
 
     pub async fn sleep(&self, time: Duration) {
@@ -100,7 +100,7 @@ impl Sim {
     ) -> Option<T> {
         let deadline = self.now() + limit;
         let (id, owner) = self.world().running;
-        self.world().schedule(limit, Happening::Wake(id, owner));
+        self.world().schedule(limit, SimEvent::Wake(id, owner));
         poll_fn(|_| {
             let found = look(&mut self.world());
             if found.is_some() || self.now() >= deadline { Poll::Ready(found) } else { Poll::Pending }
@@ -109,8 +109,8 @@ impl Sim {
     }
 
     /// Looks five times a second. It has no limit, since the story has one for everything.
-    pub async fn until(&self, mut is_so: impl FnMut(&mut World) -> bool) {
-        while !is_so(&mut self.world()) {
+    pub async fn until(&self, mut condition: impl FnMut(&mut World) -> bool) {
+        while !condition(&mut self.world()) {
             self.sleep(Duration::from_millis(200)).await;
         }
     }

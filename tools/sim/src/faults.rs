@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
-use tidewater_consensus::Saved;
-use tidewater_control::Event;
-use tidewater_control::protocol::{Reply, Request};
+use tidewater_consensus::PersistentState;
+use tidewater_control::ControlEvent;
+use tidewater_control::protocol::{ClientReply, ClientRequest};
 
 use tidewater_types::WorkerId;
 
@@ -19,10 +19,10 @@ use crate::executor::Sim;
 use crate::machine::{Disk, Machine, Process};
 use crate::marker::Marker;
 use crate::world::World;
-use crate::{Promise, Rollback, Weather};
+use crate::{Invariant, Rollback, FaultProfile};
 
 #[derive(Default)]
-pub struct Troubles {
+pub struct FaultState {
     /// How many faults are under way.
     pub active: usize,
     /// Set once the cluster has no excuse left for failing a job.
@@ -34,7 +34,7 @@ pub struct Troubles {
     /// How many faults each machine is a victim of.
     victims: BTreeMap<usize, u32>,
     /// Whether a fault is under way that takes memories or members away. Only one is at a time.
-    is_forgetting: bool,
+    is_losing_state: bool,
 }
 
 struct Silence {
@@ -52,22 +52,22 @@ enum Fault {
     Partition,
     OneWayPartition,
     BrokenLinks,
-    Mischief,
+    UnreliableNetwork,
     HungDisk,
     FullDisk,
     SlowMachine,
     LostRuns,
-    BadCopy,
+    CorruptReplica,
     EmptyDisk,
     OldDisk,
     Join,
     Drain,
     /// For good.
-    Destruction,
+    PermanentLoss,
     /// Of every machine.
     Blackout,
     /// An old disk, at the moment when it is a bare majority's only link to the latest commits.
-    Ambush,
+    OldDiskInQuorum,
 }
 
 /// With the name under which each is counted, in the order of the weather that brings them.
@@ -83,37 +83,37 @@ const FAULTS: [(Fault, &str); 19] = [
     (Fault::FullDisk, "full disks"),
     (Fault::SlowMachine, "slow machines"),
     // From rough weather on:
-    (Fault::Mischief, "spells of lost, late and repeated messages"),
+    (Fault::UnreliableNetwork, "spells of lost, late and repeated messages"),
     (Fault::LostRuns, "lost or corrupt runs"),
-    (Fault::BadCopy, "lost or corrupt copies"),
+    (Fault::CorruptReplica, "lost or corrupt copies"),
     (Fault::EmptyDisk, "empty disks"),
     (Fault::OldDisk, "old disks"),
     (Fault::Join, "joins"),
     (Fault::Drain, "drains"),
     // In a storm:
     (Fault::Blackout, "blackouts"),
-    (Fault::Ambush, "ambushes"),
+    (Fault::OldDiskInQuorum, "ambushes"),
     // Only on a bad night:
-    (Fault::Destruction, "destructions"),
+    (Fault::PermanentLoss, "destructions"),
 ];
 
 /// A silent worker is declared dead within this time, or this long after a new leader is elected.
 pub const DEATH_BOUND: Duration = Duration::from_secs(5);
 
 /// Starts faults until the given time. Each run has its own few kinds, which then meet often.
-pub async fn make_trouble(sim: Sim, until: Duration) {
+pub async fn inject_faults(sim: Sim, until: Duration) {
     let (kinds, gap_ms) = {
         let world = &mut *sim.world();
         let count = world.random.random_range(2..10);
-        let kinds: Vec<_> = match world.scenario.weather {
+        let kinds: Vec<_> = match world.scenario.profile {
             _ if let Some(only) = world.scenario.only => {
                 FAULTS.into_iter().filter(|(_, name)| *name == only).collect()
             }
-            Weather::Calm => return,
-            Weather::BadNight => FAULTS[18..].to_vec(),
-            Weather::Siege => FAULTS[..9].choose_multiple(&mut world.random, count).copied().collect(),
-            Weather::Rough => FAULTS[..16].choose_multiple(&mut world.random, count).copied().collect(),
-            Weather::Storm => FAULTS[..18].choose_multiple(&mut world.random, count).copied().collect(),
+            FaultProfile::NoFaults => return,
+            FaultProfile::BadNight => FAULTS[18..].to_vec(),
+            FaultProfile::LastingFaults => FAULTS[..9].choose_multiple(&mut world.random, count).copied().collect(),
+            FaultProfile::MinorityFaults => FAULTS[..16].choose_multiple(&mut world.random, count).copied().collect(),
+            FaultProfile::MajorityFaults => FAULTS[..18].choose_multiple(&mut world.random, count).copied().collect(),
         };
         (kinds, world.random.random_range(1000..8000))
     };
@@ -124,23 +124,23 @@ pub async fn make_trouble(sim: Sim, until: Duration) {
         }
         let (fault, name) = *kinds.choose(&mut sim.world().random).expect("there are some");
         let Some(victims) = sim.world().begin_fault(fault) else { continue };
-        sim.world().note(name, format_args!("{victims:?}"));
+        sim.world().count(name, format_args!("{victims:?}"));
         sim.spawn(async move |sim| {
             let silenced = if fault.silences() { victims.clone() } else { Vec::new() };
-            silencing(&sim, silenced, None, inflict(&sim, fault, &victims)).await;
+            silencing(&sim, silenced, None, inject(&sim, fault, &victims)).await;
             sim.world().end_fault(fault, &victims);
         });
     }
 }
 
 impl Fault {
-    fn forgets(self) -> bool {
-        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::Ambush | Self::Drain)
+    fn loses_state(self) -> bool {
+        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::OldDiskInQuorum | Self::Drain)
     }
 
     /// Whether its victims may be unable to answer the leader.
     fn silences(self) -> bool {
-        !matches!(self, Self::Mischief | Self::SlowMachine | Self::LostRuns | Self::BadCopy | Self::Join)
+        !matches!(self, Self::UnreliableNetwork | Self::SlowMachine | Self::LostRuns | Self::CorruptReplica | Self::Join)
     }
 }
 
@@ -150,17 +150,17 @@ impl World {
     }
 
     /// Whether a majority may have been out of action, which excuses a refusal or a failure.
-    pub fn is_stormy(&self) -> bool {
-        self.scenario.weather == Weather::Storm && !self.troubles.are_over
+    pub fn may_have_lost_majority(&self) -> bool {
+        self.scenario.profile == FaultProfile::MajorityFaults && !self.faults.are_over
     }
 
     /// Whether a fault may have kept this worker from answering whoever led at any time since then.
     pub fn was_silenced_since(&self, worker: WorkerId, time: Duration) -> bool {
-        let (at, leader) = (self.homes[&worker], self.leader().map(|(at, _)| at));
+        let (at, leader) = (self.machine_of[&worker], self.leader().map(|(at, _)| at));
         // A leader can decide something that only its successor commits.
         let replaced_since = self.elections.windows(2).filter(|pair| pair[1].0 > time).map(|pair| pair[0].1);
         self.scenario.poison.is_some()
-            || self.troubles.silences.iter().any(|Silence { silenced, towards, ended }| {
+            || self.faults.silences.iter().any(|Silence { silenced, towards, ended }| {
                 let is_felt = towards.as_ref().zip(leader).is_none_or(|(deaf, leader)| {
                     replaced_since.clone().chain([leader]).any(|it| deaf.contains(&it))
                 });
@@ -170,9 +170,9 @@ impl World {
 
     /// Where nothing goes wrong but deaths, nobody else may be taken for dead.
     pub fn check_death(&mut self, worker: WorkerId) {
-        let is_clear = matches!(self.scenario.weather, Weather::Calm | Weather::BadNight);
-        if is_clear && self.scenario.poison.is_none() && !self.machines[self.homes[&worker]].is_gone {
-            self.violate(Promise::Ends, format!("{worker} is well, and was declared dead"));
+        let is_clear = matches!(self.scenario.profile, FaultProfile::NoFaults | FaultProfile::BadNight);
+        if is_clear && self.scenario.poison.is_none() && !self.machines[self.machine_of[&worker]].is_gone {
+            self.violate(Invariant::Ends, format!("{worker} is well, and was declared dead"));
         }
     }
 
@@ -186,37 +186,37 @@ impl World {
             candidates.sort_by_key(|&at| at != leader);
         }
         // Joiners may not vote yet, and a worker that is draining may soon not.
-        let voters = self.scenario.workers.min(candidates.len() - usize::from(self.troubles.is_forgetting));
-        let minority = if fault == Fault::Destruction { self.scenario.workers - 1 } else { voters - 1 } / 2;
-        let room = match (self.scenario.weather, fault) {
-            (_, Fault::Blackout | Fault::Ambush) => candidates.len(),
-            (Weather::Storm, Fault::EmptyDisk) => minority,
-            (Weather::Storm, _) => candidates.len() - 1,
-            _ => minority.saturating_sub(self.troubles.victims.len()),
+        let voters = self.scenario.workers.min(candidates.len() - usize::from(self.faults.is_losing_state));
+        let minority = if fault == Fault::PermanentLoss { self.scenario.workers - 1 } else { voters - 1 } / 2;
+        let room = match (self.scenario.profile, fault) {
+            (_, Fault::Blackout | Fault::OldDiskInQuorum) => candidates.len(),
+            (FaultProfile::MajorityFaults, Fault::EmptyDisk) => minority,
+            (FaultProfile::MajorityFaults, _) => candidates.len() - 1,
+            _ => minority.saturating_sub(self.faults.victims.len()),
         };
         let count = match fault {
-            _ if room == 0 || (fault.forgets() && self.troubles.is_forgetting) => return None,
+            _ if room == 0 || (fault.loses_state() && self.faults.is_losing_state) => return None,
             Fault::Drain if candidates.len() <= 3 || self.scenario.racks.is_some() => return None,
-            Fault::Blackout | Fault::Ambush => room,
-            Fault::OldDisk | Fault::Drain | Fault::Join | Fault::BadCopy | Fault::Mischief => 1,
+            Fault::Blackout | Fault::OldDiskInQuorum => room,
+            Fault::OldDisk | Fault::Drain | Fault::Join | Fault::CorruptReplica | Fault::UnreliableNetwork => 1,
             _ => *[1, 1, room, self.random.random_range(1..=room)].choose(&mut self.random)?,
         };
         candidates.truncate(count);
-        candidates.iter().for_each(|&at| *self.troubles.victims.entry(at).or_default() += 1);
-        self.troubles.active += 1;
-        self.troubles.is_forgetting |= fault.forgets();
+        candidates.iter().for_each(|&at| *self.faults.victims.entry(at).or_default() += 1);
+        self.faults.active += 1;
+        self.faults.is_losing_state |= fault.loses_state();
         Some(candidates)
     }
 
     fn end_fault(&mut self, fault: Fault, victims: &[usize]) {
         self.trace(format_args!("over: {fault:?} of {victims:?}"));
-        self.troubles.active -= 1;
-        self.troubles.is_forgetting &= !fault.forgets();
-        if fault != Fault::Destruction {
+        self.faults.active -= 1;
+        self.faults.is_losing_state &= !fault.loses_state();
+        if fault != Fault::PermanentLoss {
             victims
                 .iter()
-                .for_each(|at| _ = self.troubles.victims.entry(*at).and_modify(|count| *count -= 1));
-            self.troubles.victims.retain(|_, count| *count > 0);
+                .for_each(|at| _ = self.faults.victims.entry(*at).and_modify(|count| *count -= 1));
+            self.faults.victims.retain(|_, count| *count > 0);
         }
     }
 
@@ -231,7 +231,7 @@ impl World {
         ends[..=usize::from(both_ways)].iter().map(&mut cut).collect()
     }
 
-    fn mend(&mut self, cuts: &[u64]) {
+    fn heal(&mut self, cuts: &[u64]) {
         self.network.cuts.retain(|key, _| !cuts.contains(key));
     }
 
@@ -240,18 +240,18 @@ impl World {
         self.present().filter(|at| !victims.contains(at)).collect()
     }
 
-    fn spoil_copy(&mut self, at: usize) {
+    fn corrupt_replica(&mut self, at: usize) {
         let vanishes = self.chance(0.3);
         let machine = &mut self.machines[at];
         let is_awake = machine.process.as_ref().is_none_or(|process| process.paused.is_none());
-        let sound = machine.disk.files.iter_mut().filter(|(_, copy)| copy.is_sound);
-        let Some((&file, copy)) = sound.choose(&mut self.random) else { return };
-        copy.is_sound = false;
+        let intact = machine.disk.files.iter_mut().filter(|(_, copy)| copy.is_intact);
+        let Some((&file, copy)) = intact.choose(&mut self.random) else { return };
+        copy.is_intact = false;
         if vanishes && is_awake {
             machine.disk.files.remove(&file);
-            self.tell(at, Event::FileGone(file));
+            self.deliver(at, ControlEvent::FileDeleted(file));
         }
-        self.note_harm(file);
+        self.record_replica_loss(file);
     }
 }
 
@@ -261,70 +261,70 @@ async fn silencing(
     towards: Option<Vec<usize>>,
     fault: impl Future<Output = ()>,
 ) {
-    let at = sim.with(|world| world.troubles.silences.len());
-    sim.world().troubles.silences.push(Silence { silenced, towards, ended: None });
+    let at = sim.with(|world| world.faults.silences.len());
+    sim.world().faults.silences.push(Silence { silenced, towards, ended: None });
     fault.await;
     let ended = Some(sim.now());
-    sim.world().troubles.silences[at].ended = ended;
+    sim.world().faults.silences[at].ended = ended;
 }
 
-async fn inflict(sim: &Sim, fault: Fault, victims: &[usize]) {
+async fn inject(sim: &Sim, fault: Fault, victims: &[usize]) {
     let each = |act: &dyn Fn(&mut World, usize)| victims.iter().for_each(|&at| act(&mut sim.world(), at));
     match fault {
-        Fault::Crash if sim.with(|world| world.scenario.is_gentle) => {
+        Fault::Crash if sim.with(|world| world.scenario.stops_gracefully) => {
             stop(sim, victims).await;
-            linger(sim).await;
+            wait_fault_duration(sim).await;
             restart(sim, victims).await;
         }
         Fault::Crash | Fault::PowerLoss | Fault::Blackout => {
             each(if fault == Fault::Crash { &World::kill } else { &World::cut_power });
-            linger(sim).await;
+            wait_fault_duration(sim).await;
             restart(sim, victims).await;
         }
         Fault::Pause => {
             each(&|world, at| {
                 _ = world.machines[at].process.as_mut().map(|it| it.paused.get_or_insert_default())
             });
-            linger(sim).await;
+            wait_fault_duration(sim).await;
             each(&World::resume);
         }
         Fault::Partition | Fault::OneWayPartition | Fault::BrokenLinks => {
             partition(sim, fault, victims).await
         }
-        Fault::Mischief => {
+        Fault::UnreliableNetwork => {
             let chance = sim.world().random.random_range(0.01..0.25);
-            sim.world().network.mischief = chance;
-            linger(sim).await;
-            sim.world().network.mischief = 0.0;
+            sim.world().network.fault_rate = chance;
+            wait_fault_duration(sim).await;
+            sim.world().network.fault_rate = 0.0;
         }
-        Fault::HungDisk => afflict(sim, victims, |machine| &mut machine.hung).await,
-        Fault::FullDisk => afflict(sim, victims, |machine| &mut machine.full).await,
-        Fault::SlowMachine => afflict(sim, victims, |machine| &mut machine.slow).await,
+        Fault::HungDisk => degrade(sim, victims, |machine| &mut machine.hung).await,
+        Fault::FullDisk => degrade(sim, victims, |machine| &mut machine.full).await,
+        Fault::SlowMachine => degrade(sim, victims, |machine| &mut machine.slow).await,
         Fault::LostRuns => each(&|World { machines, random, .. }, at| {
             machines[at].process.iter_mut().for_each(|process| process.runs.retain(|_, _| random.random()));
         }),
-        Fault::BadCopy => each(&World::spoil_copy),
-        Fault::EmptyDisk | Fault::Destruction => {
+        Fault::CorruptReplica => each(&World::corrupt_replica),
+        Fault::EmptyDisk | Fault::PermanentLoss => {
             each(&|world, at| {
                 world.cut_power(at);
                 world.swap_disk(at, Disk::default());
-                world.machines[at].is_gone |= fault == Fault::Destruction;
+                world.machines[at].is_gone |= fault == Fault::PermanentLoss;
             });
             if fault == Fault::EmptyDisk {
-                linger(sim).await;
+                wait_fault_duration(sim).await;
                 restart(sim, victims).await;
                 catch_up(sim, victims).await;
             } else {
-                mourn(sim, victims).await;
+                check_deaths_are_announced(sim, victims).await;
             }
         }
         Fault::OldDisk => {
             let backup = back_up(sim, victims[0]).await;
-            linger(sim).await;
+            wait_fault_duration(sim).await;
             restore(sim, victims[0], backup);
             catch_up(sim, victims).await;
         }
-        Fault::Ambush => ambush(sim, victims).await,
+        Fault::OldDiskInQuorum => old_disk_in_quorum(sim, victims).await,
         Fault::Join => {
             let count = sim.world().random.random_range(1..=2);
             let joiners: Vec<usize> = (0..count).map(|_| sim.world().add_machine()).collect();
@@ -340,23 +340,23 @@ async fn stop(sim: &Sim, victims: &[usize]) {
     let pids: Vec<_> = sim.with(|world| victims.iter().filter_map(|&at| world.pid(at)).collect());
     for &pid in &pids {
         if sim.world().process(pid).paused.is_none() {
-            sim.world().tell(pid.at, Event::Stop { grace: Duration::from_millis(grace_ms) });
+            sim.world().deliver(pid.at, ControlEvent::Stop { grace: Duration::from_millis(grace_ms) });
         }
     }
     sim.sleep_ms(grace_ms + 1200..grace_ms + 1300).await;
     let world = &mut *sim.world();
     for pid in pids {
         if world.pid(pid.at) == Some(pid) {
-            world.note("workers killed after their grace", pid.at);
+            world.count("workers killed after their grace", pid.at);
             world.kill(pid.at);
         }
     }
 }
 
 /// Mostly about as long as the cluster's own timeouts, and sometimes much longer or shorter.
-async fn linger(sim: &Sim) {
-    if sim.with(|world| world.scenario.weather == Weather::Siege) {
-        return sim.until(|world| world.troubles.may_end).await;
+async fn wait_fault_duration(sim: &Sim) {
+    if sim.with(|world| world.scenario.profile == FaultProfile::LastingFaults) {
+        return sim.until(|world| world.faults.may_end).await;
     }
     let longest = *[300, 4000, 4000, 12_000, 12_000, 40_000].choose(&mut sim.world().random).expect("some");
     sim.sleep_ms(0..longest).await;
@@ -372,7 +372,7 @@ async fn restart(sim: &Sim, victims: &[usize]) {
 }
 
 async fn catch_up(sim: &Sim, victims: &[usize]) {
-    sim.until(|world| victims.iter().all(|&at| world.is_seated(at) || world.machines[at].is_gone)).await;
+    sim.until(|world| victims.iter().all(|&at| world.is_full_member(at) || world.machines[at].is_gone)).await;
 }
 
 /// A disk as it was, and the memory of the machine that it was in.
@@ -397,7 +397,7 @@ async fn back_up(sim: &Sim, at: usize) -> Backup {
             let joiners: Vec<usize> = (0..count).map(|_| sim.world().add_machine()).collect();
             restart(sim, &joiners).await;
             catch_up(sim, &joiners).await;
-            sim.world().note("joins while a copy ran", at);
+            sim.world().count("joins while a copy ran", at);
         }
     }
     backup
@@ -412,29 +412,29 @@ fn restore(sim: &Sim, at: usize, Backup(disk, marker): Backup) {
         world.kill(at)
     }
     let machine = &mut world.machines[at];
-    let last_write = |disk: &Disk| disk.log.as_ref().map(Saved::last_write);
+    let last_write = |disk: &Disk| disk.log.as_ref().map(PersistentState::last_write);
     machine.is_disk_old = ![machine.reported_write, last_write(&machine.disk)].contains(&last_write(&disk));
     if rollback == Rollback::AfterCopy {
         machine.marker = marker;
         machine.is_disk_old &= machine.may_have_voted;
     }
     if machine.is_disk_old {
-        world.note("disks that had forgotten something", at);
+        world.count("disks that had forgotten something", at);
     }
     world.swap_disk(at, disk);
     world.start(at);
 }
 
-async fn afflict(sim: &Sim, victims: &[usize], condition: fn(&mut Machine) -> &mut u32) {
+async fn degrade(sim: &Sim, victims: &[usize], condition: fn(&mut Machine) -> &mut u32) {
     for change in [1, -1] {
         for &at in victims {
             let mut world = sim.world();
             let count = condition(&mut world.machines[at]);
             *count = count.strict_add_signed(change);
-            world.tell_vitals(at);
+            world.report_resources(at);
         }
         if change > 0 {
-            linger(sim).await;
+            wait_fault_duration(sim).await;
         }
     }
 }
@@ -452,15 +452,15 @@ async fn partition(sim: &Sim, fault: Fault, victims: &[usize]) {
     };
     // A leader keeps its majority when only some of its links break, and loses the workers at their ends.
     let far_ends = if fault == Fault::BrokenLinks { others } else { Vec::new() };
-    silencing(sim, far_ends, Some(victims.to_vec()), linger(sim)).await;
-    sim.world().mend(&cuts);
+    silencing(sim, far_ends, Some(victims.to_vec()), wait_fault_duration(sim)).await;
+    sim.world().heal(&cuts);
 }
 
 /// Everyone must soon hear of these deaths. An operator may then remove one of the dead.
-async fn mourn(sim: &Sim, victims: &[usize]) {
-    let homes = sim.world().homes.clone();
+async fn check_deaths_are_announced(sim: &Sim, victims: &[usize]) {
+    let machine_of = sim.world().machine_of.clone();
     let dead: Vec<WorkerId> =
-        homes.into_iter().filter(|(_, at)| victims.contains(at)).map(|(id, _)| id).collect();
+        machine_of.into_iter().filter(|(_, at)| victims.contains(at)).map(|(id, _)| id).collect();
     let term = |world: &World| world.leader().map(|(_, leader)| leader.term());
     loop {
         sim.until(|world| term(world).is_some()).await;
@@ -472,14 +472,14 @@ async fn mourn(sim: &Sim, victims: &[usize]) {
     }
     let knows = |process: &Process| dead.iter().all(|id| process.dead.contains(id));
     if !sim.with(|world| world.machines.iter().flat_map(|machine| &machine.process).all(knows)) {
-        sim.world().violate(Promise::Ends, format!("not everyone has heard that {dead:?} died"));
+        sim.world().violate(Invariant::Ends, format!("not everyone has heard that {dead:?} died"));
     }
-    if sim.chance(0.3) && Client::new(sim.clone()).ask(Request::Remove(dead[0])).await == Reply::Done {
-        sim.world().note("dead workers removed", dead[0]);
+    if sim.chance(0.3) && Client::new(sim.clone()).request(ClientRequest::Remove(dead[0])).await == ClientReply::Done {
+        sim.world().count("dead workers removed", dead[0]);
     }
 }
 
-async fn ambush(sim: &Sim, machines: &[usize]) {
+async fn old_disk_in_quorum(sim: &Sim, machines: &[usize]) {
     let link = machines[machines.len() / 2];
     let first_joiner = sim.with(|world| world.machines.len());
     let backup = back_up(sim, link).await;
@@ -491,17 +491,17 @@ async fn ambush(sim: &Sim, machines: &[usize]) {
     let laggards = &rest[1..];
     let cuts = sim.world().cut(laggards, &machines[..=witnesses.len()], true);
     sim.sleep_ms(3000..8000).await;
-    sim.world().mend(&cuts);
+    sim.world().heal(&cuts);
     let cuts = sim.world().cut(witnesses, rest, true);
     restore(sim, link, backup);
     sim.sleep_ms(5000..20_000).await;
-    sim.world().mend(&cuts);
+    sim.world().heal(&cuts);
     catch_up(sim, &[link]).await;
 }
 
 async fn drain(sim: &Sim, at: usize) {
     let Some(id) = sim.world().consensus(at).and_then(|consensus| consensus.id()) else { return };
-    if Client::new(sim.clone()).ask(Request::Drain(id)).await == Reply::Done {
+    if Client::new(sim.clone()).request(ClientRequest::Drain(id)).await == ClientReply::Done {
         sim.until(|world| world.consensus(at).map_or(world.machines[at].is_gone, |it| it.id() != Some(id)))
             .await;
     }

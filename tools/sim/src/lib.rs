@@ -1,6 +1,6 @@
 //! A whole cluster in one thread, on virtual time, with everything that can go wrong drawn from a seed.
 //!
-//! Each worker is the real [`tidewater_control::Control`], and so the real consensus and scheduling.
+//! Each worker is the real [`tidewater_control::ControlPlane`], and so the real consensus and scheduling.
 //! Around it are models of what the worker's process would give it:
 //!
 //! - `world`, `machine` and `network` are the machines, their disks and the wires;
@@ -9,7 +9,7 @@
 //! - `clients` submit, retry, cancel, upload, read and drop;
 //! - `faults` crash, pause, cut off, wipe and corrupt, and `poison` makes tasks crash their workers;
 //! - `slow` slows down processors, disks and links, and measures each worker's load;
-//! - `ledger` holds what clients were told against the promises, and `story` plays one run from the
+//! - `history` holds what clients were told against the promises, and `driver` plays one run from the
 //!   founding to a last inspection of every disk.
 //!
 //! A check never takes the cluster's word for what it can work out itself. Results are compared with
@@ -21,14 +21,14 @@ mod clients;
 mod engine;
 mod executor;
 mod faults;
-mod ledger;
+mod history;
 mod machine;
 mod marker;
 mod network;
 mod poison;
 mod scenario;
 mod slow;
-mod story;
+mod driver;
 mod workload;
 mod world;
 
@@ -36,34 +36,34 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use poison::Poison;
-pub use scenario::{Bug, Rollback, Scenario, Weather};
+pub use scenario::{InjectedBug, Rollback, Scenario, FaultProfile};
 pub use slow::SlowResources;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Promise {
+pub enum Invariant {
     /// What is published is what the reference gives, whole.
     Exact,
     /// What was confirmed stays confirmed, on two machines, and readers see the latest of it.
     Saved,
     /// A job runs and is published at most once, and has one outcome.
-    Once,
+    AtMostOnce,
     /// Everything ends in bounded time, and a job fails only for a cause.
     Ends,
     /// Nothing is left on a disk that nothing needs.
-    Tidy,
+    NoLeaks,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{promise:?} was broken at {at:.3?}: {detail}")]
+#[error("{invariant:?} was broken at {at:.3?}: {detail}")]
 pub struct Violation {
-    pub promise: Promise,
+    pub invariant: Invariant,
     pub at: Duration,
     pub detail: String,
 }
 
 /// What happened in a run that broke no promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Summary {
+pub struct SimulationSummary {
     pub virtual_time: Duration,
     /// A hash of every message between workers, and when it was sent.
     pub fingerprint: u64,
@@ -71,6 +71,6 @@ pub struct Summary {
     pub counts: BTreeMap<&'static str, u64>,
 }
 
-pub fn run(scenario: Scenario) -> Result<Summary, Violation> {
-    executor::Sim::run(world::World::new(scenario), story::play)
+pub fn run(scenario: Scenario) -> Result<SimulationSummary, Violation> {
+    executor::Sim::run(world::World::new(scenario), driver::run_scenario)
 }

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::Rng;
-use tidewater_consensus::{Config, Consensus, Saved, Write, WriteId};
-use tidewater_control::{Action, Control, CrashCause, Event, Ticket, Vitals};
+use tidewater_consensus::{ConsensusConfig, Consensus, PersistentState, LogWrite, WriteId};
+use tidewater_control::{ControlAction, ControlPlane, CrashCause, ControlEvent, CallId, WorkerResources};
 use tidewater_types::{AttemptId, ByteCount, FileId, JobId, Member, Resource, RunRedirect, WorkerId};
 
-use crate::engine::{Errand, Run};
+use crate::engine::{Operation, Run};
 use crate::marker::Marker;
-use crate::world::{Call, Happening, World};
-use crate::{Bug, Promise};
+use crate::world::{Call, SimEvent, World};
+use crate::{InjectedBug, Invariant};
 
 /// How long the kernel may leave unsynced data in memory.
 const WRITE_BACK: Duration = Duration::from_secs(30);
@@ -24,7 +24,7 @@ const WRITE_BACK: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pid {
     pub at: usize,
-    boot: u64,
+    incarnation: u64,
 }
 
 pub struct Machine {
@@ -56,32 +56,32 @@ pub struct Machine {
 
 #[derive(Clone, Default)]
 pub struct Disk {
-    pub log: Option<Saved>,
-    pub files: BTreeMap<FileId, FileCopy>,
+    pub log: Option<PersistentState>,
+    pub files: BTreeMap<FileId, StoredReplica>,
     pub crash_note: Option<Bytes>,
 }
 
 #[derive(Clone, Copy)]
-pub struct FileCopy {
+pub struct StoredReplica {
     pub owner: JobId,
-    pub is_sound: bool,
+    pub is_intact: bool,
 }
 
 enum Undo {
-    Log(Option<Saved>),
-    File(FileId, Option<FileCopy>),
+    Log(Option<PersistentState>),
+    File(FileId, Option<StoredReplica>),
 }
 
 pub struct Process {
-    pub control: Control,
+    pub control: ControlPlane,
     pid: Pid,
     started: Duration,
-    alarm: Duration,
+    timer: Duration,
     /// While it is paused, what has been waiting for it.
-    pub paused: Option<Vec<Happening>>,
+    pub paused: Option<Vec<SimEvent>>,
     /// The requests that it owes a reply, with when each came.
-    pub tickets: BTreeMap<Ticket, (Call, Duration)>,
-    pub writing: Option<Write>,
+    pub call_ids: BTreeMap<CallId, (Call, Duration)>,
+    pub writing: Option<LogWrite>,
     /// With whether each has been called off.
     pub attempts: BTreeMap<(JobId, AttemptId), Rc<Cell<bool>>>,
     pub runs: BTreeMap<(JobId, AttemptId), Run>,
@@ -142,10 +142,10 @@ impl World {
     }
 
     /// Whether a machine is a full member, by its own account and on its own disk.
-    pub fn is_seated(&self, at: usize) -> bool {
+    pub fn is_full_member(&self, at: usize) -> bool {
         self.machines[at].process.as_ref().is_some_and(|process| {
-            let (consensus, roster) = (process.control.consensus(), process.control.consensus().roster());
-            let votes = roster.is_settled() && consensus.id().is_some_and(|id| roster.is_voter(id));
+            let (consensus, membership) = (process.control.consensus(), process.control.consensus().membership());
+            let votes = membership.is_stable() && consensus.id().is_some_and(|id| membership.is_voter(id));
             votes && consensus.is_caught_up() && process.writing.is_none()
         })
     }
@@ -156,21 +156,21 @@ impl World {
             return;
         }
         self.trace(format_args!("machine {at} starts"));
-        let pid = Pid { at, boot: self.random.random() };
+        let pid = Pid { at, incarnation: self.random.random() };
         // A founder always has the same flags. Anyone else is told of the machines before it.
         let peers = (0..at.max(self.scenario.workers)).map(|peer| peer.to_string()).collect();
-        let mut config = Config::new(self.machines[at].member.clone(), peers, pid.boot);
-        config.trust_disk = self.has_bug(Bug::OldDiskVotes);
+        let mut config = ConsensusConfig::new(self.machines[at].member.clone(), peers, pid.incarnation);
+        config.trust_disk = self.has_bug(InjectedBug::OldDiskVotes);
         config.is_log_current = self.confirm_log(at);
-        if let Some(Bug::ClaimUnchecked(check)) = self.scenario.bug {
+        if let Some(InjectedBug::ClaimUnchecked(check)) = self.scenario.bug {
             config.omitted_check = Some(check);
         }
-        config.compact_after = ByteCount::kib([1, 8, 512][self.random.random_range(0..3)]);
+        config.snapshot_threshold = ByteCount::kib([1, 8, 512][self.random.random_range(0..3)]);
         let crash_note = self.recover_crash_note(at);
         let machine = &mut self.machines[at];
-        let mut control = Control::new(config, machine.disk.log.clone(), Duration::ZERO);
+        let mut control = ControlPlane::new(config, machine.disk.log.clone(), Duration::ZERO);
         for (&file, copy) in &machine.disk.files {
-            control.handle(Duration::ZERO, Event::FileStored { file, owner: copy.owner });
+            control.handle(Duration::ZERO, ControlEvent::FileStored { file, owner: copy.owner });
         }
         crash_note.into_iter().for_each(|found| control.handle(Duration::ZERO, found));
         machine.is_off = false;
@@ -178,9 +178,9 @@ impl World {
             control,
             pid,
             started: self.now,
-            alarm: Duration::MAX,
+            timer: Duration::MAX,
             paused: None,
-            tickets: BTreeMap::new(),
+            call_ids: BTreeMap::new(),
             writing: None,
             attempts: BTreeMap::new(),
             runs: BTreeMap::new(),
@@ -188,11 +188,11 @@ impl World {
             relocated: BTreeMap::new(),
             redirects: BTreeMap::new(),
         });
-        self.errands.push((pid, Errand::Scrub));
+        self.operations.push((pid, Operation::Scrub));
         if self.scenario.slow_resources.is_some() {
-            self.errands.push((pid, Errand::MeasureLoad));
+            self.operations.push((pid, Operation::MeasureLoad));
         }
-        self.tell_vitals(at);
+        self.report_resources(at);
     }
 
     /// A write that was under way may or may not have reached the disk.
@@ -226,33 +226,33 @@ impl World {
     pub fn swap_disk(&mut self, at: usize, disk: Disk) {
         self.machines[at].unsynced.clear();
         let old = std::mem::replace(&mut self.machines[at].disk, disk);
-        for (id, _) in old.files.into_iter().filter(|(_, copy)| copy.is_sound) {
-            if !self.has_sound_copy(at, id) {
-                self.note_harm(id);
+        for (id, _) in old.files.into_iter().filter(|(_, copy)| copy.is_intact) {
+            if !self.has_intact_replica(at, id) {
+                self.record_replica_loss(id);
             }
         }
     }
 
     pub fn resume(&mut self, at: usize) {
         let backlog = self.machines[at].process.as_mut().and_then(|process| process.paused.take());
-        backlog.into_iter().flatten().for_each(|happening| self.schedule(Duration::ZERO, happening));
+        backlog.into_iter().flatten().for_each(|sim_event| self.schedule(Duration::ZERO, sim_event));
     }
 
-    pub fn write_log(&mut self, at: usize, write: Write) {
-        let is_synced = !self.has_bug(Bug::LogNotSynced);
+    pub fn write_log(&mut self, at: usize, write: LogWrite) {
+        let is_synced = !self.has_bug(InjectedBug::LogNotSynced);
         let machine = &mut self.machines[at];
         if !is_synced && machine.disk.log.is_some() {
             machine.unsynced.push((self.now + WRITE_BACK / 6, Undo::Log(machine.disk.log.clone())));
         }
-        machine.disk.log = Some(Saved::after(machine.disk.log.take(), write));
+        machine.disk.log = Some(PersistentState::after(machine.disk.log.take(), write));
     }
 
     pub fn store_file(&mut self, at: usize, file: FileId, owner: JobId) {
-        if self.has_bug(Bug::CopyNotSynced) {
+        if self.has_bug(InjectedBug::CopyNotSynced) {
             self.machines[at].unsynced.push((self.now + WRITE_BACK, Undo::File(file, None)));
         }
-        self.machines[at].disk.files.insert(file, FileCopy { owner, is_sound: true });
-        self.tell(at, Event::FileStored { file, owner });
+        self.machines[at].disk.files.insert(file, StoredReplica { owner, is_intact: true });
+        self.deliver(at, ControlEvent::FileStored { file, owner });
     }
 
     /// Deletions are not synced, so a power cut brings the file back.
@@ -261,38 +261,38 @@ impl World {
         if let Some(copy) = machine.disk.files.remove(&file) {
             machine.unsynced.push((self.now + WRITE_BACK, Undo::File(file, Some(copy))));
         }
-        self.tell(at, Event::FileGone(file));
+        self.deliver(at, ControlEvent::FileDeleted(file));
     }
 
-    pub fn has_sound_copy(&self, at: usize, file: FileId) -> bool {
-        self.machines[at].disk.files.get(&file).is_some_and(|copy| copy.is_sound)
+    pub fn has_intact_replica(&self, at: usize, file: FileId) -> bool {
+        self.machines[at].disk.files.get(&file).is_some_and(|copy| copy.is_intact)
     }
 
-    pub fn tell_vitals(&mut self, at: usize) {
+    pub fn report_resources(&mut self, at: usize) {
         let free_disk = ByteCount::mib(if self.machines[at].full > 0 { 0 } else { 10_000 });
-        self.tell(at, Event::Vitals(Vitals { free_disk, peak_rss: ByteCount::mib(40), ..Vitals::default() }));
+        self.deliver(at, ControlEvent::Resources(WorkerResources { free_disk, peak_rss: ByteCount::mib(40), ..WorkerResources::default() }));
     }
 
-    pub fn ring_alarm(&mut self, pid: Pid) {
+    pub fn fire_timer(&mut self, pid: Pid) {
         let now = self.now;
-        if self.pid(pid.at) == Some(pid) && self.process(pid).alarm <= now {
-            self.process(pid).alarm = Duration::MAX;
-            self.tell(pid.at, Event::Timeout);
+        if self.pid(pid.at) == Some(pid) && self.process(pid).timer <= now {
+            self.process(pid).timer = Duration::MAX;
+            self.deliver(pid.at, ControlEvent::Timeout);
         }
     }
 
     /// Gives a running process an event, and does all that it then asks.
-    pub fn tell(&mut self, at: usize, event: Event) {
+    pub fn deliver(&mut self, at: usize, event: ControlEvent) {
         let now = self.now;
         let Some(process) = &mut self.machines[at].process else { return };
         let leadership = |it: &Consensus| (it.term(), it.leader());
         let (pid, before) = (process.pid, leadership(process.control.consensus()));
         process.control.handle(now - process.started, event);
         while let Some(action) = self.process(pid).control.poll_action() {
-            if let Action::Retired { drained } = action {
+            if let ControlAction::Removed { drained } = action {
                 return self.retire(at, drained);
-            } else if let Action::Stop = action {
-                self.note("workers stopped", at);
+            } else if let ControlAction::Stop = action {
+                self.count("workers stopped", at);
                 return self.kill(at);
             }
             self.perform(pid, action);
@@ -301,70 +301,70 @@ impl World {
         let (id, after) = (process.control.consensus().id(), leadership(process.control.consensus()));
         // A timer that is always due must not stop the clock.
         let due = (process.started + process.control.poll_timeout()).max(now + Duration::from_micros(100));
-        if due < process.alarm {
-            process.alarm = due;
-            self.schedule(due - now, Happening::Timeout(pid));
+        if due < process.timer {
+            process.timer = due;
+            self.schedule(due - now, SimEvent::Timeout(pid));
         }
-        self.check_trust(at);
+        self.check_voting_eligibility(at);
         if after != before && after.1.is_some() && after.1 == id {
             self.elections.push((now, at));
-            self.note("elections", format_args!("machine {at} leads term {}", after.0));
+            self.count("elections", format_args!("machine {at} leads term {}", after.0));
         }
     }
 
-    fn perform(&mut self, pid: Pid, action: Action) {
-        let keeps_runs = self.has_bug(Bug::RunsKept);
+    fn perform(&mut self, pid: Pid, action: ControlAction) {
+        let keeps_runs = self.has_bug(InjectedBug::RunsKept);
         let process = self.process(pid);
         match action {
-            Action::Send { to, message } => self.send(pid.at, to.parse().expect("an address"), &message),
-            Action::Write(write) => {
+            ControlAction::Send { to, message } => self.send(pid.at, to.parse().expect("an address"), &message),
+            ControlAction::WriteLog(write) => {
                 assert!(process.writing.replace(write).is_none(), "one write at a time");
-                self.errands.push((pid, Errand::WriteLog));
+                self.operations.push((pid, Operation::WriteLog));
             }
-            Action::Reply { ticket, reply } => {
-                let (call, _) = process.tickets.remove(&ticket).expect("one reply to a request");
-                self.carry(pid.at, || Happening::Reply { call, reply: Box::new(reply.clone()) });
+            ControlAction::Reply { call_id, reply } => {
+                let (call, _) = process.call_ids.remove(&call_id).expect("one reply to a request");
+                self.transmit(pid.at, || SimEvent::Reply { call, reply: Box::new(reply.clone()) });
             }
-            Action::Start { plan, task, .. } => {
+            ControlAction::StartAttempt { plan, task, .. } => {
                 let cancel = Rc::<Cell<bool>>::default();
                 let is_new = process.attempts.insert((task.job, task.attempt), cancel.clone()).is_none();
                 let count = process.attempts.len();
                 if !is_new || count > self.machines[pid.at].member.slots() as usize {
-                    self.violate(Promise::Once, format!("machine {} was given too many attempts", pid.at));
+                    self.violate(Invariant::AtMostOnce, format!("machine {} was given too many attempts", pid.at));
                 }
-                self.errands.push((pid, Errand::Attempt { plan, task, cancel }));
+                self.operations.push((pid, Operation::Attempt { plan, task, cancel }));
             }
-            Action::Cancel { job, attempt } => {
+            ControlAction::CancelAttempt { job, attempt } => {
                 _ = process.attempts.get(&(job, attempt)).map(|it| it.set(true))
             }
-            Action::Redirect { job, attempt, moves } => {
+            ControlAction::Redirect { job, attempt, moves } => {
                 process.redirects.entry((job, attempt)).or_default().push(moves)
             }
-            Action::DropRun { job, attempt } => _ = process.runs.remove(&(job, attempt)),
-            Action::DropJob(job) => process.runs.retain(|(of, _), _| *of != job || keeps_runs),
-            Action::Fetch(file) => self.errands.push((pid, Errand::Fetch(file))),
-            Action::Probe(probe) => self.errands.push((pid, Errand::Probe(probe))),
-            Action::DeleteFiles(files) => self.errands.push((pid, Errand::Delete(files))),
-            Action::SaveCrashNote(note) => self.machines[pid.at].disk.crash_note = note,
-            Action::Relocated(holders) => process.relocated = holders,
-            Action::Liveness { worker, alive: true } => _ = process.dead.remove(&worker),
-            Action::Liveness { worker, alive: false } => {
+            ControlAction::DropRun { job, attempt } => _ = process.runs.remove(&(job, attempt)),
+            ControlAction::DropJob(job) => process.runs.retain(|(of, _), _| *of != job || keeps_runs),
+            ControlAction::FetchReplica(file) => self.operations.push((pid, Operation::Fetch(file))),
+            ControlAction::Probe(probe) => self.operations.push((pid, Operation::Probe(probe))),
+            ControlAction::DeleteFiles(files) => self.operations.push((pid, Operation::Delete(files))),
+            ControlAction::SaveCrashNote(count) => self.machines[pid.at].disk.crash_note = count,
+            ControlAction::UpdateFileLocations(holders) => process.relocated = holders,
+            ControlAction::Liveness { worker, alive: true } => _ = process.dead.remove(&worker),
+            ControlAction::Liveness { worker, alive: false } => {
                 process.dead.insert(worker);
                 self.check_death(worker);
             }
-            Action::Joined { id, .. } => {
+            ControlAction::Joined { id, .. } => {
                 self.trace(format_args!("machine {} is {id}", pid.at));
-                if self.homes.insert(id, pid.at).is_some_and(|earlier| earlier != pid.at) {
-                    self.violate(Promise::Once, format!("{id} was given to two machines"));
+                if self.machine_of.insert(id, pid.at).is_some_and(|earlier| earlier != pid.at) {
+                    self.violate(Invariant::AtMostOnce, format!("{id} was given to two machines"));
                 }
             }
-            Action::Roster(_) | Action::Stop | Action::Retired { .. } => {}
+            ControlAction::Membership(_) | ControlAction::Stop | ControlAction::Removed { .. } => {}
         }
     }
 
     /// A drained machine is taken away with whatever it holds. Any other joins again.
     fn retire(&mut self, at: usize, drained: bool) {
-        self.note(if drained { "workers drained" } else { "workers dismissed" }, at);
+        self.count(if drained { "workers drained" } else { "workers dismissed" }, at);
         self.kill(at);
         let machine = &mut self.machines[at];
         machine.disk.log = None;

@@ -1,10 +1,10 @@
 //! The restart marker in a machine's memory, and the check that it never lets an old disk vote.
 
 use rand::Rng;
-use tidewater_consensus::{Saved, WriteId};
+use tidewater_consensus::{PersistentState, WriteId};
 
 use crate::world::World;
-use crate::{Bug, Promise};
+use crate::{InjectedBug, Invariant};
 
 /// A slot that is empty or torn matches no log.
 #[derive(Clone, Copy, Default)]
@@ -16,9 +16,9 @@ pub struct Marker {
 impl World {
     /// What a starting process does with the marker. Returns whether it vouches for the log.
     pub fn confirm_log(&mut self, at: usize) -> bool {
-        let trusts_boot = self.has_bug(Bug::BootIdTrusted);
+        let trusts_boot = self.has_bug(InjectedBug::BootIdTrusted);
         let machine = &mut self.machines[at];
-        let Some(last_write) = machine.disk.log.as_ref().map(Saved::last_write) else { return false };
+        let Some(last_write) = machine.disk.log.as_ref().map(PersistentState::last_write) else { return false };
         let slots = [machine.marker.durable, machine.marker.pending];
         let is_current = slots.contains(&Some(last_write)) || (trusts_boot && slots != [None; 2]);
         if is_current {
@@ -29,7 +29,7 @@ impl World {
 
     /// Both slots, for a write that has completed.
     pub fn mark_write(&mut self, at: usize, write: WriteId) {
-        let lags = self.has_bug(Bug::MarkerLags);
+        let lags = self.has_bug(InjectedBug::MarkerLags);
         let marker = &mut self.machines[at].marker;
         *marker = Marker { durable: if lags { marker.pending } else { Some(write) }, pending: Some(write) };
     }
@@ -44,13 +44,13 @@ impl World {
         let slot = if has_reached_log { &mut marker.durable } else { &mut marker.pending };
         *slot = [*slot, None, Some(write)][step];
         if step == 1 {
-            self.note("restart markers torn", at);
+            self.count("restart markers torn", at);
         }
     }
 
     /// Called whenever a process has acted.
-    pub fn check_trust(&mut self, at: usize) {
-        let Some(consensus) = self.consensus(at).filter(|it| it.id().is_some() && !it.is_unproven()) else {
+    pub fn check_voting_eligibility(&mut self, at: usize) {
+        let Some(consensus) = self.consensus(at).filter(|it| it.id().is_some() && !it.is_recovering()) else {
             return;
         };
         let has_resumed = consensus.has_resumed();
@@ -58,7 +58,7 @@ impl World {
         machine.may_have_voted = true;
         if std::mem::take(&mut machine.is_disk_old) && has_resumed {
             self.violate(
-                Promise::Saved,
+                Invariant::Saved,
                 format!("machine {at} has an old disk, and may vote as if it had not"),
             );
         }

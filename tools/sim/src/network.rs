@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_control::Message;
+use tidewater_control::ControlMessage;
 
-use crate::Bug;
-use crate::world::{Happening, World};
+use crate::InjectedBug;
+use crate::world::{SimEvent, World};
 
 const LATEST_MS: u64 = 12_000;
 
@@ -16,7 +16,7 @@ pub struct Network {
     /// Nothing from a machine in the first set reaches one in the second. Clients reach everyone.
     pub cuts: BTreeMap<u64, (BTreeSet<usize>, BTreeSet<usize>)>,
     /// The chance of each of losing, repeating and holding back a message.
-    pub mischief: f64,
+    pub fault_rate: f64,
 }
 
 impl Network {
@@ -26,26 +26,26 @@ impl Network {
 }
 
 impl World {
-    pub fn send(&mut self, from: usize, to: usize, message: &Message) {
+    pub fn send(&mut self, from: usize, to: usize, message: &ControlMessage) {
         let frame = Bytes::from(message.encode().concat());
         self.fingerprint(&frame);
         if !self.network.is_cut(from, to) {
-            self.carry(from + to, || Happening::Frame { to, frame: frame.clone() });
-        } else if self.has_bug(Bug::StaleLeaderCommits)
-            && let Some(frame) = forge_agreement(&frame, to)
+            self.transmit(from + to, || SimEvent::Frame { to, frame: frame.clone() });
+        } else if self.has_bug(InjectedBug::StaleLeaderCommits)
+            && let Some(frame) = forge_acknowledgement(&frame, to)
         {
-            self.schedule(Duration::from_millis(1), Happening::Frame { to: from, frame });
+            self.schedule(Duration::from_millis(1), SimEvent::Frame { to: from, frame });
         }
     }
 
     /// Makes something arrive once, or not at all, or twice. Says how many times it will.
-    pub fn carry(&mut self, path: usize, arrival: impl Fn() -> Happening) -> usize {
-        let mischief = self.network.mischief;
-        let count = usize::from(!self.chance(mischief)) + usize::from(self.chance(mischief));
+    pub fn transmit(&mut self, path: usize, arrival: impl Fn() -> SimEvent) -> usize {
+        let fault_rate = self.network.fault_rate;
+        let count = usize::from(!self.chance(fault_rate)) + usize::from(self.chance(fault_rate));
         for _ in 0..count {
             let usual = Duration::from_micros(100 + path as u64 * 317 % 1500);
             let longest = if self.chance(0.5) { LATEST_MS } else { 100 };
-            let delay = if self.chance(mischief) { self.millis(1..longest) } else { usual };
+            let delay = if self.chance(fault_rate) { self.millis(1..longest) } else { usual };
             self.schedule(delay, arrival());
         }
         count
@@ -53,8 +53,8 @@ impl World {
 }
 
 /// A frame's first byte says whether it belongs to consensus.
-fn forge_agreement(frame: &Bytes, forged_sender: usize) -> Option<Bytes> {
-    let message = tidewater_consensus::Message::decode(frame.slice(1..)).ok()?;
-    let parts = message.forge_agreement(forged_sender.to_string())?.encode();
+fn forge_acknowledgement(frame: &Bytes, forged_sender: usize) -> Option<Bytes> {
+    let message = tidewater_consensus::ConsensusMessage::decode(frame.slice(1..)).ok()?;
+    let parts = message.forge_acknowledgement(forged_sender.to_string())?.encode();
     Some([&frame[..1], &parts.concat()].concat().into())
 }

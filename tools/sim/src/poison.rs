@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_control::{CrashCause, Event};
+use tidewater_control::{CrashCause, ControlEvent};
 use tidewater_types::{JobId, JobPlan, TaskDescription};
 
-use crate::Promise;
+use crate::Invariant;
 use crate::executor::Sim;
 use crate::world::World;
 
@@ -34,21 +34,21 @@ impl World {
         if self.scenario.poison.is_some_and(|poison| poison != Poison::FaultyMachine)
             && self.chance(POISONED_SHARE)
         {
-            self.ledger.jobs.entry(job).or_default().is_poisoned = true;
+            self.history.jobs.entry(job).or_default().is_poisoned = true;
         }
     }
 
     /// Called half way through each attempt. Returns the machines that crash there.
     pub fn victims_of(&mut self, at: usize, plan: &JobPlan, task: &TaskDescription) -> Vec<usize> {
-        let is_poisoned = self.ledger.jobs.get(&task.job).is_some_and(|job| job.is_poisoned);
+        let is_poisoned = self.history.jobs.get(&task.job).is_some_and(|job| job.is_poisoned);
         let is_first = task.key().position == 0 && task.coverage.iter().next() == Some(0);
         let poisoned_stage = task.job.0 as usize % plan.stages().count();
         let poison = self.scenario.poison;
         match poison {
-            Some(Poison::FaultyMachine) if at == 1 && !self.troubles.may_end && self.chance(0.5) => vec![at],
+            Some(Poison::FaultyMachine) if at == 1 && !self.faults.may_end && self.chance(0.5) => vec![at],
             Some(Poison::AbortEverywhere) if is_poisoned && task.stage.0 == 0 => vec![at],
             Some(Poison::AbortPeers) if is_poisoned && is_first && plan.is_last(plan.stage(task.stage)) => {
-                let holders = task.sources.iter().map(|source| self.homes[&source.holder]);
+                let holders = task.sources.iter().map(|source| self.machine_of[&source.holder]);
                 holders.filter(|&holder| holder != at).chain([at]).collect()
             }
             Some(Poison::Abort | Poison::OutOfMemory)
@@ -61,26 +61,26 @@ impl World {
     }
 
     /// Hands a new process the note that the last one left.
-    pub fn recover_crash_note(&mut self, at: usize) -> Option<Event> {
+    pub fn recover_crash_note(&mut self, at: usize) -> Option<ControlEvent> {
         let machine = &mut self.machines[at];
         let crash = machine.crash.take();
         let (cause, in_data_thread) = (crash.map(|it| it.0), crash.is_some_and(|it| it.1));
-        Some(Event::CrashNoteFound { note: machine.disk.crash_note.take()?, cause, in_data_thread })
+        Some(ControlEvent::CrashNoteFound { note: machine.disk.crash_note.take()?, cause, in_data_thread })
     }
 
     /// A poisoned job has failed for its crashes, or some other job has.
     pub fn check_failure_for_crashes(&mut self, id: JobId, message: &str) {
-        let job = &self.ledger.jobs[&id];
+        let job = &self.history.jobs[&id];
         let what = match job.crashes {
             _ if !job.is_poisoned => {
-                return self.violate(Promise::Ends, format!("job {id} was blamed for crashes: {message}"));
+                return self.violate(Invariant::Ends, format!("job {id} was blamed for crashes: {message}"));
             }
             crashes if crashes > 3 * self.machines.len() => "jobs failed after three crashes for each worker",
             ..=2 => "jobs failed after at most two crashes",
             3..=4 => "jobs failed after three or four crashes",
             _ => "jobs failed after more crashes",
         };
-        self.note(what, id);
+        self.count(what, id);
     }
 }
 
@@ -88,7 +88,7 @@ impl World {
 /// `runner` were serving the task's requests.
 pub fn crash(sim: &Sim, job: JobId, runner: usize, victims: &[usize]) {
     let mut world = sim.world();
-    world.ledger.jobs.entry(job).or_default().crashes += 1;
+    world.history.jobs.entry(job).or_default().crashes += 1;
     for &at in victims {
         if world.machines[at].process.as_ref().is_none_or(|process| process.paused.is_some()) {
             continue;
@@ -97,14 +97,14 @@ pub fn crash(sim: &Sim, job: JobId, runner: usize, victims: &[usize]) {
             Some(Poison::OutOfMemory) => (CrashCause::OutOfMemory, world.random.random_range(100..4000)),
             _ => (CrashCause::Abort, world.random.random_range(10..100)),
         };
-        world.note("workers crashed during a task", format_args!("machine {at}, by {job}"));
+        world.count("workers crashed during a task", format_args!("machine {at}, by {job}"));
         world.kill(at);
         world.machines[at].crash = Some((cause, at != runner));
-        world.troubles.active += 1;
+        world.faults.active += 1;
         sim.spawn(async move |sim| {
             sim.sleep(Duration::from_millis(delay_ms)).await;
             let mut world = sim.world();
-            world.troubles.active -= 1;
+            world.faults.active -= 1;
             // If it has lost power meanwhile, that fault restarts it.
             if !world.machines[at].is_off {
                 world.start(at);

@@ -13,21 +13,21 @@ use crate::{Poison, SlowResources};
 /// How bad things get. Every promise is owed in all of them, but only a storm may fail a job whose
 /// input can be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Weather {
-    Calm,
+pub enum FaultProfile {
+    NoFaults,
     /// Up to just under half of the machines go silent with their disks, for good.
     BadNight,
     /// Faults of every kind, on a minority of the machines at a time.
-    Rough,
+    MinorityFaults,
     /// Faults on a minority of the machines that last until every job has ended.
-    Siege,
+    LastingFaults,
     /// Faults of every kind on any number of machines, short of losing what cannot be recovered.
-    Storm,
+    MajorityFaults,
 }
 
 /// A mistake made on purpose, to show that the checks would catch it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Bug {
+pub enum InjectedBug {
     /// A retried task adds one of its runs twice, though its coverage and row counts are right.
     RunCountedTwice,
     /// Writes to the log are reported durable while they are still in the page cache.
@@ -66,7 +66,7 @@ pub enum Rollback {
 pub struct Scenario {
     pub seed: u64,
     pub workers: usize,
-    pub weather: Weather,
+    pub profile: FaultProfile,
     /// For how long faults and new jobs keep coming.
     pub length: Duration,
     /// Into how many failure domains the machines are dealt. With none, each is its own.
@@ -74,7 +74,7 @@ pub struct Scenario {
     /// The one kind of fault to have, by the name under which it is counted.
     pub only: Option<&'static str>,
     /// Whether workers that would crash are asked to stop instead.
-    pub is_gentle: bool,
+    pub stops_gracefully: bool,
     pub rollback: Rollback,
     /// Whether just under half of the machines are destroyed before anything else happens.
     pub has_bare_majority: bool,
@@ -86,7 +86,7 @@ pub struct Scenario {
     pub splits_tasks: bool,
     /// Whose resources slow down, on top of the weather. With none, workers do not measure their load.
     pub slow_resources: Option<SlowResources>,
-    pub bug: Option<Bug>,
+    pub bug: Option<InjectedBug>,
     /// Whether to print what happens.
     pub trace: bool,
 }
@@ -101,26 +101,26 @@ impl Scenario {
             _ if seed % 20 == 10 => random.random_range(10..=30),
             _ => *[3, 3, 3, 4, 5, 5, 5, 6, 7, 9].choose(random).expect("it is not empty"),
         };
-        let weather = match random.random_range(0..20) {
+        let profile = match random.random_range(0..20) {
             _ if workers == 1000 => {
-                [Weather::BadNight, Weather::Storm, Weather::Siege][seed as usize / 3400 % 3]
+                [FaultProfile::BadNight, FaultProfile::MajorityFaults, FaultProfile::LastingFaults][seed as usize / 3400 % 3]
             }
-            0 => Weather::Calm,
-            1..=3 => Weather::BadNight,
-            4..=7 => Weather::Siege,
-            8..=12 => Weather::Rough,
-            _ => Weather::Storm,
+            0 => FaultProfile::NoFaults,
+            1..=3 => FaultProfile::BadNight,
+            4..=7 => FaultProfile::LastingFaults,
+            8..=12 => FaultProfile::MinorityFaults,
+            _ => FaultProfile::MajorityFaults,
         };
         let length = Duration::from_secs(if workers >= 64 { 12 } else { random.random_range(10..=45) });
         let racks = random.random_bool(0.25).then(|| random.random_range(3..=workers.min(10)));
         Self {
             seed,
             workers,
-            weather,
+            profile,
             length,
             racks,
             only: None,
-            is_gentle: false,
+            stops_gracefully: false,
             rollback: Rollback::AfterReboot,
             has_bare_majority: false,
             poison: None,

@@ -13,15 +13,15 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tidewater_control::Event;
-use tidewater_control::protocol::{Reply, Request};
+use tidewater_control::ControlEvent;
+use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_types::{WorkerLoad, ResourceProbe, Resource, Utilization};
 
 use crate::clients::Client;
 use crate::executor::Sim;
 use crate::machine::Pid;
 use crate::world::World;
-use crate::{Promise, Weather};
+use crate::{Invariant, FaultProfile};
 
 pub const SLOWDOWN: u64 = 10;
 const BASE_RATE: u64 = 1 << 20;
@@ -40,18 +40,18 @@ pub enum SlowResources {
 }
 
 pub async fn slow_down(sim: Sim, extent: SlowResources, until: Duration) {
-    sim.world().troubles.active += 1;
+    sim.world().faults.active += 1;
     while sim.now() < until {
         sim.sleep_ms(0..3000).await;
         let resources = [Resource::Processor, Resource::Disk, Resource::Link];
         let resource = *resources.choose(&mut sim.world().random).expect("there are some");
         let victims = sim.world().choose_slow_machines(extent);
         victims.iter().for_each(|&at| sim.world().machines[at].slow_resource = Some(resource));
-        sim.world().note("slow resources", format_args!("the {resource} of {victims:?}"));
-        let is_calm = sim.with(|world| world.scenario.weather == Weather::Calm);
+        sim.world().count("slow resources", format_args!("the {resource} of {victims:?}"));
+        let is_calm = sim.with(|world| world.scenario.profile == FaultProfile::NoFaults);
         if is_calm {
             let expected = (extent == SlowResources::OneMachineAtATime).then(|| (victims[0], resource));
-            check_verdicts(&sim, expected).await;
+            check_detection(&sim, expected).await;
         }
         sim.sleep_ms(0..10_000).await;
         victims.iter().for_each(|&at| sim.world().machines[at].slow_resource = None);
@@ -59,17 +59,17 @@ pub async fn slow_down(sim: Sim, extent: SlowResources, until: Duration) {
             check_recovery(&sim).await;
         }
     }
-    sim.world().troubles.active -= 1;
+    sim.world().faults.active -= 1;
 }
 
-async fn check_verdicts(sim: &Sim, expected: Option<(usize, Resource)>) {
+async fn check_detection(sim: &Sim, expected: Option<(usize, Resource)>) {
     let leader = |world: &World| world.leader().map(|(at, _)| at);
     let leader_before = sim.with(leader);
     sim.sleep(DETECTION_BOUND).await;
     let Some(named) = slow_machines(sim).await else { return };
     let mut world = sim.world();
     if named != Vec::from_iter(expected) {
-        return world.violate(Promise::Ends, format!("{named:?} were named slow, and not {expected:?}"));
+        return world.violate(Invariant::Ends, format!("{named:?} were named slow, and not {expected:?}"));
     }
     let Some((at, resource)) = expected else { return };
     let what = match resource {
@@ -77,11 +77,11 @@ async fn check_verdicts(sim: &Sim, expected: Option<(usize, Resource)>) {
         Resource::Disk => "slow disks named",
         Resource::Link => "slow links named",
     };
-    world.note(what, at);
+    world.count(what, at);
     if leader(&world) == Some(at) {
-        world.violate(Promise::Ends, format!("machine {at} is slow, and still leads"));
+        world.violate(Invariant::Ends, format!("machine {at} is slow, and still leads"));
     } else if leader_before == Some(at) {
-        world.note("slow leaders replaced", at);
+        world.count("slow leaders replaced", at);
     }
 }
 
@@ -89,16 +89,16 @@ async fn check_recovery(sim: &Sim) {
     let deadline = sim.now() + RECOVERY_BOUND;
     while slow_machines(sim).await.is_none_or(|named| !named.is_empty()) {
         if sim.now() > deadline {
-            return sim.world().violate(Promise::Ends, "a worker that has recovered is still slow".into());
+            return sim.world().violate(Invariant::Ends, "a worker that has recovered is still slow".into());
         }
         sim.sleep(Duration::from_secs(1)).await;
     }
 }
 
 async fn slow_machines(sim: &Sim) -> Option<Vec<(usize, Resource)>> {
-    let Reply::Cluster(cluster) = Client::new(sim.clone()).ask(Request::Cluster).await else { return None };
+    let ClientReply::Cluster(cluster) = Client::new(sim.clone()).request(ClientRequest::Cluster).await else { return None };
     let slow = cluster.workers.iter().filter_map(|worker| Some((worker.member.id, worker.slowness?)));
-    Some(slow.map(|(id, slowness)| (sim.world().homes[&id], slowness.metric.resource())).collect())
+    Some(slow.map(|(id, slowness)| (sim.world().machine_of[&id], slowness.metric.resource())).collect())
 }
 
 pub async fn measure_load(sim: &Sim, pid: Pid) {
@@ -107,7 +107,7 @@ pub async fn measure_load(sim: &Sim, pid: Pid) {
         let now = sim.now();
         let mut world = sim.world();
         let load = world.load_of(pid.at, now);
-        world.tell(pid.at, Event::Load(load));
+        world.deliver(pid.at, ControlEvent::Load(load));
     }
 }
 
@@ -116,7 +116,7 @@ pub async fn probe(sim: &Sim, pid: Pid, probe: &ResourceProbe) {
     let mut world = sim.world();
     let capacity = world.capacity_of(pid.at, probe.metric.resource());
     let rate = (capacity * world.random.random_range(90..=100) / 100).min(probe.max_rate);
-    world.tell(pid.at, Event::Probed { rate });
+    world.deliver(pid.at, ControlEvent::ProbeEnded { rate });
 }
 
 impl World {
@@ -169,7 +169,7 @@ impl World {
                 inbound.throughput
             },
             awaited_peer: self
-                .homes
+                .machine_of
                 .iter()
                 .rfind(|&(_, &home)| !is_bottleneck && bottleneck == Some(home))
                 .map(|(&id, _)| id),

@@ -8,30 +8,30 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidewater_control::protocol::{Reply, Request};
-use tidewater_control::{Event, Message, Ticket};
+use tidewater_control::protocol::{ClientReply, ClientRequest};
+use tidewater_control::{ControlEvent, ControlMessage, CallId};
 use tidewater_types::WorkerId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::engine::Errand;
-use crate::executor::ScriptId;
-use crate::faults::Troubles;
-use crate::ledger::Ledger;
+use crate::engine::Operation;
+use crate::executor::SimTaskId;
+use crate::faults::FaultState;
+use crate::history::History;
 use crate::machine::{Machine, Pid};
 use crate::network::Network;
-use crate::{Bug, Promise, Scenario, Summary, Violation};
+use crate::{InjectedBug, Invariant, Scenario, SimulationSummary, Violation};
 
-pub enum Happening {
-    Wake(ScriptId, Option<Pid>),
+pub enum SimEvent {
+    Wake(SimTaskId, Option<Pid>),
     Timeout(Pid),
     Frame { to: usize, frame: Bytes },
-    Request { to: usize, call: Call, request: Box<Request> },
-    Reply { call: Call, reply: Box<Reply> },
+    Request { to: usize, call: Call, request: Box<ClientRequest> },
+    Reply { call: Call, reply: Box<ClientReply> },
 }
 
 /// One try at one request, by the script that waits for its reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Call(pub ScriptId, pub u64);
+pub struct Call(pub SimTaskId, pub u64);
 
 pub struct World {
     pub scenario: Scenario,
@@ -40,22 +40,22 @@ pub struct World {
     /// A machine's address is its position.
     pub machines: Vec<Machine>,
     /// Where each id that was ever given lived.
-    pub homes: BTreeMap<WorkerId, usize>,
+    pub machine_of: BTreeMap<WorkerId, usize>,
     /// When each leader was elected, and its machine.
     pub elections: Vec<(Duration, usize)>,
     pub network: Network,
-    pub troubles: Troubles,
-    pub ledger: Ledger,
+    pub faults: FaultState,
+    pub history: History,
     /// The calls that clients still wait on, with any reply that has come.
-    pub calls: BTreeMap<Call, Option<Reply>>,
+    pub calls: BTreeMap<Call, Option<ClientReply>>,
     pub busy_clients: usize,
     pub jobs_have_ended: bool,
     /// Work that processes have been given, for the executor to start.
-    pub errands: Vec<(Pid, Errand)>,
+    pub operations: Vec<(Pid, Operation)>,
     /// The script that is being run.
-    pub running: (ScriptId, Option<Pid>),
+    pub running: (SimTaskId, Option<Pid>),
     pub violation: Option<Violation>,
-    queue: BTreeMap<(Duration, u64), Happening>,
+    queue: BTreeMap<(Duration, u64), SimEvent>,
     serial: u64,
     fingerprint: u64,
     counts: BTreeMap<&'static str, u64>,
@@ -68,15 +68,15 @@ impl World {
             now: Duration::ZERO,
             random: SmallRng::seed_from_u64(!scenario.seed),
             machines: Vec::new(),
-            homes: BTreeMap::new(),
+            machine_of: BTreeMap::new(),
             elections: Vec::new(),
             network: Network::default(),
-            troubles: Troubles::default(),
-            ledger: Ledger::default(),
+            faults: FaultState::default(),
+            history: History::default(),
             calls: BTreeMap::new(),
             busy_clients: 0,
             jobs_have_ended: false,
-            errands: Vec::new(),
+            operations: Vec::new(),
             running: Default::default(),
             violation: None,
             queue: BTreeMap::new(),
@@ -86,42 +86,42 @@ impl World {
         }
     }
 
-    pub fn schedule(&mut self, after: Duration, happening: Happening) {
+    pub fn schedule(&mut self, after: Duration, sim_event: SimEvent) {
         let serial = self.next_serial();
-        self.queue.insert((self.now + after, serial), happening);
+        self.queue.insert((self.now + after, serial), sim_event);
     }
 
     /// Moves on to the next happening. Gives the script that it wakes, and whether its process is gone.
-    pub fn step(&mut self) -> Option<(ScriptId, bool)> {
-        let ((now, _), happening) =
+    pub fn step(&mut self) -> Option<(SimTaskId, bool)> {
+        let ((now, _), sim_event) =
             self.queue.pop_first().expect("the story is always waiting for something");
         self.now = now;
-        let place = match happening {
-            Happening::Wake(_, Some(pid)) | Happening::Timeout(pid) => Some(pid.at),
-            Happening::Frame { to, .. } | Happening::Request { to, .. } => Some(to),
-            Happening::Wake(_, None) | Happening::Reply { .. } => None,
+        let place = match sim_event {
+            SimEvent::Wake(_, Some(pid)) | SimEvent::Timeout(pid) => Some(pid.at),
+            SimEvent::Frame { to, .. } | SimEvent::Request { to, .. } => Some(to),
+            SimEvent::Wake(_, None) | SimEvent::Reply { .. } => None,
         };
         if let Some(backlog) = place.and_then(|at| self.machines[at].process.as_mut()?.paused.as_mut()) {
-            backlog.push(happening);
+            backlog.push(sim_event);
             return None;
         }
-        match happening {
-            Happening::Wake(id, owner) => {
+        match sim_event {
+            SimEvent::Wake(id, owner) => {
                 self.running = (id, owner);
                 return Some((id, owner.is_some_and(|pid| self.pid(pid.at) != Some(pid))));
             }
-            Happening::Timeout(pid) => self.ring_alarm(pid),
-            Happening::Frame { to, frame } => {
-                self.tell(to, Event::Message(Message::decode(frame).expect("frames are never damaged")));
+            SimEvent::Timeout(pid) => self.fire_timer(pid),
+            SimEvent::Frame { to, frame } => {
+                self.deliver(to, ControlEvent::Message(ControlMessage::decode(frame).expect("frames are never damaged")));
             }
-            Happening::Request { to, call, request } => {
-                let ticket = Ticket(self.next_serial());
-                self.machines[to].process.as_mut()?.tickets.insert(ticket, (call, now));
-                self.tell(to, Event::Request { ticket, request: *request });
+            SimEvent::Request { to, call, request } => {
+                let call_id = CallId(self.next_serial());
+                self.machines[to].process.as_mut()?.call_ids.insert(call_id, (call, now));
+                self.deliver(to, ControlEvent::Request { call_id, request: *request });
             }
-            Happening::Reply { call, reply } => {
+            SimEvent::Reply { call, reply } => {
                 self.calls.get_mut(&call)?.get_or_insert(*reply);
-                self.schedule(Duration::ZERO, Happening::Wake(call.0, None));
+                self.schedule(Duration::ZERO, SimEvent::Wake(call.0, None));
             }
         }
         None
@@ -140,7 +140,7 @@ impl World {
         Duration::from_micros(self.random.random_range(range.start * 1000..range.end * 1000))
     }
 
-    pub fn has_bug(&self, bug: Bug) -> bool {
+    pub fn has_bug(&self, bug: InjectedBug) -> bool {
         self.scenario.bug == Some(bug)
     }
 
@@ -149,7 +149,7 @@ impl World {
     }
 
     /// Counts something that the tests want to see happen, and traces it.
-    pub fn note(&mut self, what: &'static str, detail: impl Display) {
+    pub fn count(&mut self, what: &'static str, detail: impl Display) {
         *self.counts.entry(what).or_default() += 1;
         self.trace(format_args!("{what}: {detail}"));
     }
@@ -160,13 +160,13 @@ impl World {
         }
     }
 
-    pub fn violate(&mut self, promise: Promise, detail: String) {
-        self.violation.get_or_insert(Violation { promise, at: self.now, detail });
+    pub fn violate(&mut self, invariant: Invariant, detail: String) {
+        self.violation.get_or_insert(Violation { invariant, at: self.now, detail });
     }
 
-    pub fn verdict(&mut self) -> Result<Summary, Violation> {
+    pub fn outcome(&mut self) -> Result<SimulationSummary, Violation> {
         let summary =
-            Summary { virtual_time: self.now, fingerprint: self.fingerprint, counts: self.counts.clone() };
+            SimulationSummary { virtual_time: self.now, fingerprint: self.fingerprint, counts: self.counts.clone() };
         self.violation.take().map_or(Ok(summary), Err)
     }
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use tidewater_consensus::ClaimCheck;
-use tidewater_sim::{Bug, Poison, Promise, Rollback, Scenario, SlowResources, Summary, Weather, run};
+use tidewater_sim::{InjectedBug, Poison, Invariant, Rollback, Scenario, SlowResources, SimulationSummary, FaultProfile, run};
 
 /// Does `each` for every seed, on all cores. A cluster of a thousand takes about 1.4 GB.
 fn for_seeds(seeds: Range<u64>, each: impl Fn(Scenario) + Sync) {
@@ -30,11 +30,11 @@ fn for_seeds(seeds: Range<u64>, each: impl Fn(Scenario) + Sync) {
     thread::scope(|scope| (0..cores).for_each(|_| drop(scope.spawn(work))));
 }
 
-fn check(scenario: Scenario) -> Result<Summary, String> {
+fn check(scenario: Scenario) -> Result<SimulationSummary, String> {
     let outcome = catch_unwind(|| run(scenario).map_err(|violation| violation.to_string()));
-    let Scenario { seed, workers, weather, .. } = scenario;
+    let Scenario { seed, workers, profile, .. } = scenario;
     let outcome = outcome.unwrap_or_else(|_| Err("it panicked".into()));
-    outcome.map_err(|failure| format!("seed {seed} ({workers} workers, {weather:?}): {failure}"))
+    outcome.map_err(|failure| format!("seed {seed} ({workers} workers, {profile:?}): {failure}"))
 }
 
 #[test]
@@ -77,32 +77,32 @@ fn jobs_end_while_links_stay_broken() {
     check(Scenario::from_seed(11670)).unwrap();
     for_seeds(0..1000, |scenario| {
         let (workers, only) = (3 + scenario.seed as usize % 28, Some("broken links"));
-        check(Scenario { workers, weather: Weather::Siege, only, racks: None, ..scenario }).unwrap();
+        check(Scenario { workers, profile: FaultProfile::LastingFaults, only, racks: None, ..scenario }).unwrap();
     });
 }
 
 #[test]
 fn workers_that_are_asked_to_stop_keep_every_promise() {
     for_seeds(0..1000, |scenario| {
-        let scenario = Scenario { is_gentle: true, workers: scenario.workers.min(30), ..scenario };
+        let scenario = Scenario { stops_gracefully: true, workers: scenario.workers.min(30), ..scenario };
         check(scenario).unwrap();
         let counts =
-            check(Scenario { only: Some("crashes"), weather: Weather::Rough, ..scenario }).unwrap().counts;
+            check(Scenario { only: Some("crashes"), profile: FaultProfile::MinorityFaults, ..scenario }).unwrap().counts;
         assert!(!counts.contains_key("workers killed after their grace"), "seed {}", scenario.seed);
     });
 }
 
 /// The ledger checks that every poisoned job fails for its crashes, and that no other job does.
-fn check_poison(poison: Poison, weather: Weather) -> BTreeMap<&'static str, u64> {
+fn check_poison(poison: Poison, profile: FaultProfile) -> BTreeMap<&'static str, u64> {
     let counts = Mutex::new(BTreeMap::new());
     for_seeds(0..500, |scenario| {
         let workers = scenario.workers.min(30);
-        let summary = check(Scenario { poison: Some(poison), weather, workers, ..scenario }).unwrap();
+        let summary = check(Scenario { poison: Some(poison), profile, workers, ..scenario }).unwrap();
         let mut counts = counts.lock().unwrap();
         summary.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
     });
     let counts = counts.into_inner().unwrap();
-    println!("{poison:?} in {weather:?} weather:");
+    println!("{poison:?} in {profile:?} weather:");
     for (what, count) in counts.iter().filter(|(what, _)| what.contains("crash") || what.starts_with("jobs"))
     {
         println!("{count:9} {what}");
@@ -114,10 +114,10 @@ fn check_poison(poison: Poison, weather: Weather) -> BTreeMap<&'static str, u64>
 #[test]
 fn a_task_that_crashes_workers_fails_only_its_own_job() {
     for poison in [Poison::Abort, Poison::OutOfMemory, Poison::AbortPeers] {
-        for weather in [Weather::Calm, Weather::Rough, Weather::Storm] {
-            let counts = check_poison(poison, weather);
+        for profile in [FaultProfile::NoFaults, FaultProfile::MinorityFaults, FaultProfile::MajorityFaults] {
+            let counts = check_poison(poison, profile);
             assert!(counts.contains_key("jobs failed after at most two crashes"));
-            let is_reported_promptly = weather == Weather::Calm && poison != Poison::OutOfMemory;
+            let is_reported_promptly = profile == FaultProfile::NoFaults && poison != Poison::OutOfMemory;
             assert!(!(is_reported_promptly && counts.contains_key("jobs failed after more crashes")));
         }
     }
@@ -127,15 +127,15 @@ fn a_task_that_crashes_workers_fails_only_its_own_job() {
 fn a_job_whose_every_task_crashes_workers_fails_soon() {
     // In this seed the job ended while a worker still held one of its isolated attempts.
     let poison = Some(Poison::AbortEverywhere);
-    check(Scenario { poison, weather: Weather::Calm, ..Scenario::from_seed(3527) }).unwrap();
-    let counts = check_poison(Poison::AbortEverywhere, Weather::Calm);
+    check(Scenario { poison, profile: FaultProfile::NoFaults, ..Scenario::from_seed(3527) }).unwrap();
+    let counts = check_poison(Poison::AbortEverywhere, FaultProfile::NoFaults);
     assert!(!counts.contains_key("jobs failed after three crashes for each worker"));
 }
 
 #[test]
 fn a_machine_that_keeps_crashing_fails_no_job() {
-    check_poison(Poison::FaultyMachine, Weather::Calm);
-    check_poison(Poison::FaultyMachine, Weather::Storm);
+    check_poison(Poison::FaultyMachine, FaultProfile::NoFaults);
+    check_poison(Poison::FaultyMachine, FaultProfile::MajorityFaults);
 }
 
 #[test]
@@ -147,11 +147,11 @@ fn reduce_side_merges_keep_every_promise() {
 
 #[test]
 fn reduce_side_merges_on_hundreds_of_workers_keep_every_promise() {
-    let clusters = [(800, Weather::BadNight), (400, Weather::Storm)];
+    let clusters = [(800, FaultProfile::BadNight), (400, FaultProfile::MajorityFaults)];
     for_seeds(0..clusters.len() as u64, |scenario| {
-        let (workers, weather) = clusters[scenario.seed as usize];
+        let (workers, profile) = clusters[scenario.seed as usize];
         let length = Duration::from_secs(12);
-        let scenario = Scenario { workers, weather, length, racks: None, ..scenario };
+        let scenario = Scenario { workers, profile, length, racks: None, ..scenario };
         let counts =
             check(Scenario { merges_on_reducers: true, splits_tasks: true, ..scenario }).unwrap().counts;
         assert!(
@@ -201,8 +201,8 @@ fn slow_links_disks_and_processors_keep_every_promise() {
             slow_resources: Some(SlowResources::OneMachineAtATime),
             ..scenario
         };
-        for weather in [scenario.weather, Weather::Calm] {
-            let summary = check(Scenario { weather, ..scenario }).unwrap();
+        for profile in [scenario.profile, FaultProfile::NoFaults] {
+            let summary = check(Scenario { profile, ..scenario }).unwrap();
             let mut counts = counts.lock().unwrap();
             summary.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
         }
@@ -218,7 +218,7 @@ fn a_cluster_that_is_slow_everywhere_excludes_nobody() {
     for_seeds(31_000..31_200, |scenario| {
         let workers = scenario.workers.min(30);
         let slow_resources = Some(SlowResources::Everywhere);
-        check(Scenario { workers, weather: Weather::Calm, slow_resources, ..scenario }).unwrap();
+        check(Scenario { workers, profile: FaultProfile::NoFaults, slow_resources, ..scenario }).unwrap();
     });
 }
 
@@ -226,7 +226,7 @@ fn with_bare_majority(scenario: Scenario) -> Scenario {
     let workers = scenario.workers.min(30) | 1;
     Scenario {
         workers,
-        weather: Weather::Storm,
+        profile: FaultProfile::MajorityFaults,
         only: Some("crashes"),
         racks: None,
         has_bare_majority: true,
@@ -237,7 +237,7 @@ fn with_bare_majority(scenario: Scenario) -> Scenario {
 #[test]
 fn a_bare_majority_survives_any_restarts_of_its_processes() {
     for_seeds(40_000..41_000, |scenario| {
-        check(Scenario { is_gentle: scenario.seed.is_multiple_of(4), ..with_bare_majority(scenario) })
+        check(Scenario { stops_gracefully: scenario.seed.is_multiple_of(4), ..with_bare_majority(scenario) })
             .unwrap();
     });
 }
@@ -245,7 +245,7 @@ fn a_bare_majority_survives_any_restarts_of_its_processes() {
 /// Half of the seeds have only old disks, at the worst moment, and half have every other fault too.
 fn with_rollbacks(rollback: Rollback, scenario: Scenario) -> Scenario {
     let only = scenario.seed.is_multiple_of(2).then_some("ambushes");
-    Scenario { workers: scenario.workers.min(30), weather: Weather::Storm, only, rollback, ..scenario }
+    Scenario { workers: scenario.workers.min(30), profile: FaultProfile::MajorityFaults, only, rollback, ..scenario }
 }
 
 #[test]
@@ -268,12 +268,12 @@ fn a_folder_that_was_rolled_back_or_copied_never_votes() {
 #[test]
 fn each_safeguard_of_a_restart_is_needed() {
     for (bug, rollback) in [
-        (Bug::BootIdTrusted, Rollback::InPlace),
-        (Bug::MarkerLags, Rollback::InPlace),
-        (Bug::ClaimUnchecked(ClaimCheck::LaterIncarnation), Rollback::AfterCopy),
-        (Bug::ClaimUnchecked(ClaimCheck::ChangedRoster), Rollback::AfterCopy),
+        (InjectedBug::BootIdTrusted, Rollback::InPlace),
+        (InjectedBug::MarkerLags, Rollback::InPlace),
+        (InjectedBug::ClaimUnchecked(ClaimCheck::LaterEpoch), Rollback::AfterCopy),
+        (InjectedBug::ClaimUnchecked(ClaimCheck::ChangedMembership), Rollback::AfterCopy),
     ] {
-        check_caught_in(bug, Promise::Saved, |scenario| with_rollbacks(rollback, scenario));
+        check_caught_in(bug, Invariant::Saved, |scenario| with_rollbacks(rollback, scenario));
     }
 }
 
@@ -283,16 +283,16 @@ fn a_seed_replays_exactly() {
     assert_ne!(run(Scenario::from_seed(1)), run(Scenario::from_seed(2)));
 }
 
-/// The bug must break `promise`, in a seed that passes without it.
-fn check_caught(bug: Bug, promise: Promise) {
-    check_caught_in(bug, promise, |scenario| scenario);
+/// The bug must break `invariant`, in a seed that passes without it.
+fn check_caught(bug: InjectedBug, invariant: Invariant) {
+    check_caught_in(bug, invariant, |scenario| scenario);
 }
 
-fn check_caught_in(bug: Bug, promise: Promise, adapt: impl Fn(Scenario) -> Scenario) {
+fn check_caught_in(bug: InjectedBug, invariant: Invariant, adapt: impl Fn(Scenario) -> Scenario) {
     let scenarios = (0..3000).map(Scenario::from_seed).map(adapt).filter(|scenario| scenario.workers < 10);
     for scenario in scenarios {
         if let Ok(Err(violation)) = catch_unwind(|| run(Scenario { bug: Some(bug), ..scenario }))
-            && violation.promise == promise
+            && violation.invariant == invariant
             && run(scenario).is_ok()
         {
             return println!("{bug:?} is caught by seed {}: {violation}", scenario.seed);
@@ -303,40 +303,40 @@ fn check_caught_in(bug: Bug, promise: Promise, adapt: impl Fn(Scenario) -> Scena
 
 #[test]
 fn a_run_counted_twice_is_caught() {
-    check_caught(Bug::RunCountedTwice, Promise::Exact);
+    check_caught(InjectedBug::RunCountedTwice, Invariant::Exact);
 }
 
 #[test]
 fn a_skipped_fsync_of_the_log_is_caught() {
-    check_caught(Bug::LogNotSynced, Promise::Saved);
+    check_caught(InjectedBug::LogNotSynced, Invariant::Saved);
 }
 
 #[test]
 fn a_skipped_fsync_of_a_copy_is_caught() {
-    check_caught(Bug::CopyNotSynced, Promise::Saved);
+    check_caught(InjectedBug::CopyNotSynced, Invariant::Saved);
 }
 
 #[test]
 fn a_stale_leaders_commit_is_caught() {
-    check_caught(Bug::StaleLeaderCommits, Promise::Saved);
+    check_caught(InjectedBug::StaleLeaderCommits, Invariant::Saved);
 }
 
 #[test]
 fn a_vote_from_an_old_disk_is_caught() {
-    check_caught(Bug::OldDiskVotes, Promise::Saved);
+    check_caught(InjectedBug::OldDiskVotes, Invariant::Saved);
 }
 
 #[test]
 fn a_wait_with_no_deadline_is_caught() {
-    check_caught(Bug::WaitWithNoDeadline, Promise::Ends);
+    check_caught(InjectedBug::WaitWithNoDeadline, Invariant::Ends);
 }
 
 #[test]
 fn a_job_published_twice_is_caught() {
-    check_caught(Bug::RequestIdLost, Promise::Once);
+    check_caught(InjectedBug::RequestIdLost, Invariant::AtMostOnce);
 }
 
 #[test]
 fn runs_left_behind_are_caught() {
-    check_caught(Bug::RunsKept, Promise::Tidy);
+    check_caught(InjectedBug::RunsKept, Invariant::NoLeaks);
 }

@@ -2,27 +2,27 @@
 //!
 //! Raft itself is `raft-rs`. This crate adds what a cluster of whole machines needs around it:
 //!
-//! - `blank`: a worker with an empty disk founds a cluster or joins one, always under a fresh id.
-//! - `replica::membership`: the leader admits, promotes and removes workers, in batches.
-//! - `replica::election`: elections that stay quick and quiet at any size.
-//! - `replica::survey`: a restarted worker finds out what its disk may have forgotten.
-//! - `incarnation`: a restart of only the process needs no more than a majority for that.
-//! - `replica::leader`: proposals, confirmed reads, and when a leader must give way.
-//! - `replica::pace`: large entries leave a few at a time, so that heartbeats do not wait behind them.
+//! - `bootstrap`: a worker with an empty disk founds a cluster or joins one, always under a fresh id.
+//! - `node::membership`: the leader admits, promotes and removes workers, in batches.
+//! - `node::election`: elections that stay quick and quiet at any size.
+//! - `node::query`: a restarted worker finds out what its disk may have forgotten.
+//! - `epoch`: a restart of only the process needs no more than a majority for that.
+//! - `node::leader`: proposals, confirmed reads, and when a leader must give way.
+//! - `node::flow_control`: large entries leave a few at a time, so that heartbeats do not wait behind them.
 //!
 //! There is no I/O and no clock. Messages, time and finished writes go in through `handle_*`;
 //! messages, writes and events come out through `poll_*`. The same inputs give the same outputs.
 //!
 //! Left out: forwarding of proposals, reads at followers, and peers that lie.
 
-mod blank;
-mod incarnation;
+mod bootstrap;
+mod epoch;
 mod log;
 mod message;
 mod replay;
-mod replica;
-mod roster;
-mod saved;
+mod node;
+mod membership;
+mod state;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -31,17 +31,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_types::{ByteCount, Member, WorkerId};
 
-use blank::Blank;
-pub use message::{BadMessage, MAX_MESSAGE, Message, Transmit};
-use replica::Replica;
-pub use roster::Roster;
-pub use saved::{Saved, Write, WriteId};
+use bootstrap::Bootstrap;
+pub use message::{MalformedMessage, MAX_CONSENSUS_MESSAGE_BYTES, ConsensusMessage, Transmit};
+use node::RaftNode;
+pub use membership::Membership;
+pub use state::{PersistentState, LogWrite, WriteId};
 
 /// The largest command that may be proposed, and the most that may be uncommitted at once.
-pub const MAX_COMMAND: usize = 4 << 20;
+pub const MAX_COMMAND_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug)]
-pub struct Config {
+pub struct ConsensusConfig {
     /// This worker. Its id is ignored: the cluster gives it one.
     pub me: Member,
     /// Addresses to ask for admission. Workers that are listed in their own `peers` found a cluster
@@ -60,10 +60,10 @@ pub struct Config {
     #[cfg(feature = "forgery")]
     pub omitted_check: Option<ClaimCheck>,
     /// The log is folded into a snapshot once it has outgrown both this and the last snapshot.
-    pub compact_after: ByteCount,
+    pub snapshot_threshold: ByteCount,
 }
 
-impl Config {
+impl ConsensusConfig {
     pub fn new(me: Member, peers: Vec<String>, seed: u64) -> Self {
         Self {
             me,
@@ -74,11 +74,11 @@ impl Config {
             is_log_current: false,
             #[cfg(feature = "forgery")]
             omitted_check: None,
-            compact_after: ByteCount::kib(512),
+            snapshot_threshold: ByteCount::kib(512),
         }
     }
 
-    fn makes_check(&self, _check: ClaimCheck) -> bool {
+    fn is_check_enabled(&self, _check: ClaimCheck) -> bool {
         #[cfg(feature = "forgery")]
         if self.omitted_check == Some(_check) {
             return false;
@@ -90,12 +90,12 @@ impl Config {
 /// The grounds on which a worker's claim to have forgotten nothing is rejected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClaimCheck {
-    LaterIncarnation,
-    ChangedRoster,
+    LaterEpoch,
+    ChangedMembership,
 }
 
 #[derive(Clone, Debug)]
-pub enum Event {
+pub enum ConsensusEvent {
     /// The first event: this worker's id, read from its disk or newly given.
     Joined(WorkerId),
     /// The state must be replaced by this snapshot. A new cluster's empty state is never sent.
@@ -103,12 +103,12 @@ pub enum Event {
     /// The next command of the log. After a restart, those since the snapshot come again.
     Committed { index: u64, command: Bytes },
     /// The members, as of this point in the log.
-    Roster(Arc<Roster>),
+    Membership(Arc<Membership>),
     /// If the leader is this worker, every command of earlier terms has been delivered. Reads and
     /// proposals that were under way end here, and the proposals may or may not be committed.
     Leader { term: u64, leader: Option<WorkerId> },
     /// This read and all before it may be answered from the state as it now is.
-    Readable(ReadId),
+    ReadConfirmed(ReadId),
     /// This id is out of the cluster for good. To come back, start again with an empty disk.
     Removed,
 }
@@ -117,10 +117,10 @@ pub enum Event {
 pub struct ReadId(u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
+pub enum ConsensusError {
     #[error("this worker does not lead the cluster")]
     NotLeader,
-    /// Trying again soon can help, unless the command is over [`MAX_COMMAND`].
+    /// Trying again soon can help, unless the command is over [`MAX_COMMAND_BYTES`].
     #[error("the log cannot take this much now")]
     Busy,
 }
@@ -132,85 +132,85 @@ pub struct Consensus {
 }
 
 enum Phase {
-    Blank(Box<Blank>),
-    Seated(Box<Replica>),
+    Bootstrap(Box<Bootstrap>),
+    Joined(Box<RaftNode>),
 }
 
 #[derive(Default)]
 struct Output {
     transmits: VecDeque<Transmit>,
-    events: VecDeque<Event>,
+    events: VecDeque<ConsensusEvent>,
 }
 
 impl Consensus {
-    /// `saved` is what the disk holds, if anything.
-    pub fn new(config: Config, saved: Option<Saved>, now: Duration) -> Self {
+    /// `state` is what the disk holds, if anything.
+    pub fn new(config: ConsensusConfig, state: Option<PersistentState>, now: Duration) -> Self {
         let mut output = Output::default();
-        let phase = match saved {
-            Some(saved) => Phase::Seated(Box::new(Replica::restart(config, saved, now, &mut output))),
-            None => Phase::Blank(Box::new(Blank::new(config, now))),
+        let phase = match state {
+            Some(state) => Phase::Joined(Box::new(RaftNode::restart(config, state, now, &mut output))),
+            None => Phase::Bootstrap(Box::new(Bootstrap::new(config, now))),
         };
         let mut consensus = Self { phase, output };
         consensus.handle_timeout(now);
         consensus
     }
 
-    pub fn handle_message(&mut self, now: Duration, message: Message) {
+    pub fn handle_message(&mut self, now: Duration, message: ConsensusMessage) {
         match &mut self.phase {
-            Phase::Blank(blank) => blank.handle_message(message, &mut self.output),
-            Phase::Seated(replica) => replica.handle_message(now, message),
+            Phase::Bootstrap(bootstrap) => bootstrap.handle_message(message, &mut self.output),
+            Phase::Joined(node) => node.handle_message(now, message),
         }
-        self.settle(now);
+        self.process_ready(now);
     }
 
     /// Does whatever is due. It may be called at any time, and must be by [`Self::poll_timeout`].
     pub fn handle_timeout(&mut self, now: Duration) {
         match &mut self.phase {
-            Phase::Blank(blank) => blank.handle_timeout(now, &mut self.output),
-            Phase::Seated(replica) => replica.handle_timeout(now),
+            Phase::Bootstrap(bootstrap) => bootstrap.handle_timeout(now, &mut self.output),
+            Phase::Joined(node) => node.handle_timeout(now),
         }
-        self.settle(now);
+        self.process_ready(now);
     }
 
-    /// The last [`Write`] is now durable. One that fails must be tried again, and never reported.
+    /// The last [`LogWrite`] is now durable. One that fails must be tried again, and never reported.
     pub fn handle_written(&mut self, now: Duration) {
-        if let Phase::Seated(replica) = &mut self.phase {
-            replica.handle_written(now);
+        if let Phase::Joined(node) = &mut self.phase {
+            node.handle_written(now);
         }
-        self.settle(now);
+        self.process_ready(now);
     }
 
     /// Appends a command to the log, and gives the index that it will have if it is committed.
-    pub fn propose(&mut self, now: Duration, command: Bytes) -> Result<u64, Refusal> {
-        self.as_leader(now, |replica| replica.propose(command))
+    pub fn propose(&mut self, now: Duration, command: Bytes) -> Result<u64, ConsensusError> {
+        self.as_leader(now, |node| node.propose(command))
     }
 
     /// Appends an empty entry, and gives its index. A worker stores the commit index along with each write,
     /// so a disk that holds this entry also records that all entries applied so far are committed.
-    pub fn propose_barrier(&mut self, now: Duration) -> Result<u64, Refusal> {
+    pub fn propose_barrier(&mut self, now: Duration) -> Result<u64, ConsensusError> {
         self.propose(now, Bytes::new())
     }
 
     /// At the leader, the members that have fsynced the entry at `index`. None are given until it is applied.
     pub fn members_holding(&self, index: u64) -> impl Iterator<Item = &Member> {
-        self.replica().into_iter().flat_map(move |replica| replica.members_holding(index))
+        self.node().into_iter().flat_map(move |node| node.members_holding(index))
     }
 
     /// Starts a read that will see everything committed so far, by this leader or any other.
-    pub fn read(&mut self, now: Duration) -> Result<ReadId, Refusal> {
-        self.as_leader(now, Replica::read)
+    pub fn read(&mut self, now: Duration) -> Result<ReadId, ConsensusError> {
+        self.as_leader(now, RaftNode::read)
     }
 
     /// Takes a worker out of the cluster, as soon as the rest can do without it. A new leader must
     /// be asked again. A leader that is asked to remove itself hands over instead.
-    pub fn remove(&mut self, now: Duration, id: WorkerId) -> Result<(), Refusal> {
-        self.as_leader(now, |replica| replica.remove(id))
+    pub fn remove(&mut self, now: Duration, id: WorkerId) -> Result<(), ConsensusError> {
+        self.as_leader(now, |node| node.remove(id))
     }
 
     /// Tries to pass the lead to one of the willing. Ask again for as long as this worker leads.
-    pub fn hand_over(&mut self, now: Duration, is_willing: impl Fn(WorkerId) -> bool) -> Result<(), Refusal> {
-        self.as_leader(now, |replica| {
-            replica.hand_over(is_willing);
+    pub fn transfer_leadership(&mut self, now: Duration, is_allowed: impl Fn(WorkerId) -> bool) -> Result<(), ConsensusError> {
+        self.as_leader(now, |node| {
+            node.transfer_leadership(is_allowed);
             Ok(())
         })
     }
@@ -218,24 +218,24 @@ impl Consensus {
     /// Says whether work is waiting on the leader, which is then replaced sooner if it falls silent. Every worker
     /// should derive this from the replicated state, so that all agree.
     pub fn set_busy(&mut self, is_busy: bool) {
-        if let Phase::Seated(replica) = &mut self.phase {
-            replica.is_busy = is_busy;
+        if let Phase::Joined(node) = &mut self.phase {
+            node.is_busy = is_busy;
         }
     }
 
     /// At a leader that has just been elected, its predecessor, unless that one handed over.
     pub fn silent_predecessor(&self) -> Option<WorkerId> {
-        self.replica()?.silent_leader()
+        self.node()?.silent_leader()
     }
 
     /// Takes a snapshot if one is needed. `encode` gives the state with every event so far applied.
     pub fn compact_if_due(&mut self, now: Duration, encode: impl FnOnce() -> Bytes) {
-        if let Phase::Seated(replica) = &mut self.phase
+        if let Phase::Joined(node) = &mut self.phase
             && self.output.events.is_empty()
-            && replica.wants_snapshot()
+            && node.wants_snapshot()
         {
-            replica.compact(&encode());
-            self.settle(now);
+            node.compact(&encode());
+            self.process_ready(now);
         }
     }
 
@@ -244,97 +244,97 @@ impl Consensus {
     }
 
     /// Gives nothing while a write is under way. Changes meanwhile go into the next one together.
-    pub fn poll_write(&mut self) -> Option<Write> {
+    pub fn poll_write(&mut self) -> Option<LogWrite> {
         match &mut self.phase {
-            Phase::Blank(_) => None,
-            Phase::Seated(replica) => replica.poll_write(),
+            Phase::Bootstrap(_) => None,
+            Phase::Joined(node) => node.poll_write(),
         }
     }
 
-    pub fn poll_event(&mut self) -> Option<Event> {
+    pub fn poll_event(&mut self) -> Option<ConsensusEvent> {
         self.output.events.pop_front()
     }
 
     pub fn poll_timeout(&self) -> Duration {
         match &self.phase {
-            Phase::Blank(blank) => blank.poll_timeout(),
-            Phase::Seated(replica) => replica.poll_timeout(),
+            Phase::Bootstrap(bootstrap) => bootstrap.poll_timeout(),
+            Phase::Joined(node) => node.poll_timeout(),
         }
     }
 
     pub fn id(&self) -> Option<WorkerId> {
-        self.replica().map(Replica::id)
+        self.node().map(RaftNode::id)
     }
 
     /// Drawn when the cluster was founded. It is known as soon as the id is.
     pub fn cluster(&self) -> Option<u64> {
-        self.replica().map(Replica::cluster)
+        self.node().map(RaftNode::cluster)
     }
 
     pub fn term(&self) -> u64 {
-        self.replica().map_or(0, |replica| replica.leadership().0)
+        self.node().map_or(0, |node| node.leadership().0)
     }
 
     pub fn leader(&self) -> Option<WorkerId> {
-        self.replica()?.leadership().1
+        self.node()?.leadership().1
     }
 
-    pub fn roster(&self) -> &Arc<Roster> {
-        self.replica().map_or(Roster::empty(), Replica::roster)
+    pub fn membership(&self) -> &Arc<Membership> {
+        self.node().map_or(Membership::empty(), RaftNode::membership)
     }
 
     /// Whether this worker has heard from a leader, and holds all that its disk may have forgotten.
     pub fn is_caught_up(&self) -> bool {
-        self.replica().is_some_and(Replica::is_caught_up)
+        self.node().is_some_and(RaftNode::is_caught_up)
     }
 
     /// Whether it has restarted with other memory or cores than the roster says, until the leader corrects that.
     pub fn has_outdated_resources(&self) -> bool {
-        self.replica().is_some_and(Replica::has_outdated_resources)
+        self.node().is_some_and(RaftNode::has_outdated_resources)
     }
 
     /// Whether it has restarted, and too few have answered for it to know what its disk may have forgotten.
-    pub fn is_unproven(&self) -> bool {
-        self.replica().is_some_and(Replica::is_unproven)
+    pub fn is_recovering(&self) -> bool {
+        self.node().is_some_and(RaftNode::is_recovering)
     }
 
     /// Whether it has restarted, and may vote because a majority has confirmed that it forgot nothing.
     pub fn has_resumed(&self) -> bool {
-        self.replica().is_some_and(Replica::has_resumed)
+        self.node().is_some_and(RaftNode::has_resumed)
     }
 
     /// Whether a write has been waiting so long that this worker has stopped following the log.
     pub fn is_disk_stalled(&self, now: Duration) -> bool {
-        self.replica().is_some_and(|replica| replica.is_disk_stalled(now))
+        self.node().is_some_and(|node| node.is_disk_stalled(now))
     }
 
-    fn replica(&self) -> Option<&Replica> {
+    fn node(&self) -> Option<&RaftNode> {
         match &self.phase {
-            Phase::Blank(_) => None,
-            Phase::Seated(replica) => Some(replica),
+            Phase::Bootstrap(_) => None,
+            Phase::Joined(node) => Some(node),
         }
     }
 
     fn as_leader<T>(
         &mut self,
         now: Duration,
-        act: impl FnOnce(&mut Replica) -> Result<T, Refusal>,
-    ) -> Result<T, Refusal> {
-        let Phase::Seated(replica) = &mut self.phase else { return Err(Refusal::NotLeader) };
-        replica.advance_clock(now);
-        let result = if replica.is_leading() { act(replica) } else { Err(Refusal::NotLeader) };
-        self.settle(now);
+        act: impl FnOnce(&mut RaftNode) -> Result<T, ConsensusError>,
+    ) -> Result<T, ConsensusError> {
+        let Phase::Joined(node) = &mut self.phase else { return Err(ConsensusError::NotLeader) };
+        node.advance_clock(now);
+        let result = if node.is_leading() { act(node) } else { Err(ConsensusError::NotLeader) };
+        self.process_ready(now);
         result
     }
 
-    fn settle(&mut self, now: Duration) {
-        if let Phase::Blank(blank) = &mut self.phase
-            && let Some((config, saved)) = blank.take_seat()
+    fn process_ready(&mut self, now: Duration) {
+        if let Phase::Bootstrap(bootstrap) = &mut self.phase
+            && let Some((config, state)) = bootstrap.take_initial_state()
         {
-            self.phase = Phase::Seated(Box::new(Replica::fresh(config, saved, now, &mut self.output)));
+            self.phase = Phase::Joined(Box::new(RaftNode::fresh(config, state, now, &mut self.output)));
         }
-        if let Phase::Seated(replica) = &mut self.phase {
-            replica.settle(&mut self.output);
+        if let Phase::Joined(node) = &mut self.phase {
+            node.process_ready(&mut self.output);
         }
     }
 }

@@ -4,34 +4,34 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use raft::eraftpb::{self, HardState};
+use raft::eraftpb;
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use tidewater_types::WorkerId;
 
-use crate::Roster;
-use crate::saved::{Ballot, Entry, Position, Snapshot};
+use crate::Membership;
+use crate::state::{HardState, Entry, LogPosition, Snapshot};
 
 /// What an entry costs in memory beside its data.
 const ENTRY_OVERHEAD: usize = 128;
 
 pub(crate) struct Log {
     /// As it was at the start. Raft reads it only then.
-    ballot: Ballot,
+    hard_state: HardState,
     snapshot: Snapshot,
-    snapshot_roster: Arc<Roster>,
+    snapshot_membership: Arc<Membership>,
     /// Set when a joiner is waiting for a snapshot that has its seat in it.
-    snapshot_lacks_joiner: Cell<bool>,
+    snapshot_lacks_learner: Cell<bool>,
     /// The place just before `entries`. It trails the snapshot, for peers that are a little behind.
-    base: Position,
+    base: LogPosition,
     entries: VecDeque<Entry>,
 }
 
-pub(crate) fn weight(entry: &Entry) -> usize {
+pub(crate) fn memory_size(entry: &Entry) -> usize {
     entry.data.len() + ENTRY_OVERHEAD
 }
 
 /// Leaves the voters out: the receiver reads them from the roster inside.
-pub(crate) fn for_raft(snapshot: &Snapshot) -> eraftpb::Snapshot {
+pub(crate) fn to_raft(snapshot: &Snapshot) -> eraftpb::Snapshot {
     let mut result = eraftpb::Snapshot { data: snapshot.data.clone(), ..Default::default() };
     result.mut_metadata().index = snapshot.at.index;
     result.mut_metadata().term = snapshot.at.term;
@@ -39,13 +39,13 @@ pub(crate) fn for_raft(snapshot: &Snapshot) -> eraftpb::Snapshot {
 }
 
 impl Log {
-    pub fn new(ballot: Ballot, snapshot: Snapshot, roster: Arc<Roster>, entries: Vec<Entry>) -> Self {
+    pub fn new(hard_state: HardState, snapshot: Snapshot, membership: Arc<Membership>, entries: Vec<Entry>) -> Self {
         Self {
-            ballot,
+            hard_state,
             base: snapshot.at,
             snapshot,
-            snapshot_roster: roster,
-            snapshot_lacks_joiner: Cell::new(false),
+            snapshot_membership: membership,
+            snapshot_lacks_learner: Cell::new(false),
             entries: entries.into(),
         }
     }
@@ -54,8 +54,8 @@ impl Log {
         &self.snapshot
     }
 
-    pub fn snapshot_lacks_joiner(&self) -> bool {
-        self.snapshot_lacks_joiner.get()
+    pub fn snapshot_lacks_learner(&self) -> bool {
+        self.snapshot_lacks_learner.get()
     }
 
     pub fn entries_from(&self, index: u64) -> impl Iterator<Item = &Entry> {
@@ -69,17 +69,17 @@ impl Log {
     }
 
     /// Takes a snapshot of this log, and keeps up to `tail_bytes` of the entries that it covers.
-    pub fn compact(&mut self, snapshot: Snapshot, roster: Arc<Roster>, tail_bytes: usize) {
-        let mut covered: usize = self.entries.range(..self.offset(snapshot.at.index + 1)).map(weight).sum();
+    pub fn compact(&mut self, snapshot: Snapshot, membership: Arc<Membership>, tail_bytes: usize) {
+        let mut covered: usize = self.entries.range(..self.offset(snapshot.at.index + 1)).map(memory_size).sum();
         while covered > tail_bytes
             && let Some(entry) = self.entries.pop_front()
         {
-            covered -= weight(&entry);
+            covered -= memory_size(&entry);
             self.base = entry.at;
         }
         self.snapshot = snapshot;
-        self.snapshot_roster = roster;
-        self.snapshot_lacks_joiner.set(false);
+        self.snapshot_membership = membership;
+        self.snapshot_lacks_learner.set(false);
     }
 
     fn offset(&self, index: u64) -> usize {
@@ -89,10 +89,10 @@ impl Log {
 
 impl Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let Ballot { term, vote, commit } = self.ballot;
+        let HardState { term, vote, commit } = self.hard_state;
         Ok(RaftState::new(
-            HardState { term, vote, commit, ..Default::default() },
-            self.snapshot_roster.for_raft(),
+            eraftpb::HardState { term, vote, commit, ..Default::default() },
+            self.snapshot_membership.to_raft(),
         ))
     }
 
@@ -109,7 +109,7 @@ impl Storage for Log {
         // Raft wants at least one entry, however large.
         let (limit, mut size) = (max_size.into().unwrap_or(u64::MAX), 0);
         let fitting = self.entries_from(low).take_while(|entry| {
-            size += weight(entry) as u64;
+            size += memory_size(entry) as u64;
             entry.at.index < high && (size <= limit || entry.at.index == low)
         });
         Ok(fitting.cloned().map(Into::into).collect())
@@ -137,10 +137,10 @@ impl Storage for Log {
 
     fn snapshot(&self, _: u64, to: u64) -> raft::Result<eraftpb::Snapshot> {
         // Raft ignores a snapshot that leaves its receiver out.
-        if WorkerId(to) > self.snapshot_roster.last_id() {
-            self.snapshot_lacks_joiner.set(true);
+        if WorkerId(to) > self.snapshot_membership.last_id() {
+            self.snapshot_lacks_learner.set(true);
             return Err(StorageError::SnapshotTemporarilyUnavailable.into());
         }
-        Ok(for_raft(&self.snapshot))
+        Ok(to_raft(&self.snapshot))
     }
 }

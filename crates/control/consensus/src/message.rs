@@ -12,149 +12,149 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use tidewater_types::{Member, WorkerId};
 
-use crate::incarnation::{Claim, Incarnation};
-use crate::roster::Boot;
-use crate::saved::{ClusterId, Entry, Identity, Position, Snapshot};
+use crate::epoch::{ContinuityClaim, RecoveryEpoch};
+use crate::membership::IncarnationId;
+use crate::state::{ClusterId, Entry, NodeIdentity, LogPosition, Snapshot};
 
 /// The largest encoded message. Only a snapshot can come near it.
-pub const MAX_MESSAGE: usize = 64 << 20;
+pub const MAX_CONSENSUS_MESSAGE_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Transmit {
     /// An address.
     pub to: String,
-    pub message: Message,
+    pub message: ConsensusMessage,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Message {
+pub struct ConsensusMessage {
     pub(crate) reply_to: String,
-    pub(crate) body: Body,
+    pub(crate) body: MessageBody,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Body {
+pub(crate) enum MessageBody {
     /// Asks for a seat, or with an `identity` for its details to be brought up to date.
-    Knock(Box<Knock>),
+    JoinRequest(Box<JoinRequest>),
     /// Asks for a knock that is known to be recent, to be sent to `at`.
-    Challenge {
+    JoinChallenge {
         at: String,
-        token: Option<Token>,
+        token: Option<JoinToken>,
     },
-    Welcome {
-        boot: Boot,
-        identity: Identity,
+    JoinAccepted {
+        incarnation: IncarnationId,
+        identity: NodeIdentity,
     },
-    /// The answer to a survey from an address at which `seat` no longer is.
-    Vacant {
+    /// The answer to a survey from an address at which `record` no longer is.
+    NotAMember {
         round: u64,
-        seat: WorkerId,
+        id: WorkerId,
     },
     Peer {
         cluster: ClusterId,
         from: WorkerId,
         to: WorkerId,
-        says: Says,
+        payload: PeerMessage,
     },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Knock {
+pub(crate) struct JoinRequest {
     pub member: Member,
-    pub boot: Boot,
-    pub identity: Option<Identity>,
+    pub incarnation: IncarnationId,
+    pub identity: Option<NodeIdentity>,
     /// The only cluster that a worker without an identity may join, if it has belonged to one.
     pub former_cluster: Option<ClusterId>,
-    pub token: Option<Token>,
+    pub token: Option<JoinToken>,
 }
 
 /// A knock that carries this was made after the process `issuer` had seen `last_id` admitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Token {
-    pub issuer: Boot,
+pub(crate) struct JoinToken {
+    pub issuer: IncarnationId,
     pub last_id: WorkerId,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Says {
+pub(crate) enum PeerMessage {
     Raft(RaftMessage),
     /// To a leader: I may not hold what you think I do, so find out again.
-    Forgot {
+    ResetProgress {
         term: u64,
     },
     /// You are better placed than I am to be elected.
-    Stand,
+    Campaign,
     /// Your id is no longer in the roster.
     Removed,
     /// I have restarted: please survey the cluster for me.
-    Ask(Asker),
-    Survey(Survey),
-    Report {
+    RecoveryRequest(Requester),
+    RecoveryQuery(RecoveryQuery),
+    RecoveryResponse {
         round: u64,
-        report: Report,
+        response: RecoveryResponse,
         /// All that the sender knows, or none if the surveyor knows the same.
-        incarnations: Bytes,
+        crash_vector: Bytes,
     },
-    Verdict {
-        boot: Boot,
-        verdict: Verdict,
+    RecoveryResult {
+        incarnation: IncarnationId,
+        result: RecoveryResult,
         /// All that the survey found.
-        incarnations: Bytes,
+        crash_vector: Bytes,
     },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Survey {
+pub(crate) struct RecoveryQuery {
     pub round: u64,
-    pub commit: Position,
+    pub commit: LogPosition,
     /// Whoever needs a survey may ask the sender for one.
     pub invite: bool,
     /// To be recorded before the answer is sent.
-    pub new_incarnations: Bytes,
+    pub new_epochs: Bytes,
     /// Of all the incarnations that the sender knows, the new ones included.
-    pub incarnations_checksum: u64,
+    pub crash_vector_checksum: u64,
 }
 
 /// What is known of a worker's memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Standing {
+pub(crate) enum RecoveryStatus {
     /// It may have forgotten anything.
     Unknown,
     /// Its log is the last one that its machine wrote.
-    Claimed(Claim),
-    Proven,
+    Claimed(ContinuityClaim),
+    Recovered,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Asker {
-    pub boot: Boot,
+pub(crate) struct Requester {
+    pub incarnation: IncarnationId,
     /// Whether every vote and acknowledgement from before its restart has expired.
-    pub aged: bool,
-    pub standing: Standing,
+    pub has_waited_out_votes: bool,
+    pub status: RecoveryStatus,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Report {
+pub(crate) struct RecoveryResponse {
     pub term: u64,
-    pub last: Position,
-    pub roster_version: u64,
-    pub standing: Standing,
+    pub last: LogPosition,
+    pub membership_version: u64,
+    pub status: RecoveryStatus,
     /// For how long this process has been running without leading. None while it leads.
     pub following_for: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Verdict {
+pub(crate) enum RecoveryResult {
     ClaimConfirmed,
     ClaimRejected,
     /// The most that the asker can have forgotten.
     Bounds {
         term: u64,
-        floor: Position,
+        min_position: LogPosition,
         /// The floor that the fewest answers that suffice would have given.
-        least_floor: Position,
+        fallback_position: LogPosition,
         /// What was recorded for it, if its standing was unknown.
-        incarnation: Option<Incarnation>,
+        epoch: Option<RecoveryEpoch>,
     },
 }
 
@@ -176,8 +176,8 @@ const KINDS: [MessageType; 10] = [
 pub(crate) struct RaftMessage {
     kind: u8,
     term: u64,
-    at: Position,
-    commit: Position,
+    at: LogPosition,
+    commit: LogPosition,
     /// For a refusal, where the logs might agree.
     reject: Option<u64>,
     context: Bytes,
@@ -188,14 +188,14 @@ pub(crate) struct RaftMessage {
 impl RaftMessage {
     pub fn from_raft(mut message: eraftpb::Message) -> Option<Self> {
         let snapshot = message.snapshot.take().map(|snapshot| {
-            let at = Position { term: snapshot.get_metadata().term, index: snapshot.get_metadata().index };
+            let at = LogPosition { term: snapshot.get_metadata().term, index: snapshot.get_metadata().index };
             Box::new(Snapshot { at, data: snapshot.data })
         });
         Some(Self {
             kind: KINDS.iter().position(|kind| *kind == message.msg_type)? as u8,
             term: message.term,
-            at: Position { term: message.log_term, index: message.index },
-            commit: Position { term: message.commit_term, index: message.commit },
+            at: LogPosition { term: message.log_term, index: message.index },
+            commit: LogPosition { term: message.commit_term, index: message.commit },
             reject: message.reject.then_some(message.reject_hint),
             entries: message.entries.iter().map(Entry::from).collect(),
             context: message.context,
@@ -209,7 +209,7 @@ impl RaftMessage {
         let follows = |(offset, entry): (u64, &Entry)| {
             self.at.index.checked_add(offset) == Some(entry.at.index) && entry.at.term != 0
         };
-        let sound = (1..u64::MAX).contains(&self.term)
+        let is_valid = (1..u64::MAX).contains(&self.term)
             && (msg_type != MessageType::MsgAppend || self.at.term != 0)
             && (msg_type == MessageType::MsgSnapshot) == self.snapshot.is_some()
             && (1..).zip(&self.entries).all(follows);
@@ -229,19 +229,19 @@ impl RaftMessage {
             ..Default::default()
         };
         if let Some(snapshot) = self.snapshot {
-            let (roster, _) = snapshot.unpack()?;
-            message.set_snapshot(crate::log::for_raft(&snapshot));
-            message.mut_snapshot().mut_metadata().set_conf_state(roster.for_raft());
+            let (membership, _) = snapshot.unpack()?;
+            message.set_snapshot(crate::log::to_raft(&snapshot));
+            message.mut_snapshot().mut_metadata().set_conf_state(membership.to_raft());
         }
-        sound.then_some(message)
+        is_valid.then_some(message)
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a consensus message is malformed")]
-pub struct BadMessage;
+pub struct MalformedMessage;
 
-impl Message {
+impl ConsensusMessage {
     /// The parts of one frame: a small header, and payloads that are shared and not copied.
     pub fn encode(&self) -> Vec<Bytes> {
         let mut bare = self.clone();
@@ -251,45 +251,45 @@ impl Message {
         parts
     }
 
-    pub fn decode(frame: Bytes) -> Result<Self, BadMessage> {
+    pub fn decode(frame: Bytes) -> Result<Self, MalformedMessage> {
         let ((mut message, lengths), rest) =
-            postcard::take_from_bytes::<(Self, Vec<usize>)>(&frame).map_err(|_| BadMessage)?;
+            postcard::take_from_bytes::<(Self, Vec<usize>)>(&frame).map_err(|_| MalformedMessage)?;
         let mut rest = frame.slice_ref(rest);
         let mut lengths = lengths.into_iter();
         for payload in message.payloads() {
-            let length = lengths.next().filter(|length| *length <= rest.len()).ok_or(BadMessage)?;
+            let length = lengths.next().filter(|length| *length <= rest.len()).ok_or(MalformedMessage)?;
             *payload = rest.split_to(length);
         }
-        if rest.is_empty() { Ok(message) } else { Err(BadMessage) }
+        if rest.is_empty() { Ok(message) } else { Err(MalformedMessage) }
     }
 
     fn payloads(&mut self) -> impl Iterator<Item = &mut Bytes> {
-        let (raft, incarnations) = match &mut self.body {
-            Body::Peer { says: Says::Raft(raft), .. } => (Some(raft), None),
-            Body::Peer { says: Says::Survey(survey), .. } => (None, Some(&mut survey.new_incarnations)),
-            Body::Peer {
-                says: Says::Report { incarnations, .. } | Says::Verdict { incarnations, .. },
+        let (raft, crash_vector) = match &mut self.body {
+            MessageBody::Peer { payload: PeerMessage::Raft(raft), .. } => (Some(raft), None),
+            MessageBody::Peer { payload: PeerMessage::RecoveryQuery(query), .. } => (None, Some(&mut query.new_epochs)),
+            MessageBody::Peer {
+                payload: PeerMessage::RecoveryResponse { crash_vector, .. } | PeerMessage::RecoveryResult { crash_vector, .. },
                 ..
-            } => (None, Some(incarnations)),
+            } => (None, Some(crash_vector)),
             _ => (None, None),
         };
         let of_raft = raft.into_iter().flat_map(|RaftMessage { entries, snapshot, .. }| {
             let entries = entries.iter_mut().map(|entry| &mut entry.data);
             entries.chain(snapshot.iter_mut().map(|snapshot| &mut snapshot.data))
         });
-        of_raft.chain(incarnations)
+        of_raft.chain(crash_vector)
     }
 }
 
 #[cfg(feature = "forgery")]
-impl Message {
+impl ConsensusMessage {
     /// What a follower would answer if it agreed with this message from a leader.
-    pub fn forge_agreement(self, reply_to: String) -> Option<Self> {
-        let Body::Peer { cluster, from, to, says: Says::Raft(mut raft) } = self.body else { return None };
+    pub fn forge_acknowledgement(self, reply_to: String) -> Option<Self> {
+        let MessageBody::Peer { cluster, from, to, payload: PeerMessage::Raft(mut raft) } = self.body else { return None };
         // The answer to an append or a heartbeat is the next kind in the list.
         raft.kind = [0, 2].contains(&raft.kind).then_some(raft.kind + 1)?;
         raft.at.index += mem::take(&mut raft.entries).len() as u64;
-        Some(Self { reply_to, body: Body::Peer { cluster, from: to, to: from, says: Says::Raft(raft) } })
+        Some(Self { reply_to, body: MessageBody::Peer { cluster, from: to, to: from, payload: PeerMessage::Raft(raft) } })
     }
 }
 
@@ -297,13 +297,13 @@ impl Message {
 mod tests {
     use super::*;
 
-    fn append(data: Bytes) -> Message {
-        let entry = Entry { at: Position { term: 2, index: 8 }, alters_roster: false, data };
+    fn append(data: Bytes) -> ConsensusMessage {
+        let entry = Entry { at: LogPosition { term: 2, index: 8 }, is_membership_change: false, data };
         let entries = vec![entry.into()].into();
         let raft = eraftpb::Message { msg_type: MessageType::MsgAppend, entries, ..Default::default() };
-        let says = Says::Raft(RaftMessage::from_raft(raft).unwrap());
-        let body = Body::Peer { cluster: ClusterId(1), from: WorkerId(1), to: WorkerId(2), says };
-        Message { reply_to: "here".into(), body }
+        let payload = PeerMessage::Raft(RaftMessage::from_raft(raft).unwrap());
+        let body = MessageBody::Peer { cluster: ClusterId(1), from: WorkerId(1), to: WorkerId(2), payload };
+        ConsensusMessage { reply_to: "here".into(), body }
     }
 
     #[test]
@@ -313,18 +313,18 @@ mod tests {
         let parts = message.encode();
         assert!(parts[0].len() < 64);
         assert_eq!(parts[1].as_ptr(), data.as_ptr());
-        assert_eq!(Message::decode(parts.concat().into()), Ok(message));
+        assert_eq!(ConsensusMessage::decode(parts.concat().into()), Ok(message));
     }
 
     #[test]
     fn damaged_frames_never_panic() {
         let frame = append("a command".into()).encode().concat();
         for at in 0..frame.len() {
-            assert_eq!(Message::decode(frame[..at].to_vec().into()), Err(BadMessage));
+            assert_eq!(ConsensusMessage::decode(frame[..at].to_vec().into()), Err(MalformedMessage));
             for byte in 0..=255 {
                 let mut damaged = frame.clone();
                 damaged[at] = byte;
-                let _ = Message::decode(damaged.into());
+                let _ = ConsensusMessage::decode(damaged.into());
             }
         }
     }

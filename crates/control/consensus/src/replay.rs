@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use crate::roster::Change;
-use crate::saved::Position;
-use crate::{Event, Roster, Saved};
+use crate::membership::MembershipChange;
+use crate::state::LogPosition;
+use crate::{ConsensusEvent, Membership, PersistentState};
 
-impl Saved {
+impl PersistentState {
     /// The index of the last entry that this log records as committed. A worker stores the commit index
     /// only along with its next write, so later entries may have been committed too.
     pub fn commit_index(&self) -> u64 {
-        self.ballot.commit.clamp(self.snapshot.at.index, self.last().index)
+        self.hard_state.commit.clamp(self.snapshot.at.index, self.last().index)
     }
 
     /// The term and index of the last entry. Raft regards the log with the greater pair as more up to date.
@@ -20,37 +20,37 @@ impl Saved {
     }
 
     /// The members as of [`Self::commit_index`]. It is empty if the worker had not yet been sent a snapshot.
-    pub fn committed_roster(&self) -> Arc<Roster> {
-        let mut latest = Roster::empty().clone();
+    pub fn committed_membership(&self) -> Arc<Membership> {
+        let mut latest = Membership::empty().clone();
         self.replay(self.commit_index(), |event| {
-            if let Event::Roster(roster) = event {
-                latest = roster;
+            if let ConsensusEvent::Membership(membership) = event {
+                latest = membership;
             }
         });
         latest
     }
 
     /// Delivers the events that a running worker would get if the log were committed up to `last_index`.
-    pub fn replay(&self, last_index: u64, mut deliver: impl FnMut(Event)) {
-        let Some((roster, state)) = self.snapshot.unpack() else { return };
-        let mut roster = Arc::new(roster);
+    pub fn replay(&self, last_index: u64, mut deliver: impl FnMut(ConsensusEvent)) {
+        let Some((membership, state_bytes)) = self.snapshot.unpack() else { return };
+        let mut membership = Arc::new(membership);
         // The founder's first snapshot has no state.
-        if !state.is_empty() {
-            deliver(Event::Restore(state));
+        if !state_bytes.is_empty() {
+            deliver(ConsensusEvent::Restore(state_bytes));
         }
-        deliver(Event::Roster(roster.clone()));
+        deliver(ConsensusEvent::Membership(membership.clone()));
         for entry in self.entries.iter().take_while(|entry| entry.at.index <= last_index) {
-            if entry.alters_roster {
-                let change: Change = postcard::from_bytes(&entry.data).expect("a leader encoded it");
-                Arc::make_mut(&mut roster).apply(entry.at.index, change);
-                deliver(Event::Roster(roster.clone()));
+            if entry.is_membership_change {
+                let change: MembershipChange = postcard::from_bytes(&entry.data).expect("a leader encoded it");
+                Arc::make_mut(&mut membership).apply(entry.at.index, change);
+                deliver(ConsensusEvent::Membership(membership.clone()));
             } else if !entry.data.is_empty() {
-                deliver(Event::Committed { index: entry.at.index, command: entry.data.clone() });
+                deliver(ConsensusEvent::Committed { index: entry.at.index, command: entry.data.clone() });
             }
         }
     }
 
-    fn last(&self) -> Position {
+    fn last(&self) -> LogPosition {
         self.entries.last().map_or(self.snapshot.at, |entry| entry.at)
     }
 }

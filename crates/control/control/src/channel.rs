@@ -9,9 +9,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 /// Acknowledgements wait for a tick when there is nothing to ride on, so this is several ticks.
-const RESEND_AFTER: Duration = Duration::from_millis(400);
-const MOST_ITEMS_IN_BATCH: usize = 32;
-const MOST_ITEMS_IN_FLIGHT: usize = 256;
+const RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(400);
+const MAX_ITEMS_IN_BATCH: usize = 32;
+const MAX_ITEMS_IN_FLIGHT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Batch<T> {
@@ -84,7 +84,7 @@ impl<T: Clone> Channel<T> {
             self.stalled += elapsed;
             self.since_resend += elapsed;
         }
-        if self.since_resend >= RESEND_AFTER {
+        if self.since_resend >= RETRANSMIT_TIMEOUT {
             (self.in_flight, self.since_resend) = (0, Duration::ZERO);
         }
         self.owes_acknowledgement || self.has_unsent()
@@ -99,11 +99,11 @@ impl<T: Clone> Channel<T> {
     }
 
     pub fn has_unsent(&self) -> bool {
-        self.in_flight < self.unacknowledged.len().min(MOST_ITEMS_IN_FLIGHT)
+        self.in_flight < self.unacknowledged.len().min(MAX_ITEMS_IN_FLIGHT)
     }
 
     pub fn next_batch(&mut self) -> Batch<T> {
-        let count = MOST_ITEMS_IN_BATCH.min(MOST_ITEMS_IN_FLIGHT - self.in_flight);
+        let count = MAX_ITEMS_IN_BATCH.min(MAX_ITEMS_IN_FLIGHT - self.in_flight);
         let items: Vec<T> = self.unacknowledged.range(self.in_flight..).take(count).cloned().collect();
         let first = self.first + self.in_flight as u64;
         self.in_flight += items.len();
@@ -122,11 +122,11 @@ mod tests {
         /// Each fate is how many times a batch is delivered, and how far back the network reaches
         /// for an old one to deliver again.
         #[test]
-        fn items_arrive_once_and_in_order(count in 0u32..700, fates in prop::collection::vec((0..3, 0usize..9), 0..80)) {
+        fn items_arrive_once_and_in_order(count in 0u32..700, deliveries_and_delays in prop::collection::vec((0..3, 0usize..9), 0..80)) {
             let (mut sender, mut receiver) = (Channel::new(), Channel::<()>::new());
             (0..count).for_each(|item| sender.push(item));
             let (mut history, mut arrived) = (Vec::new(), Vec::new());
-            for (deliveries, reach) in fates.into_iter().chain([(1, 0); 60]) {
+            for (deliveries, reach) in deliveries_and_delays.into_iter().chain([(1, 0); 60]) {
                 sender.tick(Duration::from_millis(100));
                 history.push(sender.next_batch());
                 for _ in 0..deliveries {
@@ -137,7 +137,7 @@ mod tests {
                 }
             }
             prop_assert!(arrived.into_iter().eq(0..count));
-            prop_assert!(!sender.tick(RESEND_AFTER));
+            prop_assert!(!sender.tick(RETRANSMIT_TIMEOUT));
         }
     }
 }

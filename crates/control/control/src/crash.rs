@@ -15,7 +15,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{JobId, TaskKey, WorkerId};
 
-use crate::protocol::Version;
+use crate::protocol::CatalogVersion;
 
 /// A job's history takes no new tasks beyond this many entries, and no entries beyond twice as many.
 const MAX_SUSPECTS: usize = 256;
@@ -44,14 +44,14 @@ impl fmt::Display for CrashCause {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Suspect {
     pub job: JobId,
-    pub accepted: Version,
+    pub accepted: CatalogVersion,
     pub task: TaskKey,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CrashReport {
     /// Identifies the process that crashed, so that a repeated report counts once.
-    pub boot: u64,
+    pub incarnation: u64,
     pub cause: CrashCause,
     pub suspects: Vec<Suspect>,
     pub is_conclusive: bool,
@@ -60,7 +60,7 @@ pub(crate) struct CrashReport {
 /// What a worker leaves for its next process.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CrashNote {
-    pub boot: u64,
+    pub incarnation: u64,
     pub running: Vec<Suspect>,
     /// Whether the cluster has several open jobs, any of which may send this worker requests.
     pub has_several_jobs: bool,
@@ -73,7 +73,7 @@ pub(crate) struct CrashNote {
 pub(crate) struct TaskCrash {
     pub task: TaskKey,
     pub worker: WorkerId,
-    pub boot: u64,
+    pub incarnation: u64,
     pub cause: CrashCause,
     pub is_conclusive: bool,
 }
@@ -85,7 +85,7 @@ pub(crate) struct CrashHistory(Vec<TaskCrash>);
 impl CrashHistory {
     pub fn record(&mut self, crash: TaskCrash) {
         let limit = if self.is_suspect(crash.task) { 2 * MAX_SUSPECTS } else { MAX_SUSPECTS };
-        let is_repeat = self.of_task(crash.task).any(|known| known.boot == crash.boot);
+        let is_repeat = self.of_task(crash.task).any(|known| known.incarnation == crash.incarnation);
         if !is_repeat && self.0.len() < limit {
             self.0.push(crash);
         }

@@ -5,34 +5,34 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_consensus::{Roster, Write};
+use tidewater_consensus::{Membership, LogWrite};
 use tidewater_types::{
     AttemptId, ByteCount, FileId, JobId, JobPlan, WorkerLoad, ResourceProbe, RunRedirect, TaskOutput, StoredFile, TaskDescription, TaskError,
     WorkerId,
 };
 
 use crate::crash::CrashCause;
-use crate::message::{Message, Vitals};
-use crate::protocol::{Reply, Request};
+use crate::message::{ControlMessage, WorkerResources};
+use crate::protocol::{ClientReply, ClientRequest};
 
 /// Pairs a request with its reply. The driver numbers them as it likes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
+pub struct CallId(pub u64);
 
 #[derive(Debug)]
-pub enum Event {
-    /// The time that [`crate::Control::poll_timeout`] gave has come.
+pub enum ControlEvent {
+    /// The time that [`crate::ControlPlane::poll_timeout`] gave has come.
     Timeout,
     /// More messages have arrived than the caller has yet been able to hand over.
     Backlog,
-    Message(Message),
-    /// The last [`Action::Write`] is fsynced.
-    Written,
+    Message(ControlMessage),
+    /// The last [`ControlAction::WriteLog`] is fsynced.
+    LogWritten,
     Request {
-        ticket: Ticket,
-        request: Request,
+        call_id: CallId,
+        request: ClientRequest,
     },
-    /// Owed once for each [`Action::Start`], even if the attempt was called off.
+    /// Owed once for each [`ControlAction::StartAttempt`], even if the attempt was called off.
     AttemptEnded {
         job: JobId,
         attempt: AttemptId,
@@ -45,19 +45,19 @@ pub enum Event {
         owner: JobId,
     },
     /// A stored file has failed its checksums. It stays until it is fetched again or deleted.
-    FileDamaged(FileId),
+    FileCorrupted(FileId),
     /// A file has been deleted, or has vanished.
-    FileGone(FileId),
-    /// Owed once for each [`Action::Fetch`], after [`Event::FileStored`] if it worked.
+    FileDeleted(FileId),
+    /// Owed once for each [`ControlAction::FetchReplica`], after [`ControlEvent::FileStored`] if it worked.
     FetchEnded(FileId),
-    Vitals(Vitals),
+    Resources(WorkerResources),
     /// The measurements of the window that has just ended.
     Load(WorkerLoad),
-    /// Owed once for each [`Action::Probe`], in the unit of its measure's throughput.
-    Probed {
+    /// Owed once for each [`ControlAction::Probe`], in the unit of its measure's throughput.
+    ProbeEnded {
         rate: u64,
     },
-    /// The previous process left this as its latest [`Action::SaveCrashNote`]. Give it before any message.
+    /// The previous process left this as its latest [`ControlAction::SaveCrashNote`]. Give it before any message.
     CrashNoteFound {
         note: Bytes,
         /// None unless the process is known to have crashed.
@@ -65,37 +65,37 @@ pub enum Event {
         /// The thread that crashed serves other workers, so a task elsewhere may have been the cause.
         in_data_thread: bool,
     },
-    /// The process is to end, and to be started again. [`Action::Stop`] comes within a second of `grace`.
+    /// The process is to end, and to be started again. [`ControlAction::Stop`] comes within a second of `grace`.
     Stop {
         grace: Duration,
     },
 }
 
 #[derive(Debug)]
-pub enum Action {
+pub enum ControlAction {
     /// To an address. Best effort: it may be lost, late or repeated.
     Send {
         to: String,
-        message: Message,
+        message: ControlMessage,
     },
-    /// Make this durable in the log, and then give [`Event::Written`].
-    Write(Write),
-    /// Comes once for each [`Event::Request`], in bounded time.
+    /// Make this durable in the log, and then give [`ControlEvent::LogWritten`].
+    WriteLog(LogWrite),
+    /// Comes once for each [`ControlEvent::Request`], in bounded time.
     Reply {
-        ticket: Ticket,
-        reply: Reply,
+        call_id: CallId,
+        reply: ClientReply,
     },
     /// Run an attempt now. No more are under way at once than the worker has slots.
-    Start {
+    StartAttempt {
         plan: Arc<JobPlan>,
         /// The size of all the plans that this worker holds, for which the attempt must leave room.
         plans: ByteCount,
         task: TaskDescription,
     },
     /// Keep this for the next process in place of the last note, without fsync. It comes before the
-    /// [`Action::Start`] of what it lists.
+    /// [`ControlAction::StartAttempt`] of what it lists.
     SaveCrashNote(Option<Bytes>),
-    Cancel {
+    CancelAttempt {
         job: JobId,
         attempt: AttemptId,
     },
@@ -112,32 +112,32 @@ pub enum Action {
     /// Delete all of a job's runs. It comes again if an attempt of the job ends afterwards.
     DropJob(JobId),
     /// Copy a file to this disk from its `holders`, in place of any corrupt copy. One at a time.
-    Fetch(StoredFile),
-    /// Saturate a resource for a moment, and give [`Event::Probed`].
+    FetchReplica(StoredFile),
+    /// Saturate a resource for a moment, and give [`ControlEvent::ProbeEnded`].
     Probe(ResourceProbe),
-    /// Delete these stored files, and give [`Event::FileGone`] for each.
+    /// Delete these stored files, and give [`ControlEvent::FileDeleted`] for each.
     DeleteFiles(Vec<FileId>),
     /// Where the input files of this worker's jobs now are, for all that have moved since their job was
     /// planned. The plan cannot be corrected instead, because its splits depend on its holders.
-    Relocated(BTreeMap<FileId, Vec<WorkerId>>),
+    UpdateFileLocations(BTreeMap<FileId, Vec<WorkerId>>),
     /// This worker's id, and its cluster's. It comes once, before any task or fetch.
     Joined {
         id: WorkerId,
         cluster: u64,
     },
     /// The members have changed. A worker that has left is dead for good.
-    Roster(Arc<Roster>),
+    Membership(Arc<Membership>),
     /// The leader has declared a worker dead, or has heard from it again. Data transfers with a dead
-    /// worker should end at once, but [`Action::Send`] must still try to reach it.
+    /// worker should end at once, but [`ControlAction::Send`] must still try to reach it.
     Liveness {
         worker: WorkerId,
         alive: bool,
     },
-    /// After [`Event::Stop`], there is nothing more to wait for.
+    /// After [`ControlEvent::Stop`], there is nothing more to wait for.
     Stop,
     /// This worker is no longer a member. Unless it has drained, it was removed or replaced in its
     /// absence, and may join again under a fresh id.
-    Retired {
+    Removed {
         drained: bool,
     },
 }

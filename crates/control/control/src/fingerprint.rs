@@ -7,11 +7,11 @@
 use serde::{Deserialize, Serialize};
 use tidewater_types::{Failure, JobId};
 
-use crate::protocol::Version;
+use crate::protocol::CatalogVersion;
 
 /// Digests of everything in a request that decides what its job computes and saves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fingerprint {
+pub struct RequestFingerprint {
     pub sql: u32,
     /// The table to save, and the number of copies.
     pub destination: u32,
@@ -19,12 +19,12 @@ pub struct Fingerprint {
     pub options: u32,
     /// The path or URL of the input, if it is not a cluster table.
     pub path: u32,
-    pub input: InputState,
+    pub input: InputFingerprint,
 }
 
 /// What the client found when it looked at the request's input.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum InputState {
+pub enum InputFingerprint {
     /// Digests of the names, sizes and modification times or ETags of files.
     Files {
         /// All the files at the path.
@@ -32,7 +32,7 @@ pub enum InputState {
         /// Those that are left after partition pruning.
         read: u64,
     },
-    Table(Version),
+    Table(CatalogVersion),
     /// The table has been dropped, or nothing is left at the path.
     #[default]
     Absent,
@@ -40,14 +40,14 @@ pub enum InputState {
     Unreadable,
 }
 
-impl Fingerprint {
+impl RequestFingerprint {
     /// Refuses `retry` unless it asks for the same as this request, which became `job`. `result` is the
     /// version of the table that the job published, if that still exists.
     pub(crate) fn check_retry(
         &self,
         retry: &Self,
         job: JobId,
-        result: Option<Version>,
+        result: Option<CatalogVersion>,
     ) -> Result<(), Failure> {
         let difference = if self.sql != retry.sql {
             "had different SQL"
@@ -69,9 +69,9 @@ impl Fingerprint {
     }
 }
 
-impl InputState {
+impl InputFingerprint {
     /// Describes the change, if a new job could now give a different answer.
-    fn change_to(self, now: Self, result: Option<Version>) -> Option<&'static str> {
+    fn change_to(self, now: Self, result: Option<CatalogVersion>) -> Option<&'static str> {
         match (self, now) {
             // A script may clean up its input before it is retried, and there is no newer answer.
             (_, Self::Absent) => None,

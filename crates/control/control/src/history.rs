@@ -11,7 +11,7 @@ use tidewater_types::{ByteCount, JobReport, StageId};
 
 /// What all of a job's leaders have handed out so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Begun {
+pub(crate) struct AttemptCounts {
     pub input_bytes: ByteCount,
     /// Not counting the speculative ones.
     pub attempts: u64,
@@ -22,7 +22,7 @@ pub(crate) struct Begun {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Timeline(BTreeMap<StageId, (Duration, Duration)>);
 
-impl Begun {
+impl AttemptCounts {
     pub fn plus(self, later: Self) -> Self {
         Self {
             input_bytes: self.input_bytes + later.input_bytes,
@@ -46,7 +46,7 @@ impl Begun {
 }
 
 impl Timeline {
-    pub fn note_activity(&mut self, stage: StageId, age: Duration) {
+    pub fn record_activity(&mut self, stage: StageId, age: Duration) {
         let (first, last) = self.0.entry(stage).or_insert((age, age));
         *first = age.min(*first);
         *last = age.max(*last);
@@ -55,8 +55,8 @@ impl Timeline {
     /// Takes from another timeline what happened before the job had this age.
     pub fn merge_until(&mut self, other: Self, age: Duration) {
         for (stage, (first, last)) in other.0.into_iter().filter(|(_, (first, _))| *first < age) {
-            self.note_activity(stage, first);
-            self.note_activity(stage, last.min(age));
+            self.record_activity(stage, first);
+            self.record_activity(stage, last.min(age));
         }
     }
 
@@ -102,12 +102,12 @@ mod tests {
         };
         let mut of_worker = Timeline::default();
         for (stage, age_s) in [(0, 1), (0, 4), (1, 4), (1, 6)] {
-            of_worker.note_activity(StageId(stage), Duration::from_secs(age_s));
+            of_worker.record_activity(StageId(stage), Duration::from_secs(age_s));
         }
         let mut timeline = Timeline::default();
         timeline.merge_until(of_worker, Duration::from_secs(8));
         timeline.complete(&mut report);
-        Begun { attempts: 34, ..Begun::default() }.complete(&mut report);
+        AttemptCounts { attempts: 34, ..AttemptCounts::default() }.complete(&mut report);
 
         let spans: Vec<_> = report.stages.iter().map(|stage| (stage.started_s, stage.ended_s)).collect();
         assert_eq!(spans, [(0.0, 3.0), (3.0, 9.0), (9.0, 10.0)]);

@@ -1,6 +1,6 @@
 //! Everything that one worker decides, as a state machine with no I/O and no clock.
 //!
-//! [`Event`]s and the time go in, and [`Action`]s come out. The worker's process drives it with
+//! [`ControlEvent`]s and the time go in, and [`ControlAction`]s come out. The worker's process drives it with
 //! sockets, disks and threads, and the simulator with virtual ones, so both run the same decisions.
 //!
 //! - `catalog` is the replicated state, and the only state here that outlives a restart.
@@ -29,86 +29,86 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
-use tidewater_consensus::{Config, Consensus, Event as LogEvent, Saved};
+use tidewater_consensus::{ConsensusConfig, Consensus, ConsensusEvent, PersistentState};
 use tidewater_types::WorkerId;
 
-use crate::catalog::Change;
-use crate::context::Context;
+use crate::catalog::CatalogChange;
+use crate::context::ControlContext;
 pub use crate::crash::CrashCause;
-pub use crate::event::{Action, Event, Ticket};
+pub use crate::event::{ControlAction, ControlEvent, CallId};
 use crate::leader::Leader;
-use crate::message::{Body, Envelope, Kind};
-pub use crate::message::{Message, Vitals};
-use crate::protocol::Version;
+use crate::message::{SessionMessage, Envelope, MessageKind};
+pub use crate::message::{ControlMessage, WorkerResources};
+use crate::protocol::CatalogVersion;
 pub use crate::replay::ReplayedCatalog;
 use crate::worker::Worker;
 
 const TICK: Duration = Duration::from_millis(100);
 
-pub struct Control {
-    cx: Context,
+pub struct ControlPlane {
+    cx: ControlContext,
     worker: Worker,
     leader: Option<Leader>,
     next_tick: Duration,
-    last_tick_awake: Duration,
+    last_tick_uptime: Duration,
     /// Outlasts this worker's place in the catalog, to say why it was removed.
     draining: bool,
 }
 
-impl Control {
-    /// Give it [`Event::FileStored`] for each file on the disk, and [`Event::Vitals`], before polling.
-    pub fn new(config: Config, saved: Option<Saved>, now: Duration) -> Self {
+impl ControlPlane {
+    /// Give it [`ControlEvent::FileStored`] for each file on the disk, and [`ControlEvent::Resources`], before polling.
+    pub fn new(config: ConsensusConfig, saved: Option<PersistentState>, now: Duration) -> Self {
         Self {
             worker: Worker::new(config.seed, config.me.slots()),
-            cx: Context::new(Consensus::new(config, saved, now), now),
+            cx: ControlContext::new(Consensus::new(config, saved, now), now),
             leader: None,
             next_tick: now + TICK,
-            last_tick_awake: Duration::ZERO,
+            last_tick_uptime: Duration::ZERO,
             draining: false,
         }
     }
 
     /// Handle all the events that are waiting before polling: what they cause then shares messages.
-    pub fn handle(&mut self, now: Duration, event: Event) {
+    pub fn handle(&mut self, now: Duration, event: ControlEvent) {
         self.cx.advance(now);
         let cx = &mut self.cx;
         match event {
-            Event::Timeout => self.handle_timeout(),
-            Event::Message(Message(Kind::Consensus(message))) => cx.consensus.handle_message(cx.now, message),
-            Event::Message(Message(Kind::Session(envelope))) => self.deliver(envelope),
-            Event::Backlog => self.leader.iter_mut().for_each(Leader::note_backlog),
-            Event::Written => cx.consensus.handle_written(cx.now),
-            Event::Request { ticket, request } => match &mut self.leader {
-                Some(leader) => leader.handle_request(cx, ticket, request),
-                None => cx.redirect(ticket),
+            ControlEvent::Timeout => self.handle_timeout(),
+            ControlEvent::Message(ControlMessage(MessageKind::Consensus(message))) => cx.consensus.handle_message(cx.now, message),
+            ControlEvent::Message(ControlMessage(MessageKind::Session(envelope))) => self.deliver(envelope),
+            ControlEvent::Backlog => self.leader.iter_mut().for_each(Leader::record_backlog),
+            ControlEvent::LogWritten => cx.consensus.handle_written(cx.now),
+            ControlEvent::Request { call_id, request } => match &mut self.leader {
+                Some(leader) => leader.handle_request(cx, call_id, request),
+                None => cx.redirect(call_id),
             },
-            Event::AttemptEnded { job, attempt, result } => {
+            ControlEvent::AttemptEnded { job, attempt, result } => {
                 self.worker.attempt_ended(cx, job, attempt, result)
             }
-            Event::FileStored { file, owner } => self.worker.keeper.stored(file, owner),
-            Event::FileDamaged(file) => self.worker.keeper.damaged(file),
-            Event::FileGone(file) => self.worker.keeper.gone(file),
-            Event::FetchEnded(file) => self.worker.keeper.fetch_ended(cx, file),
-            Event::CrashNoteFound { note, cause, in_data_thread } => {
+            ControlEvent::FileStored { file, owner } => self.worker.reconciler.stored(file, owner),
+            ControlEvent::FileCorrupted(file) => self.worker.reconciler.damaged(file),
+            ControlEvent::FileDeleted(file) => self.worker.reconciler.gone(file),
+            ControlEvent::FetchEnded(file) => self.worker.reconciler.fetch_ended(cx, file),
+            ControlEvent::CrashNoteFound { note, cause, in_data_thread } => {
                 self.worker.recover_crash_note(&note, cause, in_data_thread)
             }
-            Event::Vitals(vitals) => self.worker.vitals = vitals,
-            Event::Load(load) => self.worker.record_load(load),
-            Event::Probed { rate } => self.worker.record_probe(rate),
-            Event::Stop { grace } => self.worker.begin_stop(cx, grace),
+            ControlEvent::Resources(resources) => self.worker.resources = resources,
+            ControlEvent::Load(load) => self.worker.record_load(load),
+            ControlEvent::ProbeEnded { rate } => self.worker.record_probe(rate),
+            ControlEvent::Stop { grace } => self.worker.begin_stop(cx, grace),
         }
         // A deposed leader must be gone before the next event, which it would otherwise act on.
-        self.follow_log();
+        self.drain_log_events();
     }
 
-    pub fn poll_action(&mut self) -> Option<Action> {
+    pub fn poll_action(&mut self) -> Option<ControlAction> {
         if self.cx.actions.is_empty() {
-            self.settle();
+            self.run_until_idle();
         }
         self.cx.actions.pop_front()
     }
 
-    /// When [`Event::Timeout`] is next due.
+    /// When [`ControlEvent::Timeout`] is next due.
     pub fn poll_timeout(&self) -> Duration {
         self.next_tick.min(self.cx.consensus.poll_timeout())
     }
@@ -119,7 +119,7 @@ impl Control {
     }
 
     /// Why this worker cannot be counted on for a vote just now, if it cannot.
-    pub fn unreadiness(&self) -> Option<&'static str> {
+    pub fn not_ready_reason(&self) -> Option<&'static str> {
         let consensus = &self.cx.consensus;
         if consensus.id().is_none() {
             Some("it has not joined a cluster yet")
@@ -129,7 +129,7 @@ impl Control {
             Some("its disk has stalled")
         } else if self.cx.leader.is_none() {
             Some("it knows of no leader")
-        } else if !consensus.is_caught_up() || !consensus.roster().is_voter(self.cx.me) {
+        } else if !consensus.is_caught_up() || !consensus.membership().is_voter(self.cx.me) {
             Some("it is catching up")
         } else {
             None
@@ -141,9 +141,9 @@ impl Control {
         if self.cx.now < self.next_tick {
             return;
         }
-        self.follow_log();
-        let elapsed = self.cx.awake - self.last_tick_awake;
-        (self.next_tick, self.last_tick_awake) = (self.cx.now + TICK, self.cx.awake);
+        self.drain_log_events();
+        let elapsed = self.cx.uptime - self.last_tick_uptime;
+        (self.next_tick, self.last_tick_uptime) = (self.cx.now + TICK, self.cx.uptime);
         self.worker.tick(&mut self.cx, elapsed);
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.cx, elapsed);
@@ -154,22 +154,22 @@ impl Control {
         let cx = &mut self.cx;
         match (body, &mut self.leader) {
             _ if (cluster, to, term) != (cx.cluster, cx.me, cx.term) => {}
-            (Body::Orders(orders), _) => self.worker.handle_orders(cx, orders),
-            (Body::Report(report), Some(leader)) => leader.handle_report(cx, from, report),
-            (Body::Report(_), None) => {}
-            (Body::Farewell { boot }, _) => self.worker.hear_farewell(boot),
+            (SessionMessage::CommandBatch(commands), _) => self.worker.handle_commands(cx, commands),
+            (SessionMessage::Heartbeat(report), Some(leader)) => leader.handle_heartbeat(cx, from, report),
+            (SessionMessage::Heartbeat(_), None) => {}
+            (SessionMessage::ShutdownAck { incarnation }, _) => self.worker.handle_shutdown_ack(incarnation),
         }
     }
 
     /// Lets the roles act on all that has happened, until they have nothing more to say to each other.
-    fn settle(&mut self) {
+    fn run_until_idle(&mut self) {
         loop {
-            self.follow_log();
+            self.drain_log_events();
             if let Some(leader) = &mut self.leader {
                 leader.flush(&mut self.cx);
             }
             self.worker.flush(&mut self.cx);
-            if !self.follow_log() && self.cx.loopback.is_empty() {
+            if !self.drain_log_events() && self.cx.loopback.is_empty() {
                 break;
             }
             while let Some(envelope) = self.cx.loopback.pop_front() {
@@ -180,13 +180,13 @@ impl Control {
         cx.consensus.set_busy(cx.catalog.jobs.all_open().next().is_some());
         cx.consensus.compact_if_due(cx.now, || encode(&cx.catalog));
         while let Some(transmit) = cx.consensus.poll_transmit() {
-            cx.act(Action::Send { to: transmit.to, message: Message(Kind::Consensus(transmit.message)) });
+            cx.act(ControlAction::Send { to: transmit.to, message: ControlMessage(MessageKind::Consensus(transmit.message)) });
         }
-        cx.actions.extend(cx.consensus.poll_write().map(Action::Write));
+        cx.actions.extend(cx.consensus.poll_write().map(ControlAction::WriteLog));
     }
 
     /// Says whether the log had anything to tell.
-    fn follow_log(&mut self) -> bool {
+    fn drain_log_events(&mut self) -> bool {
         let mut any = false;
         while let Some(event) = self.cx.consensus.poll_event() {
             self.handle_log_event(event);
@@ -195,50 +195,50 @@ impl Control {
         any
     }
 
-    fn handle_log_event(&mut self, event: LogEvent) {
+    fn handle_log_event(&mut self, event: ConsensusEvent) {
         let cx = &mut self.cx;
         match event {
-            LogEvent::Joined(id) => {
+            ConsensusEvent::Joined(id) => {
                 (cx.me, cx.cluster) = (id, cx.consensus.cluster().unwrap_or_default());
-                cx.act(Action::Joined { id, cluster: cx.cluster });
+                cx.act(ControlAction::Joined { id, cluster: cx.cluster });
             }
-            LogEvent::Restore(snapshot) => {
+            ConsensusEvent::Restore(snapshot) => {
                 cx.catalog = decode_from_log(&snapshot);
                 cx.update_job_clocks();
                 self.draining |= cx.catalog.members.is_draining(cx.me);
                 self.worker.catalog_replaced(cx);
             }
-            LogEvent::Committed { index, command } => self.apply(Version(index), &command),
-            LogEvent::Roster(roster) => {
-                cx.catalog.set_roster(roster.clone());
-                self.worker.roster_changed(cx, &roster);
-                cx.act(Action::Roster(roster));
+            ConsensusEvent::Committed { index, command } => self.apply(CatalogVersion(index), &command),
+            ConsensusEvent::Membership(membership) => {
+                cx.catalog.set_membership(membership.clone());
+                self.worker.membership_changed(cx, &membership);
+                cx.act(ControlAction::Membership(membership));
                 if let Some(leader) = &mut self.leader {
-                    leader.roster_changed(cx);
+                    leader.membership_changed(cx);
                 }
             }
-            LogEvent::Leader { term, leader } => self.follow(term, leader),
-            LogEvent::Readable(read) => {
+            ConsensusEvent::Leader { term, leader } => self.set_leader(term, leader),
+            ConsensusEvent::ReadConfirmed(read) => {
                 if let Some(leader) = &mut self.leader {
                     leader.confirmed(cx, read);
                 }
             }
-            LogEvent::Removed => {
-                self.follow(self.cx.term, None);
-                self.cx.act(Action::Retired { drained: self.draining });
+            ConsensusEvent::Removed => {
+                self.set_leader(self.cx.term, None);
+                self.cx.act(ControlAction::Removed { drained: self.draining });
             }
         }
     }
 
-    fn apply(&mut self, at: Version, command: &[u8]) {
+    fn apply(&mut self, at: CatalogVersion, command: &[u8]) {
         let cx = &mut self.cx;
         let mut changes = Vec::new();
         let reply = cx.catalog.apply(at, decode_from_log(command), &mut changes);
         for change in &changes {
             match *change {
-                Change::JobAccepted(_) | Change::JobEnded(_) | Change::JobsAged => cx.update_job_clocks(),
-                Change::Draining(id) => self.draining |= id == cx.me,
-                Change::Files | Change::FileMoved { .. } | Change::CrashLogged(_) => {}
+                CatalogChange::JobAccepted(_) | CatalogChange::JobEnded(_) | CatalogChange::JobsAged => cx.update_job_clocks(),
+                CatalogChange::Draining(id) => self.draining |= id == cx.me,
+                CatalogChange::Files | CatalogChange::FileMoved { .. } | CatalogChange::CrashLogged(_) => {}
             }
             if let Some(leader) = &mut self.leader {
                 leader.catalog_changed(cx, change);
@@ -250,7 +250,7 @@ impl Control {
         }
     }
 
-    fn follow(&mut self, term: u64, leader: Option<WorkerId>) {
+    fn set_leader(&mut self, term: u64, leader: Option<WorkerId>) {
         let cx = &mut self.cx;
         if (term, leader) == (cx.term, cx.leader) {
             return;

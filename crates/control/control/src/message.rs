@@ -17,34 +17,34 @@ use tidewater_types::{
 
 use crate::channel::Batch;
 use crate::crash::CrashReport;
-use crate::history::{Begun, Timeline};
-use crate::protocol::Version;
+use crate::history::{AttemptCounts, Timeline};
+use crate::protocol::CatalogVersion;
 
 #[derive(Clone, Debug)]
-pub struct Message(pub(crate) Kind);
+pub struct ControlMessage(pub(crate) MessageKind);
 
 #[derive(Clone, Debug)]
-pub(crate) enum Kind {
-    Consensus(tidewater_consensus::Message),
+pub(crate) enum MessageKind {
+    Consensus(tidewater_consensus::ConsensusMessage),
     Session(Envelope),
 }
 
 const CONSENSUS: &[u8] = b"c";
 const SESSION: &[u8] = b"s";
 
-impl Message {
+impl ControlMessage {
     /// The parts of one frame. Large ones are shared with the same message to other peers.
     pub fn encode(&self) -> Vec<Bytes> {
         match &self.0 {
-            Kind::Consensus(message) => [CONSENSUS.into()].into_iter().chain(message.encode()).collect(),
-            Kind::Session(envelope) => vec![SESSION.into(), crate::encode(envelope)],
+            MessageKind::Consensus(message) => [CONSENSUS.into()].into_iter().chain(message.encode()).collect(),
+            MessageKind::Session(envelope) => vec![SESSION.into(), crate::encode(envelope)],
         }
     }
 
     pub fn decode(frame: Bytes) -> Option<Self> {
         let kind = match frame.get(..1)? {
-            CONSENSUS => Kind::Consensus(tidewater_consensus::Message::decode(frame.slice(1..)).ok()?),
-            SESSION => Kind::Session(postcard::from_bytes(&frame[1..]).ok()?),
+            CONSENSUS => MessageKind::Consensus(tidewater_consensus::ConsensusMessage::decode(frame.slice(1..)).ok()?),
+            SESSION => MessageKind::Session(postcard::from_bytes(&frame[1..]).ok()?),
             _ => return None,
         };
         Some(Self(kind))
@@ -58,16 +58,16 @@ pub(crate) struct Envelope {
     pub from: WorkerId,
     pub to: WorkerId,
     pub term: u64,
-    pub body: Body,
+    pub body: SessionMessage,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Body {
-    Orders(Orders),
-    Report(Report),
-    /// The worker whose process drew `boot` has been declared dead, as it wished.
-    Farewell {
-        boot: u64,
+pub(crate) enum SessionMessage {
+    CommandBatch(CommandBatch),
+    Heartbeat(Heartbeat),
+    /// The worker whose process drew `incarnation` has been declared dead, as it wished.
+    ShutdownAck {
+        incarnation: u64,
     },
 }
 
@@ -79,46 +79,46 @@ pub(crate) struct SessionId {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Orders {
-    pub session: SessionId,
+pub(crate) struct CommandBatch {
+    pub session_id: SessionId,
     /// The life of the worker's process that they are meant for.
-    pub boot: u64,
-    pub batch: Batch<Order>,
+    pub incarnation: u64,
+    pub batch: Batch<WorkerCommand>,
 }
 
 /// A worker's news, and its heartbeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Report {
+pub(crate) struct Heartbeat {
     /// The latest that the worker knows of.
-    pub session: SessionId,
+    pub session_id: SessionId,
     /// Drawn when the worker's process starts.
-    pub boot: u64,
+    pub incarnation: u64,
     /// It has seen its own promotion through, and so could vote if the leader died now.
     pub votes: bool,
-    pub stopping: Option<Stopping>,
-    pub vitals: Vitals,
+    pub stopping: Option<ShutdownUrgency>,
+    pub resources: WorkerResources,
     /// None if it would be empty, as it is in most reports of a busy worker.
     pub health: Option<Box<HealthReport>>,
-    pub batch: Batch<News>,
+    pub batch: Batch<WorkerEvent>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct HealthReport {
     pub load: Option<WorkerLoad>,
     pub probed_rate: Option<u64>,
-    /// The latest [`Order::Slow`], from whichever leader.
+    /// The latest [`WorkerCommand::Slow`], from whichever leader.
     pub slowness: Option<Slowdown>,
 }
 
 /// When a worker that has been asked to stop wants to be let go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Stopping {
-    WhenSpared,
+pub(crate) enum ShutdownUrgency {
+    WhenIdle,
     Now,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Order {
+pub(crate) enum WorkerCommand {
     /// First in each session: all the workers that are declared dead.
     Open {
         down: Arc<[WorkerId]>,
@@ -129,75 +129,75 @@ pub(crate) enum Order {
     /// The worker's catalog may not have reached `accepted` yet.
     Run {
         task: Arc<TaskDescription>,
-        accepted: Version,
+        accepted: CatalogVersion,
         /// Workers keep this for the next leader.
-        begun: Begun,
+        counts: AttemptCounts,
     },
     Cancel(JobId, AttemptId),
     Redirect(JobId, AttemptId, Arc<[RunRedirect]>),
     Drop(JobId, AttemptId),
-    RollCall(u64),
-    /// Answers [`News::AskVersion`]: nothing later than `version` was committed when it was asked.
-    Current {
-        question: u64,
-        version: Version,
+    ReplicaCheck(u64),
+    /// Answers [`WorkerEvent::VersionQuery`]: nothing later than `version` was committed when it was asked.
+    CurrentVersion {
+        query_id: u64,
+        version: CatalogVersion,
     },
     /// The worker has been found slow, or with None, is no longer so.
     Slow(Option<Slowdown>),
     Probe(ResourceProbe),
 }
 
-impl Order {
+impl WorkerCommand {
     /// About how much memory its list of runs takes. Nothing else in an order grows with the job.
-    pub fn weight(&self) -> usize {
+    pub fn memory_size(&self) -> usize {
         let Self::Run { task, .. } = self else { return 0 };
         task.sources.iter().map(|source| size_of_val(source) + source.runs.heap_bytes()).sum()
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum News {
+pub(crate) enum WorkerEvent {
     /// Work from before this session.
-    Holds {
+    ExistingOutput {
         job: JobId,
-        accepted: Version,
+        accepted: CatalogVersion,
         sealed: Arc<TaskOutput>,
     },
-    /// It follows the job's [`News::Holds`]. `begun` is from the job's latest [`Order::Run`].
+    /// It follows the job's [`WorkerEvent::ExistingOutput`]. `counts` is from the job's latest [`WorkerCommand::Run`].
     History {
         job: JobId,
-        begun: Begun,
+        counts: AttemptCounts,
         timeline: Timeline,
     },
     /// Everything has been told. The attempts listed were called off but still fill slots.
     Ready {
         stopping: Vec<(JobId, AttemptId)>,
     },
-    /// Comes once for each [`Order::Run`], and for each attempt that was stopping.
+    /// Comes once for each [`WorkerCommand::Run`], and for each attempt that was stopping.
     Ended {
         job: JobId,
         attempt: AttemptId,
         result: Result<Arc<TaskOutput>, TaskError>,
     },
-    /// Answers [`Order::RollCall`].
-    Present(u64),
-    AskVersion {
-        question: u64,
+    /// Answers [`WorkerCommand::ReplicaCheck`].
+    ReplicaCheckAck(u64),
+    VersionQuery {
+        query_id: u64,
     },
     /// It has fsynced the copy that the move planned at this version asked of it.
     Received {
         file: FileId,
-        planned: Version,
+        planned: CatalogVersion,
     },
     /// All the files that it should hold, does not, and has failed to fetch.
-    Lacks(Vec<FileId>),
+    MissingReplicas(Vec<FileId>),
     /// An earlier process of this worker crashed while it ran tasks.
     Crashed(CrashReport),
 }
 
 /// A worker's room, as last measured.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Vitals {
+pub struct WorkerResources {
     /// Tells the file systems of one host apart, so that workers which share one do not each count it.
     pub device: u64,
     pub free_disk: ByteCount,

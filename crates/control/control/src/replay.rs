@@ -1,24 +1,24 @@
 //! The catalog that a worker's saved log describes, for recovery when no cluster is running.
 
-use tidewater_consensus::{Event, Saved};
+use tidewater_consensus::{ConsensusEvent, PersistentState};
 use tidewater_types::{JobId, TableManifest};
 
 use crate::catalog::Catalog;
 use crate::decode_from_log;
-use crate::protocol::Version;
+use crate::protocol::CatalogVersion;
 
 #[derive(Debug, Default)]
 pub struct ReplayedCatalog(Catalog);
 
 impl ReplayedCatalog {
     /// Applies the log up to `last_index`, whether or not it is known to be committed that far.
-    pub fn new(saved: &Saved, last_index: u64) -> Self {
+    pub fn new(saved: &PersistentState, last_index: u64) -> Self {
         let mut catalog = Catalog::default();
         saved.replay(last_index, |event| match event {
-            Event::Restore(snapshot) => catalog = decode_from_log(&snapshot),
-            Event::Roster(roster) => catalog.set_roster(roster),
-            Event::Committed { index, command } => {
-                catalog.apply(Version(index), decode_from_log(&command), &mut Vec::new());
+            ConsensusEvent::Restore(snapshot) => catalog = decode_from_log(&snapshot),
+            ConsensusEvent::Membership(membership) => catalog.set_membership(membership),
+            ConsensusEvent::Committed { index, command } => {
+                catalog.apply(CatalogVersion(index), decode_from_log(&command), &mut Vec::new());
             }
             other => unreachable!("a replay does not deliver {other:?}"),
         });
@@ -26,7 +26,7 @@ impl ReplayedCatalog {
     }
 
     /// The current version of each named table, in the order of the names.
-    pub fn tables(&self) -> impl Iterator<Item = (&str, Version, TableManifest)> {
+    pub fn tables(&self) -> impl Iterator<Item = (&str, CatalogVersion, TableManifest)> {
         let tables = &self.0.tables;
         tables.names().map(|(name, version)| {
             (name, version, tables.get(version).expect("a named version is never forgotten").manifest())

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use tidewater_control::protocol::{Readable, Reader, Reply, Request, Version};
+use tidewater_control::protocol::{ReadTarget, ReaderId, ClientReply, ClientRequest, CatalogVersion};
 use tidewater_datasource::{FileOpener, InputTable, cast_to_schema, decode_schema, scan};
 use tidewater_sql::PruningPredicate;
 use tidewater_types::{Failure, PartitionColumns, InputFormat, JobInput, InputFile, FileLocation, TableManifest, FileSlice};
@@ -20,31 +20,31 @@ const READER_MEMORY: usize = 64 << 20;
 /// if the table is replaced.
 pub struct TableSnapshot {
     pub(crate) client: Client,
-    pub(crate) version: Version,
+    pub(crate) version: CatalogVersion,
     manifest: TableManifest,
     schema: SchemaRef,
     pub(crate) lease: Lease,
 }
 
 impl Client {
-    pub async fn open(&self, what: Readable) -> Result<TableSnapshot> {
+    pub async fn open(&self, what: ReadTarget) -> Result<TableSnapshot> {
         self.try_open(what.clone()).await?.ok_or_else(|| match what {
-            Readable::Table(name) => no_table(&name),
-            Readable::Result(id) => {
+            ReadTarget::Table(name) => no_table(&name),
+            ReadTarget::Result(id) => {
                 Failure::data(format!("the result of job {id} has been fetched or replaced, or has expired"))
                     .into()
             }
         })
     }
 
-    pub(crate) async fn try_open(&self, what: Readable) -> Result<Option<TableSnapshot>> {
-        let reader = Reader(rand::random());
-        let (version, manifest) = match self.leader.call(&Request::Open { what, reader }).await? {
-            Reply::Opened { version, manifest } => (version, manifest),
-            Reply::NotFound => return Ok(None),
+    pub(crate) async fn try_open(&self, what: ReadTarget) -> Result<Option<TableSnapshot>> {
+        let reader = ReaderId(rand::random());
+        let (version, manifest) = match self.leader.call(&ClientRequest::Open { what, reader }).await? {
+            ClientReply::Opened { version, manifest } => (version, manifest),
+            ClientReply::NotFound => return Ok(None),
             _ => return Err(unexpected_reply()),
         };
-        let lease = Lease::start(self, Request::Renew { version, reader }, Request::Close { version, reader });
+        let lease = Lease::start(self, ClientRequest::Renew { version, reader }, ClientRequest::Close { version, reader });
         // Asked second, so that every holder's address is known.
         self.cluster().await?;
         let schema = decode_schema(&manifest.schema)?;

@@ -6,7 +6,7 @@
 use std::io::ErrorKind;
 use std::path::{self, PathBuf};
 
-use tidewater_control::protocol::{Fingerprint, InputState, Reply, Request};
+use tidewater_control::protocol::{RequestFingerprint, InputFingerprint, ClientReply, ClientRequest};
 use tidewater_plan::PlanOverrides;
 use tidewater_s3::S3Url;
 use tidewater_types::{InputFile, JobId};
@@ -19,10 +19,10 @@ const WILDCARDS: [char; 3] = ['*', '?', '['];
 
 impl Client {
     /// Whether the cluster has accepted this request before. It fails if another request has the id.
-    pub async fn recognize(&self, id: JobId, fingerprint: Fingerprint) -> Result<bool> {
-        match self.leader.call(&Request::Recognize { id, fingerprint }).await? {
-            Reply::Done => Ok(true),
-            Reply::NotFound => Ok(false),
+    pub async fn recognize(&self, id: JobId, fingerprint: RequestFingerprint) -> Result<bool> {
+        match self.leader.call(&ClientRequest::CheckRetry { id, fingerprint }).await? {
+            ClientReply::Done => Ok(true),
+            ClientReply::NotFound => Ok(false),
             _ => Err(unexpected_reply()),
         }
     }
@@ -35,18 +35,18 @@ impl Client {
         paths: &[(String, String)],
         options: &JobOptions,
         planner: Planner,
-    ) -> Result<Fingerprint> {
+    ) -> Result<RequestFingerprint> {
         let Ok(table) = planner.table_name(sql).await else {
-            return Ok(fingerprint(sql, None, InputState::Unreadable, options));
+            return Ok(fingerprint(sql, None, InputFingerprint::Unreadable, options));
         };
         let path = find_path(paths, &table)?.map(String::from);
         let input = match path.clone() {
             None => find(&self.tables().await?, &table, |summary| &summary.name)?
-                .map_or(InputState::Absent, |summary| InputState::Table(summary.version)),
+                .map_or(InputFingerprint::Absent, |summary| InputFingerprint::Table(summary.version)),
             Some(path) => match CheckedQuery::check(sql.into(), paths.to_vec(), planner).await {
                 Ok(query) => query.files().expect("its table is given by a path"),
-                Err(_) if run_blocking(move || Ok(is_known_empty(&path))).await? => InputState::Absent,
-                Err(_) => InputState::Unreadable,
+                Err(_) if run_blocking(move || Ok(is_known_empty(&path))).await? => InputFingerprint::Absent,
+                Err(_) => InputFingerprint::Unreadable,
             },
         };
         Ok(fingerprint(sql, path.as_deref(), input, options))
@@ -56,14 +56,14 @@ impl Client {
 pub(crate) fn fingerprint(
     sql: &str,
     path: Option<&str>,
-    input: InputState,
+    input: InputFingerprint,
     options: &JobOptions,
-) -> Fingerprint {
+) -> RequestFingerprint {
     let digest = |bytes: &[u8]| xxh3_64(bytes) as u32;
     let PlanOverrides { fan_in, levels, merge_on_reducers, task_memory, split_size, compress, .. } =
         options.overrides;
     let overrides = (fan_in, levels, merge_on_reducers, task_memory, split_size, compress);
-    Fingerprint {
+    RequestFingerprint {
         sql: digest(sql.trim().as_bytes()),
         destination: digest(&postcard::to_stdvec(&options.destination).expect("plain data")),
         options: digest(&postcard::to_stdvec(&overrides).expect("plain data")),
@@ -74,15 +74,15 @@ pub(crate) fn fingerprint(
 
 /// Two words for the marker of an export. Tries of one request agree on at least one of them, by the
 /// same rule that the cluster applies to files.
-pub(crate) fn request_digests(fingerprint: Fingerprint) -> [String; 2] {
+pub(crate) fn request_digests(fingerprint: RequestFingerprint) -> [String; 2] {
     let inputs = match fingerprint.input {
-        InputState::Files { listed, read } => {
-            [InputState::Files { listed, read: 0 }, InputState::Files { listed: 0, read }]
+        InputFingerprint::Files { listed, read } => {
+            [InputFingerprint::Files { listed, read: 0 }, InputFingerprint::Files { listed: 0, read }]
         }
         other => [other; 2],
     };
     inputs.map(|input| {
-        let bytes = postcard::to_stdvec(&Fingerprint { input, ..fingerprint }).expect("plain data");
+        let bytes = postcard::to_stdvec(&RequestFingerprint { input, ..fingerprint }).expect("plain data");
         format!("{:016x}", xxh3_64(&bytes))
     })
 }

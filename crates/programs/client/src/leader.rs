@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidewater_control::protocol::{Cluster, MOST_MESSAGE_BYTES, Reply, Request, WATCH_WAIT, WorkerState};
+use tidewater_control::protocol::{ClusterStatus, MAX_MESSAGE_BYTES, ClientReply, ClientRequest, WATCH_TIMEOUT, WorkerState};
 use tidewater_rpc::{ClusterId, Connection, Credentials, Dialer, PeerIdentity, NO_WORKER, NetError, NetErrorKind};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 use tokio::sync::{OnceCell, watch};
@@ -28,7 +28,7 @@ const MAX_PENDING_PROBES: usize = 128;
 /// The gap between rounds doubles from the first of these to the second.
 const SEARCH_BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
 /// After this much silence from the leader, the others are asked whether it still leads.
-const LEADER_RECHECK_DELAY: Duration = WATCH_WAIT.saturating_mul(3);
+const LEADER_RECHECK_DELAY: Duration = WATCH_TIMEOUT.saturating_mul(3);
 const MAX_IDLE_CONNECTIONS: usize = 8;
 /// How long a silent address is given to name its cluster, if the cluster that did answer does not list it.
 const UNKNOWN_ADDRESS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -60,12 +60,12 @@ struct LeaderState {
     has_connected: bool,
     refused_by: HashSet<String>,
     /// A worker whose last word was that it has restarted and may not vote yet.
-    unproven: Option<String>,
+    is_recovering: Option<String>,
 }
 
 impl LeaderState {
     fn describe_failure(&mut self) -> String {
-        match &self.unproven {
+        match &self.is_recovering {
             Some(address) => format!(
                 "{address} has restarted, and may not vote until more workers have compared logs with it: start \
                  a worker that is down, with its data folder or an empty one, or if the folder of {address} \
@@ -145,10 +145,10 @@ impl LeaderClient {
     }
 
     /// Gives the leader's reply. A refusal is an error.
-    pub async fn call(&self, request: &Request) -> Result<Reply> {
+    pub async fn call(&self, request: &ClientRequest) -> Result<ClientReply> {
         let size = postcard::experimental::serialized_size(request).unwrap_or_default();
-        if size > MOST_MESSAGE_BYTES {
-            let (size, max) = (ByteCount(size as u64), ByteCount(MOST_MESSAGE_BYTES as u64));
+        if size > MAX_MESSAGE_BYTES {
+            let (size, max) = (ByteCount(size as u64), ByteCount(MAX_MESSAGE_BYTES as u64));
             let message =
                 format!("the list of files takes {size}, and {max} is the most: use fewer, larger files");
             return Err(Failure::new(FailureKind::Refused, message).into());
@@ -156,10 +156,10 @@ impl LeaderClient {
         let mut rejection = self.rejection.subscribe();
         let outcome = tokio::select! {
             outcome = timeout(self.leader_timeout, self.retry_until_answered(request)) => outcome,
-            Ok(()) = rejection.changed() => Ok(Reply::Refused(rejection.borrow().clone())),
+            Ok(()) = rejection.changed() => Ok(ClientReply::Refused(rejection.borrow().clone())),
         };
         match outcome {
-            Ok(Reply::Refused(failure)) => Err(failure.into()),
+            Ok(ClientReply::Refused(failure)) => Err(failure.into()),
             Ok(reply) => Ok(reply),
             Err(_) if let Some(failure) = self.binding.borrow().pin_not_found() => Err(failure.into()),
             Err(_) => Err(Error::NoMajority { leader_timeout: self.leader_timeout, detail: self.state.lock().describe_failure() }),
@@ -167,30 +167,30 @@ impl LeaderClient {
     }
 
     /// Sends a request that only spares the cluster a wait, and so is not worth an election's delay.
-    pub async fn send_best_effort(&self, request: &Request) {
+    pub async fn send_best_effort(&self, request: &ClientRequest) {
         let _ = timeout(LEADER_RECHECK_DELAY, self.retry_until_answered(request)).await;
     }
 
     pub async fn is_answering(&self, address: &str) -> bool {
-        timeout(2 * LEADER_RECHECK_DELAY, self.send(address, &Request::Cluster)).await.is_ok_and(|answer| answer.is_ok())
+        timeout(2 * LEADER_RECHECK_DELAY, self.send(address, &ClientRequest::Cluster)).await.is_ok_and(|answer| answer.is_ok())
     }
 
-    async fn retry_until_answered(&self, request: &Request) -> Reply {
+    async fn retry_until_answered(&self, request: &ClientRequest) -> ClientReply {
         if let Err(failure) = self.check_addresses().await {
-            return Reply::Refused(failure);
+            return ClientReply::Refused(failure);
         }
         loop {
             let remembered = self.state.lock().leader.clone();
             let address = match remembered {
                 Some(address) => address,
                 None => match self.find_leader().await {
-                    (_, cluster) if matches!(request, Request::Cluster) => return Reply::Cluster(cluster),
+                    (_, cluster) if matches!(request, ClientRequest::Cluster) => return ClientReply::Cluster(cluster),
                     (address, _) => address,
                 },
             };
             tokio::select! {
                 answer = self.exchange(&address, request) => match answer {
-                    Ok(Reply::NotLeader { .. }) | Err(_) => {
+                    Ok(ClientReply::NotLeader { .. }) | Err(_) => {
                         self.state.lock().leader = None;
                         sleep(SEARCH_BACKOFF[0]).await;
                     }
@@ -212,9 +212,9 @@ impl LeaderClient {
     }
 
     /// Asks around until a worker answers as the leader. The caller bounds the wait.
-    async fn find_leader(&self) -> (String, Cluster) {
+    async fn find_leader(&self) -> (String, ClusterStatus) {
         let probe =
-            |address: String| async move { (self.exchange(&address, &Request::Cluster).await, address) };
+            |address: String| async move { (self.exchange(&address, &ClientRequest::Cluster).await, address) };
         let mut probes = FuturesUnordered::new();
         let mut waiting = HashSet::new();
         let mut backoff = SEARCH_BACKOFF[0];
@@ -240,11 +240,11 @@ impl LeaderClient {
                 };
                 waiting.remove(&address);
                 match answer {
-                    Ok(Reply::Cluster(cluster)) => {
+                    Ok(ClientReply::Cluster(cluster)) => {
                         self.state.lock().leader = Some(address.clone());
                         return (address, cluster);
                     }
-                    Ok(Reply::NotLeader { leader, .. }) => wanted.extend(leader),
+                    Ok(ClientReply::NotLeader { leader, .. }) => wanted.extend(leader),
                     _ => {}
                 }
             }
@@ -259,13 +259,13 @@ impl LeaderClient {
     }
 
     /// One request to one worker, noting whatever its answer teaches.
-    async fn exchange(&self, address: &str, request: &Request) -> Result<Reply, NetError> {
+    async fn exchange(&self, address: &str, request: &ClientRequest) -> Result<ClientReply, NetError> {
         let answer = self.send(address, request).await;
-        self.state.lock().unproven.take_if(|unproven| unproven == address);
+        self.state.lock().is_recovering.take_if(|is_recovering| is_recovering == address);
         match &answer {
-            Ok(Reply::NotLeader { unproven: true, .. }) => self.state.lock().unproven = Some(address.into()),
-            Ok(Reply::Cluster(cluster)) => self.update_members(cluster),
-            Ok(Reply::NotLeader { .. }) => {
+            Ok(ClientReply::NotLeader { is_recovering: true, .. }) => self.state.lock().is_recovering = Some(address.into()),
+            Ok(ClientReply::Cluster(cluster)) => self.update_members(cluster),
+            Ok(ClientReply::NotLeader { .. }) => {
                 self.state.lock().last_error = Some(format!("{address} is not leading"))
             }
             Ok(_) => self.state.lock().last_error = None,
@@ -274,7 +274,7 @@ impl LeaderClient {
         answer
     }
 
-    async fn send(&self, address: &str, request: &Request) -> Result<Reply, NetError> {
+    async fn send(&self, address: &str, request: &ClientRequest) -> Result<ClientReply, NetError> {
         let idle = {
             let idle = &mut self.state.lock().idle;
             idle.iter().rposition(|(to, _)| to == address).map(|at| idle.remove(at).1)
@@ -284,7 +284,7 @@ impl LeaderClient {
             None => self.connect(address).await?,
         };
         connection.send_message(request).await?;
-        let reply = connection.receive_message(MOST_MESSAGE_BYTES).await?;
+        let reply = connection.receive_message(MAX_MESSAGE_BYTES).await?;
         let idle = &mut self.state.lock().idle;
         if idle.len() == MAX_IDLE_CONNECTIONS {
             idle.remove(0);
@@ -331,7 +331,7 @@ impl LeaderClient {
     }
 
     /// Keeps the dialer's directory current, which also ends any transfer with a worker that has died.
-    fn update_members(&self, cluster: &Cluster) {
+    fn update_members(&self, cluster: &ClusterStatus) {
         let mut state = self.state.lock();
         let old: HashSet<_> = state.addresses.iter().cloned().collect();
         state.last_error = None;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_control::protocol::{LEASE, Request};
+use tidewater_control::protocol::{LEASE_DURATION, ClientRequest};
 use tidewater_types::{Failure, FailureKind};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::{Client, Error, Result};
 
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(LEASE.as_secs() / 10);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(LEASE_DURATION.as_secs() / 10);
 
 /// Renewed until it is ended or dropped. One that is dropped runs out by itself.
 pub(crate) struct Lease {
@@ -18,11 +18,11 @@ pub(crate) struct Lease {
     renewal_task: JoinHandle<()>,
     /// The outcome of the latest renewal: an error if it found no majority.
     renewals: watch::Receiver<Result<()>>,
-    release: Request,
+    release: ClientRequest,
 }
 
 impl Lease {
-    pub fn start(client: &Client, renewal: Request, release: Request) -> Self {
+    pub fn start(client: &Client, renewal: ClientRequest, release: ClientRequest) -> Self {
         let leader = client.leader.clone();
         let (sender, renewals) = watch::channel(Ok(()));
         let renewal_task = tokio::spawn(async move {
@@ -32,7 +32,7 @@ impl Lease {
                     Err(unknown @ Error::NoMajority { .. }) => Err(unknown),
                     // If the lease is lost, the work that relies on it fails with a better message.
                     // It is held while files move, and news of a death ends any transfer stuck on it.
-                    _ => leader.call(&Request::Cluster).await.map(drop),
+                    _ => leader.call(&ClientRequest::Cluster).await.map(drop),
                 };
                 let _ = sender.send(outcome);
             }

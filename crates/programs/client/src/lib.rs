@@ -27,7 +27,7 @@ mod upload;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_control::protocol::{Reply, Request};
+use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_rpc::{ClusterId, Credentials};
 use tidewater_storage::ReplicaClient;
 use tidewater_types::{Failure, JobId, JobReport, QuorumRisk, WorkerId};
@@ -41,7 +41,7 @@ pub use query::{JobIdentity, JobOptions, PreparedJob, CheckedQuery, unix_ms};
 pub use table::TableHandle;
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
-    Cluster, Fingerprint, InputState, JobSummary, Readable, TableSummary, WorkerState, WorkerStatus,
+    ClusterStatus, RequestFingerprint, InputFingerprint, JobSummary, ReadTarget, TableSummary, WorkerState, WorkerStatus,
 };
 pub use tidewater_plan::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::ExplainMode;
@@ -86,9 +86,9 @@ impl Client {
         Ok(self.leader.check_addresses().await?)
     }
 
-    pub async fn cluster(&self) -> Result<Cluster> {
-        match self.leader.call(&Request::Cluster).await? {
-            Reply::Cluster(cluster) => Ok(cluster),
+    pub async fn cluster(&self) -> Result<ClusterStatus> {
+        match self.leader.call(&ClientRequest::Cluster).await? {
+            ClientReply::Cluster(cluster) => Ok(cluster),
             _ => Err(unexpected_reply()),
         }
     }
@@ -100,33 +100,33 @@ impl Client {
 
     /// Begins moving a worker's copies away. It leaves the cluster when that is done.
     pub async fn drain(&self, worker: WorkerId) -> Result<()> {
-        self.change(Request::Drain(worker), || no_worker(worker)).await
+        self.change(ClientRequest::Drain(worker), || no_worker(worker)).await
     }
 
     /// Removes a dead worker for good.
     pub async fn remove(&self, worker: WorkerId) -> Result<()> {
-        self.change(Request::Remove(worker), || no_worker(worker)).await
+        self.change(ClientRequest::Remove(worker), || no_worker(worker)).await
     }
 
     pub async fn jobs(&self) -> Result<Vec<JobSummary>> {
-        self.list_jobs(Request::Jobs).await
+        self.list_jobs(ClientRequest::Jobs).await
     }
 
     /// Like [`Client::jobs`], but cheap for the leader of a large cluster, and perhaps a moment out of date.
     pub async fn cached_jobs(&self) -> Result<Vec<JobSummary>> {
-        self.list_jobs(Request::Glance).await
+        self.list_jobs(ClientRequest::JobsUnconfirmed).await
     }
 
-    async fn list_jobs(&self, request: Request) -> Result<Vec<JobSummary>> {
+    async fn list_jobs(&self, request: ClientRequest) -> Result<Vec<JobSummary>> {
         match self.leader.call(&request).await? {
-            Reply::Jobs(jobs) => Ok(jobs),
+            ClientReply::Jobs(jobs) => Ok(jobs),
             _ => Err(unexpected_reply()),
         }
     }
 
     /// None if the cluster never accepted the job, or has forgotten it.
     pub async fn find_job(&self, id: JobId) -> Result<Option<JobReport>> {
-        self.request_report(Request::Job(id)).await
+        self.request_report(ClientRequest::Job(id)).await
     }
 
     pub async fn job(&self, id: JobId) -> Result<JobReport> {
@@ -136,19 +136,19 @@ impl Client {
     /// Gives the report as soon as the job ends, or after a moment if it goes on. Call it in a loop.
     /// None is as in [`Client::find_job`].
     pub async fn watch(&self, id: JobId) -> Result<Option<JobReport>> {
-        self.request_report(Request::Watch(id)).await
+        self.request_report(ClientRequest::Watch(id)).await
     }
 
     /// Gives the final report, which says that the job succeeded if it was too late to stop.
     pub async fn cancel(&self, id: JobId) -> Result<JobReport> {
-        self.request_report(Request::Cancel(id)).await?.ok_or_else(|| no_job(id))
+        self.request_report(ClientRequest::Cancel(id)).await?.ok_or_else(|| no_job(id))
     }
 
     /// Waits until the tables published so far would be recoverable after the loss of any one machine.
     /// Call it when a job that saves a table has succeeded. It also says if such a loss would stop the cluster.
     pub async fn confirm_save(&self) -> Result<Option<QuorumRisk>> {
-        match self.leader.call(&Request::ConfirmSave).await {
-            Ok(Reply::SaveConfirmed(risk)) => Ok(risk),
+        match self.leader.call(&ClientRequest::ConfirmSave).await {
+            Ok(ClientReply::SaveConfirmed(risk)) => Ok(risk),
             Ok(_) => Err(unexpected_reply()),
             Err(Error::NoMajority { leader_timeout, .. }) => Err(Error::SaveUnconfirmed { leader_timeout }),
             Err(error) => Err(error),
@@ -157,41 +157,41 @@ impl Client {
 
     /// Lets go of a job's unnamed result, which would otherwise stay until it expires.
     pub async fn release(&self, id: JobId) {
-        self.leader.send_best_effort(&Request::Release(id)).await;
+        self.leader.send_best_effort(&ClientRequest::Release(id)).await;
     }
 
     /// As [`Client::release`], for a caller that has time to wait for a leader.
     pub async fn release_and_wait(&self, id: JobId) -> Result<()> {
-        self.change(Request::Release(id), || no_job(id)).await
+        self.change(ClientRequest::Release(id), || no_job(id)).await
     }
 
     pub async fn tables(&self) -> Result<Vec<TableSummary>> {
-        match self.leader.call(&Request::Tables).await? {
-            Reply::Tables(tables) => Ok(tables),
+        match self.leader.call(&ClientRequest::Tables).await? {
+            ClientReply::Tables(tables) => Ok(tables),
             _ => Err(unexpected_reply()),
         }
     }
 
     pub async fn drop_table(&self, name: &str) -> Result<()> {
         let as_of = self.cluster().await?.as_of;
-        self.change(Request::DropTable { id: JobId(rand::random()), name: name.into(), as_of }, || {
+        self.change(ClientRequest::DropTable { id: JobId(rand::random()), name: name.into(), as_of }, || {
             no_table(name)
         })
         .await
     }
 
-    async fn change(&self, request: Request, not_found: impl FnOnce() -> Error) -> Result<()> {
+    async fn change(&self, request: ClientRequest, not_found: impl FnOnce() -> Error) -> Result<()> {
         match self.leader.call(&request).await? {
-            Reply::Done => Ok(()),
-            Reply::NotFound => Err(not_found()),
+            ClientReply::Done => Ok(()),
+            ClientReply::NotFound => Err(not_found()),
             _ => Err(unexpected_reply()),
         }
     }
 
-    async fn request_report(&self, request: Request) -> Result<Option<JobReport>> {
+    async fn request_report(&self, request: ClientRequest) -> Result<Option<JobReport>> {
         match self.leader.call(&request).await? {
-            Reply::Job(report) => Ok(Some(*report)),
-            Reply::NotFound => Ok(None),
+            ClientReply::Job(report) => Ok(Some(*report)),
+            ClientReply::NotFound => Ok(None),
             _ => Err(unexpected_reply()),
         }
     }

@@ -3,7 +3,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use tidewater_control::protocol::{
-    Fingerprint, InputState, Readable, Request, Submission, Version, WorkerState,
+    RequestFingerprint, InputFingerprint, ReadTarget, ClientRequest, JobSubmission, CatalogVersion, WorkerState,
 };
 use tidewater_datagen::DatasetSpec;
 use tidewater_datasource::AllowedPaths;
@@ -47,7 +47,7 @@ struct BoundInput {
     explain: ExplainMode,
     /// None for a cluster table.
     path: Option<String>,
-    state: InputState,
+    state: InputFingerprint,
 }
 
 #[derive(Clone, Debug)]
@@ -59,10 +59,10 @@ pub struct JobOptions {
 /// A job that is ready to submit.
 pub struct PreparedJob {
     pub explain: ExplainMode,
-    pub fingerprint: Fingerprint,
+    pub fingerprint: RequestFingerprint,
     planned: PlannedJob,
     label: JobMetadata,
-    as_of: Version,
+    as_of: CatalogVersion,
     /// Keeps a cluster table's files until the job has pinned them.
     input: Option<TableSnapshot>,
 }
@@ -97,7 +97,7 @@ impl CheckedQuery {
     }
 
     /// The files that it reads, if its table was given by a path.
-    pub(crate) fn files(&self) -> Option<InputState> {
+    pub(crate) fn files(&self) -> Option<InputFingerprint> {
         self.bound.as_ref().map(|bound| bound.state)
     }
 
@@ -142,7 +142,7 @@ impl CheckedQuery {
     async fn bind_to_table(&self, snapshot: &TableSnapshot) -> Result<BoundInput> {
         snapshot.open_in(&self.planner).await?;
         let explain = self.planner.bind(&self.sql).await?;
-        Ok(BoundInput { explain, path: None, state: InputState::Table(snapshot.version) })
+        Ok(BoundInput { explain, path: None, state: InputFingerprint::Table(snapshot.version) })
     }
 }
 
@@ -207,7 +207,7 @@ impl Client {
         let planned = tidewater_plan::plan_scans(night, destination.clone())?;
         let options = JobOptions { destination, overrides: PlanOverrides::default() };
         Ok(PreparedJob {
-            fingerprint: fingerprint(&planned.plan.sql, None, InputState::Absent, &options),
+            fingerprint: fingerprint(&planned.plan.sql, None, InputFingerprint::Absent, &options),
             explain: ExplainMode::No,
             planned,
             label: JobMetadata::default(),
@@ -226,8 +226,8 @@ impl Client {
             planned.plan.input.files = Default::default();
         }
         let label = JobMetadata { submitted_ms: unix_ms(SystemTime::now()), ..label };
-        let submission = Submission { id: name.id, fingerprint, as_of, reads, plan: planned.plan, label };
-        self.change(Request::Submit(submission), unexpected_reply).await?;
+        let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan: planned.plan, label };
+        self.change(ClientRequest::Submit(submission), unexpected_reply).await?;
         if let Some(snapshot) = input {
             snapshot.close().await;
         }
@@ -235,12 +235,12 @@ impl Client {
     }
 
     pub(crate) async fn open_for_sql(&self, table: &str) -> Result<TableSnapshot> {
-        if let Some(snapshot) = self.try_open(Readable::Table(table.into())).await? {
+        if let Some(snapshot) = self.try_open(ReadTarget::Table(table.into())).await? {
             return Ok(snapshot);
         }
         let tables = self.tables().await?;
         let name = find(&tables, table, |summary| &summary.name)?.map_or(table, |summary| &summary.name);
-        self.open(Readable::Table(name.into())).await
+        self.open(ReadTarget::Table(name.into())).await
     }
 }
 

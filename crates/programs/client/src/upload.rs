@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_control::protocol::{Reply, Request, Upload};
+use tidewater_control::protocol::{ClientReply, ClientRequest, UploadRequest};
 use tidewater_datasource::{FileOpener, PathOpener, ResultWriter, build_input, encode_schema, resolve_table, scan};
 use tidewater_storage::ReplicaMeta;
 use tidewater_sys::{CancellationToken, ScratchFile};
@@ -42,7 +42,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 struct Uploader {
     client: Client,
-    upload: Upload,
+    upload: UploadRequest,
     input: JobInput,
     schema: SchemaRef,
     next_copyset: AtomicU64,
@@ -102,17 +102,17 @@ impl Client {
         })
         .await?;
         let (id, as_of) = (JobId(rand::random()), self.cluster().await?.as_of);
-        let upload = Upload { id, as_of, copies, size: input.size(), first_file: 0, files: 0 };
-        let renewal = Request::Upload(upload.clone());
+        let upload = UploadRequest { id, as_of, copies, size: input.size(), first_file: 0, files: 0 };
+        let renewal = ClientRequest::Upload(upload.clone());
         self.leader.call(&renewal).await?;
-        let lease = Lease::start(self, renewal, Request::Abandon(id));
+        let lease = Lease::start(self, renewal, ClientRequest::Abandon(id));
 
         let stop = CancelOnDrop(CancellationToken::default());
         let (client, next_copyset, cancel) = (self.clone(), AtomicU64::new(0), stop.0.clone());
         let uploader = Arc::new(Uploader { client, upload, input, schema, next_copyset, cancel });
         match lease.guard(uploader.store_all(progress)).await {
             Ok(manifest) => {
-                let publish = Request::Publish { id, name: name.into(), manifest: manifest.clone() };
+                let publish = ClientRequest::Publish { id, name: name.into(), manifest: manifest.clone() };
                 self.change(publish, unexpected_reply).await?;
                 Ok((manifest, self.confirm_save().await?))
             }
@@ -202,8 +202,8 @@ impl Uploader {
 
     async fn copyset(&self) -> Result<Vec<WorkerId>> {
         let first_file = self.next_copyset.fetch_add(1, Ordering::Relaxed);
-        match self.client.leader.call(&Request::Upload(Upload { first_file, files: 1, ..self.upload })).await? {
-            Reply::Copysets(mut copysets) => copysets.pop().ok_or_else(unexpected_reply),
+        match self.client.leader.call(&ClientRequest::Upload(UploadRequest { first_file, files: 1, ..self.upload })).await? {
+            ClientReply::Copysets(mut copysets) => copysets.pop().ok_or_else(unexpected_reply),
             _ => Err(unexpected_reply()),
         }
     }

@@ -19,13 +19,13 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use tidewater_control::protocol::Version;
+use tidewater_control::protocol::CatalogVersion;
 use tidewater_types::{ByteCount, Failure, FailureKind, FileId, TableManifest};
 
-use crate::logs::Logs;
-use crate::output::{OutputFolder, Standing};
-pub use crate::report::{LogState, MissingFile, Report, TableReport, UnlistedFiles, WorkerReport};
-use crate::source::{Copies, DataFolder};
+use crate::logs::CollectedLogs;
+use crate::output::{OutputFolder, CommitStatus};
+pub use crate::report::{LogState, MissingFile, RecoveryReport, RecoveredTable, UnlistedFiles, WorkerLog};
+use crate::source::{FileReplicas, DataFolder};
 
 /// Collects `data_folders` into `output`, and assembles every table that can be. As each file is
 /// collected, `progress` is given its size and that of all the files to collect.
@@ -33,7 +33,7 @@ pub fn recover(
     data_folders: &[PathBuf],
     output: &Path,
     progress: impl Fn(ByteCount, ByteCount),
-) -> Result<Report, Failure> {
+) -> Result<RecoveryReport, Failure> {
     let mut warnings = Vec::new();
     let sources = DataFolder::read_all(data_folders, &mut warnings)?;
     let mut folder = OutputFolder::open(output, &sources)?;
@@ -49,13 +49,13 @@ fn collect(
     output: &mut OutputFolder,
     progress: impl Fn(ByteCount, ByteCount),
 ) -> io::Result<Vec<String>> {
-    let mut wanted = BTreeMap::<FileId, Copies>::new();
+    let mut wanted = BTreeMap::<FileId, FileReplicas>::new();
     for source in sources {
         for log in &source.logs {
             output.add_log(log, source.has_lost_a_log)?;
         }
         for (name, path) in source.copies.iter().filter(|(name, _)| !output.has_file(name.meta.id)) {
-            let copies = wanted.entry(name.meta.id).or_insert(Copies { name: *name, paths: Vec::new() });
+            let copies = wanted.entry(name.meta.id).or_insert(FileReplicas { name: *name, paths: Vec::new() });
             copies.paths.push(path.clone());
         }
     }
@@ -71,19 +71,19 @@ fn collect(
     Ok(warnings)
 }
 
-fn assemble(output: &mut OutputFolder, mut warnings: Vec<String>) -> io::Result<Report> {
-    let logs = Logs::new(output.logs(&mut warnings)?);
+fn assemble(output: &mut OutputFolder, mut warnings: Vec<String>) -> io::Result<RecoveryReport> {
+    let logs = CollectedLogs::new(output.logs(&mut warnings)?);
     let committed = logs.committed_catalog();
     let latest = logs.latest_catalog();
     output.clear_tables()?;
 
     let mut tables = Vec::new();
     for (name, version, manifest) in committed.tables() {
-        tables.push(assemble_table(output, Standing::Committed, name, version, &manifest, &mut warnings)?);
+        tables.push(assemble_table(output, CommitStatus::Committed, name, version, &manifest, &mut warnings)?);
     }
     for (name, version, manifest) in latest.tables().filter(|(_, version, _)| version.0 > logs.commit_index())
     {
-        tables.push(assemble_table(output, Standing::Unconfirmed, name, version, &manifest, &mut warnings)?);
+        tables.push(assemble_table(output, CommitStatus::Unconfirmed, name, version, &manifest, &mut warnings)?);
     }
     if logs.has_uncommitted_entries() {
         for (name, ..) in committed.tables().filter(|(name, ..)| !latest.has_table(name)) {
@@ -97,17 +97,17 @@ fn assemble(output: &mut OutputFolder, mut warnings: Vec<String>) -> io::Result<
         let path = output.folder_of(job);
         (!is_accounted_for).then(|| UnlistedFiles { job: job.to_string(), was_running, files, path })
     });
-    Ok(Report::new(output.cluster(), logs.workers(), tables, unlisted.collect(), warnings))
+    Ok(RecoveryReport::new(output.cluster(), logs.workers(), tables, unlisted.collect(), warnings))
 }
 
 fn assemble_table(
     output: &mut OutputFolder,
-    standing: Standing,
+    status: CommitStatus,
     name: &str,
-    version: Version,
+    version: CatalogVersion,
     manifest: &TableManifest,
     warnings: &mut Vec<String>,
-) -> io::Result<TableReport> {
+) -> io::Result<RecoveredTable> {
     if manifest.files.iter().all(|file| output.has_file(file.id)) {
         for file in &manifest.files {
             warnings.extend(output.verify_file(file.id)?);
@@ -115,11 +115,11 @@ fn assemble_table(
     }
     let missing = manifest.files.iter().filter(|file| !output.has_file(file.id));
     let missing_files: Vec<_> = missing.map(MissingFile::new).collect();
-    let path = missing_files.is_empty().then(|| output.publish(standing, name, manifest)).transpose()?;
-    Ok(TableReport {
+    let path = missing_files.is_empty().then(|| output.publish(status, name, manifest)).transpose()?;
+    Ok(RecoveredTable {
         name: name.into(),
         version: version.0,
-        committed: standing == Standing::Committed,
+        committed: status == CommitStatus::Committed,
         rows: manifest.rows(),
         files: manifest.files.len(),
         missing_files,

@@ -1,35 +1,35 @@
 //! Choosing among the collected logs.
 
-use tidewater_consensus::Saved;
+use tidewater_consensus::PersistentState;
 use tidewater_control::ReplayedCatalog;
 use tidewater_types::Member;
 use tidewater_worker::LogContents;
 
-use crate::report::{LogState, WorkerReport};
+use crate::report::{LogState, WorkerLog};
 
-pub(crate) struct Logs(Vec<LogContents>);
+pub(crate) struct CollectedLogs(Vec<LogContents>);
 
-impl Logs {
+impl CollectedLogs {
     pub fn new(logs: Vec<LogContents>) -> Self {
         Self(logs)
     }
 
-    fn saved(&self) -> impl Iterator<Item = &Saved> {
+    fn saved(&self) -> impl Iterator<Item = &PersistentState> {
         self.0.iter().filter_map(|log| log.saved.as_ref())
     }
 
     /// Committed entries are the same in every log, so this one has all that any other records as committed.
-    fn furthest_committed(&self) -> Option<&Saved> {
+    fn furthest_committed(&self) -> Option<&PersistentState> {
         self.saved().max_by_key(|saved| saved.commit_index())
     }
 
     /// The log that would win an election among these.
-    fn most_up_to_date(&self) -> Option<&Saved> {
+    fn most_up_to_date(&self) -> Option<&PersistentState> {
         self.saved().max_by_key(|saved| saved.last_term_and_index())
     }
 
     pub fn commit_index(&self) -> u64 {
-        self.furthest_committed().map_or(0, Saved::commit_index)
+        self.furthest_committed().map_or(0, PersistentState::commit_index)
     }
 
     pub fn has_uncommitted_entries(&self) -> bool {
@@ -37,7 +37,7 @@ impl Logs {
     }
 
     pub fn committed_catalog(&self) -> ReplayedCatalog {
-        let replay = |saved: &Saved| ReplayedCatalog::new(saved, saved.commit_index());
+        let replay = |saved: &PersistentState| ReplayedCatalog::new(saved, saved.commit_index());
         self.furthest_committed().map(replay).unwrap_or_default()
     }
 
@@ -47,18 +47,18 @@ impl Logs {
     }
 
     /// The last members that are known of, and whether each one's log has been collected.
-    pub fn workers(&self) -> Vec<WorkerReport> {
-        let Some(roster) = self.furthest_committed().map(Saved::committed_roster) else { return Vec::new() };
+    pub fn workers(&self) -> Vec<WorkerLog> {
+        let Some(membership) = self.furthest_committed().map(PersistentState::committed_membership) else { return Vec::new() };
         let describe = |member: &Member| {
             let is_own = |log: &&LogContents| log.saved.as_ref().is_some_and(|saved| saved.id() == member.id);
             let state = |log: &LogContents| if log.is_damaged { LogState::Damaged } else { LogState::Intact };
-            WorkerReport {
+            WorkerLog {
                 id: member.id.to_string(),
                 address: member.address.clone(),
                 label: member.failure_domain.clone(),
                 log: self.0.iter().filter(is_own).map(state).max().unwrap_or(LogState::Absent),
             }
         };
-        roster.members().map(describe).collect()
+        membership.members().map(describe).collect()
     }
 }

@@ -25,11 +25,11 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::source::{DataFolder, Unreadable};
 
-const MARK_PREFIX: &str = "tidewater-recovery-";
+const MARKER_PREFIX: &str = "tidewater-recovery-";
 const LOG_PREFIX: &str = "log-";
 /// For a log that must be treated as damaged whatever its checksums say.
 const SUSPECT_LOG_PREFIX: &str = "log-suspect-";
-const DRAFT_PREFIX: &str = ".draft-";
+const TEMP_PREFIX: &str = ".draft-";
 /// The only file of a table with no rows, from which readers learn its columns.
 const EMPTY_PART: &str = "part-empty.parquet";
 const EMPTY_PART_WRITER_BYTES: usize = 1 << 20;
@@ -37,7 +37,7 @@ const EMPTY_PART_WRITER_BYTES: usize = 1 << 20;
 const MAX_FOLDER_NAME_BYTES: usize = 200;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Standing {
+pub(crate) enum CommitStatus {
     Committed,
     Unconfirmed,
 }
@@ -45,12 +45,12 @@ pub(crate) enum Standing {
 pub(crate) struct OutputFolder {
     root: PathBuf,
     cluster: ClusterId,
-    files: BTreeMap<FileId, Collected>,
+    files: BTreeMap<FileId, CollectedFile>,
     /// The mark, locked so that runs which share the folder take turns.
     _lock: File,
 }
 
-struct Collected {
+struct CollectedFile {
     job: JobId,
     hash: u64,
     /// False for a file from an earlier run, which may since have been copied badly.
@@ -69,7 +69,7 @@ impl OutputFolder {
         }
         let names = names_in(&root).map_err(unusable)?;
         let marked: Vec<_> =
-            names.iter().filter_map(|name| parse_hex(name.strip_prefix(MARK_PREFIX)?)).collect();
+            names.iter().filter_map(|name| parse_hex(name.strip_prefix(MARKER_PREFIX)?)).collect();
         if marked.is_empty() && names.iter().any(|name| name != "lost+found") {
             return Err(refuse("is not empty, and is not an earlier recovery's: choose another".into()));
         }
@@ -82,7 +82,7 @@ impl OutputFolder {
 
     fn take(root: PathBuf, cluster: ClusterId) -> io::Result<Self> {
         fs::create_dir_all(&root)?;
-        let lock = File::create(root.join(format!("{MARK_PREFIX}{cluster}")))?;
+        let lock = File::create(root.join(format!("{MARKER_PREFIX}{cluster}")))?;
         match lock.lock() {
             Err(error) if error.kind() == ErrorKind::Unsupported => {}
             locked => locked?,
@@ -96,7 +96,7 @@ impl OutputFolder {
         {
             for name in names_in(&folder.folder_of(job))? {
                 if let Some((id, hash)) = parse_collected_name(&name) {
-                    folder.files.insert(id, Collected { job, hash, is_verified: false });
+                    folder.files.insert(id, CollectedFile { job, hash, is_verified: false });
                 }
             }
         }
@@ -143,7 +143,7 @@ impl OutputFolder {
     }
 
     fn path_of(&self, id: FileId) -> PathBuf {
-        let Collected { job, hash, .. } = self.files[&id];
+        let CollectedFile { job, hash, .. } = self.files[&id];
         self.folder_of(job).join(format!("{id}-{hash:016x}.parquet"))
     }
 
@@ -153,17 +153,17 @@ impl OutputFolder {
         tag: ReplicaMeta,
         write: impl FnOnce(&mut dyn Write) -> io::Result<Result<(), Unreadable>>,
     ) -> io::Result<Result<(), Unreadable>> {
-        let draft = draft_builder(0o666).tempfile_in(&self.root)?;
-        let mut writer = Hashing::new(draft.as_file());
+        let temp = temp_builder(0o666).tempfile_in(&self.root)?;
+        let mut writer = HashingWriter::new(temp.as_file());
         if let Err(unreadable) = write(&mut writer)? {
             return Ok(Err(unreadable));
         }
         let hash = writer.hasher.digest();
-        draft.as_file().sync_all()?;
+        temp.as_file().sync_all()?;
         let folder = self.folder_of(tag.owner);
         fs::create_dir_all(&folder)?;
-        self.files.insert(tag.id, Collected { job: tag.owner, hash, is_verified: true });
-        draft.persist(self.path_of(tag.id))?;
+        self.files.insert(tag.id, CollectedFile { job: tag.owner, hash, is_verified: true });
+        temp.persist(self.path_of(tag.id))?;
         folder.ancestors().take(2).try_for_each(sync_folder).map(Ok)
     }
 
@@ -173,7 +173,7 @@ impl OutputFolder {
             return Ok(None);
         }
         let path = self.path_of(id);
-        let mut sink = Hashing::new(io::sink());
+        let mut sink = HashingWriter::new(io::sink());
         io::copy(&mut File::open(&path)?, &mut sink)?;
         if sink.hasher.digest() == self.files[&id].hash {
             return Ok(None);
@@ -187,7 +187,7 @@ impl OutputFolder {
     pub fn clear_tables(&self) -> io::Result<()> {
         let is_replaceable =
             |name: &str| name == EMPTY_PART || parse_part_name(name).is_some_and(|id| self.has_file(id));
-        for parent in [Standing::Committed, Standing::Unconfirmed].map(|standing| self.parent_of(standing)) {
+        for parent in [CommitStatus::Committed, CommitStatus::Unconfirmed].map(|status| self.parent_of(status)) {
             for table in names_in(&parent)?.iter().map(|name| parent.join(name)) {
                 if let Some(name) = names_in(&table)?.iter().find(|name| !is_replaceable(name)) {
                     let path = table.join(name);
@@ -196,7 +196,7 @@ impl OutputFolder {
                     return Err(io::Error::other(message));
                 }
                 // Renamed first, so that a crash leaves no part of a table under its name.
-                let discarded = draft_builder(0o777).tempdir_in(&self.root)?;
+                let discarded = temp_builder(0o777).tempdir_in(&self.root)?;
                 fs::rename(table, discarded.path())?;
             }
         }
@@ -204,48 +204,48 @@ impl OutputFolder {
     }
 
     /// Lays out a table, all of whose files have been collected, and gives its folder.
-    pub fn publish(&self, standing: Standing, name: &str, manifest: &TableManifest) -> io::Result<PathBuf> {
-        let mut draft = draft_builder(0o777).tempdir_in(&self.root)?;
+    pub fn publish(&self, status: CommitStatus, name: &str, manifest: &TableManifest) -> io::Result<PathBuf> {
+        let mut temp = temp_builder(0o777).tempdir_in(&self.root)?;
         for (position, file) in manifest.files.iter().enumerate() {
-            let part = draft.path().join(format!("part-{position:06}-{}.parquet", file.id));
+            let part = temp.path().join(format!("part-{position:06}-{}.parquet", file.id));
             link_or_copy(&self.path_of(file.id), &part)?;
         }
         if manifest.files.is_empty() {
             let schema = decode_schema(&manifest.schema).map_err(io::Error::other)?;
-            let file = File::create(draft.path().join(EMPTY_PART))?;
+            let file = File::create(temp.path().join(EMPTY_PART))?;
             let writer =
                 ResultWriter::new(file, schema, EMPTY_PART_WRITER_BYTES).map_err(io::Error::other)?;
             writer.finish().map_err(io::Error::other)?.sync_all()?;
         }
-        sync_folder(draft.path())?;
-        let target = self.parent_of(standing).join(folder_name(name));
-        fs::rename(draft.path(), &target)?;
-        draft.disable_cleanup(true);
-        sync_folder(&self.parent_of(standing))?;
+        sync_folder(temp.path())?;
+        let target = self.parent_of(status).join(folder_name(name));
+        fs::rename(temp.path(), &target)?;
+        temp.disable_cleanup(true);
+        sync_folder(&self.parent_of(status))?;
         Ok(target)
     }
 
-    fn parent_of(&self, standing: Standing) -> PathBuf {
-        self.root.join(match standing {
-            Standing::Committed => "tables",
-            Standing::Unconfirmed => "unconfirmed",
+    fn parent_of(&self, status: CommitStatus) -> PathBuf {
+        self.root.join(match status {
+            CommitStatus::Committed => "tables",
+            CommitStatus::Unconfirmed => "unconfirmed",
         })
     }
 }
 
 /// Hashes what it passes on.
-struct Hashing<W> {
+struct HashingWriter<W> {
     inner: W,
     hasher: Xxh3,
 }
 
-impl<W> Hashing<W> {
+impl<W> HashingWriter<W> {
     fn new(inner: W) -> Self {
         Self { inner, hasher: Xxh3::new() }
     }
 }
 
-impl<W: Write> Write for Hashing<W> {
+impl<W: Write> Write for HashingWriter<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let written = self.inner.write(bytes)?;
         self.hasher.update(&bytes[..written]);
@@ -299,9 +299,9 @@ fn parse_part_name(name: &str) -> Option<FileId> {
 }
 
 /// The umask narrows `mode`, as for anything else that is created.
-fn draft_builder(mode: u32) -> tempfile::Builder<'static, 'static> {
+fn temp_builder(mode: u32) -> tempfile::Builder<'static, 'static> {
     let mut builder = tempfile::Builder::new();
-    builder.prefix(DRAFT_PREFIX).permissions(Permissions::from_mode(mode));
+    builder.prefix(TEMP_PREFIX).permissions(Permissions::from_mode(mode));
     builder
 }
 

@@ -8,14 +8,14 @@ use tidewater_rpc::ClusterId;
 use tidewater_types::StoredFile;
 
 #[derive(Debug, Serialize)]
-pub struct Report {
+pub struct RecoveryReport {
     pub cluster: String,
     /// Whether the intact logs cover every label but one, so that no confirmed save can be missing from
     /// them. It assumes that no data folder is an old backup, and that the cluster gained no worker after
     /// those in `workers`. Neither can be detected.
     pub has_every_confirmed_save: bool,
-    pub workers: Vec<WorkerReport>,
-    pub tables: Vec<TableReport>,
+    pub workers: Vec<WorkerLog>,
+    pub tables: Vec<RecoveredTable>,
     pub unlisted: Vec<UnlistedFiles>,
     pub warnings: Vec<String>,
     /// What is known, or strongly suspected, not to have been recovered.
@@ -23,7 +23,7 @@ pub struct Report {
 }
 
 #[derive(Debug, Serialize)]
-pub struct WorkerReport {
+pub struct WorkerLog {
     pub id: String,
     pub address: String,
     pub label: String,
@@ -40,7 +40,7 @@ pub enum LogState {
 }
 
 #[derive(Debug, Serialize)]
-pub struct TableReport {
+pub struct RecoveredTable {
     pub name: String,
     /// The index of the log entry that published it.
     pub version: u64,
@@ -79,20 +79,20 @@ impl MissingFile {
     }
 }
 
-impl Report {
+impl RecoveryReport {
     pub(crate) fn new(
         cluster: ClusterId,
-        workers: Vec<WorkerReport>,
-        tables: Vec<TableReport>,
+        workers: Vec<WorkerLog>,
+        tables: Vec<RecoveredTable>,
         unlisted: Vec<UnlistedFiles>,
         warnings: Vec<String>,
     ) -> Self {
-        let labels = count_labels(workers.iter());
-        let lost_labels = count_labels(workers.iter().filter(|worker| worker.log != LogState::Intact));
+        let domains = count_domains(workers.iter());
+        let lost_domains = count_domains(workers.iter().filter(|worker| worker.log != LogState::Intact));
         let mut report = Self {
             cluster: cluster.to_string(),
             // A confirmed save is in logs under two labels, or under the only one that the cluster has.
-            has_every_confirmed_save: lost_labels < labels.min(2),
+            has_every_confirmed_save: lost_domains < domains.min(2),
             workers,
             tables,
             unlisted,
@@ -149,11 +149,11 @@ impl Report {
     }
 }
 
-fn count_labels<'a>(workers: impl Iterator<Item = &'a WorkerReport>) -> usize {
+fn count_domains<'a>(workers: impl Iterator<Item = &'a WorkerLog>) -> usize {
     workers.map(|worker| &worker.label).collect::<BTreeSet<_>>().len()
 }
 
-fn describe<'a>(workers: impl Iterator<Item = &'a WorkerReport>) -> String {
+fn describe<'a>(workers: impl Iterator<Item = &'a WorkerLog>) -> String {
     const MAX_NAMED: usize = 10;
     let mut names: Vec<_> = workers.map(|worker| format!("{} at {}", worker.id, worker.address)).collect();
     if names.is_empty() {

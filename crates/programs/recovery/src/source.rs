@@ -80,7 +80,7 @@ impl DataFolder {
 }
 
 /// All the copies of one table file.
-pub(crate) struct Copies {
+pub(crate) struct FileReplicas {
     pub name: ReplicaName,
     pub paths: Vec<PathBuf>,
 }
@@ -88,7 +88,7 @@ pub(crate) struct Copies {
 /// Says which copy could not be read, and why.
 pub(crate) type Unreadable = String;
 
-impl Copies {
+impl FileReplicas {
     /// Writes the file's bytes, taking each page from any copy in which its checksum verifies. The outer
     /// error is the writer's, and the inner one says that some page is sound in no copy.
     pub fn write_to(&self, writer: &mut dyn Write) -> io::Result<Result<(), Unreadable>> {

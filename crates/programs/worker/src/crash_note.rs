@@ -20,7 +20,7 @@ use std::{io, thread};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
-use tidewater_control::{CrashCause, Event};
+use tidewater_control::{CrashCause, ControlEvent};
 use tidewater_sys::crash::{self, OomCounters};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -55,7 +55,7 @@ struct Shared {
 
 impl CrashNoteWriter {
     /// Also returns what the previous process left, for the control plane.
-    pub fn start(data: &Path) -> io::Result<(Self, Option<Event>)> {
+    pub fn start(data: &Path) -> io::Result<(Self, Option<ControlEvent>)> {
         let path = note_path(data);
         let found = fs::read(&path).ok().and_then(|bytes| decode(&bytes, &OomCounters::read()));
         if let Some(PreviousCrash { cause: Some(cause), .. }) = &found {
@@ -64,7 +64,7 @@ impl CrashNoteWriter {
         let shared = Arc::new(Shared::default());
         let for_thread = shared.clone();
         thread::Builder::new().name("crash-note".into()).spawn(move || for_thread.keep_writing(&path))?;
-        let event = found.map(|PreviousCrash { note, cause, in_data_thread }| Event::CrashNoteFound {
+        let event = found.map(|PreviousCrash { note, cause, in_data_thread }| ControlEvent::CrashNoteFound {
             note: note.into(),
             cause,
             in_data_thread,

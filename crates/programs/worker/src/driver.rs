@@ -6,9 +6,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_consensus::Roster;
-use tidewater_control::protocol::Reply;
-use tidewater_control::{Action, Control, Event, Ticket};
+use tidewater_consensus::Membership;
+use tidewater_control::protocol::ClientReply;
+use tidewater_control::{ControlAction, ControlPlane, ControlEvent, CallId};
 use tidewater_rpc::{ClusterId, Dialer, PeerIdentity};
 use tidewater_storage::ReplicaStore;
 use tidewater_types::ResourceProbe;
@@ -38,23 +38,23 @@ pub(crate) enum ExitReason {
 }
 
 pub(crate) struct Driver {
-    control: Control,
+    control: ControlPlane,
     started: Instant,
     dialer: Dialer,
     store: Arc<ReplicaStore>,
-    roster: Option<Arc<Roster>>,
+    membership: Option<Arc<Membership>>,
     outbox: Outbox,
     blocking: WorkerThreads,
     prober: std::sync::mpsc::Sender<ResourceProbe>,
     crash_notes: CrashNoteWriter,
-    replies: HashMap<Ticket, oneshot::Sender<Reply>>,
-    tickets: u64,
+    replies: HashMap<CallId, oneshot::Sender<ClientReply>>,
+    call_ids: u64,
 }
 
 impl Driver {
     /// The control plane's clock starts now, at zero.
     pub fn new(
-        control: Control,
+        control: ControlPlane,
         dialer: Dialer,
         store: Arc<ReplicaStore>,
         blocking: WorkerThreads,
@@ -67,19 +67,19 @@ impl Driver {
             started: Instant::now(),
             dialer,
             store,
-            roster: None,
+            membership: None,
             outbox,
             blocking,
             prober,
             crash_notes,
             replies,
-            tickets: 0,
+            call_ids: 0,
         }
     }
 
     pub async fn run(
         mut self,
-        mut events: mpsc::UnboundedReceiver<Box<Event>>,
+        mut events: mpsc::UnboundedReceiver<Box<ControlEvent>>,
         mut inbound: mpsc::Receiver<Box<Inbound>>,
     ) -> ExitReason {
         let mut timer = std::pin::pin!(sleep_until(self.started));
@@ -91,14 +91,14 @@ impl Driver {
             if inbound.capacity() > 0 {
                 full_since = None;
             } else if full_since.get_or_insert_with(Instant::now).elapsed() > MAX_BURST {
-                self.handle(Event::Backlog);
+                self.handle(ControlEvent::Backlog);
             }
             for call in std::iter::from_fn(|| inbound.try_recv().ok()).take(MAX_BATCH) {
                 self.take(*call);
             }
             // After the messages, which may show that a deadline has been met.
             if self.started.elapsed() >= self.control.poll_timeout() {
-                self.handle(Event::Timeout);
+                self.handle(ControlEvent::Timeout);
             }
             while let Some(action) = self.control.poll_action() {
                 if let Some(exit_reason) = self.perform(action) {
@@ -118,68 +118,68 @@ impl Driver {
         }
     }
 
-    fn handle(&mut self, event: Event) {
+    fn handle(&mut self, event: ControlEvent) {
         self.control.handle(self.started.elapsed(), event);
     }
 
     fn take(&mut self, call: Inbound) {
         match call {
-            Inbound::Peer(message, _room) => self.handle(Event::Message(message)),
-            Inbound::Probe(reply_to) => drop(reply_to.send(self.control.unreadiness())),
+            Inbound::Peer(message, _room) => self.handle(ControlEvent::Message(message)),
+            Inbound::Probe(reply_to) => drop(reply_to.send(self.control.not_ready_reason())),
             Inbound::Client(request, reply_to) => {
-                self.tickets += 1;
-                let ticket = Ticket(self.tickets);
-                self.replies.insert(ticket, reply_to);
-                self.handle(Event::Request { ticket, request });
+                self.call_ids += 1;
+                let call_id = CallId(self.call_ids);
+                self.replies.insert(call_id, reply_to);
+                self.handle(ControlEvent::Request { call_id, request });
             }
         }
     }
 
-    fn perform(&mut self, action: Action) -> Option<ExitReason> {
+    fn perform(&mut self, action: ControlAction) -> Option<ExitReason> {
         match action {
-            Action::Send { to, message } => self.outbox.send(&to, message),
-            Action::Reply { ticket, reply } => drop(self.replies.remove(&ticket)?.send(reply)),
-            Action::Write(write) => self.blocking.write(write),
-            Action::Start { plan, plans, task } => self.blocking.run(plan, plans, task),
-            Action::Cancel { job, attempt } => self.blocking.cancel(job, attempt),
-            Action::Redirect { job, attempt, moves } => self.blocking.redirect(job, attempt, moves),
-            Action::DropRun { job, attempt } => self.blocking.cleanup(CleanupTask::DropRun(job, attempt)),
-            Action::DropJob(job) => self.blocking.cleanup(CleanupTask::DropJob(job)),
-            Action::DeleteFiles(files) => self.blocking.cleanup(CleanupTask::DeleteFiles(files)),
-            Action::Fetch(file) => self.blocking.fetch(file),
-            Action::Probe(probe) => self.prober.send(probe).expect("the monitor outlives the driver"),
-            Action::Joined { id, cluster } => {
+            ControlAction::Send { to, message } => self.outbox.send(&to, message),
+            ControlAction::Reply { call_id, reply } => drop(self.replies.remove(&call_id)?.send(reply)),
+            ControlAction::WriteLog(write) => self.blocking.write(write),
+            ControlAction::StartAttempt { plan, plans, task } => self.blocking.run(plan, plans, task),
+            ControlAction::CancelAttempt { job, attempt } => self.blocking.cancel(job, attempt),
+            ControlAction::Redirect { job, attempt, moves } => self.blocking.redirect(job, attempt, moves),
+            ControlAction::DropRun { job, attempt } => self.blocking.cleanup(CleanupTask::DropRun(job, attempt)),
+            ControlAction::DropJob(job) => self.blocking.cleanup(CleanupTask::DropJob(job)),
+            ControlAction::DeleteFiles(files) => self.blocking.cleanup(CleanupTask::DeleteFiles(files)),
+            ControlAction::FetchReplica(file) => self.blocking.fetch(file),
+            ControlAction::Probe(probe) => self.prober.send(probe).expect("the monitor outlives the driver"),
+            ControlAction::Joined { id, cluster } => {
                 let me = PeerIdentity { cluster: ClusterId(cluster), worker: id };
                 tracing::info!(worker = %me.worker, cluster = %me.cluster, "this worker is a member");
                 self.dialer.set_identity(me);
             }
-            Action::SaveCrashNote(note) => self.crash_notes.save(note),
-            Action::Relocated(holders) => self.store.relocate(holders),
-            Action::Roster(roster) => self.update_members(roster),
-            Action::Liveness { worker, alive } => self.dialer.set_dead(worker, !alive),
-            Action::Stop => return Some(ExitReason::Stopped),
-            Action::Retired { drained } => {
+            ControlAction::SaveCrashNote(note) => self.crash_notes.save(note),
+            ControlAction::UpdateFileLocations(holders) => self.store.relocate(holders),
+            ControlAction::Membership(membership) => self.update_members(membership),
+            ControlAction::Liveness { worker, alive } => self.dialer.set_dead(worker, !alive),
+            ControlAction::Stop => return Some(ExitReason::Stopped),
+            ControlAction::Removed { drained } => {
                 return Some(if drained { ExitReason::Drained } else { ExitReason::Removed });
             }
         }
         None
     }
 
-    fn update_members(&mut self, roster: Arc<Roster>) {
-        for member in roster.members() {
+    fn update_members(&mut self, membership: Arc<Membership>) {
+        for member in membership.members() {
             self.dialer.set_address(member.id, &member.address);
         }
-        for member in self.roster.iter().flat_map(|earlier| earlier.members()) {
-            if roster.member(member.id).is_none() {
+        for member in self.membership.iter().flat_map(|earlier| earlier.members()) {
+            if membership.member(member.id).is_none() {
                 self.dialer.set_dead(member.id, true);
             }
         }
-        let earlier_risk = self.roster.as_ref().and_then(|earlier| QuorumRisk::find(earlier.members()));
-        if let Some(risk) = QuorumRisk::find(roster.members())
+        let earlier_risk = self.membership.as_ref().and_then(|earlier| QuorumRisk::find(earlier.members()));
+        if let Some(risk) = QuorumRisk::find(membership.members())
             && Some(&risk) != earlier_risk.as_ref()
         {
             tracing::warn!("{risk}");
         }
-        self.roster = Some(roster);
+        self.membership = Some(membership);
     }
 }

@@ -41,7 +41,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_control::{Control, Event};
+use tidewater_control::{ControlPlane, ControlEvent};
 use tidewater_executor::{ExecutorPool, ExecutorPoolConfig};
 use tidewater_rpc::{Dialer, PeerIdentity, RpcListener};
 use tidewater_storage::{ReplicaEvent, ReplicaStore, ReplicaStoreConfig};
@@ -161,7 +161,7 @@ async fn serve(
         runtime,
     };
     let executors = ExecutorPool::new(executors).map_err(unusable)?;
-    let mut raft_config = tidewater_consensus::Config::new(me.clone(), config.peers.clone(), rand::random());
+    let mut raft_config = tidewater_consensus::ConsensusConfig::new(me.clone(), config.peers.clone(), rand::random());
     raft_config.trust_disk = config.trust_disk;
     let (log, saved) = startup::open_log(&folder.layout, &config.runtime_dir, &mut raft_config).map_err(unusable)?;
     let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data)?;
@@ -190,7 +190,7 @@ async fn serve(
     let scrubbed = store.clone();
     data.spawn(async move { scrubbed.scrub().await });
     let driver = Driver::new(
-        Control::new(raft_config, saved, Duration::ZERO),
+        ControlPlane::new(raft_config, saved, Duration::ZERO),
         dialer.clone(),
         store,
         blocking,
@@ -222,7 +222,7 @@ async fn handle_signals(events: &EventSender, grace: Duration) -> io::Result<()>
     };
     next().await;
     tracing::info!(?grace, "asked to stop: it takes no new tasks, and goes once no job needs it");
-    send_event(events, Event::Stop { grace });
+    send_event(events, ControlEvent::Stop { grace });
     next().await;
     Ok(())
 }
@@ -237,9 +237,9 @@ fn open_store(
 ) -> io::Result<Arc<ReplicaStore>> {
     let events = events.clone();
     let on_change = move |change| match change {
-        ReplicaEvent::Stored(tag) => send_event(&events, Event::FileStored { file: tag.id, owner: tag.owner }),
-        ReplicaEvent::Damaged(file) => send_event(&events, Event::FileDamaged(file)),
-        ReplicaEvent::Deleted(file) => send_event(&events, Event::FileGone(file)),
+        ReplicaEvent::Stored(tag) => send_event(&events, ControlEvent::FileStored { file: tag.id, owner: tag.owner }),
+        ReplicaEvent::Damaged(file) => send_event(&events, ControlEvent::FileCorrupted(file)),
+        ReplicaEvent::Deleted(file) => send_event(&events, ControlEvent::FileDeleted(file)),
     };
     let store = ReplicaStore::new(ReplicaStoreConfig {
         folder: folder.files(),

@@ -12,7 +12,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tidewater_control::Event;
+use tidewater_control::ControlEvent;
 use tidewater_executor::{ResourceUsage, ExecutorPool};
 use tidewater_rpc::Dialer;
 use tidewater_sys::{DirectFile, PageBuffer, process};
@@ -36,7 +36,7 @@ const STEPS_IN_SAMPLE: u64 = 4096;
 const PROBE_BLOCK_BYTES: usize = 256 << 10;
 const PROBE_FILE_BLOCKS: u64 = 16;
 
-/// Starts the thread that gives an [`Event::Load`] for every window, and an [`Event::Probed`] for every probe
+/// Starts the thread that gives an [`ControlEvent::Load`] for every window, and an [`ControlEvent::ProbeEnded`] for every probe
 /// that it is sent. `probe_file` is created for each probe of the disk, and removed again.
 pub(crate) fn start_monitor(
     slots: u32,
@@ -80,7 +80,7 @@ impl Monitor {
             });
             match probe {
                 Some(probe) => self.probe(&probe, events),
-                None => send_event(events, Event::Load(load)),
+                None => send_event(events, ControlEvent::Load(load)),
             }
         }
     }
@@ -109,7 +109,7 @@ impl Monitor {
             let load = self.measure_window(|| threads.iter().all(|thread| thread.is_finished()));
             is_over.store(true, Ordering::Relaxed);
             // The result does not wait for the threads, which may be in a long queue.
-            send_event(events, Event::Probed { rate: probe.metric.usage_in(&load).throughput });
+            send_event(events, ControlEvent::ProbeEnded { rate: probe.metric.usage_in(&load).throughput });
         });
     }
 

@@ -13,7 +13,7 @@ use std::io::{self, BufReader, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use tidewater_consensus::{Saved, Write};
+use tidewater_consensus::{PersistentState, LogWrite};
 use tidewater_rpc::ClusterId;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,7 +33,7 @@ const BALLAST_BYTES: usize = 256 << 10;
 #[derive(Debug, Default)]
 pub struct LogContents {
     /// The sum of the records before the first bad one. None if there are no such records.
-    pub saved: Option<Saved>,
+    pub saved: Option<PersistentState>,
     /// Whether records that had been fsynced are corrupt or missing.
     pub is_damaged: bool,
     /// Where the last good record ends.
@@ -65,7 +65,7 @@ impl LogContents {
         let mut end = WATERMARK_BYTES;
         while let Some(record) = read_record(&mut reader, length - end)? {
             let write = postcard::from_bytes(&record).map_err(|_| other_version(path))?;
-            saved = Some(Saved::after(saved, write));
+            saved = Some(PersistentState::after(saved, write));
             end += HEADER_BYTES + record.len() as u64;
         }
         // Without a watermark, every byte must be assumed to have been fsynced.
@@ -113,7 +113,7 @@ impl LogFile {
     }
 
     /// Returns once the write is durable. After an error, only the same write may be tried again.
-    pub fn write(&mut self, write: &Write) -> io::Result<()> {
+    pub fn write(&mut self, write: &LogWrite) -> io::Result<()> {
         let size = postcard::experimental::serialized_size(write).map_err(io::Error::other)?;
         let mut record = vec![0; HEADER_BYTES as usize + size];
         let (header, body) = record.split_at_mut(HEADER_BYTES as usize);
@@ -223,16 +223,16 @@ fn read_record(reader: &mut impl Read, left: u64) -> io::Result<Option<Vec<u8>>>
 mod tests {
     use std::time::Duration;
 
-    use tidewater_consensus::{Config, Consensus};
+    use tidewater_consensus::{ConsensusConfig, Consensus};
     use tidewater_types::{ByteCount, Member, WorkerId};
 
     use super::*;
 
     /// The writes of a one-worker cluster that commits some commands and takes a snapshot or two.
-    fn writes() -> Vec<Write> {
+    fn writes() -> Vec<LogWrite> {
         let (address, label) = ("here".to_owned(), "here".to_owned());
         let me = Member { id: WorkerId(0), address, failure_domain: label, memory: ByteCount::mib(64), cores: 1 };
-        let config = Config { compact_after: ByteCount::kib(1), ..Config::new(me, vec![], 1) };
+        let config = ConsensusConfig { snapshot_threshold: ByteCount::kib(1), ..ConsensusConfig::new(me, vec![], 1) };
         let mut consensus = Consensus::new(config, None, Duration::ZERO);
         let mut writes = Vec::new();
         for now in (1..=20).map(Duration::from_secs) {
@@ -249,7 +249,7 @@ mod tests {
         writes
     }
 
-    fn open(layout: &DataFolderLayout) -> (LogFile, Option<Saved>) {
+    fn open(layout: &DataFolderLayout) -> (LogFile, Option<PersistentState>) {
         let contents = LogContents::read(&layout.log()).unwrap();
         assert!(!contents.is_damaged);
         (LogFile::resume(layout, &contents).unwrap(), contents.saved)
@@ -263,17 +263,17 @@ mod tests {
             let (mut log, saved) = open(&DataFolderLayout::new(folder.path()));
             assert_eq!(saved, expected);
             log.write(&write).unwrap();
-            expected = Some(Saved::after(expected, write));
+            expected = Some(PersistentState::after(expected, write));
         }
     }
 
     /// The file's bytes and the state that they hold, after each of the first four writes.
-    fn history(layout: &DataFolderLayout) -> Vec<(Vec<u8>, Option<Saved>)> {
+    fn history(layout: &DataFolderLayout) -> Vec<(Vec<u8>, Option<PersistentState>)> {
         let (mut log, mut state) = open(layout);
         let mut history = Vec::new();
         for write in writes().into_iter().take(4) {
             log.write(&write).unwrap();
-            state = Some(Saved::after(state, write));
+            state = Some(PersistentState::after(state, write));
             history.push((fs::read(layout.log()).unwrap(), state.clone()));
         }
         history

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_control::Message;
+use tidewater_control::ControlMessage;
 use tidewater_rpc::{Connection, Credentials, Dialer, PeerIdentity, NO_WORKER, NetError, LogThrottle, Service, NetErrorKind};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -24,7 +24,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
 struct Queue {
-    messages: VecDeque<(Instant, Box<Message>)>,
+    messages: VecDeque<(Instant, Box<ControlMessage>)>,
     enqueued: Arc<Notify>,
 }
 
@@ -42,7 +42,7 @@ impl Outbox {
         Self { queues: Arc::default(), dialer: Dialer::with_credentials(PeerIdentity::UNKNOWN, None, credentials) }
     }
 
-    pub fn send(&self, address: &str, message: Message) {
+    pub fn send(&self, address: &str, message: ControlMessage) {
         let mut queues = self.queues.lock();
         if !queues.contains_key(address) {
             let (address, enqueued) = (Arc::<str>::from(address), Arc::new(Notify::new()));
@@ -108,7 +108,7 @@ impl Outbox {
     fn with_messages<T>(
         &self,
         address: &str,
-        act: impl FnOnce(&mut VecDeque<(Instant, Box<Message>)>) -> T,
+        act: impl FnOnce(&mut VecDeque<(Instant, Box<ControlMessage>)>) -> T,
     ) -> T {
         act(&mut self.queues.lock().get_mut(address).expect("its task is running").messages)
     }
@@ -116,8 +116,8 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_consensus::Config;
-    use tidewater_control::{Action, Control};
+    use tidewater_consensus::ConsensusConfig;
+    use tidewater_control::{ControlAction, ControlPlane};
     use tidewater_rpc::RpcListener;
     use tidewater_types::{ByteCount, Member};
     use tokio::sync::mpsc;
@@ -125,7 +125,7 @@ mod tests {
     use super::*;
 
     /// What a worker with an empty disk says first.
-    fn join_request() -> Message {
+    fn join_request() -> ControlMessage {
         let me = Member {
             id: NO_WORKER,
             address: "a:1".into(),
@@ -133,10 +133,10 @@ mod tests {
             memory: ByteCount::mib(64),
             cores: 1,
         };
-        let mut control = Control::new(Config::new(me, vec!["b:1".into()], 1), None, Duration::ZERO);
+        let mut control = ControlPlane::new(ConsensusConfig::new(me, vec!["b:1".into()], 1), None, Duration::ZERO);
         let mut actions = std::iter::from_fn(|| control.poll_action());
         actions
-            .find_map(|action| if let Action::Send { message, .. } = action { Some(message) } else { None })
+            .find_map(|action| if let ControlAction::Send { message, .. } = action { Some(message) } else { None })
             .unwrap()
     }
 
@@ -164,7 +164,7 @@ mod tests {
             let mut received = 0;
             while received < 3 {
                 if let Ok(frame) = connections.recv().await.unwrap().open().unwrap().receive(1 << 10).await {
-                    assert!(Message::decode(frame).is_some());
+                    assert!(ControlMessage::decode(frame).is_some());
                     received += 1;
                 }
             }

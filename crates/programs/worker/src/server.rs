@@ -9,9 +9,9 @@
 
 use std::sync::Arc;
 
-use tidewater_consensus::MAX_MESSAGE;
-use tidewater_control::Message;
-use tidewater_control::protocol::{MOST_MESSAGE_BYTES, Reply, Request};
+use tidewater_consensus::MAX_CONSENSUS_MESSAGE_BYTES;
+use tidewater_control::ControlMessage;
+use tidewater_control::protocol::{MAX_MESSAGE_BYTES, ClientReply, ClientRequest};
 use tidewater_executor::ExecutorPool;
 use tidewater_rpc::{
     IncomingConnection, Connection, NO_WORKER, NetError, SMALL_FRAME_BYTES, ConnectionLimiter, LogThrottle, Service, NetErrorKind,
@@ -30,12 +30,12 @@ const REQUEST_GROWTH: usize = 8;
 
 // A snapshot has the tables, the open jobs' plans, and under 1 MiB of all else.
 const _: () =
-    assert!(WorkerBudget::MAX_CATALOG_SIZE.0 + WorkerBudget::CLIENT_FRAMES.0 + (1 << 20) <= MAX_MESSAGE as u64);
+    assert!(WorkerBudget::MAX_CATALOG_SIZE.0 + WorkerBudget::CLIENT_FRAMES.0 + (1 << 20) <= MAX_CONSENSUS_MESSAGE_BYTES as u64);
 
 pub(crate) enum Inbound {
     /// With the room that it takes until the driver has it.
-    Peer(Message, SemaphorePermit<'static>),
-    Client(Request, oneshot::Sender<Reply>),
+    Peer(ControlMessage, SemaphorePermit<'static>),
+    Client(ClientRequest, oneshot::Sender<ClientReply>),
     /// Answered with the reason that this worker is not ready, if there is one.
     Probe(oneshot::Sender<Option<&'static str>>),
 }
@@ -82,7 +82,7 @@ impl Server {
             frame_memory_bytes: frame_memory,
             cap,
             frame_memory: Semaphore::new(frame_memory),
-            request_memory: Semaphore::new(MOST_MESSAGE_BYTES),
+            request_memory: Semaphore::new(MAX_MESSAGE_BYTES),
             reply_memory: Semaphore::new(WorkerBudget::CLIENT_REPLIES.as_usize()),
         };
         (Box::leak(Box::new(server)), queued)
@@ -105,11 +105,11 @@ impl Server {
     }
 
     async fn serve_peer(&'static self, mut connection: Connection) -> Result<(), NetError> {
-        while let Some(size) = connection.next_length(MAX_MESSAGE.min(self.frame_memory_bytes)).await? {
+        while let Some(size) = connection.next_length(MAX_CONSENSUS_MESSAGE_BYTES.min(self.frame_memory_bytes)).await? {
             let frame_memory = connection.reserve_memory(&self.frame_memory, size).await?;
             make_way_for(size);
             let frame = connection.receive_reserved(size, &[&self.frame_memory]).await?;
-            let call = Message::decode(frame).map(|message| Box::new(Inbound::Peer(message, frame_memory)));
+            let call = ControlMessage::decode(frame).map(|message| Box::new(Inbound::Peer(message, frame_memory)));
             let _ =
                 self.inbound.send(call.ok_or(net_error(postcard::Error::DeserializeBadEncoding.into()))?).await;
         }
@@ -117,7 +117,7 @@ impl Server {
     }
 
     async fn serve_client(&self, mut connection: Connection) -> Result<(), NetError> {
-        while let Some(size) = connection.next_length(MOST_MESSAGE_BYTES).await? {
+        while let Some(size) = connection.next_length(MAX_MESSAGE_BYTES).await? {
             // Boxed, so that a client that asks nothing costs little.
             let Some(reply) = Box::pin(self.handle_request(&mut connection, size)).await? else { break };
             // Waiting for room would keep the reply in memory all the same. The client asks again.
@@ -142,13 +142,13 @@ impl Server {
         size: usize,
     ) -> Result<Option<Vec<u8>>, NetError> {
         let decoded_size = if size > SMALL_FRAME_BYTES { size * REQUEST_GROWTH } else { 0 };
-        let _share = connection.reserve_memory(&self.request_memory, decoded_size.min(MOST_MESSAGE_BYTES)).await?;
-        let _frame_memory = connection.reserve_memory(&self.frame_memory, decoded_size.min(MOST_MESSAGE_BYTES)).await?;
+        let _share = connection.reserve_memory(&self.request_memory, decoded_size.min(MAX_MESSAGE_BYTES)).await?;
+        let _frame_memory = connection.reserve_memory(&self.frame_memory, decoded_size.min(MAX_MESSAGE_BYTES)).await?;
         make_way_for(size);
         let frame = connection.receive_reserved(size, &[&self.request_memory, &self.frame_memory]).await?;
         // Most of a sound request is strings and long numbers, so it has at most a value for every two bytes.
         let decode_limit = ByteCount((2 * REQUEST_GROWTH * size.max(SMALL_FRAME_BYTES)) as u64);
-        let light = (decoded_size <= MOST_MESSAGE_BYTES).then(|| decode_untrusted(&frame, decode_limit));
+        let light = (decoded_size <= MAX_MESSAGE_BYTES).then(|| decode_untrusted(&frame, decode_limit));
         let light = light.filter(|decoded| !matches!(decoded, Err(DECODE_LIMIT_EXCEEDED)));
         let is_heavy = light.is_none();
         let _grant = tokio::select! {
@@ -169,7 +169,7 @@ impl Server {
             }
             Err(_) => {
                 let why = format!("the request is malformed, or lists too much for a worker of {}", self.cap);
-                Some(Reply::Refused(Failure::invalid(why)))
+                Some(ClientReply::Refused(Failure::invalid(why)))
             }
         };
         if is_heavy {

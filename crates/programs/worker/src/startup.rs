@@ -17,7 +17,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use tidewater_consensus::{Config, Saved, Write};
+use tidewater_consensus::{ConsensusConfig, PersistentState, LogWrite};
 use tidewater_rpc::ClusterId;
 use tidewater_storage::{ReplicaName, list_replicas};
 
@@ -36,7 +36,7 @@ pub(crate) struct MarkedLog {
 
 impl MarkedLog {
     /// Returns once the write is durable. After an error, only the same write may be tried again.
-    pub fn write(&mut self, write: &Write) -> io::Result<()> {
+    pub fn write(&mut self, write: &LogWrite) -> io::Result<()> {
         let open = || RestartMarker::open(&self.runtime_dir, ClusterId(write.cluster()), write.worker());
         let marker = self.marker.get_or_init(open);
         marker.iter().for_each(|marker| marker.set_pending(write.id()));
@@ -50,8 +50,8 @@ impl MarkedLog {
 pub(crate) fn open_log(
     layout: &DataFolderLayout,
     runtime_dir: &Path,
-    config: &mut Config,
-) -> io::Result<(MarkedLog, Option<Saved>)> {
+    config: &mut ConsensusConfig,
+) -> io::Result<(MarkedLog, Option<PersistentState>)> {
     let mut contents = LogContents::read(&layout.log())?;
     let replicas = list_replicas(&layout.files())?;
     let cluster = cluster_of(layout, &contents, &replicas)?;
@@ -61,7 +61,7 @@ pub(crate) fn open_log(
     if contents.is_damaged {
         config.trust_disk = false;
         // A sole member would elect itself, and take the prefix for the whole history.
-        contents.saved.take_if(|saved| saved.committed_roster().len() == 1);
+        contents.saved.take_if(|saved| saved.committed_membership().len() == 1);
     }
     if let (None, Some(cluster)) = (&contents.saved, cluster) {
         if config.peers.iter().all(|peer| *peer == config.me.address) {

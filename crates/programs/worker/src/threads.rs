@@ -1,6 +1,6 @@
 //! The threads that do the control plane's blocking work.
 //!
-//! Giving them work never waits, and each tells of its outcome with an [`Event`]. Their queues need
+//! Giving them work never waits, and each tells of its outcome with an [`ControlEvent`]. Their queues need
 //! no limits of their own, because the control plane starts one write at a time and one attempt for
 //! each slot, and asks only for the removal of things that exist.
 
@@ -12,8 +12,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewater_consensus::Write;
-use tidewater_control::{Event, Vitals};
+use tidewater_consensus::LogWrite;
+use tidewater_control::{ControlEvent, WorkerResources};
 use tidewater_executor::{AttemptHandle, ExecutorPool, TaskSlot};
 use tidewater_storage::ReplicaStore;
 use tidewater_sys::process;
@@ -28,9 +28,9 @@ use crate::startup::MarkedLog;
 const VITALS_INTERVAL: Duration = Duration::from_secs(1);
 const LOG_RETRY_DELAY: Duration = Duration::from_millis(200);
 
-pub(crate) type EventSender = UnboundedSender<Box<Event>>;
+pub(crate) type EventSender = UnboundedSender<Box<ControlEvent>>;
 
-pub(crate) fn send_event(events: &EventSender, event: Event) {
+pub(crate) fn send_event(events: &EventSender, event: ControlEvent) {
     // The driver is gone only when the process is ending.
     let _ = events.send(Box::new(event));
 }
@@ -60,7 +60,7 @@ pub(crate) struct WorkerThreads {
     shared: Arc<Shared>,
     attempts: crossbeam_channel::Sender<QueuedAttempt>,
     cleanups: Sender<CleanupTask>,
-    writes: Sender<Write>,
+    writes: Sender<LogWrite>,
     data_runtime: Handle,
 }
 
@@ -117,7 +117,7 @@ impl WorkerThreads {
         self.cleanups.send(cleanup).expect("the thread outlives its queue");
     }
 
-    pub fn write(&self, write: Write) {
+    pub fn write(&self, write: LogWrite) {
         self.writes.send(write).expect("the thread outlives its queue");
     }
 
@@ -128,7 +128,7 @@ impl WorkerThreads {
                 Ok(()) => tracing::info!(file = %file.id, "fetched a copy"),
                 Err(error) => tracing::warn!(file = %file.id, %error, "could not fetch a copy"),
             }
-            send_event(&shared.events, Event::FetchEnded(file.id));
+            send_event(&shared.events, ControlEvent::FetchEnded(file.id));
         });
     }
 }
@@ -159,7 +159,7 @@ impl Shared {
             }
             self.running.lock().remove(&(job, attempt));
             self.report_vitals();
-            send_event(&self.events, Event::AttemptEnded { job, attempt, result });
+            send_event(&self.events, ControlEvent::AttemptEnded { job, attempt, result });
         }
     }
 
@@ -199,7 +199,7 @@ impl Shared {
     fn report_vitals(&self) {
         let disk = self.store.disk_space().unwrap_or_default();
         let memory = self.executors.memory_usage();
-        let vitals = Vitals {
+        let vitals = WorkerResources {
             device: self.store.device().unwrap_or_default(),
             free_disk: ByteCount(disk.free_bytes),
             disk_size: ByteCount(disk.size_bytes),
@@ -207,13 +207,13 @@ impl Shared {
             peak_rss: memory.peak,
             speeds: self.io_limits,
         };
-        send_event(&self.events, Event::Vitals(vitals));
+        send_event(&self.events, ControlEvent::Resources(vitals));
     }
 }
 
 /// A write that fails is tried until it works. Meanwhile consensus sees a stalled disk, the
 /// worker gives up its runs to make room, and the cluster goes on without it.
-fn write_log(mut log: MarkedLog, writes: &Receiver<Write>, events: &EventSender) {
+fn write_log(mut log: MarkedLog, writes: &Receiver<LogWrite>, events: &EventSender) {
     for write in writes {
         let mut failures = 0u64;
         while let Err(error) = log.write(&write) {
@@ -223,6 +223,6 @@ fn write_log(mut log: MarkedLog, writes: &Receiver<Write>, events: &EventSender)
             }
             thread::sleep(LOG_RETRY_DELAY);
         }
-        send_event(events, Event::Written);
+        send_event(events, ControlEvent::LogWritten);
     }
 }

@@ -5,54 +5,54 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewater_consensus::Saved;
+use tidewater_consensus::PersistentState;
 
-use crate::cluster::{Cluster, Original, ms};
+use crate::cluster::{TestCluster, Original, ms};
 
 struct Chaos {
-    cluster: Cluster,
-    backups: Vec<Option<Saved>>,
+    cluster: TestCluster,
+    backups: Vec<Option<PersistentState>>,
     originals: Vec<Option<Original>>,
     /// The one machine whose disk is old or empty and that has yet to catch up.
-    amnesiac: Option<usize>,
+    stale_machine: Option<usize>,
 }
 
 impl Chaos {
-    fn strike(&mut self) {
-        let Self { cluster, backups, originals, amnesiac } = self;
+    fn inject_fault(&mut self) {
+        let Self { cluster, backups, originals, stale_machine } = self;
         let size = cluster.machines.len();
-        let [mut at, other] = [(); 2].map(|()| cluster.random.random_range(0..size));
+        let [mut index, other] = [(); 2].map(|()| cluster.random.random_range(0..size));
         if cluster.random.random_bool(0.3) {
-            at = cluster.leader().unwrap_or(at);
+            index = cluster.leader().unwrap_or(index);
         }
-        let voters = cluster.machines[at].process.as_ref().map_or(0, |process| {
-            let roster = process.roster();
-            roster.members().filter(|member| roster.is_settled() && roster.is_voter(member.id)).count()
+        let voters = cluster.machines[index].process.as_ref().map_or(0, |process| {
+            let membership = process.membership();
+            membership.members().filter(|member| membership.is_stable() && membership.is_voter(member.id)).count()
         });
         match cluster.random.random_range(0..if cluster.keeps_markers { 22 } else { 16 }) {
-            0 => cluster.kill(at),
-            1 | 2 => cluster.start(at),
-            3 => (0..size).for_each(|at| cluster.start(at)),
-            4 => cluster.isolate(at),
-            5 | 6 => drop(cluster.cuts.insert((at, other))),
+            0 => cluster.kill(index),
+            1 | 2 => cluster.start(index),
+            3 => (0..size).for_each(|index| cluster.start(index)),
+            4 => cluster.isolate(index),
+            5 | 6 => drop(cluster.cuts.insert((index, other))),
             7 | 8 => cluster.cuts.clear(),
-            9 => cluster.machines[at].frozen_until = cluster.now + ms(cluster.random.random_range(0..12_000)),
-            10 => cluster.machines[at].write_time = ms([0, 0, 0, 300, 20_000][other % 5]),
-            11 if voters > 1 => backups[at] = cluster.machines[at].disk.clone(),
-            12 | 13 if amnesiac.is_none() && voters > 2 && backups[at].is_some() => {
-                *amnesiac = Some(at);
-                cluster.restart_with(at, backups[at].clone());
+            9 => cluster.machines[index].paused_until = cluster.now + ms(cluster.random.random_range(0..12_000)),
+            10 => cluster.machines[index].write_time = ms([0, 0, 0, 300, 20_000][other % 5]),
+            11 if voters > 1 => backups[index] = cluster.machines[index].disk.clone(),
+            12 | 13 if stale_machine.is_none() && voters > 2 && backups[index].is_some() => {
+                *stale_machine = Some(index);
+                cluster.restart_with(index, backups[index].clone());
             }
-            14 if amnesiac.is_none() && voters > 2 => {
-                *amnesiac = Some(at);
-                cluster.restart_with(at, None);
+            14 if stale_machine.is_none() && voters > 2 => {
+                *stale_machine = Some(index);
+                cluster.restart_with(index, None);
             }
             15 if size < backups.len() => drop(cluster.add()),
-            16 => cluster.machines[at].marker = None,
-            17 | 18 if voters > 1 => originals[at] = Some(cluster.run_copy_elsewhere(at)),
-            19..22 if amnesiac.is_none() && voters > 2 && originals[at].is_some() => {
-                *amnesiac = Some(at);
-                cluster.start_original(at, originals[at].take().unwrap());
+            16 => cluster.machines[index].marker = None,
+            17 | 18 if voters > 1 => originals[index] = Some(cluster.run_copy_elsewhere(index)),
+            19..22 if stale_machine.is_none() && voters > 2 && originals[index].is_some() => {
+                *stale_machine = Some(index);
+                cluster.start_original(index, originals[index].take().unwrap());
             }
             _ => {}
         }
@@ -74,56 +74,56 @@ impl Chaos {
 
     fn work(&mut self) {
         let cluster = &mut self.cluster;
-        for at in 0..cluster.machines.len() {
-            cluster.propose(at);
-            if cluster.machines[at].frozen_until <= cluster.now {
-                cluster.read(at);
+        for index in 0..cluster.machines.len() {
+            cluster.propose(index);
+            if cluster.machines[index].paused_until <= cluster.now {
+                cluster.read(index);
             }
-            if cluster.machines[at].removed {
-                cluster.restart_with(at, None);
+            if cluster.machines[index].removed {
+                cluster.restart_with(index, None);
             }
         }
         let time = ms(cluster.random.random_range(10..600));
         cluster.run(time);
-        let has_recovered = |at: &mut usize| {
-            let machine = &cluster.machines[*at];
+        let has_recovered = |index: &mut usize| {
+            let machine = &cluster.machines[*index];
             machine.state.len() == cluster.committed.len()
                 && machine.process.as_ref().is_some_and(|process| {
-                    let roster = process.roster();
-                    process.is_caught_up() && roster.is_settled() && roster.is_voter(cluster.id(*at))
+                    let membership = process.membership();
+                    process.is_caught_up() && membership.is_stable() && membership.is_voter(cluster.id(*index))
                 })
         };
-        self.amnesiac.take_if(has_recovered);
+        self.stale_machine.take_if(has_recovered);
     }
 }
 
 fn check(seed: u64, removes: bool, keeps_markers: bool) {
     let size = 2 + seed as usize % 6;
     let mut chaos = Chaos {
-        cluster: Cluster::found(size, seed),
+        cluster: TestCluster::bootstrap(size, seed),
         backups: vec![None; size + 3],
         originals: vec![None; size + 3],
-        amnesiac: None,
+        stale_machine: None,
     };
     chaos.cluster.keeps_markers = keeps_markers;
-    chaos.cluster.mischief = [0.0, 0.01, 0.1][seed as usize / 6 % 3];
+    chaos.cluster.network_fault_rate = [0.0, 0.01, 0.1][seed as usize / 6 % 3];
     for _ in 0..60 {
-        chaos.strike();
+        chaos.inject_fault();
         if removes && chaos.cluster.random.random_bool(0.2) {
             chaos.remove();
         }
         (0..chaos.cluster.random.random_range(0..8)).for_each(|_| chaos.work());
     }
     let cluster = &mut chaos.cluster;
-    (cluster.mischief, cluster.cuts) = (0.0, Default::default());
-    for at in 0..cluster.machines.len() {
-        cluster.machines[at].write_time = ms(0);
-        if cluster.machines[at].process.is_none() {
-            cluster.start(at);
+    (cluster.network_fault_rate, cluster.cuts) = (0.0, Default::default());
+    for index in 0..cluster.machines.len() {
+        cluster.machines[index].write_time = ms(0);
+        if cluster.machines[index].process.is_none() {
+            cluster.start(index);
         }
     }
     (0..150).for_each(|_| chaos.work());
-    chaos.cluster.until("whole", ms(5000), Cluster::is_whole);
+    chaos.cluster.run_until("whole", ms(5000), TestCluster::is_healthy);
     chaos.cluster.commit(ms(100));
 }
 
@@ -139,12 +139,12 @@ fn the_log_never_forks_and_always_recovers() {
 }
 
 #[test]
-fn nor_while_live_workers_are_removed() {
+fn the_log_never_forks_while_live_workers_are_removed() {
     check_seeds(true, false);
 }
 
 #[test]
-fn nor_when_processes_restart_and_folders_are_copied() {
+fn the_log_never_forks_when_processes_restart_and_folders_are_copied() {
     check_seeds(false, true);
     check_seeds(true, true);
 }

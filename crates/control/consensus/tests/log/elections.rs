@@ -2,12 +2,12 @@
 
 use rand::seq::SliceRandom;
 
-use crate::cluster::{Cluster, ms};
+use crate::cluster::{TestCluster, ms};
 
 /// The times from killing the leader and `others` more to the next commit, in order.
 fn failovers(size: usize, others: usize, seeds: u64) -> Vec<u128> {
     let failover = |seed| {
-        let mut cluster = Cluster::found(size, seed);
+        let mut cluster = TestCluster::bootstrap(size, seed);
         cluster.run(ms(seed * 70 % 500));
         let (leader, mut followers) = (cluster.leader().unwrap(), cluster.followers());
         followers.shuffle(&mut cluster.random);
@@ -15,7 +15,7 @@ fn failovers(size: usize, others: usize, seeds: u64) -> Vec<u128> {
         cluster.cuts.extend(followers[1..].iter().map(|&follower| (leader, follower)));
         cluster.propose(leader);
         cluster.kill(leader);
-        followers[1..=others].iter().for_each(|&at| cluster.kill(at));
+        followers[1..=others].iter().for_each(|&index| cluster.kill(index));
         cluster.commit(ms(10_000)).as_millis()
     };
     let mut times: Vec<_> = (0..seeds).map(failover).collect();
@@ -43,7 +43,7 @@ fn a_bare_majority_of_a_thousand_elects_its_longest_log() {
 
 #[test]
 fn an_idle_cluster_sends_four_messages_a_second_for_each_follower() {
-    let mut cluster = Cluster::found(101, 1);
+    let mut cluster = TestCluster::bootstrap(101, 1);
     cluster.run(ms(1000));
     let before = cluster.messages;
     cluster.run(ms(10_000));
@@ -51,12 +51,12 @@ fn an_idle_cluster_sends_four_messages_a_second_for_each_follower() {
 }
 
 #[test]
-fn a_leader_whose_disk_hangs_gives_way() {
-    let mut cluster = Cluster::found(5, 1);
+fn a_leader_whose_disk_hangs_transfers_leadership() {
+    let mut cluster = TestCluster::bootstrap(5, 1);
     let leader = cluster.leader().unwrap();
     cluster.machines[leader].write_time = ms(1_000_000);
     cluster.propose(leader);
-    cluster.until("replaced", ms(4000), |cluster| cluster.leader().is_some_and(|at| at != leader));
+    cluster.run_until("replaced", ms(4000), |cluster| cluster.leader().is_some_and(|index| index != leader));
     cluster.commit(ms(100));
     cluster.run(ms(5000));
     assert!(cluster.process(leader).is_disk_stalled(cluster.now));
@@ -65,7 +65,7 @@ fn a_leader_whose_disk_hangs_gives_way() {
 #[test]
 fn slow_disks_everywhere_still_elect_and_commit() {
     for seed in 0..20 {
-        let mut cluster = Cluster::found(5, seed);
+        let mut cluster = TestCluster::bootstrap(5, seed);
         cluster.machines.iter_mut().for_each(|machine| machine.write_time = ms(1500));
         cluster.kill(cluster.leader().unwrap());
         cluster.commit(ms(60_000));
@@ -74,31 +74,31 @@ fn slow_disks_everywhere_still_elect_and_commit() {
 
 #[test]
 fn a_leader_that_is_cut_off_answers_no_read_and_steps_down() {
-    let mut cluster = Cluster::found(3, 1);
+    let mut cluster = TestCluster::bootstrap(3, 1);
     let leader = cluster.leader().unwrap();
     cluster.read(leader);
-    cluster.until("read", ms(50), |cluster| cluster.reads_answered == 1);
+    cluster.run_until("read", ms(50), |cluster| cluster.reads_answered == 1);
     cluster.isolate(leader);
     cluster.read(leader);
-    cluster.until("deposed", ms(4100), |cluster| cluster.process(leader).leader().is_none());
+    cluster.run_until("deposed", ms(4100), |cluster| cluster.process(leader).leader().is_none());
     assert_eq!(cluster.reads_answered, 1);
 }
 
 #[test]
-fn a_worker_that_hears_nothing_does_not_unseat_the_leader() {
-    let mut cluster = Cluster::found(5, 1);
+fn a_worker_that_receives_nothing_does_not_disrupt_the_leader() {
+    let mut cluster = TestCluster::bootstrap(5, 1);
     let (leader, deaf) = (cluster.leader().unwrap(), cluster.followers()[0]);
     let term = cluster.process(leader).term();
     cluster.cuts.extend((0..5).map(|other| (other, deaf)));
     cluster.run(ms(30_000));
     cluster.cuts.clear();
-    cluster.until("whole", ms(1000), Cluster::is_whole);
+    cluster.run_until("whole", ms(1000), TestCluster::is_healthy);
     assert_eq!(cluster.process(leader).term(), term);
 }
 
 #[test]
-fn followers_that_are_slow_to_write_do_not_cost_the_leader_its_place() {
-    let mut cluster = Cluster::found(3, 1);
+fn slow_follower_disks_do_not_cause_an_election() {
+    let mut cluster = TestCluster::bootstrap(3, 1);
     let term = cluster.process(0).term();
     for follower in cluster.followers() {
         cluster.machines[follower].write_time = ms(6000);

@@ -2,31 +2,31 @@
 
 use tidewater_types::WorkerId;
 
-use crate::cluster::{Cluster, ms};
+use crate::cluster::{TestCluster, ms};
 
 #[test]
 fn founders_take_their_ids_from_the_list_and_are_ready_at_once() {
     for size in [1, 2, 3, 12, 200] {
-        let cluster = Cluster::found(size, 1);
+        let cluster = TestCluster::bootstrap(size, 1);
         println!("{size} founded in {:?}", cluster.now);
         assert!(cluster.now < ms(1000));
-        assert!((0..size).all(|at| cluster.id(at) == WorkerId(at as u64 + 1)));
+        assert!((0..size).all(|index| cluster.id(index) == WorkerId(index as u64 + 1)));
     }
 }
 
 #[test]
 fn a_wiped_founder_joins_under_a_fresh_id() {
-    let mut cluster = Cluster::found(3, 1);
+    let mut cluster = TestCluster::bootstrap(3, 1);
     cluster.commit(ms(100));
     cluster.restart_with(0, None);
-    cluster.until("whole", ms(5000), Cluster::is_whole);
+    cluster.run_until("whole", ms(5000), TestCluster::is_healthy);
     assert_eq!(cluster.id(0), WorkerId(4));
     assert_eq!(cluster.machines[0].state, [1]);
 }
 
 #[test]
 fn wiped_founders_never_found_a_second_cluster() {
-    let mut cluster = Cluster::found(3, 1);
+    let mut cluster = TestCluster::bootstrap(3, 1);
     cluster.kill(2);
     cluster.restart_with(0, None);
     cluster.restart_with(1, None);
@@ -36,19 +36,19 @@ fn wiped_founders_never_found_a_second_cluster() {
 
 #[test]
 fn many_join_at_once_through_a_snapshot() {
-    let mut cluster = Cluster::found(3, 1);
+    let mut cluster = TestCluster::bootstrap(3, 1);
     for _ in 0..100 {
         cluster.commit(ms(100));
     }
     for _ in 0..200 {
         cluster.add();
     }
-    cluster.until("whole", ms(2000), Cluster::is_whole);
+    cluster.run_until("whole", ms(2000), TestCluster::is_healthy);
 }
 
 #[test]
 fn a_cluster_shrinks_to_one_by_removing_its_leaders() {
-    let mut cluster = Cluster::found(4, 1);
+    let mut cluster = TestCluster::bootstrap(4, 1);
     for _ in 0..3 {
         let leaver = cluster.leader().unwrap();
         let id = cluster.id(leaver);
@@ -58,7 +58,7 @@ fn a_cluster_shrinks_to_one_by_removing_its_leaders() {
             }
             cluster.run(ms(100));
         }
-        cluster.until("told", ms(5000), |cluster| cluster.machines[leaver].removed);
+        cluster.run_until("told", ms(5000), |cluster| cluster.machines[leaver].removed);
         cluster.kill(leaver);
         cluster.commit(ms(100));
     }
@@ -69,7 +69,7 @@ fn a_cluster_shrinks_to_one_by_removing_its_leaders() {
 
 #[test]
 fn a_worker_that_the_majority_needs_is_not_removed() {
-    let mut cluster = Cluster::found(3, 1);
+    let mut cluster = TestCluster::bootstrap(3, 1);
     let (leader, followers) = (cluster.leader().unwrap(), cluster.followers());
     cluster.kill(followers[0]);
     cluster.run(ms(5000));
@@ -78,15 +78,15 @@ fn a_worker_that_the_majority_needs_is_not_removed() {
     cluster.run(ms(5000));
     cluster.commit(ms(100));
     cluster.start(followers[0]);
-    cluster.until("told", ms(10_000), |cluster| cluster.machines[followers[1]].removed);
+    cluster.run_until("told", ms(10_000), |cluster| cluster.machines[followers[1]].removed);
 }
 
 #[test]
 fn a_worker_that_restarts_with_other_settings_keeps_its_id() {
-    let mut cluster = Cluster::found(3, 1);
+    let mut cluster = TestCluster::bootstrap(3, 1);
     cluster.machines[1].cores = 16;
     cluster.start(1);
     let has_changed =
-        |cluster: &Cluster| cluster.process(2).roster().member(WorkerId(2)).unwrap().cores == 16;
-    cluster.until("changed", ms(5000), has_changed);
+        |cluster: &TestCluster| cluster.process(2).membership().member(WorkerId(2)).unwrap().cores == 16;
+    cluster.run_until("changed", ms(5000), has_changed);
 }

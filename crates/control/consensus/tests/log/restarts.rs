@@ -1,20 +1,20 @@
 //! Workers that come back with their own disk, an old copy of it, or none.
 
-use crate::cluster::{Cluster, ms};
+use crate::cluster::{TestCluster, ms};
 
-fn cut_power(cluster: &mut Cluster) {
-    (0..cluster.machines.len()).for_each(|at| cluster.kill(at));
+fn cut_power(cluster: &mut TestCluster) {
+    (0..cluster.machines.len()).for_each(|index| cluster.kill(index));
     cluster.run(ms(1000));
 }
 
 #[test]
 fn a_cluster_comes_back_from_a_power_cut_by_itself() {
     for size in [1, 2, 3, 8, 200] {
-        let mut cluster = Cluster::found(size, 1);
+        let mut cluster = TestCluster::bootstrap(size, 1);
         cluster.commit(ms(100));
         cut_power(&mut cluster);
         let before = cluster.messages;
-        (0..size).for_each(|at| cluster.start(at));
+        (0..size).for_each(|index| cluster.start(index));
         let time = cluster.commit(ms(3000));
         let each = (cluster.messages - before) / size as u64;
         println!("{size} workers: {time:?} and {each} messages each");
@@ -23,46 +23,46 @@ fn a_cluster_comes_back_from_a_power_cut_by_itself() {
 }
 
 #[test]
-fn it_needs_a_majority_and_one_more() {
+fn recovery_from_a_power_cut_needs_a_majority_and_one_more() {
     for (size, needed) in [(3, 3), (4, 3), (5, 4), (15, 9)] {
-        let mut cluster = Cluster::found(size, 1);
+        let mut cluster = TestCluster::bootstrap(size, 1);
         cut_power(&mut cluster);
-        (1..needed).for_each(|at| cluster.start(at));
+        (1..needed).for_each(|index| cluster.start(index));
         assert_eq!(cluster.try_commit(ms(60_000)), None);
         cut_power(&mut cluster);
-        (0..needed).for_each(|at| cluster.start(at));
+        (0..needed).for_each(|index| cluster.start(index));
         cluster.commit(ms(15_000));
     }
 }
 
 #[test]
 fn three_survive_a_power_cut_that_takes_a_disk_with_it() {
-    let mut cluster = Cluster::found(3, 1);
+    let mut cluster = TestCluster::bootstrap(3, 1);
     cluster.commit(ms(100));
     cut_power(&mut cluster);
     cluster.machines[0].disk = None;
-    (0..3).for_each(|at| cluster.start(at));
+    (0..3).for_each(|index| cluster.start(index));
     cluster.commit(ms(3000));
-    cluster.until("whole", ms(3000), Cluster::is_whole);
+    cluster.run_until("whole", ms(3000), TestCluster::is_healthy);
 }
 
 #[test]
 fn an_old_disk_catches_up_from_a_leader_that_thinks_it_holds_more() {
     for commands in [1, 100] {
-        let mut cluster = Cluster::found(3, 1);
+        let mut cluster = TestCluster::bootstrap(3, 1);
         let old = cluster.machines[1].disk.clone();
         for _ in 0..commands {
             cluster.commit(ms(100));
         }
         cluster.restart_with(1, old);
-        cluster.until("whole", ms(2000), Cluster::is_whole);
+        cluster.run_until("whole", ms(2000), TestCluster::is_healthy);
     }
 }
 
 /// The leader and worker 1 commit a command that worker 2 never sees. Then the leader is cut off,
 /// and worker 1 comes back with a disk from before.
-fn old_disk_as_the_only_link(trust_disks: bool) -> Cluster {
-    let mut cluster = Cluster::found(3, 1);
+fn old_disk_as_the_only_link(trust_disks: bool) -> TestCluster {
+    let mut cluster = TestCluster::bootstrap(3, 1);
     let old = cluster.machines[1].disk.clone();
     cluster.isolate(2);
     cluster.commit(ms(100));
@@ -74,7 +74,7 @@ fn old_disk_as_the_only_link(trust_disks: bool) -> Cluster {
 }
 
 #[test]
-fn an_old_disk_does_not_vote_a_commit_away() {
+fn an_old_disk_does_not_lose_a_commit() {
     let mut cluster = old_disk_as_the_only_link(false);
     assert_eq!(cluster.try_commit(ms(60_000)), None);
     cluster.cuts.clear();
@@ -83,21 +83,21 @@ fn an_old_disk_does_not_vote_a_commit_away() {
 
 #[test]
 #[should_panic(expected = "disagrees with the log")]
-fn an_old_disk_that_is_trusted_does() {
+fn a_trusted_old_disk_loses_a_commit() {
     old_disk_as_the_only_link(true).try_commit(ms(60_000));
 }
 
 #[test]
 fn an_old_disk_does_not_help_a_deposed_leader() {
-    let mut cluster = Cluster::found(3, 1);
+    let mut cluster = TestCluster::bootstrap(3, 1);
     let old = cluster.machines[1].disk.clone();
-    cluster.machines[0].frozen_until = cluster.now + ms(5000);
+    cluster.machines[0].paused_until = cluster.now + ms(5000);
     cluster.isolate(0);
     cluster.commit(ms(4000));
     cluster.cuts.clear();
     cluster.isolate(2);
     cluster.restart_with(1, old);
-    cluster.until("awake", ms(5000), |cluster| cluster.now >= cluster.machines[0].frozen_until);
+    cluster.run_until("awake", ms(5000), |cluster| cluster.now >= cluster.machines[0].paused_until);
     cluster.read(0);
     cluster.propose(0);
     assert_eq!(cluster.try_commit(ms(30_000)), None);
@@ -106,47 +106,47 @@ fn an_old_disk_does_not_help_a_deposed_leader() {
 
 #[test]
 fn an_old_disk_learns_of_its_removal_from_workers_that_it_never_knew() {
-    let mut cluster = Cluster::found(3, 1);
+    let mut cluster = TestCluster::bootstrap(3, 1);
     let old = cluster.machines[0].disk.clone();
-    for at in 0..3 {
-        cluster.restart_with(at, None);
-        cluster.until("whole", ms(5000), Cluster::is_whole);
+    for index in 0..3 {
+        cluster.restart_with(index, None);
+        cluster.run_until("whole", ms(5000), TestCluster::is_healthy);
     }
     cluster.restart_with(0, old);
-    cluster.until("told", ms(2000), |cluster| cluster.machines[0].removed);
+    cluster.run_until("told", ms(2000), |cluster| cluster.machines[0].removed);
 }
 
 #[test]
 fn a_joiner_with_the_longest_log_does_not_hold_up_an_election() {
-    let mut cluster = Cluster::found(3, 1);
+    let mut cluster = TestCluster::bootstrap(3, 1);
     let joiner = cluster.add();
-    cluster.until("admitted", ms(2000), |cluster| cluster.process(1).roster().len() == 4);
+    cluster.run_until("admitted", ms(2000), |cluster| cluster.process(1).membership().len() == 4);
     cluster.cuts.extend([(0, 1), (0, 2)]);
     cluster.run(ms(1000));
     cluster.propose(0);
     cluster.run(ms(100));
-    assert!(!cluster.process(joiner).roster().is_voter(cluster.id(joiner)));
+    assert!(!cluster.process(joiner).membership().is_voter(cluster.id(joiner)));
     cut_power(&mut cluster);
     cluster.cuts.clear();
     cluster.machines[0].disk = None;
-    (0..4).for_each(|at| cluster.start(at));
+    (0..4).for_each(|index| cluster.start(index));
     cluster.commit(ms(5000));
 }
 
 #[test]
 fn a_rolling_restart_goes_on_while_a_minority_is_down() {
-    let mut cluster = Cluster::found(7, 1);
+    let mut cluster = TestCluster::bootstrap(7, 1);
     cluster.kill(5);
     cluster.kill(6);
-    for at in 0..5 {
-        cluster.start(at);
+    for index in 0..5 {
+        cluster.start(index);
         cluster.commit(ms(5000));
-        cluster.until("caught up", ms(12_000), |cluster| cluster.process(at).is_caught_up());
+        cluster.run_until("caught up", ms(12_000), |cluster| cluster.process(index).is_caught_up());
     }
 }
 
-fn with_markers(size: usize) -> Cluster {
-    let mut cluster = Cluster::found(size, 1);
+fn with_markers(size: usize) -> TestCluster {
+    let mut cluster = TestCluster::bootstrap(size, 1);
     cluster.keeps_markers = true;
     cluster.commit(ms(100));
     cluster
@@ -157,12 +157,12 @@ fn a_bare_majority_survives_restarts_of_its_processes() {
     for size in [3, 5, 9, 101] {
         let mut cluster = with_markers(size);
         let alive = size / 2 + 1;
-        (alive..size).for_each(|at| cluster.kill(at));
-        for at in 0..alive.min(4) {
-            cluster.start(at);
+        (alive..size).for_each(|index| cluster.kill(index));
+        for index in 0..alive.min(4) {
+            cluster.start(index);
             println!("one of {alive} of {size}: {:?}", cluster.commit(ms(6000)));
         }
-        (0..alive).for_each(|at| cluster.start(at));
+        (0..alive).for_each(|index| cluster.start(index));
         println!("all {alive} of {size}: {:?}", cluster.commit(ms(6000)));
     }
 }
@@ -171,7 +171,7 @@ fn a_bare_majority_survives_restarts_of_its_processes() {
 fn a_worker_that_has_rebooted_before_can_restart_in_a_bare_majority() {
     let mut cluster = with_markers(3);
     cluster.machines.iter_mut().for_each(|machine| machine.marker = None);
-    (0..3).for_each(|at| cluster.start(at));
+    (0..3).for_each(|index| cluster.start(index));
     cluster.commit(ms(3000));
     cluster.kill(2);
     cluster.start(1);
@@ -182,7 +182,7 @@ fn a_worker_that_has_rebooted_before_can_restart_in_a_bare_majority() {
 fn an_original_does_not_vote_away_what_its_copy_committed() {
     let mut cluster = with_markers(3);
     let original = cluster.run_copy_elsewhere(1);
-    cluster.until("whole", ms(2000), Cluster::is_whole);
+    cluster.run_until("whole", ms(2000), TestCluster::is_healthy);
     cluster.isolate(2);
     cluster.commit(ms(1000));
     cluster.cuts.clear();
@@ -195,16 +195,16 @@ fn an_original_does_not_vote_away_what_its_copy_committed() {
 }
 
 /// `holders` of nine hold an entry that was not committed. All restart, and four die before the election.
-fn four_of_nine_die_before_the_election(mut cluster: Cluster, holders: usize) {
+fn four_of_nine_die_before_the_election(mut cluster: TestCluster, holders: usize) {
     cluster.cuts.extend((holders..9).map(|follower| (0, follower)));
     cluster.propose(0);
     cluster.run(ms(100));
     cut_power(&mut cluster);
     cluster.cuts.clear();
-    (0..9).for_each(|at| cluster.start(at));
-    cluster.until("proven", ms(3000), |cluster| (4..9).all(|at| !cluster.process(at).is_unproven()));
+    (0..9).for_each(|index| cluster.start(index));
+    cluster.run_until("proven", ms(3000), |cluster| (4..9).all(|index| !cluster.process(index).is_recovering()));
     assert_eq!(cluster.leader(), None);
-    (0..4).for_each(|at| cluster.kill(at));
+    (0..4).for_each(|index| cluster.kill(index));
     cluster.commit(ms(15_000));
 }
 
@@ -212,5 +212,5 @@ fn four_of_nine_die_before_the_election(mut cluster: Cluster, holders: usize) {
 fn five_of_nine_elect_a_leader_if_the_longest_logs_die_just_after_a_restart() {
     four_of_nine_die_before_the_election(with_markers(9), 4);
     // After a reboot, an entry that four hold may have been committed with the help of an old disk.
-    four_of_nine_die_before_the_election(Cluster::found(9, 1), 3);
+    four_of_nine_die_before_the_election(TestCluster::bootstrap(9, 1), 3);
 }

@@ -10,52 +10,52 @@ use tidewater_types::{
     RedoneReport, WorkerId,
 };
 
-use super::{File, Move, Table};
+use super::{TableFile, ReplicaMove, TableVersion};
 use crate::crash::CrashReport;
-use crate::protocol::{Fingerprint, Version};
+use crate::protocol::{RequestFingerprint, CatalogVersion};
 
 /// Clients repeat themselves, so each of these must be harmless the second time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Command {
+pub(crate) enum CatalogCommand {
     Drain(WorkerId),
     /// The job's own `plan` is empty, and the instalment completes it.
-    Accept(NewJob, Instalment),
+    Accept(NewJob, Chunk),
     /// Part of a long plan or list of files, ahead of the entry that uses it.
-    Ahead {
+    StageChunk {
         id: JobId,
-        part: Instalment,
+        chunk: Chunk,
     },
     End {
         id: JobId,
-        ending: Ending,
+        ending: JobCompletion,
     },
     BeginUpload {
         id: JobId,
-        as_of: Version,
+        as_of: CatalogVersion,
         copies: u8,
     },
     Publish {
         id: JobId,
         name: String,
         schema: Bytes,
-        files: Instalment,
+        files: Chunk,
     },
     /// Gives up an upload, or a plan that has only partly arrived.
     Abandon(JobId),
     Drop {
         id: JobId,
         name: String,
-        as_of: Version,
+        as_of: CatalogVersion,
     },
     /// Retires a job's unnamed result.
     Release(JobId),
     /// Lets the files of retired versions be deleted, unless a job has pinned them meanwhile.
-    Forget(Vec<Version>),
-    PlanMoves(Vec<Move>),
+    Purge(Vec<CatalogVersion>),
+    PlanMoves(Vec<ReplicaMove>),
     /// Each file has reached the target of the move that was planned at that version.
-    FinishMoves(Vec<(FileId, Version)>),
+    FinishMoves(Vec<(FileId, CatalogVersion)>),
     /// All that an open job has had to do again so far. It is only for the job's report.
-    Recap {
+    RecordRedone {
         id: JobId,
         redone: RedoneReport,
     },
@@ -71,9 +71,9 @@ pub(crate) enum Command {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NewJob {
     pub id: JobId,
-    pub fingerprint: Option<Box<Fingerprint>>,
-    pub as_of: Version,
-    pub reads: Option<Version>,
+    pub fingerprint: Option<Box<RequestFingerprint>>,
+    pub as_of: CatalogVersion,
+    pub reads: Option<CatalogVersion>,
     /// The start of its text, for lists.
     pub sql: String,
     pub label: JobMetadata,
@@ -86,10 +86,10 @@ pub(crate) struct NewJob {
 impl NewJob {
     /// Fills in a plan that lists no files. Splits depend on who holds the files, and holders change, so
     /// every worker must do this at the same place in the log.
-    pub(super) fn list_files(&mut self, table: &Table) {
+    pub(super) fn list_files(&mut self, table: &TableVersion) {
         let mut plan: JobPlan = crate::decode_from_log(&self.plan);
         if plan.input.files.is_empty() {
-            let input = |file: &File| InputFile {
+            let input = |file: &TableFile| InputFile {
                 location: FileLocation::Stored { id: file.id, holders: file.holders().collect() },
                 size: file.size,
                 split_offsets: Vec::new(),
@@ -101,9 +101,9 @@ impl NewJob {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Ending {
+pub(crate) struct JobCompletion {
     /// The result's schema, and the rest of its packed list of files.
-    pub result: Result<(Bytes, Instalment), FailureKind>,
+    pub result: Result<(Bytes, Chunk), FailureKind>,
     pub progress: f64,
     pub seconds: f64,
     pub output: OutputReport,
@@ -112,27 +112,27 @@ pub(crate) struct Ending {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Instalment {
+pub(crate) struct Chunk {
     /// How many of the bytes sent so far still stand.
     pub kept: u32,
-    pub more: Bytes,
+    pub bytes: Bytes,
 }
 
-impl Instalment {
+impl Chunk {
     /// Gives nothing if what it follows on from has been given up meanwhile.
-    pub(super) fn add_to(self, ahead: Option<Bytes>) -> Option<Bytes> {
-        Some([ahead.unwrap_or_default().get(..self.kept as usize)?, &self.more].concat().into())
+    pub(super) fn add_to(self, staged: Option<Bytes>) -> Option<Bytes> {
+        Some([staged.unwrap_or_default().get(..self.kept as usize)?, &self.bytes].concat().into())
     }
 }
 
-impl Command {
+impl CatalogCommand {
     pub(super) fn touches_files(&self) -> bool {
         !matches!(
             self,
             Self::Accept(..)
                 | Self::BeginUpload { .. }
-                | Self::Recap { .. }
-                | Self::Ahead { .. }
+                | Self::RecordRedone { .. }
+                | Self::StageChunk { .. }
                 | Self::RecordCrash { .. }
                 | Self::RecordAges(_)
         )

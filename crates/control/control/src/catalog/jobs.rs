@@ -1,8 +1,8 @@
 //! Jobs and uploads: those that are open, and a bounded memory of those that have ended.
 //!
 //! An id that is open or remembered is never accepted again. The outcomes of the last
-//! [`NAMED_REMEMBERED`] jobs with a request id are remembered, however long ago they ran, and apart
-//! from them those of the last [`OTHERS_REMEMBERED`] other jobs, uploads and drops. A retry is safe
+//! [`MAX_NAMED_OUTCOMES`] jobs with a request id are remembered, however long ago they ran, and apart
+//! from them those of the last [`MAX_OTHER_OUTCOMES`] other jobs, uploads and drops. A retry is safe
 //! even beyond that, because it says when its first try began, and is refused if anything accepted
 //! since has been forgotten.
 
@@ -16,17 +16,17 @@ use tidewater_types::{
     ByteCount, Failure, FailureKind, JobId, JobMetadata, JobPlan, OutputReport, RedoneReport, WorkerId,
 };
 
-use super::{Ending, Instalment, NewJob, refusal};
+use super::{JobCompletion, Chunk, NewJob, refusal};
 use crate::crash::{CrashHistory, CrashReport, Suspect, TaskCrash};
-use crate::protocol::{Fingerprint, LEASE, MOST_MESSAGE_BYTES, Version};
+use crate::protocol::{RequestFingerprint, LEASE_DURATION, MAX_MESSAGE_BYTES, CatalogVersion};
 
-const NAMED_REMEMBERED: usize = 8192;
-const OTHERS_REMEMBERED: usize = 4096;
-const MOST_REPORTS: usize = 256;
-const MOST_REPORT_BYTES: usize = 256 << 10;
-const MOST_OPEN_JOBS: usize = 256;
-const MOST_OPEN_UPLOADS: usize = 256;
-const MOST_OPEN_PLAN_BYTES: usize = MOST_MESSAGE_BYTES;
+const MAX_NAMED_OUTCOMES: usize = 8192;
+const MAX_OTHER_OUTCOMES: usize = 4096;
+const MAX_REPORTS: usize = 256;
+const MAX_REPORT_BYTES: usize = 256 << 10;
+const MAX_OPEN_JOBS: usize = 256;
+const MAX_OPEN_UPLOADS: usize = 256;
+const MAX_OPEN_PLAN_BYTES: usize = MAX_MESSAGE_BYTES;
 
 pub(crate) type Outcome = Result<(), FailureKind>;
 
@@ -35,18 +35,18 @@ pub(crate) struct Jobs {
     open: BTreeMap<JobId, OpenJob>,
     uploads: BTreeMap<JobId, OpenUpload>,
     /// What has come in instalments: the plan of a job that is not known yet, or else a list of files.
-    ahead: BTreeMap<JobId, Bytes>,
+    staged: BTreeMap<JobId, Bytes>,
     /// Oldest first, as are the two below.
     reports: VecDeque<EndedJob>,
-    named: VecDeque<Remembered>,
-    others: VecDeque<Remembered>,
+    named: VecDeque<RememberedOutcome>,
+    others: VecDeque<RememberedOutcome>,
     /// The latest acceptance of anything that has been forgotten.
-    forgotten: Version,
+    forgotten: CatalogVersion,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct OpenJob {
-    pub accepted: Version,
+    pub accepted: CatalogVersion,
     pub job: NewJob,
     pub redone: RedoneReport,
     pub crashes: CrashHistory,
@@ -56,7 +56,7 @@ pub(crate) struct OpenJob {
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct OpenUpload {
-    accepted: Version,
+    accepted: CatalogVersion,
     copies: u8,
 }
 
@@ -73,14 +73,14 @@ pub(crate) struct EndedJob {
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-struct Remembered {
+struct RememberedOutcome {
     id: JobId,
-    accepted: Version,
+    accepted: CatalogVersion,
     outcome: Outcome,
     /// A retry asks what its job made, however late it comes.
     output: OutputReport,
     /// Present for a job with a request id. It is boxed so that the other entries stay small.
-    fingerprint: Option<Box<Fingerprint>>,
+    fingerprint: Option<Box<RequestFingerprint>>,
 }
 
 impl OpenJob {
@@ -103,12 +103,12 @@ impl Jobs {
         self.uploads.keys().copied().chain(self.arriving_plans().map(|(id, _)| id))
     }
 
-    pub fn ahead(&self, id: JobId) -> &[u8] {
-        self.ahead.get(&id).map_or(&[], |bytes| bytes)
+    pub fn staged(&self, id: JobId) -> &[u8] {
+        self.staged.get(&id).map_or(&[], |bytes| bytes)
     }
 
     fn arriving_plans(&self) -> impl Iterator<Item = (JobId, &Bytes)> {
-        self.ahead.iter().map(|(&id, plan)| (id, plan)).filter(|&(id, _)| !self.is_open(id))
+        self.staged.iter().map(|(&id, plan)| (id, plan)).filter(|&(id, _)| !self.is_open(id))
     }
 
     pub fn plan_bytes(&self) -> ByteCount {
@@ -118,8 +118,8 @@ impl Jobs {
 
     /// Refuses a job that is not open, if there is no room for it or for a plan of this size.
     pub fn check_queue(&self, id: JobId, plan_bytes: usize) -> Result<(), Failure> {
-        let others = self.plan_bytes().as_usize() - self.ahead(id).len();
-        if self.open.len() >= MOST_OPEN_JOBS || others + plan_bytes > MOST_OPEN_PLAN_BYTES {
+        let others = self.plan_bytes().as_usize() - self.staged(id).len();
+        if self.open.len() >= MAX_OPEN_JOBS || others + plan_bytes > MAX_OPEN_PLAN_BYTES {
             let (count, size) = (self.open.len(), ByteCount(others as u64));
             return Err(refusal(format!(
                 "the queue is full, with {count} jobs whose plans take {size}: try again when some have ended"
@@ -138,22 +138,22 @@ impl Jobs {
     }
 
     pub fn outcome(&self, id: JobId) -> Option<Outcome> {
-        self.recall(id).map(|entry| entry.outcome)
+        self.find_remembered(id).map(|entry| entry.outcome)
     }
 
     pub fn output(&self, id: JobId) -> Option<OutputReport> {
-        self.recall(id).map(|entry| entry.output.clone())
+        self.find_remembered(id).map(|entry| entry.output.clone())
     }
 
     /// None unless this is a job with a request id that is open or remembered.
-    pub fn fingerprint(&self, id: JobId) -> Option<Fingerprint> {
+    pub fn fingerprint(&self, id: JobId) -> Option<RequestFingerprint> {
         match self.open(id) {
             Some(open) => open.job.fingerprint.as_deref().copied(),
-            None => self.recall(id)?.fingerprint.as_deref().copied(),
+            None => self.find_remembered(id)?.fingerprint.as_deref().copied(),
         }
     }
 
-    fn recall(&self, id: JobId) -> Option<&Remembered> {
+    fn find_remembered(&self, id: JobId) -> Option<&RememberedOutcome> {
         self.others.iter().rev().chain(self.named.iter().rev()).find(|entry| entry.id == id)
     }
 
@@ -167,7 +167,7 @@ impl Jobs {
         self.open.contains_key(&id) || self.uploads.contains_key(&id)
     }
 
-    pub fn oldest_upload(&self) -> Option<Version> {
+    pub fn oldest_upload(&self) -> Option<CatalogVersion> {
         self.uploads.values().map(|upload| upload.accepted).min()
     }
 
@@ -175,12 +175,12 @@ impl Jobs {
         self.is_open(id) || self.outcome(id).is_some()
     }
 
-    pub fn pins(&self, version: Version) -> bool {
+    pub fn pins(&self, version: CatalogVersion) -> bool {
         self.open.values().any(|open| open.job.reads == Some(version))
     }
 
     /// Checks that an id which is not known has truly not been accepted since `as_of`.
-    pub(super) fn check_memory(&self, id: JobId, as_of: Version) -> Result<(), Failure> {
+    pub(super) fn check_not_forgotten(&self, id: JobId, as_of: CatalogVersion) -> Result<(), Failure> {
         if as_of < self.forgotten {
             let message = format!(
                 "thousands of jobs have ended since {id} was first sent, so the cluster can no longer tell \
@@ -191,8 +191,8 @@ impl Jobs {
         Ok(())
     }
 
-    pub(super) fn accept(&mut self, job: NewJob, at: Version) -> Result<(), Failure> {
-        self.check_memory(job.id, job.as_of)?;
+    pub(super) fn accept(&mut self, job: NewJob, at: CatalogVersion) -> Result<(), Failure> {
+        self.check_not_forgotten(job.id, job.as_of)?;
         self.check_queue(job.id, job.plan.len())?;
         self.open.insert(
             job.id,
@@ -207,18 +207,18 @@ impl Jobs {
         Ok(())
     }
 
-    pub(super) fn add_ahead(&mut self, id: JobId, part: Instalment) {
-        if let Some(bytes) = self.complete(id, part).filter(|_| self.outcome(id).is_none()) {
-            self.ahead.insert(id, bytes);
+    pub(super) fn stage_chunk(&mut self, id: JobId, chunk: Chunk) {
+        if let Some(bytes) = self.complete(id, chunk).filter(|_| self.outcome(id).is_none()) {
+            self.staged.insert(id, bytes);
         }
     }
 
     /// Takes what was sent ahead, and adds an instalment to it.
-    pub(super) fn complete(&mut self, id: JobId, last: Instalment) -> Option<Bytes> {
-        last.add_to(self.ahead.remove(&id))
+    pub(super) fn complete(&mut self, id: JobId, last: Chunk) -> Option<Bytes> {
+        last.add_to(self.staged.remove(&id))
     }
 
-    pub(super) fn recap(&mut self, id: JobId, redone: RedoneReport) {
+    pub(super) fn record_redone(&mut self, id: JobId, redone: RedoneReport) {
         self.open.entry(id).and_modify(|open| open.redone = redone);
     }
 
@@ -228,11 +228,11 @@ impl Jobs {
 
     /// Returns the open jobs that the report concerns.
     pub(super) fn record_crash(&mut self, worker: WorkerId, report: CrashReport) -> BTreeSet<JobId> {
-        let CrashReport { boot, cause, suspects, is_conclusive } = report;
+        let CrashReport { incarnation, cause, suspects, is_conclusive } = report;
         let mut concerned = BTreeSet::new();
         for Suspect { job, accepted, task } in suspects {
             if let Some(open) = self.open.get_mut(&job).filter(|open| open.accepted == accepted) {
-                open.crashes.record(TaskCrash { task, worker, boot, cause, is_conclusive });
+                open.crashes.record(TaskCrash { task, worker, incarnation, cause, is_conclusive });
                 concerned.insert(job);
             }
         }
@@ -240,16 +240,16 @@ impl Jobs {
     }
 
     /// Gives the job, if it was open.
-    pub(super) fn end(&mut self, id: JobId, ending: &Ending) -> Option<NewJob> {
+    pub(super) fn end(&mut self, id: JobId, ending: &JobCompletion) -> Option<NewJob> {
         let OpenJob { accepted, job, .. } = self.open.remove(&id)?;
         let outcome = ending.result.as_ref().map(|_| ()).map_err(|&kind| kind);
         let fingerprint = job.fingerprint.clone();
-        self.remember(Remembered { id, accepted, outcome, output: ending.output.clone(), fingerprint });
+        self.remember(RememberedOutcome { id, accepted, outcome, output: ending.output.clone(), fingerprint });
         let (progress, seconds, report) = (ending.progress, ending.seconds, ending.report.clone());
         let (sql, table, label) = (job.sql.clone(), job.destination.table.clone(), job.label.clone());
         self.reports.push_back(EndedJob { id, outcome, progress, seconds, sql, table, label, report });
         let mut bytes: usize = self.reports.iter().map(|ended| ended.report.len()).sum();
-        while self.reports.len() > MOST_REPORTS || (bytes > MOST_REPORT_BYTES && self.reports.len() > 1) {
+        while self.reports.len() > MAX_REPORTS || (bytes > MAX_REPORT_BYTES && self.reports.len() > 1) {
             bytes -= self.reports.pop_front().map_or(0, |oldest| oldest.report.len());
         }
         Some(job)
@@ -258,9 +258,9 @@ impl Jobs {
     pub(super) fn begin_upload(
         &mut self,
         id: JobId,
-        as_of: Version,
+        as_of: CatalogVersion,
         copies: u8,
-        at: Version,
+        at: CatalogVersion,
     ) -> Result<(), Failure> {
         if self.uploads.contains_key(&id) {
             return Ok(());
@@ -268,9 +268,9 @@ impl Jobs {
         if self.knows(id) {
             return Err(upload_ended(id));
         }
-        self.check_memory(id, as_of)?;
-        if self.uploads.len() >= MOST_OPEN_UPLOADS {
-            return Err(refusal(format!("{MOST_OPEN_UPLOADS} uploads are under way: try again later")));
+        self.check_not_forgotten(id, as_of)?;
+        if self.uploads.len() >= MAX_OPEN_UPLOADS {
+            return Err(refusal(format!("{MAX_OPEN_UPLOADS} uploads are under way: try again later")));
         }
         self.uploads.insert(id, OpenUpload { accepted: at, copies });
         Ok(())
@@ -278,7 +278,7 @@ impl Jobs {
 
     pub(super) fn end_upload(&mut self, id: JobId, outcome: Outcome) {
         if !self.open.contains_key(&id) {
-            self.ahead.remove(&id);
+            self.staged.remove(&id);
         }
         if let Some(upload) = self.uploads.remove(&id) {
             self.remember_change(id, upload.accepted, outcome);
@@ -286,8 +286,8 @@ impl Jobs {
     }
 
     /// An upload or a drop.
-    pub(super) fn remember_change(&mut self, id: JobId, accepted: Version, outcome: Outcome) {
-        self.remember(Remembered {
+    pub(super) fn remember_change(&mut self, id: JobId, accepted: CatalogVersion, outcome: Outcome) {
+        self.remember(RememberedOutcome {
             id,
             accepted,
             outcome,
@@ -296,11 +296,11 @@ impl Jobs {
         });
     }
 
-    fn remember(&mut self, entry: Remembered) {
+    fn remember(&mut self, entry: RememberedOutcome) {
         let named = entry.fingerprint.is_some();
-        self.ahead.remove(&entry.id);
+        self.staged.remove(&entry.id);
         let (entries, limit) =
-            if named { (&mut self.named, NAMED_REMEMBERED) } else { (&mut self.others, OTHERS_REMEMBERED) };
+            if named { (&mut self.named, MAX_NAMED_OUTCOMES) } else { (&mut self.others, MAX_OTHER_OUTCOMES) };
         if entries.len() == limit
             && let Some(oldest) = entries.pop_front()
         {
@@ -312,7 +312,7 @@ impl Jobs {
 
 fn upload_ended(id: JobId) -> Failure {
     let message = format!(
-        "upload {id} has ended unpublished, because its client was silent for {LEASE:?} or the holders of a \
+        "upload {id} has ended unpublished, because its client was silent for {LEASE_DURATION:?} or the holders of a \
          file died: start it again"
     );
     Failure::new(FailureKind::Faults, message)

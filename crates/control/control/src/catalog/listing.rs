@@ -9,7 +9,7 @@ use std::iter;
 use bytes::Bytes;
 use tidewater_types::{ByteCount, FileId, StoredFile, WorkerId};
 
-use super::MOST_COPIES;
+use super::MAX_REPLICAS;
 
 /// An id, the differences in size and in rows, and the holders.
 type Packed = ([u8; 8], i64, i64, u128);
@@ -18,7 +18,7 @@ pub(crate) fn pack(files: &[StoredFile]) -> Bytes {
     // No member has an id outside this range, and four of them fit in the number.
     let is_possible = |id: &u64| (1..=u64::from(u32::MAX)).contains(id);
     let holders = |file: &'_ StoredFile| -> Vec<u64> {
-        file.holders.iter().map(|id| id.0).filter(is_possible).take(MOST_COPIES).collect()
+        file.holders.iter().map(|id| id.0).filter(is_possible).take(MAX_REPLICAS).collect()
     };
     let base = u128::from(files.iter().flat_map(holders).max().unwrap_or(0)) + 1;
     let (mut bytes, mut size, mut rows) = (crate::encode(&base).to_vec(), 0, 0);
@@ -56,7 +56,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_list_comes_back_as_it_was(
+        fn a_file_list_survives_a_round_trip(
             files in prop::collection::vec((any::<[u64; 3]>(), prop::collection::vec(1..=u32::MAX, 0..=4)), 0..20),
         ) {
             let file = |([id, size, rows], holders): ([u64; 3], Vec<u32>)| {

@@ -4,32 +4,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_consensus::Roster;
+use tidewater_consensus::Membership;
 use tidewater_types::{ByteCount, Failure, FailureKind, Member, StoredFile, WorkerId};
 
 use super::refusal;
-use crate::protocol::Version;
+use crate::protocol::CatalogVersion;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Members {
     /// Consensus keeps this in its own part of a snapshot.
     #[serde(skip)]
-    roster: Option<Arc<Roster>>,
+    membership: Option<Arc<Membership>>,
     /// With when each began to.
-    draining: BTreeMap<WorkerId, Version>,
+    draining: BTreeMap<WorkerId, CatalogVersion>,
 }
 
 impl Members {
     pub fn get(&self, id: WorkerId) -> Option<&Member> {
-        self.roster.as_ref()?.member(id)
+        self.membership.as_ref()?.member(id)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Member> {
-        self.roster.iter().flat_map(|roster| roster.members())
+        self.membership.iter().flat_map(|membership| membership.members())
     }
 
     pub fn count(&self) -> usize {
-        self.roster.as_ref().map_or(0, |roster| roster.len())
+        self.membership.as_ref().map_or(0, |membership| membership.len())
     }
 
     pub fn smallest_cap(&self) -> ByteCount {
@@ -40,18 +40,18 @@ impl Members {
         self.draining.contains_key(&id)
     }
 
-    pub fn draining(&self) -> impl Iterator<Item = (WorkerId, Version)> {
+    pub fn draining(&self) -> impl Iterator<Item = (WorkerId, CatalogVersion)> {
         self.draining.iter().map(|(&id, &since)| (id, since))
     }
 
     /// Those that are not on their way out.
-    pub fn staying(&self) -> impl Iterator<Item = &Member> {
+    pub fn active(&self) -> impl Iterator<Item = &Member> {
         self.iter().filter(|member| !self.is_draining(member.id))
     }
 
     /// Refuses to save on several workers that all share a label. Only a lone worker may keep one copy.
-    pub fn check_labels(&self) -> Result<(), Failure> {
-        let Some(label) = only_label(self.staying()) else { return Ok(()) };
+    pub fn check_failure_domains(&self) -> Result<(), Failure> {
+        let Some(label) = only_domain(self.active()) else { return Ok(()) };
         Err(refusal(format!(
             "a saved table needs copies in two failure domains, and all the workers have the label \
              \"{label}\": start each with a --failure-domain that names its machine or rack"
@@ -59,9 +59,9 @@ impl Members {
     }
 
     /// Checks that each file is on members in two failure domains, unless there is only one worker.
-    pub fn check_copies(&self, mut files: impl Iterator<Item = StoredFile>) -> Result<(), Failure> {
-        self.check_labels()?;
-        let needed = domains(self.staying()).clamp(1, 2);
+    pub fn check_replicas(&self, mut files: impl Iterator<Item = StoredFile>) -> Result<(), Failure> {
+        self.check_failure_domains()?;
+        let needed = domains(self.active()).clamp(1, 2);
         let reached = |file: &StoredFile| domains(file.holders.iter().filter_map(|&id| self.get(id)));
         let Some(file) = files.find(|file| reached(file) < needed) else { return Ok(()) };
         let message = format!(
@@ -72,20 +72,20 @@ impl Members {
         Err(Failure::new(FailureKind::Faults, message))
     }
 
-    pub(super) fn set_roster(&mut self, roster: Arc<Roster>) {
-        self.draining.retain(|&id, _| roster.member(id).is_some());
-        self.roster = Some(roster);
+    pub(super) fn set_membership(&mut self, membership: Arc<Membership>) {
+        self.draining.retain(|&id, _| membership.member(id).is_some());
+        self.membership = Some(membership);
     }
 
-    pub(super) fn drain(&mut self, id: WorkerId, at: Version) -> Result<(), Failure> {
+    pub(super) fn drain(&mut self, id: WorkerId, at: CatalogVersion) -> Result<(), Failure> {
         if self.get(id).is_none() {
             return Err(Failure::invalid(format!("{id} is not a member of the cluster")));
         }
-        if self.staying().all(|member| member.id == id) {
+        if self.active().all(|member| member.id == id) {
             return Err(Failure::invalid(format!("{id} is the last worker: add another before draining it")));
         }
-        if self.check_labels().is_ok()
-            && let Some(label) = only_label(self.staying().filter(|member| member.id != id))
+        if self.check_failure_domains().is_ok()
+            && let Some(label) = only_domain(self.active().filter(|member| member.id != id))
         {
             return Err(refusal(format!(
                 "without {id}, all the workers would have the label \"{label}\", and tables would be left with \
@@ -102,7 +102,7 @@ fn domains<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
 }
 
 /// The label of these members, if there are several and they have no other.
-fn only_label<'a>(mut members: impl Iterator<Item = &'a Member>) -> Option<&'a str> {
+fn only_domain<'a>(mut members: impl Iterator<Item = &'a Member>) -> Option<&'a str> {
     let (first, second) = (members.next()?, members.next()?);
     (second.failure_domain == first.failure_domain && members.all(|member| member.failure_domain == first.failure_domain)).then_some(&first.failure_domain)
 }

@@ -1,6 +1,6 @@
 //! The replicated state: members, jobs and tables.
 //!
-//! Every worker holds the whole catalog and changes it only by applying the log's [`Command`]s in
+//! Every worker holds the whole catalog and changes it only by applying the log's [`CatalogCommand`]s in
 //! order. What a command does depends on nothing but the catalog, so the leader's checks before it
 //! proposes are a courtesy; the checks that keep promises are the ones here. A job that loses no
 //! worker costs two entries, and its tasks none.
@@ -15,21 +15,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_consensus::Roster;
+use tidewater_consensus::Membership;
 use tidewater_types::{
     ByteCount, Failure, FailureKind, FileId, InputFile, JobId, JobPlan, FileLocation, WorkerBudget, WorkerId,
 };
 
-pub(crate) use self::command::{Command, Ending, Instalment, NewJob};
+pub(crate) use self::command::{CatalogCommand, JobCompletion, Chunk, NewJob};
 pub(crate) use self::jobs::{Jobs, OpenJob};
 pub(crate) use self::members::Members;
-pub(crate) use self::tables::{File, FileAt, MOST_COPIES, Move, Standing, Table, Tables};
-use crate::protocol::{Fingerprint, Reply, Version};
+pub(crate) use self::tables::{TableFile, FileRef, MAX_REPLICAS, ReplicaMove, TableStatus, TableVersion, Tables};
+use crate::protocol::{RequestFingerprint, ClientReply, CatalogVersion};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Catalog {
     /// The position of the last command applied.
-    pub version: Version,
+    pub version: CatalogVersion,
     pub members: Members,
     pub jobs: Jobs,
     pub tables: Tables,
@@ -37,7 +37,7 @@ pub(crate) struct Catalog {
 
 /// What a command did, for the roles that act on it.
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) enum Change {
+pub(crate) enum CatalogChange {
     Draining(WorkerId),
     JobAccepted(JobId),
     JobEnded(JobId),
@@ -54,71 +54,71 @@ pub(crate) enum Change {
 
 impl Catalog {
     /// Applies the command at log position `at`, and gives the reply for whoever asked for it.
-    pub fn apply(&mut self, at: Version, command: Command, changes: &mut Vec<Change>) -> Reply {
+    pub fn apply(&mut self, at: CatalogVersion, command: CatalogCommand, changes: &mut Vec<CatalogChange>) -> ClientReply {
         self.version = at;
         if command.touches_files() {
-            changes.push(Change::Files);
+            changes.push(CatalogChange::Files);
         }
         let applied = match command {
-            Command::Drain(id) => self.members.drain(id, at).map(|()| changes.push(Change::Draining(id))),
-            Command::Accept(job, plan) => self.accept(job, plan, changes),
-            Command::End { id, ending } => {
+            CatalogCommand::Drain(id) => self.members.drain(id, at).map(|()| changes.push(CatalogChange::Draining(id))),
+            CatalogCommand::Accept(job, plan) => self.accept(job, plan, changes),
+            CatalogCommand::End { id, ending } => {
                 self.end(id, ending, changes);
                 Ok(())
             }
-            Command::Ahead { id, part } => {
-                self.jobs.add_ahead(id, part);
+            CatalogCommand::StageChunk { id, chunk } => {
+                self.jobs.stage_chunk(id, chunk);
                 Ok(())
             }
-            Command::Recap { id, redone } => {
-                self.jobs.recap(id, redone);
+            CatalogCommand::RecordRedone { id, redone } => {
+                self.jobs.record_redone(id, redone);
                 Ok(())
             }
-            Command::RecordCrash { worker, report } => {
-                changes.extend(self.jobs.record_crash(worker, report).into_iter().map(Change::CrashLogged));
+            CatalogCommand::RecordCrash { worker, report } => {
+                changes.extend(self.jobs.record_crash(worker, report).into_iter().map(CatalogChange::CrashLogged));
                 Ok(())
             }
-            Command::RecordAges(ages) => {
+            CatalogCommand::RecordAges(ages) => {
                 ages.into_iter().for_each(|(id, age)| self.jobs.record_age(id, age));
-                changes.push(Change::JobsAged);
+                changes.push(CatalogChange::JobsAged);
                 Ok(())
             }
-            Command::BeginUpload { id, as_of, copies } => self.jobs.begin_upload(id, as_of, copies, at),
-            Command::Publish { id, name, schema, files } => self.publish(id, name, schema, files),
-            Command::Abandon(id) => {
+            CatalogCommand::BeginUpload { id, as_of, copies } => self.jobs.begin_upload(id, as_of, copies, at),
+            CatalogCommand::Publish { id, name, schema, files } => self.publish(id, name, schema, files),
+            CatalogCommand::Abandon(id) => {
                 self.jobs.end_upload(id, Err(FailureKind::Cancelled));
                 Ok(())
             }
-            Command::Drop { id, name, as_of } => return self.drop_table(id, &name, as_of),
-            Command::Release(job) => {
+            CatalogCommand::Drop { id, name, as_of } => return self.drop_table(id, &name, as_of),
+            CatalogCommand::Release(job) => {
                 self.tables.release(job);
                 Ok(())
             }
-            Command::Forget(versions) => {
+            CatalogCommand::Purge(versions) => {
                 let unpinned = versions.into_iter().filter(|&version| !self.jobs.pins(version));
                 unpinned.for_each(|version| self.tables.forget(version));
                 Ok(())
             }
-            Command::PlanMoves(moves) => {
+            CatalogCommand::PlanMoves(moves) => {
                 let possible = moves.into_iter().filter(|planned| self.members.get(planned.to).is_some());
-                possible.for_each(|planned| self.tables.plan_move(Move { planned: at, ..planned }));
+                possible.for_each(|planned| self.tables.plan_move(ReplicaMove { planned: at, ..planned }));
                 Ok(())
             }
-            Command::FinishMoves(moves) => {
+            CatalogCommand::FinishMoves(moves) => {
                 for (file, planned) in moves {
                     let holders = self.tables.finish_move(file, planned);
-                    changes.extend(holders.map(|holders| Change::FileMoved { file, holders }));
+                    changes.extend(holders.map(|holders| CatalogChange::FileMoved { file, holders }));
                 }
                 Ok(())
             }
         };
-        applied.map_or_else(Reply::Refused, |()| Reply::Done)
+        applied.map_or_else(ClientReply::Refused, |()| ClientReply::Done)
     }
 
     /// Consensus decides who the members are, and says so in the order of the log.
-    pub fn set_roster(&mut self, roster: Arc<Roster>) {
-        let someone_left = self.members.iter().any(|member| roster.member(member.id).is_none());
-        self.members.set_roster(roster);
+    pub fn set_membership(&mut self, membership: Arc<Membership>) {
+        let someone_left = self.members.iter().any(|member| membership.member(member.id).is_none());
+        self.members.set_membership(membership);
         if someone_left {
             self.tables.keep_holders(|holder| self.members.get(holder).is_some());
         }
@@ -129,7 +129,7 @@ impl Catalog {
         let Some(table) = self.jobs.open(job).and_then(|open| self.tables.get(open.job.reads?)) else {
             return Vec::new();
         };
-        let mut files: Vec<&File> = table.files.iter().collect();
+        let mut files: Vec<&TableFile> = table.files.iter().collect();
         files.sort_unstable_by_key(|file| file.id);
         let moved = |input: InputFile| {
             let FileLocation::Stored { id, holders } = &input.location else { return None };
@@ -140,7 +140,7 @@ impl Catalog {
     }
 
     /// Refuses when the tables have used up their share of the smallest worker's memory.
-    pub fn check_room(&self, more_files: usize) -> Result<(), Failure> {
+    pub fn check_memory_budget(&self, more_files: usize) -> Result<(), Failure> {
         let cap = self.members.smallest_cap();
         let room = WorkerBudget::max_catalog_size(cap);
         if self.tables.footprint(more_files) > room {
@@ -155,10 +155,10 @@ impl Catalog {
     /// Refuses a plan that would leave the smallest worker's tasks too little.
     pub fn check_plan(&self, plan: &[u8]) -> Result<(), Failure> {
         let (size, cap) = (ByteCount(plan.len() as u64), self.members.smallest_cap());
-        let most = WorkerBudget::max_plan_size(cap);
-        if size > most {
+        let limit = WorkerBudget::max_plan_size(cap);
+        if size > limit {
             return Err(refusal(format!(
-                "the job's plan and list of files take {size}, and a worker of {cap} has room for {most}: \
+                "the job's plan and list of files take {size}, and a worker of {cap} has room for {limit}: \
                  read fewer, larger files"
             )));
         }
@@ -166,7 +166,7 @@ impl Catalog {
     }
 
     /// Whether this request has been accepted before. It fails if another request has its id.
-    pub fn recognize(&self, id: JobId, fingerprint: Option<&Fingerprint>) -> Result<bool, Failure> {
+    pub fn check_retry(&self, id: JobId, fingerprint: Option<&RequestFingerprint>) -> Result<bool, Failure> {
         match (self.jobs.fingerprint(id), fingerprint) {
             (Some(first), Some(retry)) => {
                 first.check_retry(retry, id, self.tables.made_by(id)).map(|()| true)
@@ -182,10 +182,10 @@ impl Catalog {
     fn accept(
         &mut self,
         mut job: NewJob,
-        plan: Instalment,
-        changes: &mut Vec<Change>,
+        plan: Chunk,
+        changes: &mut Vec<CatalogChange>,
     ) -> Result<(), Failure> {
-        if self.recognize(job.id, job.fingerprint.as_deref())? {
+        if self.check_retry(job.id, job.fingerprint.as_deref())? {
             return Ok(());
         }
         let expired = || refusal("the job's plan took too long to reach the workers: run it again");
@@ -198,41 +198,41 @@ impl Catalog {
         self.check_plan(&job.plan)?;
         let id = job.id;
         self.jobs.accept(job, self.version)?;
-        changes.push(Change::JobAccepted(id));
+        changes.push(CatalogChange::JobAccepted(id));
         Ok(())
     }
 
     /// The first ending of a job is its only one, so nothing is published twice, or after a cancel.
-    fn end(&mut self, id: JobId, ending: Ending, changes: &mut Vec<Change>) {
+    fn end(&mut self, id: JobId, ending: JobCompletion, changes: &mut Vec<CatalogChange>) {
         let result = ending.result.clone().ok().map(|(schema, last)| (schema, self.jobs.complete(id, last)));
         let Some(job) = self.jobs.end(id, &ending) else { return };
         if let Some((schema, files)) = result {
             let files = files.expect("what went ahead of an open job's end is never given up");
-            let table = Table::new(id, job.destination.replicas, schema, &files, &self.members);
+            let table = TableVersion::new(id, job.destination.replicas, schema, &files, &self.members);
             self.tables.publish(self.version, job.destination.table, table);
         }
-        changes.push(Change::JobEnded(id));
+        changes.push(CatalogChange::JobEnded(id));
     }
 
-    fn publish(&mut self, id: JobId, name: String, schema: Bytes, last: Instalment) -> Result<(), Failure> {
+    fn publish(&mut self, id: JobId, name: String, schema: Bytes, last: Chunk) -> Result<(), Failure> {
         let Some(copies) = self.jobs.upload_copies(id) else { return self.jobs.published(id) };
         let files = self.jobs.complete(id, last).ok_or_else(|| refusal("the list of files is incomplete"))?;
-        self.check_room(listing::unpack(&files).count())?;
-        self.members.check_copies(listing::unpack(&files))?;
+        self.check_memory_budget(listing::unpack(&files).count())?;
+        self.members.check_replicas(listing::unpack(&files))?;
         self.jobs.end_upload(id, Ok(()));
-        self.tables.publish(self.version, Some(name), Table::new(id, copies, schema, &files, &self.members));
+        self.tables.publish(self.version, Some(name), TableVersion::new(id, copies, schema, &files, &self.members));
         Ok(())
     }
 
-    fn drop_table(&mut self, id: JobId, name: &str, as_of: Version) -> Reply {
+    fn drop_table(&mut self, id: JobId, name: &str, as_of: CatalogVersion) -> ClientReply {
         if !self.jobs.knows(id) {
-            if let Err(failure) = self.jobs.check_memory(id, as_of) {
-                return Reply::Refused(failure);
+            if let Err(failure) = self.jobs.check_not_forgotten(id, as_of) {
+                return ClientReply::Refused(failure);
             }
             let outcome = if self.tables.drop_name(name) { Ok(()) } else { Err(FailureKind::Invalid) };
             self.jobs.remember_change(id, self.version, outcome);
         }
-        if self.jobs.outcome(id) == Some(Ok(())) { Reply::Done } else { Reply::NotFound }
+        if self.jobs.outcome(id) == Some(Ok(())) { ClientReply::Done } else { ClientReply::NotFound }
     }
 }
 

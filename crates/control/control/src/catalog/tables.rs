@@ -11,29 +11,29 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::{ByteCount, FileId, JobId, TableManifest, StoredFile, WorkerId};
 
 use super::{Members, listing};
-use crate::protocol::Version;
+use crate::protocol::CatalogVersion;
 
-pub(crate) const MOST_COPIES: usize = 4;
+pub(crate) const MAX_REPLICAS: usize = 4;
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Tables {
-    names: BTreeMap<String, Version>,
-    versions: BTreeMap<Version, Table>,
-    moves: BTreeMap<FileId, Move>,
+    names: BTreeMap<String, CatalogVersion>,
+    versions: BTreeMap<CatalogVersion, TableVersion>,
+    moves: BTreeMap<FileId, ReplicaMove>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Table {
+pub(crate) struct TableVersion {
     pub made_by: JobId,
-    pub standing: Standing,
+    pub status: TableStatus,
     /// How many copies of each file were asked for.
     pub copies: u8,
     schema: Bytes,
-    pub files: Box<[File]>,
+    pub files: Box<[TableFile]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Standing {
+pub(crate) enum TableStatus {
     Named,
     /// A job's result that waits for its client.
     Unnamed,
@@ -42,32 +42,32 @@ pub(crate) enum Standing {
 
 /// A [`StoredFile`] in 40 bytes and no allocation, since every worker keeps every one.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct File {
+pub(crate) struct TableFile {
     pub id: FileId,
     pub size: ByteCount,
     pub rows: u64,
     /// Ids count up from 1, so they fit, and 0 is an empty place.
-    holders: [u32; MOST_COPIES],
+    holders: [u32; MAX_REPLICAS],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FileAt {
-    pub version: Version,
+pub(crate) struct FileRef {
+    pub version: CatalogVersion,
     pub position: u32,
 }
 
 /// A copy on its way. It is in the catalog before a byte is sent, so that its target never takes it
 /// for garbage, and its target counts as a holder only once it has said that the copy is fsynced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Move {
-    pub file: FileAt,
+pub(crate) struct ReplicaMove {
+    pub file: FileRef,
     /// The holder whose place the target takes.
     pub from: Option<WorkerId>,
     pub to: WorkerId,
-    pub planned: Version,
+    pub planned: CatalogVersion,
 }
 
-impl File {
+impl TableFile {
     pub fn holders(&self) -> impl Iterator<Item = WorkerId> + use<> {
         self.holders.into_iter().filter(|&id| id != 0).map(|id| WorkerId(id.into()))
     }
@@ -81,18 +81,18 @@ impl File {
     }
 
     fn set_holders(&mut self, holders: impl Iterator<Item = WorkerId>) {
-        self.holders = [0; MOST_COPIES];
+        self.holders = [0; MAX_REPLICAS];
         for (place, holder) in self.holders.iter_mut().zip(holders) {
             *place = holder.0 as u32;
         }
     }
 }
 
-impl Table {
+impl TableVersion {
     pub(super) fn new(made_by: JobId, copies: u8, schema: Bytes, listing: &[u8], members: &Members) -> Self {
         let pack = |stored: StoredFile| {
             let mut file =
-                File { id: stored.id, size: stored.size, rows: stored.rows, holders: [0; MOST_COPIES] };
+                TableFile { id: stored.id, size: stored.size, rows: stored.rows, holders: [0; MAX_REPLICAS] };
             let holders = stored.holders.iter().enumerate().filter(|&(at, holder)| {
                 members.get(*holder).is_some() && !stored.holders[..at].contains(holder)
             });
@@ -100,72 +100,72 @@ impl Table {
             file
         };
         let files = listing::unpack(listing).map(pack).collect();
-        Self { made_by, standing: Standing::Unnamed, copies, schema, files }
+        Self { made_by, status: TableStatus::Unnamed, copies, schema, files }
     }
 
     pub fn manifest(&self) -> TableManifest {
-        TableManifest { schema: self.schema.clone(), files: self.files.iter().map(File::stored).collect() }
+        TableManifest { schema: self.schema.clone(), files: self.files.iter().map(TableFile::stored).collect() }
     }
 }
 
 impl Tables {
-    pub fn get(&self, version: Version) -> Option<&Table> {
+    pub fn get(&self, version: CatalogVersion) -> Option<&TableVersion> {
         self.versions.get(&version)
     }
 
-    pub fn named(&self, name: &str) -> Option<Version> {
+    pub fn named(&self, name: &str) -> Option<CatalogVersion> {
         self.names.get(name).copied()
     }
 
-    pub fn name_of(&self, version: Version) -> Option<&str> {
+    pub fn name_of(&self, version: CatalogVersion) -> Option<&str> {
         self.names().find(|&(_, named)| named == version).map(|(name, _)| name)
     }
 
-    pub fn names(&self) -> impl Iterator<Item = (&str, Version)> {
+    pub fn names(&self) -> impl Iterator<Item = (&str, CatalogVersion)> {
         self.names.iter().map(|(name, &version)| (name.as_str(), version))
     }
 
-    pub fn made_by(&self, job: JobId) -> Option<Version> {
+    pub fn made_by(&self, job: JobId) -> Option<CatalogVersion> {
         self.iter().rev().find(|(_, table)| table.made_by == job).map(|(version, _)| version)
     }
 
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (Version, &Table)> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (CatalogVersion, &TableVersion)> {
         self.versions.iter().map(|(&version, table)| (version, table))
     }
 
-    pub fn files(&self) -> impl Iterator<Item = (FileAt, &Table, &File)> {
+    pub fn files(&self) -> impl Iterator<Item = (FileRef, &TableVersion, &TableFile)> {
         self.iter().flat_map(|(version, table)| {
-            (0..).zip(&table.files).map(move |(position, file)| (FileAt { version, position }, table, file))
+            (0..).zip(&table.files).map(move |(position, file)| (FileRef { version, position }, table, file))
         })
     }
 
-    pub fn file(&self, at: FileAt) -> Option<&File> {
+    pub fn file(&self, at: FileRef) -> Option<&TableFile> {
         self.get(at.version)?.files.get(at.position as usize)
     }
 
-    pub fn move_of(&self, file: FileId) -> Option<&Move> {
+    pub fn move_of(&self, file: FileId) -> Option<&ReplicaMove> {
         self.moves.get(&file)
     }
 
-    pub fn moves(&self) -> impl Iterator<Item = (FileId, &Move)> {
+    pub fn moves(&self) -> impl Iterator<Item = (FileId, &ReplicaMove)> {
         self.moves.iter().map(|(&file, planned)| (file, planned))
     }
 
     /// About how much memory all this takes, given that many more files.
     pub fn footprint(&self, more_files: usize) -> ByteCount {
-        let names = self.names.keys().map(|name| name.len() + size_of::<(String, Version)>());
+        let names = self.names.keys().map(|name| name.len() + size_of::<(String, CatalogVersion)>());
         let tables = self
             .versions
             .values()
-            .map(|table| size_of::<Table>() + table.schema.len() + size_of_val(&*table.files));
-        ByteCount((names.chain(tables).sum::<usize>() + more_files * size_of::<File>()) as u64)
+            .map(|table| size_of::<TableVersion>() + table.schema.len() + size_of_val(&*table.files));
+        ByteCount((names.chain(tables).sum::<usize>() + more_files * size_of::<TableFile>()) as u64)
     }
 
-    pub(super) fn publish(&mut self, version: Version, name: Option<String>, mut table: Table) {
+    pub(super) fn publish(&mut self, version: CatalogVersion, name: Option<String>, mut table: TableVersion) {
         if let Some(name) = name {
             self.drop_name(&name);
             self.names.insert(name, version);
-            table.standing = Standing::Named;
+            table.status = TableStatus::Named;
         }
         self.versions.insert(version, table);
     }
@@ -173,38 +173,38 @@ impl Tables {
     /// Says whether there was such a table.
     pub(super) fn drop_name(&mut self, name: &str) -> bool {
         let table = self.names.remove(name).and_then(|version| self.versions.get_mut(&version));
-        table.map(|table| table.standing = Standing::Retired).is_some()
+        table.map(|table| table.status = TableStatus::Retired).is_some()
     }
 
     pub(super) fn release(&mut self, job: JobId) {
         for table in self.versions.values_mut() {
-            if table.made_by == job && table.standing == Standing::Unnamed {
-                table.standing = Standing::Retired;
+            if table.made_by == job && table.status == TableStatus::Unnamed {
+                table.status = TableStatus::Retired;
             }
         }
     }
 
-    pub(super) fn forget(&mut self, version: Version) {
-        if self.get(version).is_some_and(|table| table.standing == Standing::Retired) {
+    pub(super) fn forget(&mut self, version: CatalogVersion) {
+        if self.get(version).is_some_and(|table| table.status == TableStatus::Retired) {
             self.versions.remove(&version);
             self.moves.retain(|_, planned| planned.file.version != version);
         }
     }
 
     /// Takes the place of any earlier move of the same file.
-    pub(super) fn plan_move(&mut self, planned: Move) {
+    pub(super) fn plan_move(&mut self, planned: ReplicaMove) {
         if let Some(file) = self.file(planned.file) {
             self.moves.insert(file.id, planned);
         }
     }
 
     /// Gives the file's new holders, unless that move has been finished or superseded.
-    pub(super) fn finish_move(&mut self, id: FileId, planned: Version) -> Option<Vec<WorkerId>> {
-        let Move { file, from, to, .. } = *self.moves.get(&id).filter(|it| it.planned == planned)?;
+    pub(super) fn finish_move(&mut self, id: FileId, planned: CatalogVersion) -> Option<Vec<WorkerId>> {
+        let ReplicaMove { file, from, to, .. } = *self.moves.get(&id).filter(|it| it.planned == planned)?;
         self.moves.remove(&id);
         let file = self.versions.get_mut(&file.version)?.files.get_mut(file.position as usize)?;
-        let staying = file.holders().filter(|&holder| holder != to && Some(holder) != from);
-        file.set_holders([to].into_iter().chain(staying));
+        let active = file.holders().filter(|&holder| holder != to && Some(holder) != from);
+        file.set_holders([to].into_iter().chain(active));
         Some(file.holders().collect())
     }
 

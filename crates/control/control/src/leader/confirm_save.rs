@@ -11,27 +11,27 @@ use std::collections::BTreeSet;
 
 use tidewater_types::{Member, QuorumRisk};
 
-use super::waiting::{Step, Wait};
-use crate::context::Context;
-use crate::protocol::Reply;
+use super::waiting::{RequestAction, WaitFor};
+use crate::context::ControlContext;
+use crate::protocol::ClientReply;
 
-pub(super) fn begin(cx: &mut Context) -> Step {
+pub(super) fn begin(cx: &mut ControlContext) -> RequestAction {
     match cx.consensus.propose_barrier(cx.now) {
-        Ok(barrier) => Step::Wait(Wait::Barrier(barrier)),
-        Err(_) => Step::Busy,
+        Ok(barrier) => RequestAction::Wait(WaitFor::Barrier(barrier)),
+        Err(_) => RequestAction::Busy,
     }
 }
 
 /// Whether the barrier is fsynced under two labels, or under the only one that the cluster has.
-pub(super) fn is_replicated(cx: &Context, barrier: u64) -> bool {
-    let needed = count_labels(cx.catalog.members.iter()).clamp(1, 2);
-    count_labels(cx.consensus.members_holding(barrier)) >= needed
+pub(super) fn is_replicated(cx: &ControlContext, barrier: u64) -> bool {
+    let needed = count_domains(cx.catalog.members.iter()).clamp(1, 2);
+    count_domains(cx.consensus.members_holding(barrier)) >= needed
 }
 
-pub(super) fn reply(cx: &Context) -> Reply {
-    Reply::SaveConfirmed(QuorumRisk::find(cx.catalog.members.iter()))
+pub(super) fn reply(cx: &ControlContext) -> ClientReply {
+    ClientReply::SaveConfirmed(QuorumRisk::find(cx.catalog.members.iter()))
 }
 
-fn count_labels<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
+fn count_domains<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
     members.map(|member| &member.failure_domain).collect::<BTreeSet<_>>().len()
 }

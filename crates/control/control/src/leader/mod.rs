@@ -9,16 +9,16 @@
 //! the start of a job and a change of members look at every worker.
 
 mod confirm_save;
-mod farewell;
-mod instalments;
+mod graceful_shutdown;
+mod chunked_proposal;
 mod jobs;
 mod leases;
-mod links;
+mod sessions;
 mod rebalance;
 mod repair;
 mod reports;
 mod requests;
-mod roll_call;
+mod replica_check;
 mod slow;
 mod waiting;
 
@@ -32,51 +32,51 @@ use tidewater_consensus::ReadId;
 use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{JobId, WorkerId};
 
-use self::jobs::Jobs;
+use self::jobs::JobManager;
 use self::leases::Leases;
-use self::links::{Heard, Links};
+use self::sessions::{HeartbeatOutcome, Sessions};
 use self::repair::Repair;
-use self::waiting::Waiting;
-use crate::catalog::Change;
-use crate::context::Context;
-use crate::message::{News, Order, Report, SessionId};
+use self::waiting::PendingRequests;
+use crate::catalog::CatalogChange;
+use crate::context::ControlContext;
+use crate::message::{WorkerEvent, WorkerCommand, Heartbeat, SessionId};
 
-const GATHER: Duration = Duration::from_millis(300);
-const GATHER_PER_MEMBER: Duration = Duration::from_millis(1);
-const BETWEEN_CHORES: Duration = Duration::from_millis(500);
+const SYNC_TIMEOUT: Duration = Duration::from_millis(300);
+const SYNC_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(1);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Leader {
-    gathering_until: Option<Duration>,
+    sync_deadline: Option<Duration>,
     /// Members that the last leader thought alive, and that have neither reported nor been declared dead.
     expected: BTreeSet<WorkerId>,
-    links: Links,
-    jobs: Jobs,
+    sessions: Sessions,
+    jobs: JobManager,
     leases: Leases,
     repair: Repair,
-    waiting: Waiting,
+    waiting: PendingRequests,
     /// When each job or upload was first found not to fit.
     short_of_disk: BTreeMap<JobId, Duration>,
     /// Workers' questions about the current version: those that wait for a round of confirmation to
     /// begin, and those of the round under way. All the workers share one.
-    questions: Vec<Question>,
-    confirming: Option<(ReadId, Vec<Question>)>,
+    version_queries: Vec<VersionQuery>,
+    confirming: Option<(ReadId, Vec<VersionQuery>)>,
     /// Made when first needed after a change of members.
     placement: Option<ReplicaPlacement>,
-    next_chores: Duration,
+    next_maintenance: Duration,
 }
 
-struct Question {
+struct VersionQuery {
     worker: WorkerId,
-    session: SessionId,
-    question: u64,
+    session_id: SessionId,
+    query_id: u64,
 }
 
 impl Leader {
     /// `down` are the workers that the last leader had declared dead.
-    pub fn new(cx: &Context, down: &BTreeSet<WorkerId>) -> Self {
-        let gathered_at = cx.awake + GATHER + GATHER_PER_MEMBER * cx.catalog.members.count() as u32;
+    pub fn new(cx: &ControlContext, down: &BTreeSet<WorkerId>) -> Self {
+        let sync_deadline = cx.uptime + SYNC_TIMEOUT + SYNC_TIMEOUT_PER_MEMBER * cx.catalog.members.count() as u32;
         Self {
-            gathering_until: Some(gathered_at),
+            sync_deadline: Some(sync_deadline),
             expected: cx
                 .catalog
                 .members
@@ -84,33 +84,33 @@ impl Leader {
                 .map(|member| member.id)
                 .filter(|id| !down.contains(id))
                 .collect(),
-            links: Links::new(cx, gathered_at, down),
-            jobs: Jobs::default(),
+            sessions: Sessions::new(cx, sync_deadline, down),
+            jobs: JobManager::default(),
             leases: Leases::new(cx),
             repair: Repair::new(),
-            waiting: Waiting::default(),
+            waiting: PendingRequests::default(),
             short_of_disk: BTreeMap::new(),
-            questions: Vec::new(),
+            version_queries: Vec::new(),
             confirming: None,
             placement: None,
-            next_chores: cx.awake,
+            next_maintenance: cx.uptime,
         }
     }
 
-    pub fn handle_report(&mut self, cx: &mut Context, worker: WorkerId, report: Report) {
-        let (session, is_stopping) = (report.session, report.stopping.is_some());
+    pub fn handle_heartbeat(&mut self, cx: &mut ControlContext, worker: WorkerId, report: Heartbeat) {
+        let (session_id, is_stopping) = (report.session_id, report.stopping.is_some());
         let health = report.health.as_deref().copied().unwrap_or_default();
-        match self.links.hear(cx, worker, report) {
-            Heard::Nothing => {}
-            Heard::Restarted(link) => self.lose(cx, worker, &link),
-            Heard::News { is_first, news } => {
-                self.hear_health(cx, worker, is_first, health);
+        match self.sessions.handle_heartbeat(cx, worker, report) {
+            HeartbeatOutcome::Nothing => {}
+            HeartbeatOutcome::Restarted(session) => self.handle_session_lost(cx, worker, &session),
+            HeartbeatOutcome::Events { is_first, events } => {
+                self.handle_health_report(cx, worker, is_first, health);
                 if is_first {
                     self.expected.remove(&worker);
                     self.jobs.worker_up(cx, worker);
-                    self.repair.look_again();
+                    self.repair.mark_dirty();
                 }
-                news.into_iter().for_each(|news| self.handle_news(cx, worker, session, news));
+                events.into_iter().for_each(|events| self.handle_worker_event(cx, worker, session_id, events));
             }
         }
         if is_stopping {
@@ -118,144 +118,144 @@ impl Leader {
         }
     }
 
-    pub fn note_backlog(&mut self) {
-        self.links.is_behind = true;
+    pub fn record_backlog(&mut self) {
+        self.sessions.has_backlog = true;
     }
 
-    pub fn catalog_changed(&mut self, cx: &mut Context, change: &Change) {
+    pub fn catalog_changed(&mut self, cx: &mut ControlContext, change: &CatalogChange) {
         match change {
-            Change::JobAccepted(id) => {
+            CatalogChange::JobAccepted(id) => {
                 tracing::info!(job = %id, "job accepted");
-                self.jobs.look_at_queue();
+                self.jobs.mark_queue_dirty();
             }
-            Change::JobEnded(id) => {
+            CatalogChange::JobEnded(id) => {
                 reports::log_end(&cx.catalog, *id);
-                self.jobs.ended(cx, &self.links, *id);
+                self.jobs.ended(cx, &self.sessions, *id);
                 self.job_ended(cx, *id);
-                self.repair.look_again();
+                self.repair.mark_dirty();
             }
-            Change::Draining(worker) => {
+            CatalogChange::Draining(worker) => {
                 self.placement = None;
                 self.jobs.worker_draining(cx, *worker);
             }
-            Change::CrashLogged(id) => self.jobs.crash_logged(cx, *id),
-            Change::JobsAged => {}
-            Change::Files => self.repair.look_again(),
-            Change::FileMoved { file, holders } => self.jobs.file_moved(cx, *file, holders),
+            CatalogChange::CrashLogged(id) => self.jobs.crash_logged(cx, *id),
+            CatalogChange::JobsAged => {}
+            CatalogChange::Files => self.repair.mark_dirty(),
+            CatalogChange::FileMoved { file, holders } => self.jobs.file_moved(cx, *file, holders),
         }
     }
 
-    pub fn roster_changed(&mut self, cx: &mut Context) {
+    pub fn membership_changed(&mut self, cx: &mut ControlContext) {
         self.placement = None;
-        self.repair.look_again();
-        for (worker, link) in self.links.follow_roster(cx) {
-            self.lose(cx, worker, &link);
+        self.repair.mark_dirty();
+        for (worker, session) in self.sessions.sync_membership(cx) {
+            self.handle_session_lost(cx, worker, &session);
         }
         self.answer_removals(cx);
     }
 
     /// A majority has confirmed, since `read` was asked for, that this worker leads.
-    pub fn confirmed(&mut self, cx: &mut Context, read: ReadId) {
+    pub fn confirmed(&mut self, cx: &mut ControlContext, read: ReadId) {
         let answerable = self.confirming.take_if(|(round, _)| *round <= read);
-        for Question { worker, session, question } in answerable.into_iter().flat_map(|(_, asked)| asked) {
-            if self.links.get(worker).is_some_and(|link| link.session == session) {
-                self.links.order(worker, Order::Current { question, version: cx.catalog.version });
+        for VersionQuery { worker, session_id, query_id } in answerable.into_iter().flat_map(|(_, asked)| asked) {
+            if self.sessions.get(worker).is_some_and(|session| session.session_id == session_id) {
+                self.sessions.send(worker, WorkerCommand::CurrentVersion { query_id, version: cx.catalog.version });
             }
         }
         self.answer_reads(cx, read);
     }
 
-    pub fn tick(&mut self, cx: &mut Context, elapsed: Duration) {
+    pub fn tick(&mut self, cx: &mut ControlContext, elapsed: Duration) {
         // Those that died with the last leader have no session to lose, but their copies are gone too.
-        if self.links.awaits_anyone() {
-            self.repair.look_again();
+        if self.sessions.awaits_anyone() {
+            self.repair.mark_dirty();
         }
-        for (worker, link) in self.links.tick(cx, elapsed) {
-            self.lose(cx, worker, &link);
+        for (worker, session) in self.sessions.tick(cx, elapsed) {
+            self.handle_session_lost(cx, worker, &session);
         }
-        for worker in self.expected.extract_if(.., |&worker| self.links.down_since(worker).is_some()) {
+        for worker in self.expected.extract_if(.., |&worker| self.sessions.down_since(worker).is_some()) {
             self.jobs.worker_missed(worker);
         }
-        if self.confirming.is_none() && !self.questions.is_empty() {
-            self.confirming = cx.confirm().map(|round| (round, mem::take(&mut self.questions)));
+        if self.confirming.is_none() && !self.version_queries.is_empty() {
+            self.confirming = cx.confirm().map(|round| (round, mem::take(&mut self.version_queries)));
         }
         self.answer_overdue(cx);
-        if self.gathering_until.is_some() {
+        if self.sync_deadline.is_some() {
             return;
         }
-        self.see_off(cx);
-        self.jobs.follow_suspects(cx, &mut self.links);
+        self.release_stopping(cx);
+        self.jobs.sync_suspects(cx, &mut self.sessions);
         self.review_slow_workers(cx);
-        self.jobs.tick(cx, &self.links);
-        if cx.awake >= self.next_chores {
-            self.next_chores = cx.awake + BETWEEN_CHORES;
+        self.jobs.tick(cx, &self.sessions);
+        if cx.uptime >= self.next_maintenance {
+            self.next_maintenance = cx.uptime + MAINTENANCE_INTERVAL;
             self.leases.expire(cx);
             let placement = placement(&mut self.placement, cx);
-            self.repair.survey(cx, &self.links, placement);
-            repair::finish_drains(cx, &self.links, &self.jobs, placement);
+            self.repair.run_pass(cx, &self.sessions, placement);
+            repair::finish_drains(cx, &self.sessions, &self.jobs, placement);
         }
     }
 
     /// Hands out tasks, ends the jobs that are done, and sends what is to be sent.
-    pub fn flush(&mut self, cx: &mut Context) {
-        if self.gathering_until.take_if(|until| cx.awake >= *until || self.links.are_all_ready()).is_some() {
+    pub fn flush(&mut self, cx: &mut ControlContext) {
+        if self.sync_deadline.take_if(|until| cx.uptime >= *until || self.sessions.are_all_ready()).is_some() {
             tracing::info!("has heard what the workers hold, and hands out tasks");
-            self.jobs.end_gathering(cx, &self.links);
-            self.jobs.follow_slow_workers(cx, &self.links);
+            self.jobs.end_sync(cx, &self.sessions);
+            self.jobs.sync_slow_workers(cx, &self.sessions);
             // Whoever has been waiting must hear how far the jobs have come, and not that they are new.
-            self.jobs.tick(cx, &self.links);
-            self.jobs.advance(cx, &mut self.links);
+            self.jobs.tick(cx, &self.sessions);
+            self.jobs.advance(cx, &mut self.sessions);
             self.serve_deferred(cx);
         }
-        if self.gathering_until.is_none() {
-            self.jobs.advance(cx, &mut self.links);
+        if self.sync_deadline.is_none() {
+            self.jobs.advance(cx, &mut self.sessions);
             self.publish_uploads(cx);
             self.answer_barriers(cx);
         }
-        self.links.flush(cx);
+        self.sessions.flush(cx);
     }
 
-    fn handle_news(&mut self, cx: &mut Context, worker: WorkerId, session: SessionId, news: News) {
-        match news {
-            News::Holds { job, accepted, sealed } => {
+    fn handle_worker_event(&mut self, cx: &mut ControlContext, worker: WorkerId, session_id: SessionId, events: WorkerEvent) {
+        match events {
+            WorkerEvent::ExistingOutput { job, accepted, sealed } => {
                 if cx.catalog.jobs.open(job).is_some_and(|open| open.accepted == accepted) {
-                    self.jobs.adopt(cx, &self.links, worker, job, Arc::unwrap_or_clone(sealed));
+                    self.jobs.adopt(cx, &self.sessions, worker, job, Arc::unwrap_or_clone(sealed));
                 }
             }
-            News::History { job, begun, timeline } => self.jobs.note_history(job, begun, timeline),
-            News::Ready { stopping } => {
-                self.links.set_ready(worker, stopping);
+            WorkerEvent::History { job, counts, timeline } => self.jobs.merge_history(job, counts, timeline),
+            WorkerEvent::Ready { stopping } => {
+                self.sessions.set_ready(worker, stopping);
                 self.jobs.offer(worker);
             }
-            News::Ended { job, attempt, result } => {
-                let Some(link) = self.links.get_mut(worker) else { return };
-                if !link.stopping.remove(&(job, attempt)) && link.attempts.remove(&(job, attempt)) {
+            WorkerEvent::Ended { job, attempt, result } => {
+                let Some(session) = self.sessions.get_mut(worker) else { return };
+                if !session.stopping.remove(&(job, attempt)) && session.attempts.remove(&(job, attempt)) {
                     self.jobs.attempt_ended(cx, worker, job, attempt, result.map(Arc::unwrap_or_clone));
                 }
                 self.jobs.offer(worker);
             }
-            News::Present(number) => {
-                self.links.get_mut(worker).into_iter().for_each(|link| link.present = number)
+            WorkerEvent::ReplicaCheckAck(number) => {
+                self.sessions.get_mut(worker).into_iter().for_each(|session| session.last_replica_check = number)
             }
-            News::AskVersion { question } => self.questions.push(Question { worker, session, question }),
-            News::Received { file, planned } => self.repair.received(file, planned),
-            News::Crashed(report) => self.jobs.crash_reported(cx, worker, report),
-            News::Lacks(files) => {
-                self.links.set_lacks(worker, files);
-                self.repair.look_again();
+            WorkerEvent::VersionQuery { query_id } => self.version_queries.push(VersionQuery { worker, session_id, query_id }),
+            WorkerEvent::Received { file, planned } => self.repair.received(file, planned),
+            WorkerEvent::Crashed(report) => self.jobs.crash_reported(cx, worker, report),
+            WorkerEvent::MissingReplicas(files) => {
+                self.sessions.set_missing(worker, files);
+                self.repair.mark_dirty();
             }
         }
     }
 
     /// A worker's session is over, and with it everything that the worker ran or held for a job.
-    fn lose(&mut self, cx: &Context, worker: WorkerId, link: &links::Link) {
+    fn handle_session_lost(&mut self, cx: &ControlContext, worker: WorkerId, session: &sessions::Session) {
         self.repair.worker_lost(cx, worker);
-        if link.is_up() {
-            self.jobs.worker_lost(cx, worker, link);
+        if session.is_up() {
+            self.jobs.worker_lost(cx, worker, session);
         }
     }
 }
 
-fn placement<'a>(cache: &'a mut Option<ReplicaPlacement>, cx: &Context) -> &'a ReplicaPlacement {
-    cache.get_or_insert_with(|| ReplicaPlacement::new(cx.catalog.members.staying()))
+fn placement<'a>(cache: &'a mut Option<ReplicaPlacement>, cx: &ControlContext) -> &'a ReplicaPlacement {
+    cache.get_or_insert_with(|| ReplicaPlacement::new(cx.catalog.members.active()))
 }

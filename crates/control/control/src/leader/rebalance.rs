@@ -12,10 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::WorkerId;
 
-use super::links::Links;
-use crate::catalog::{File, FileAt, Move, Table};
-use crate::context::Context;
-use crate::protocol::Version;
+use super::sessions::Sessions;
+use crate::catalog::{TableFile, FileRef, ReplicaMove, TableVersion};
+use crate::context::ControlContext;
+use crate::protocol::CatalogVersion;
 
 /// A worker with less than this share of the mean is filled up to the mean.
 const UNDERLOADED_PERCENT: u64 = 60;
@@ -28,30 +28,30 @@ const MAX_TARGETS: usize = 8;
 #[derive(Default)]
 pub(super) struct Rebalancer {
     /// The workers that are being filled, for each version of a table.
-    targets: BTreeSet<(Version, WorkerId)>,
+    targets: BTreeSet<(CatalogVersion, WorkerId)>,
 }
 
 /// How much of one table each worker holds, as if the planned moves had finished.
 struct TableLoad<'a> {
-    cx: &'a Context,
-    links: &'a Links,
-    version: Version,
-    table: &'a Table,
+    cx: &'a ControlContext,
+    sessions: &'a Sessions,
+    version: CatalogVersion,
+    table: &'a TableVersion,
     bytes: BTreeMap<WorkerId, u64>,
     mean: u64,
 }
 
 impl Rebalancer {
     /// Call this only while every file has all its replicas. A move is planned, copied and confirmed as a repair is.
-    pub fn plan(&mut self, cx: &Context, links: &Links, placement: &ReplicaPlacement) -> Vec<Move> {
+    pub fn plan(&mut self, cx: &ControlContext, sessions: &Sessions, placement: &ReplicaPlacement) -> Vec<ReplicaMove> {
         let tables = &cx.catalog.tables;
         let mut incoming = BTreeMap::<WorkerId, usize>::new();
         tables.moves().for_each(|(_, planned)| *incoming.entry(planned.to).or_default() += 1);
         let earlier = std::mem::take(&mut self.targets);
-        let mut moves: Vec<Move> = Vec::new();
+        let mut moves: Vec<ReplicaMove> = Vec::new();
         let mut passes = 0;
         for (version, table) in tables.names().filter_map(|(_, it)| Some((it, tables.get(it)?))) {
-            let mut load = TableLoad::of(cx, links, version, table);
+            let mut load = TableLoad::of(cx, sessions, version, table);
             let targets: Vec<_> = load.underloaded(|worker| earlier.contains(&(version, worker))).collect();
             for target in targets {
                 self.targets.insert((version, target));
@@ -69,19 +69,19 @@ impl Rebalancer {
 }
 
 impl<'a> TableLoad<'a> {
-    fn of(cx: &'a Context, links: &'a Links, version: Version, table: &'a Table) -> Self {
-        let is_staying = |id: &WorkerId| links.get(*id).is_some_and(|link| link.is_staying());
-        let workers = cx.catalog.members.staying().map(|member| member.id).filter(is_staying);
+    fn of(cx: &'a ControlContext, sessions: &'a Sessions, version: CatalogVersion, table: &'a TableVersion) -> Self {
+        let is_active = |id: &WorkerId| sessions.get(*id).is_some_and(|session| session.is_active());
+        let workers = cx.catalog.members.active().map(|member| member.id).filter(is_active);
         let mut bytes: BTreeMap<WorkerId, u64> = workers.map(|worker| (worker, 0)).collect();
         for file in &table.files {
             let planned = cx.catalog.tables.move_of(file.id).filter(|it| bytes.contains_key(&it.to));
-            let staying = file.holders().filter(|&holder| planned.is_none_or(|it| it.from != Some(holder)));
-            for holder in staying.chain(planned.map(|it| it.to)) {
+            let active = file.holders().filter(|&holder| planned.is_none_or(|it| it.from != Some(holder)));
+            for holder in active.chain(planned.map(|it| it.to)) {
                 bytes.entry(holder).and_modify(|held| *held += file.size.0);
             }
         }
         let mean = bytes.values().sum::<u64>() / bytes.len().max(1) as u64;
-        Self { cx, links, version, table, bytes, mean }
+        Self { cx, sessions, version, table, bytes, mean }
     }
 
     /// A table with only a few files for each worker cannot be even, and is left as it is.
@@ -96,25 +96,25 @@ impl<'a> TableLoad<'a> {
     }
 
     /// Plans up to `limit` moves to `target`, of files that are not among the `planned`.
-    fn fill(&mut self, target: WorkerId, placement: &ReplicaPlacement, limit: usize, planned: &[Move]) -> Vec<Move> {
-        let Some(link) = self.links.get(target) else { return Vec::new() };
+    fn fill(&mut self, target: WorkerId, placement: &ReplicaPlacement, limit: usize, planned: &[ReplicaMove]) -> Vec<ReplicaMove> {
+        let Some(session) = self.sessions.get(target) else { return Vec::new() };
         let copysets = placement.partners(target);
         let shared =
-            |file: &File, partners: &[WorkerId]| file.holders().filter(|it| partners.contains(it)).count();
-        let is_free = |at: FileAt, file: &File| {
+            |file: &TableFile, partners: &[WorkerId]| file.holders().filter(|it| partners.contains(it)).count();
+        let is_free = |at: FileRef, file: &TableFile| {
             self.cx.catalog.tables.move_of(file.id).is_none() && planned.iter().all(|it| it.file != at)
         };
         let files = (0..).zip(&self.table.files);
-        let mut candidates: Vec<(FileAt, &File, &[WorkerId])> = files
+        let mut candidates: Vec<(FileRef, &TableFile, &[WorkerId])> = files
             .filter_map(|(position, file)| {
                 let nearest = copysets.iter().max_by_key(|partners| shared(file, partners))?;
-                Some((FileAt { version: self.version, position }, file, &nearest[..]))
+                Some((FileRef { version: self.version, position }, file, &nearest[..]))
             })
             .filter(|&(at, file, partners)| {
                 shared(file, partners) > 0 && !file.is_held_by(target) && is_free(at, file)
             })
             .collect();
-        let is_on_a_copyset = |file: &File| {
+        let is_on_a_copyset = |file: &TableFile| {
             let sets = file.holders().take(1).flat_map(|first| placement.partners(first));
             sets.into_iter().any(|partners| shared(file, &partners) + 1 == file.holders().count())
         };
@@ -123,7 +123,7 @@ impl<'a> TableLoad<'a> {
         });
 
         // Half of the free disk is left for runs.
-        let mut room = link.vitals.free_disk.0 / 2;
+        let mut room = session.resources.free_disk.0 / 2;
         let mut moves = Vec::new();
         for (at, file, partners) in candidates {
             if moves.len() == limit || self.bytes[&target] >= self.mean {
@@ -133,14 +133,14 @@ impl<'a> TableLoad<'a> {
                 self.bytes.entry(from).and_modify(|held| *held -= file.size.0);
                 self.bytes.entry(target).and_modify(|held| *held += file.size.0);
                 room -= file.size.0;
-                moves.push(Move { file: at, from: Some(from), to: target, planned: Version::default() });
+                moves.push(ReplicaMove { file: at, from: Some(from), to: target, planned: CatalogVersion::default() });
             }
         }
         moves
     }
 
     /// The holder outside the copyset that gives its replica up. It must stay fuller than the target, so moves cannot go in a circle.
-    fn donor(&self, file: &File, target: WorkerId, partners: &[WorkerId]) -> Option<WorkerId> {
+    fn donor(&self, file: &TableFile, target: WorkerId, partners: &[WorkerId]) -> Option<WorkerId> {
         let label = |worker| self.cx.catalog.members.get(worker).map(|member| &member.failure_domain);
         let can_give = |&donor: &WorkerId| {
             let left = self.bytes.get(&donor).map_or(0, |held| held.saturating_sub(file.size.0));

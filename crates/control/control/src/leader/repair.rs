@@ -11,45 +11,45 @@ use std::time::Duration;
 use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{ByteCount, FileId, WorkerId};
 
-use super::jobs::Jobs;
-use super::links::Links;
+use super::jobs::JobManager;
+use super::sessions::Sessions;
 use super::rebalance::Rebalancer;
-use crate::catalog::{Command, File, FileAt, MOST_COPIES, Move, Table};
-use crate::context::Context;
-use crate::protocol::Version;
+use crate::catalog::{CatalogCommand, TableFile, FileRef, MAX_REPLICAS, ReplicaMove, TableVersion};
+use crate::context::ControlContext;
+use crate::protocol::CatalogVersion;
 
 /// While a file has two other copies, a dead holder has this long to come back with its own.
-const WAIT_FOR_THE_DEAD: Duration = Duration::from_secs(10);
+const DEAD_WORKER_REPAIR_DELAY: Duration = Duration::from_secs(10);
 /// One that stopped in good order is being restarted, perhaps with its machine, and has longer. So does one that
 /// died during a job, while that job runs: the disks that repair would read are those that the job waits for.
-const WAIT_FOR_THE_STOPPED: Duration = Duration::from_secs(300);
+const STOPPED_WORKER_REPAIR_DELAY: Duration = Duration::from_secs(300);
 /// A move whose target has failed to fetch the file is given to another after this long.
-const RETRY_MOVE_AFTER: Duration = Duration::from_secs(5);
+const MOVE_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// And one whose target has said nothing, after this long.
-const LONGEST_MOVE: Duration = Duration::from_secs(600);
-const MOST_MOVES_IN_ENTRY: usize = 1024;
-const MOST_MOVES_TO_WORKER: usize = 32;
+const MOVE_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_MOVES_IN_ENTRY: usize = 1024;
+const MAX_MOVES_TO_WORKER: usize = 32;
 /// A failed search for a target looks at every worker, so a survey gives up after this many.
-const MOST_FAILED_SEARCHES: usize = 64;
+const MAX_FAILED_SEARCHES: usize = 64;
 /// Copies leave this much of a disk for the log and for runs.
 pub(super) const DISK_RESERVE: ByteCount = ByteCount::mib(16);
 
 pub(super) struct Repair {
     has_changed: bool,
-    received: Vec<(FileId, Version)>,
+    received: Vec<(FileId, CatalogVersion)>,
     /// When this leader first saw the moves that were planned at each version.
-    planned_at: BTreeMap<Version, Duration>,
+    planned_at: BTreeMap<CatalogVersion, Duration>,
     /// Until this entry is applied, a survey would plan from holders and moves that are out of date.
-    proposed: Version,
+    proposed: CatalogVersion,
     /// The catalog's version when each worker was last lost. Jobs that were accepted by then were running.
-    lost_at: BTreeMap<WorkerId, Version>,
+    lost_at: BTreeMap<WorkerId, CatalogVersion>,
     rebalancer: Rebalancer,
 }
 
 /// What the leader knows of one file's copies.
-struct Health {
+struct ReplicaHealth {
     /// Holders that have their copy and are staying.
-    sound: Vec<WorkerId>,
+    intact: Vec<WorkerId>,
     /// Counts draining holders too.
     readable: usize,
     wanted: usize,
@@ -61,93 +61,93 @@ impl Repair {
             has_changed: true,
             received: Vec::new(),
             planned_at: BTreeMap::new(),
-            proposed: Version(0),
+            proposed: CatalogVersion(0),
             lost_at: BTreeMap::new(),
             rebalancer: Rebalancer::default(),
         }
     }
 
-    pub fn worker_lost(&mut self, cx: &Context, worker: WorkerId) {
+    pub fn worker_lost(&mut self, cx: &ControlContext, worker: WorkerId) {
         self.lost_at.retain(|&worker, _| cx.catalog.members.get(worker).is_some());
         self.lost_at.insert(worker, cx.catalog.version);
-        self.look_again();
+        self.mark_dirty();
     }
 
-    pub fn look_again(&mut self) {
+    pub fn mark_dirty(&mut self) {
         self.has_changed = true;
     }
 
-    pub fn received(&mut self, file: FileId, planned: Version) {
+    pub fn received(&mut self, file: FileId, planned: CatalogVersion) {
         self.received.push((file, planned));
     }
 
-    pub fn survey(&mut self, cx: &mut Context, links: &Links, placement: &ReplicaPlacement) {
+    pub fn run_pass(&mut self, cx: &mut ControlContext, sessions: &Sessions, placement: &ReplicaPlacement) {
         if cx.catalog.version < self.proposed {
             return;
         }
         // A target that has died since it spoke must not take a living holder's place.
         let tables = &cx.catalog.tables;
-        self.received.retain(|&(file, _)| tables.move_of(file).is_some_and(|it| links.has_copy(it.to, file)));
+        self.received.retain(|&(file, _)| tables.move_of(file).is_some_and(|it| sessions.has_replica(it.to, file)));
         if mem::take(&mut self.has_changed) {
-            self.propose_moves(cx, links, placement);
+            self.propose_moves(cx, sessions, placement);
         }
         // This comes last. A move that was planned from a file's old holders could give two replicas one label.
-        let finished = self.received.len().min(MOST_MOVES_IN_ENTRY * 8);
+        let finished = self.received.len().min(MAX_MOVES_IN_ENTRY * 8);
         if finished > 0
-            && let Some(version) = cx.propose(&Command::FinishMoves(self.received[..finished].to_vec()))
+            && let Some(version) = cx.propose(&CatalogCommand::FinishMoves(self.received[..finished].to_vec()))
         {
             self.received.drain(..finished);
             self.proposed = version;
         }
     }
 
-    fn propose_moves(&mut self, cx: &mut Context, links: &Links, placement: &ReplicaPlacement) {
-        let mut moves = self.plan(cx, links, placement);
+    fn propose_moves(&mut self, cx: &mut ControlContext, sessions: &Sessions, placement: &ReplicaPlacement) {
+        let mut moves = self.plan(cx, sessions, placement);
         // Planning marks a change again for as long as any file lacks a replica.
         if !self.has_changed && cx.catalog.jobs.all_open().next().is_none() {
-            moves = self.rebalancer.plan(cx, links, placement);
+            moves = self.rebalancer.plan(cx, sessions, placement);
         }
         if !moves.is_empty() {
             tracing::info!(files = moves.len(), "planning copies");
-            self.proposed = cx.propose(&Command::PlanMoves(moves)).unwrap_or(self.proposed);
+            self.proposed = cx.propose(&CatalogCommand::PlanMoves(moves)).unwrap_or(self.proposed);
         }
     }
 
-    fn plan(&mut self, cx: &Context, links: &Links, placement: &ReplicaPlacement) -> Vec<Move> {
+    fn plan(&mut self, cx: &ControlContext, sessions: &Sessions, placement: &ReplicaPlacement) -> Vec<ReplicaMove> {
         let tables = &cx.catalog.tables;
         let mut load: BTreeMap<WorkerId, usize> = BTreeMap::new();
         let earlier = mem::take(&mut self.planned_at);
         for (_, planned) in tables.moves() {
             *load.entry(planned.to).or_default() += 1;
             self.planned_at
-                .insert(planned.planned, earlier.get(&planned.planned).copied().unwrap_or(cx.awake));
+                .insert(planned.planned, earlier.get(&planned.planned).copied().unwrap_or(cx.uptime));
         }
         let (mut urgent, mut others) = (Vec::new(), Vec::new());
         for (at, table, file) in tables.files() {
-            let health = Health::of(cx, links, placement, table, file);
-            if health.sound.len() >= health.wanted {
+            let health = ReplicaHealth::of(cx, sessions, placement, table, file);
+            if health.intact.len() >= health.wanted {
                 continue;
             }
             self.has_changed = true;
-            let needy = if health.readable < 2 { &mut urgent } else { &mut others };
-            if needy.len() < MOST_MOVES_IN_ENTRY
-                && self.is_due(cx, links, file, &health)
-                && !self.is_moving(cx, links, file, &health)
+            let under_replicated = if health.readable < 2 { &mut urgent } else { &mut others };
+            if under_replicated.len() < MAX_MOVES_IN_ENTRY
+                && self.is_due(cx, sessions, file, &health)
+                && !self.is_moving(cx, sessions, file, &health)
             {
-                needy.push((at, file, health));
+                under_replicated.push((at, file, health));
             }
         }
         let mut moves = Vec::new();
-        for needy in [urgent, others] {
+        for under_replicated in [urgent, others] {
             let mut failures = 0;
-            for (at, file, health) in needy {
-                let has_time = |worker| load.get(&worker).is_none_or(|&count| count < MOST_MOVES_TO_WORKER);
-                match health.choose_move(cx, links, placement, (at, file), has_time) {
+            for (at, file, health) in under_replicated {
+                let has_time = |worker| load.get(&worker).is_none_or(|&count| count < MAX_MOVES_TO_WORKER);
+                match health.choose_move(cx, sessions, placement, (at, file), has_time) {
                     Some(chosen) => {
                         *load.entry(chosen.to).or_default() += 1;
                         moves.push(chosen);
                     }
-                    None if failures == MOST_FAILED_SEARCHES => break,
+                    None if failures == MAX_FAILED_SEARCHES => break,
                     None => failures += 1,
                 }
             }
@@ -155,80 +155,80 @@ impl Repair {
         moves
     }
 
-    fn is_due(&self, cx: &Context, links: &Links, file: &File, health: &Health) -> bool {
+    fn is_due(&self, cx: &ControlContext, sessions: &Sessions, file: &TableFile, health: &ReplicaHealth) -> bool {
         let interrupted_a_job = |holder| {
             let lost_at = self.lost_at.get(&holder);
             lost_at.is_some_and(|&at| cx.catalog.jobs.all_open().any(|job| job.accepted <= at))
         };
-        let wait = |holder| match links.has_stopped(holder) || interrupted_a_job(holder) {
-            true => WAIT_FOR_THE_STOPPED,
-            false => WAIT_FOR_THE_DEAD,
+        let wait = |holder| match sessions.has_stopped(holder) || interrupted_a_job(holder) {
+            true => STOPPED_WORKER_REPAIR_DELAY,
+            false => DEAD_WORKER_REPAIR_DELAY,
         };
-        let just_died = |holder| links.down_since(holder).is_some_and(|at| cx.awake - at < wait(holder));
+        let just_died = |holder| sessions.down_since(holder).is_some_and(|at| cx.uptime - at < wait(holder));
         let may_return = file.holders().filter(|&holder| just_died(holder)).count();
-        health.readable == 1 || (health.readable > 1 && health.sound.len() + may_return < health.wanted)
+        health.readable == 1 || (health.readable > 1 && health.intact.len() + may_return < health.wanted)
     }
 
     /// Whether the file has a move that adds a replica, and that may still be expected to finish.
-    fn is_moving(&self, cx: &Context, links: &Links, file: &File, health: &Health) -> bool {
-        let adds_a_replica = |planned: &&Move| planned.from.is_none_or(|from| !health.sound.contains(&from));
+    fn is_moving(&self, cx: &ControlContext, sessions: &Sessions, file: &TableFile, health: &ReplicaHealth) -> bool {
+        let adds_a_replica = |planned: &&ReplicaMove| planned.from.is_none_or(|from| !health.intact.contains(&from));
         cx.catalog.tables.move_of(file.id).filter(adds_a_replica).is_some_and(|planned| {
-            let age = self.planned_at.get(&planned.planned).map_or(Duration::ZERO, |&at| cx.awake - at);
-            age < if links.has_copy(planned.to, file.id) { LONGEST_MOVE } else { RETRY_MOVE_AFTER }
+            let age = self.planned_at.get(&planned.planned).map_or(Duration::ZERO, |&at| cx.uptime - at);
+            age < if sessions.has_replica(planned.to, file.id) { MOVE_TIMEOUT } else { MOVE_RETRY_DELAY }
         })
     }
 }
 
-impl Health {
-    fn of(cx: &Context, links: &Links, placement: &ReplicaPlacement, table: &Table, file: &File) -> Self {
-        let mut sound: Vec<_> = file.holders().filter(|&holder| links.has_copy(holder, file.id)).collect();
-        let readable = sound.len();
-        sound.retain(|&holder| !cx.catalog.members.is_draining(holder));
+impl ReplicaHealth {
+    fn of(cx: &ControlContext, sessions: &Sessions, placement: &ReplicaPlacement, table: &TableVersion, file: &TableFile) -> Self {
+        let mut intact: Vec<_> = file.holders().filter(|&holder| sessions.has_replica(holder, file.id)).collect();
+        let readable = intact.len();
+        intact.retain(|&holder| !cx.catalog.members.is_draining(holder));
         Self {
-            sound,
+            intact,
             readable,
-            wanted: usize::from(table.copies).min(placement.failure_domain_count()).clamp(1, MOST_COPIES),
+            wanted: usize::from(table.copies).min(placement.failure_domain_count()).clamp(1, MAX_REPLICAS),
         }
     }
 
     fn choose_move(
         &self,
-        cx: &Context,
-        links: &Links,
+        cx: &ControlContext,
+        sessions: &Sessions,
         placement: &ReplicaPlacement,
-        (at, file): (FileAt, &File),
+        (at, file): (FileRef, &TableFile),
         has_time: impl Fn(WorkerId) -> bool,
-    ) -> Option<Move> {
+    ) -> Option<ReplicaMove> {
         let usable = |worker| {
-            let has_room = links.get(worker).is_some_and(|link| {
-                link.is_staying() && !link.lacks(file.id) && link.vitals.free_disk > file.size + DISK_RESERVE
+            let has_room = sessions.get(worker).is_some_and(|session| {
+                session.is_active() && !session.is_missing(file.id) && session.resources.free_disk > file.size + DISK_RESERVE
             });
             has_room && !file.is_held_by(worker) && has_time(worker)
         };
-        let to = placement.choose(&self.sound, self.sound.len() + 1, file.id.0, usable).pop()?;
+        let to = placement.choose(&self.intact, self.intact.len() + 1, file.id.0, usable).pop()?;
         let label = |worker| cx.catalog.members.get(worker).map(|member| &member.failure_domain);
-        let unsound = || file.holders().filter(|holder| !self.sound.contains(holder));
+        let not_intact = || file.holders().filter(|holder| !self.intact.contains(holder));
         let is_full = file.holders().count() >= self.wanted;
-        let least_use =
-            || unsound().min_by_key(|&holder| links.has_copy(holder, file.id)).filter(|_| is_full);
-        let from = unsound().find(|&holder| label(holder) == label(to)).or_else(least_use);
-        Some(Move { file: at, from, to, planned: Version::default() })
+        let least_useful =
+            || not_intact().min_by_key(|&holder| sessions.has_replica(holder, file.id)).filter(|_| is_full);
+        let from = not_intact().find(|&holder| label(holder) == label(to)).or_else(least_useful);
+        Some(ReplicaMove { file: at, from, to, planned: CatalogVersion::default() })
     }
 }
 
 /// Asks for each draining worker to be removed once no file, job or upload needs it. Consensus then
 /// waits until the rest can do without its vote.
-pub(super) fn finish_drains(cx: &mut Context, links: &Links, jobs: &Jobs, placement: &ReplicaPlacement) {
+pub(super) fn finish_drains(cx: &mut ControlContext, sessions: &Sessions, jobs: &JobManager, placement: &ReplicaPlacement) {
     let (members, tables) = (&cx.catalog.members, &cx.catalog.tables);
-    let may_leave = |&(worker, since): &(WorkerId, Version)| {
-        let is_missed = |(_, table, file): (FileAt, &Table, &File)| {
-            file.is_held_by(worker) && !is_lost(links, file) && {
-                let health = Health::of(cx, links, placement, table, file);
-                health.sound.len() < health.wanted
+    let may_leave = |&(worker, since): &(WorkerId, CatalogVersion)| {
+        let is_missed = |(_, table, file): (FileRef, &TableVersion, &TableFile)| {
+            file.is_held_by(worker) && !is_lost(sessions, file) && {
+                let health = ReplicaHealth::of(cx, sessions, placement, table, file);
+                health.intact.len() < health.wanted
             }
         };
         cx.catalog.jobs.oldest_upload().is_none_or(|began| began > since)
-            && !jobs.need(worker)
+            && !jobs.depends_on(worker)
             && !tables.files().any(is_missed)
     };
     let leaving: Vec<_> = members.draining().filter(may_leave).collect();
@@ -239,6 +239,6 @@ pub(super) fn finish_drains(cx: &mut Context, links: &Links, jobs: &Jobs, placem
 }
 
 /// Whether every holder is up and has said that it has no sound copy and cannot fetch one.
-fn is_lost(links: &Links, file: &File) -> bool {
-    file.holders().all(|holder| links.get(holder).is_some_and(|link| link.lacks(file.id)))
+fn is_lost(sessions: &Sessions, file: &TableFile) -> bool {
+    file.holders().all(|holder| sessions.get(holder).is_some_and(|session| session.is_missing(file.id)))
 }

@@ -7,20 +7,20 @@ use bytes::Bytes;
 use tidewater_scheduler::CompletedJob;
 use tidewater_types::{Failure, JobId, JobReport, JobState};
 
-use super::instalments;
-use super::jobs::Jobs;
-use super::links::Links;
-use crate::catalog::{Catalog, Ending, File, listing};
-use crate::context::Context;
-use crate::protocol::{Cluster, JobSummary, TableSummary, WorkerState, WorkerStatus};
+use super::chunked_proposal;
+use super::jobs::JobManager;
+use super::sessions::Sessions;
+use crate::catalog::{Catalog, JobCompletion, TableFile, listing};
+use crate::context::ControlContext;
+use crate::protocol::{ClusterStatus, JobSummary, TableSummary, WorkerState, WorkerStatus};
 
 /// A failure may quote a value from the input, and goes to every worker.
-const MOST_FAILURE_BYTES: usize = 4096;
+const MAX_FAILURE_BYTES: usize = 4096;
 /// A list of N workers in the log costs the leader's link N² rows, so a longer one is not replicated.
-const MOST_WORKERS_LOGGED: usize = 64;
+const MAX_WORKERS_LOGGED: usize = 64;
 /// The reports that are kept have a total size, so those of the many quick jobs leave their plans out.
 const MIN_SECONDS_TO_KEEP_PLAN: f64 = 1.0;
-const MOST_LIST_BYTES: usize = 256 << 10;
+const MAX_LIST_BYTES: usize = 256 << 10;
 
 /// The figures for each worker of the latest jobs, where they were too many for the log. They go
 /// with this leader's term, and the rest of each report stays.
@@ -29,21 +29,21 @@ pub(super) struct WorkerLists(VecDeque<(JobId, Bytes)>);
 
 impl WorkerLists {
     /// Takes a long list out of a report. Workers that moved no data are left out of it.
-    pub fn set_aside(&mut self, id: JobId, report: &mut JobReport) {
-        if report.workers.len() > MOST_WORKERS_LOGGED {
+    pub fn take_from(&mut self, id: JobId, report: &mut JobReport) {
+        if report.workers.len() > MAX_WORKERS_LOGGED {
             report.workers.retain(|worker| worker.spilled_bytes.0 + worker.received_bytes.0 > 0);
         }
-        if report.workers.len() > MOST_WORKERS_LOGGED {
+        if report.workers.len() > MAX_WORKERS_LOGGED {
             self.0.push_back((id, crate::encode(&mem::take(&mut report.workers))));
             while self.0.len() > 1
-                && self.0.iter().map(|(_, list)| list.len()).sum::<usize>() > MOST_LIST_BYTES
+                && self.0.iter().map(|(_, list)| list.len()).sum::<usize>() > MAX_LIST_BYTES
             {
                 self.0.pop_front();
             }
         }
     }
 
-    pub fn put_back(&self, id: JobId, report: &mut JobReport) {
+    pub fn restore_into(&self, id: JobId, report: &mut JobReport) {
         if let Some((_, list)) = self.0.iter().rfind(|(of, _)| *of == id) {
             report.workers = crate::decode_from_log(list);
         }
@@ -52,18 +52,18 @@ impl WorkerLists {
 
 /// Completes a job's report, and packs it for the log with the result.
 pub(super) fn ending(
-    cx: &Context,
+    cx: &ControlContext,
     id: JobId,
     mut report: JobReport,
     outcome: Result<CompletedJob, Failure>,
-) -> Ending {
+) -> JobCompletion {
     let result = match outcome {
         Ok(CompletedJob { manifest, receipt }) => {
             (report.state, report.progress, report.coverage) = (JobState::Succeeded, 1.0, Some(receipt));
-            Ok((manifest.schema, instalments::last(cx, id, &listing::pack(&manifest.files))))
+            Ok((manifest.schema, chunked_proposal::last(cx, id, &listing::pack(&manifest.files))))
         }
         Err(Failure { kind, mut message }) => {
-            message.truncate(message.floor_char_boundary(MOST_FAILURE_BYTES));
+            message.truncate(message.floor_char_boundary(MAX_FAILURE_BYTES));
             (report.state, report.error) = (JobState::Failed, Some(Failure { kind, message }));
             (report.output, report.coverage) = Default::default();
             Err(kind)
@@ -73,7 +73,7 @@ pub(super) fn ending(
         report.plan.clear();
     }
     let (progress, seconds, output) = (report.progress, report.seconds, report.output.clone());
-    Ending { result, progress, seconds, output, report: crate::encode(&report) }
+    JobCompletion { result, progress, seconds, output, report: crate::encode(&report) }
 }
 
 /// The report of a job that has ended, or just its outcome and output once the report is forgotten.
@@ -109,7 +109,7 @@ pub(super) fn log_end(catalog: &Catalog, id: JobId) {
     }
 }
 
-pub(super) fn jobs(cx: &Context, jobs: &Jobs) -> Vec<JobSummary> {
+pub(super) fn jobs(cx: &ControlContext, jobs: &JobManager) -> Vec<JobSummary> {
     let ended = cx.catalog.jobs.ended().map(|ended| JobSummary {
         id: ended.id,
         state: final_state(ended.outcome.is_ok()),
@@ -130,9 +130,9 @@ pub(super) fn jobs(cx: &Context, jobs: &Jobs) -> Vec<JobSummary> {
     ended.chain(open).collect()
 }
 
-pub(super) fn tables(cx: &Context, links: &Links) -> Vec<TableSummary> {
+pub(super) fn tables(cx: &ControlContext, sessions: &Sessions) -> Vec<TableSummary> {
     let copies =
-        |file: &File| file.holders().filter(|&holder| links.has_copy(holder, file.id)).count() as u32;
+        |file: &TableFile| file.holders().filter(|&holder| sessions.has_replica(holder, file.id)).count() as u32;
     let summary = |(name, version): (&str, _)| {
         let table = cx.catalog.tables.get(version)?;
         Some(TableSummary {
@@ -147,36 +147,36 @@ pub(super) fn tables(cx: &Context, links: &Links) -> Vec<TableSummary> {
     cx.catalog.tables.names().filter_map(summary).collect()
 }
 
-pub(super) fn cluster(cx: &Context, links: &Links, jobs: &Jobs) -> Cluster {
+pub(super) fn cluster(cx: &ControlContext, sessions: &Sessions, jobs: &JobManager) -> ClusterStatus {
     let members = &cx.catalog.members;
     let workers = members.iter().map(|member| {
-        let link = links.get(member.id);
-        let state = if links.is_said_dead(member.id) {
+        let session = sessions.get(member.id);
+        let state = if sessions.is_reported_dead(member.id) {
             WorkerState::Down
-        } else if link.is_some_and(|link| link.is_ready() && link.votes) {
+        } else if session.is_some_and(|session| session.is_ready() && session.votes) {
             WorkerState::Up
         } else {
             WorkerState::Joining
         };
-        let vitals = link.map(|link| link.vitals).unwrap_or_default();
-        let draining = members.is_draining(member.id) || links.is_stopping(member.id);
+        let resources = session.map(|session| session.resources).unwrap_or_default();
+        let draining = members.is_draining(member.id) || sessions.is_stopping(member.id);
         WorkerStatus {
             member: member.clone(),
             state,
             draining,
-            free_disk: vitals.free_disk,
-            peak_rss: vitals.peak_rss,
-            rss: vitals.rss,
-            disk_size: vitals.disk_size,
-            speeds: vitals.speeds,
-            attempts: link.map_or(0, |link| link.attempts.len() as u32),
-            suspected: links.is_suspect(member.id),
-            slowness: links.slow.get(member.id),
-            exclusion: jobs.exclusions.latest(member.id, cx.awake),
-            down_for: links.down_since(member.id).map(|since| cx.awake.saturating_sub(since)),
+            free_disk: resources.free_disk,
+            peak_rss: resources.peak_rss,
+            rss: resources.rss,
+            disk_size: resources.disk_size,
+            speeds: resources.speeds,
+            attempts: session.map_or(0, |session| session.attempts.len() as u32),
+            suspected: sessions.is_suspect(member.id),
+            slowness: sessions.slow.get(member.id),
+            exclusion: jobs.exclusions.latest(member.id, cx.uptime),
+            down_for: sessions.down_since(member.id).map(|since| cx.uptime.saturating_sub(since)),
         }
     });
-    Cluster { leader: cx.me, term: cx.term, as_of: cx.catalog.version, workers: workers.collect() }
+    ClusterStatus { leader: cx.me, term: cx.term, as_of: cx.catalog.version, workers: workers.collect() }
 }
 
 fn final_state(succeeded: bool) -> JobState {

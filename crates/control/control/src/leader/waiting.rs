@@ -6,201 +6,201 @@ use std::time::Duration;
 use tidewater_consensus::ReadId;
 use tidewater_types::{JobId, WorkerId};
 
-use super::roll_call::RollCall;
-use super::{Leader, confirm_save, instalments};
-use crate::catalog::{Command, listing};
-use crate::context::Context;
-use crate::event::Ticket;
-use crate::protocol::{Reply, Request, Version, WATCH_WAIT};
+use super::replica_check::ReplicaCheck;
+use super::{Leader, confirm_save, chunked_proposal};
+use crate::catalog::{CatalogCommand, listing};
+use crate::context::ControlContext;
+use crate::event::CallId;
+use crate::protocol::{ClientReply, ClientRequest, CatalogVersion, WATCH_TIMEOUT};
 
 /// After this, a client is told to try again.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
-const MOST_WAITING: usize = 1024;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_WAITING: usize = 1024;
 
 /// The requests that have not been answered, each with its deadline.
 #[derive(Default)]
-pub(super) struct Waiting(BTreeMap<Ticket, (Wait, Duration)>);
+pub(super) struct PendingRequests(BTreeMap<CallId, (WaitFor, Duration)>);
 
-pub(super) enum Wait {
-    Gathering(Box<Request>),
-    Confirmation(ReadId, Box<Request>),
-    /// The job that it submits, if any, and a request to serve in place of a plain [`Reply::Done`].
+pub(super) enum WaitFor {
+    Sync(Box<ClientRequest>),
+    Confirmation(ReadId, Box<ClientRequest>),
+    /// The job that it submits, if any, and a request to serve in place of a plain [`ClientReply::Done`].
     Entry {
-        at: Version,
+        at: CatalogVersion,
         submits: Option<JobId>,
-        then: Option<Box<Request>>,
+        then: Option<Box<ClientRequest>>,
     },
-    /// A [`Request::Publish`] of this upload.
-    RollCall(RollCall, JobId, Box<Request>),
+    /// A [`ClientRequest::Publish`] of this upload.
+    ReplicaCheck(ReplicaCheck, JobId, Box<ClientRequest>),
     /// Answered with progress at its deadline.
     Watching(JobId),
     JobEnd(JobId),
     Removal(WorkerId),
-    /// A [`Request::ConfirmSave`], with the index of its barrier entry.
+    /// A [`ClientRequest::ConfirmSave`], with the index of its barrier entry.
     Barrier(u64),
 }
 
 /// What to do about a request.
-pub(super) enum Step {
-    Reply(Reply),
+pub(super) enum RequestAction {
+    Reply(ClientReply),
     /// Reply so, if the leader's term has been confirmed since the request came.
-    IfCurrent(Reply),
-    Wait(Wait),
+    IfCurrent(ClientReply),
+    Wait(WaitFor),
     /// The log cannot take it just now.
     Busy,
 }
 
-impl Waiting {
-    fn take(&mut self, mut chosen: impl FnMut(&mut Wait, Duration) -> bool) -> Vec<(Ticket, Wait)> {
+impl PendingRequests {
+    fn take(&mut self, mut chosen: impl FnMut(&mut WaitFor, Duration) -> bool) -> Vec<(CallId, WaitFor)> {
         let taken = self.0.extract_if(.., |_, (wait, deadline)| chosen(wait, *deadline));
-        taken.map(|(ticket, (wait, _))| (ticket, wait)).collect()
+        taken.map(|(call_id, (wait, _))| (call_id, wait)).collect()
     }
 
     pub fn is_submitting(&self, id: JobId) -> bool {
-        self.0.values().any(|(wait, _)| matches!(wait, Wait::Entry { submits, .. } if *submits == Some(id)))
+        self.0.values().any(|(wait, _)| matches!(wait, WaitFor::Entry { submits, .. } if *submits == Some(id)))
     }
 }
 
 impl Leader {
-    pub fn handle_request(&mut self, cx: &mut Context, ticket: Ticket, request: Request) {
-        if self.waiting.0.len() >= MOST_WAITING {
-            cx.redirect(ticket);
-        } else if self.gathering_until.is_some() {
-            self.wait(cx, ticket, Wait::Gathering(Box::new(request)));
+    pub fn handle_request(&mut self, cx: &mut ControlContext, call_id: CallId, request: ClientRequest) {
+        if self.waiting.0.len() >= MAX_WAITING {
+            cx.redirect(call_id);
+        } else if self.sync_deadline.is_some() {
+            self.wait(cx, call_id, WaitFor::Sync(Box::new(request)));
         } else {
-            self.serve(cx, ticket, request, false);
+            self.serve(cx, call_id, request, false);
         }
     }
 
-    pub fn applied(&mut self, cx: &mut Context, version: Version, reply: Reply) {
-        for (ticket, wait) in
-            self.waiting.take(|wait, _| matches!(wait, Wait::Entry { at, .. } if *at == version))
+    pub fn applied(&mut self, cx: &mut ControlContext, version: CatalogVersion, reply: ClientReply) {
+        for (call_id, wait) in
+            self.waiting.take(|wait, _| matches!(wait, WaitFor::Entry { at, .. } if *at == version))
         {
             match wait {
-                Wait::Entry { then: Some(request), .. } if reply == Reply::Done => {
-                    self.serve(cx, ticket, *request, true)
+                WaitFor::Entry { then: Some(request), .. } if reply == ClientReply::Done => {
+                    self.serve(cx, call_id, *request, true)
                 }
-                _ => cx.reply(ticket, reply.clone()),
+                _ => cx.reply(call_id, reply.clone()),
             }
         }
     }
 
-    pub fn step_down(self, cx: &mut Context) {
-        self.waiting.0.into_keys().for_each(|ticket| cx.redirect(ticket));
+    pub fn step_down(self, cx: &mut ControlContext) {
+        self.waiting.0.into_keys().for_each(|call_id| cx.redirect(call_id));
     }
 
-    pub(super) fn serve_deferred(&mut self, cx: &mut Context) {
-        for (ticket, wait) in self.waiting.take(|wait, _| matches!(wait, Wait::Gathering(_))) {
-            if let Wait::Gathering(request) = wait {
-                self.serve(cx, ticket, *request, false);
+    pub(super) fn serve_deferred(&mut self, cx: &mut ControlContext) {
+        for (call_id, wait) in self.waiting.take(|wait, _| matches!(wait, WaitFor::Sync(_))) {
+            if let WaitFor::Sync(request) = wait {
+                self.serve(cx, call_id, *request, false);
             }
         }
     }
 
-    pub(super) fn answer_reads(&mut self, cx: &mut Context, read: ReadId) {
-        for (ticket, wait) in
-            self.waiting.take(|wait, _| matches!(wait, Wait::Confirmation(it, _) if *it <= read))
+    pub(super) fn answer_reads(&mut self, cx: &mut ControlContext, read: ReadId) {
+        for (call_id, wait) in
+            self.waiting.take(|wait, _| matches!(wait, WaitFor::Confirmation(it, _) if *it <= read))
         {
-            if let Wait::Confirmation(_, request) = wait {
-                self.serve(cx, ticket, *request, true);
+            if let WaitFor::Confirmation(_, request) = wait {
+                self.serve(cx, call_id, *request, true);
             }
         }
     }
 
-    pub(super) fn job_ended(&mut self, cx: &mut Context, id: JobId) {
-        for (ticket, _) in
-            self.waiting.take(|wait, _| matches!(wait, Wait::Watching(it) | Wait::JobEnd(it) if *it == id))
+    pub(super) fn job_ended(&mut self, cx: &mut ControlContext, id: JobId) {
+        for (call_id, _) in
+            self.waiting.take(|wait, _| matches!(wait, WaitFor::Watching(it) | WaitFor::JobEnd(it) if *it == id))
         {
-            self.serve(cx, ticket, Request::Job(id), false);
+            self.serve(cx, call_id, ClientRequest::Job(id), false);
         }
     }
 
-    pub(super) fn answer_removals(&mut self, cx: &mut Context) {
+    pub(super) fn answer_removals(&mut self, cx: &mut ControlContext) {
         let members = &cx.catalog.members;
-        for (ticket, _) in
-            self.waiting.take(|wait, _| matches!(wait, Wait::Removal(id) if members.get(*id).is_none()))
+        for (call_id, _) in
+            self.waiting.take(|wait, _| matches!(wait, WaitFor::Removal(id) if members.get(*id).is_none()))
         {
-            cx.reply(ticket, Reply::Done);
+            cx.reply(call_id, ClientReply::Done);
         }
     }
 
-    pub(super) fn answer_barriers(&mut self, cx: &mut Context) {
-        let is_replicated = |wait: &mut Wait, _| match wait {
-            Wait::Barrier(index) => confirm_save::is_replicated(cx, *index),
+    pub(super) fn answer_barriers(&mut self, cx: &mut ControlContext) {
+        let is_replicated = |wait: &mut WaitFor, _| match wait {
+            WaitFor::Barrier(index) => confirm_save::is_replicated(cx, *index),
             _ => false,
         };
-        for (ticket, _) in self.waiting.take(is_replicated) {
-            cx.reply(ticket, confirm_save::reply(cx));
+        for (call_id, _) in self.waiting.take(is_replicated) {
+            cx.reply(call_id, confirm_save::reply(cx));
         }
     }
 
-    pub(super) fn answer_overdue(&mut self, cx: &mut Context) {
-        for (ticket, wait) in self.waiting.take(|_, deadline| cx.awake >= deadline) {
+    pub(super) fn answer_overdue(&mut self, cx: &mut ControlContext) {
+        for (call_id, wait) in self.waiting.take(|_, deadline| cx.uptime >= deadline) {
             match wait {
-                Wait::Watching(id) => {
-                    let mut report = self.jobs.report(cx, &self.links, id);
+                WaitFor::Watching(id) => {
+                    let mut report = self.jobs.report(cx, &self.sessions, id);
                     report.workers = Vec::new();
-                    cx.reply(ticket, Reply::Job(Box::new(report)));
+                    cx.reply(call_id, ClientReply::Job(Box::new(report)));
                 }
                 // An earlier try may have been published. Once the upload has ended, the catalog can say.
-                Wait::RollCall(_, id, publish) => {
-                    let step = propose(cx, &Command::Abandon(id), None, Some(*publish));
-                    self.take_step(cx, ticket, step);
+                WaitFor::ReplicaCheck(_, id, publish) => {
+                    let action = propose(cx, &CatalogCommand::Abandon(id), None, Some(*publish));
+                    self.apply_action(cx, call_id, action);
                 }
-                _ => cx.redirect(ticket),
+                _ => cx.redirect(call_id),
             }
         }
     }
 
-    pub(super) fn publish_uploads(&mut self, cx: &mut Context) {
-        let is_answered = |wait: &mut Wait, _| match wait {
-            Wait::RollCall(call, ..) => call.is_answered(&self.links),
+    pub(super) fn publish_uploads(&mut self, cx: &mut ControlContext) {
+        let is_answered = |wait: &mut WaitFor, _| match wait {
+            WaitFor::ReplicaCheck(call, ..) => call.is_answered(&self.sessions),
             _ => false,
         };
-        for (ticket, wait) in self.waiting.take(is_answered) {
-            if let Wait::RollCall(.., request) = wait
-                && let Request::Publish { id, name, manifest } = *request
+        for (call_id, wait) in self.waiting.take(is_answered) {
+            if let WaitFor::ReplicaCheck(.., request) = wait
+                && let ClientRequest::Publish { id, name, manifest } = *request
             {
-                let files = instalments::last(cx, id, &listing::pack(&manifest.files));
-                let step =
-                    propose(cx, &Command::Publish { id, name, schema: manifest.schema, files }, None, None);
-                self.take_step(cx, ticket, step);
+                let files = chunked_proposal::last(cx, id, &listing::pack(&manifest.files));
+                let action =
+                    propose(cx, &CatalogCommand::Publish { id, name, schema: manifest.schema, files }, None, None);
+                self.apply_action(cx, call_id, action);
             }
         }
     }
 
-    fn wait(&mut self, cx: &Context, ticket: Ticket, wait: Wait) {
+    fn wait(&mut self, cx: &ControlContext, call_id: CallId, wait: WaitFor) {
         // Deadlines are looked at once a tick, so a watch is due a tick before it must be answered.
-        let patience =
-            if matches!(wait, Wait::Watching(_)) { WATCH_WAIT - crate::TICK } else { LONGEST_WAIT };
-        self.waiting.0.insert(ticket, (wait, cx.awake + patience));
+        let timeout =
+            if matches!(wait, WaitFor::Watching(_)) { WATCH_TIMEOUT - crate::TICK } else { REQUEST_TIMEOUT };
+        self.waiting.0.insert(call_id, (wait, cx.uptime + timeout));
     }
 
-    fn serve(&mut self, cx: &mut Context, ticket: Ticket, request: Request, is_confirmed: bool) {
-        match self.step(cx, &request).unwrap_or_else(|failure| Step::IfCurrent(Reply::Refused(failure))) {
-            Step::IfCurrent(_) if !is_confirmed => match cx.confirm() {
-                Some(read) => self.wait(cx, ticket, Wait::Confirmation(read, Box::new(request))),
-                None => cx.redirect(ticket),
+    fn serve(&mut self, cx: &mut ControlContext, call_id: CallId, request: ClientRequest, is_confirmed: bool) {
+        match self.plan_request(cx, &request).unwrap_or_else(|failure| RequestAction::IfCurrent(ClientReply::Refused(failure))) {
+            RequestAction::IfCurrent(_) if !is_confirmed => match cx.confirm() {
+                Some(read) => self.wait(cx, call_id, WaitFor::Confirmation(read, Box::new(request))),
+                None => cx.redirect(call_id),
             },
-            step => self.take_step(cx, ticket, step),
+            action => self.apply_action(cx, call_id, action),
         }
     }
 
-    fn take_step(&mut self, cx: &mut Context, ticket: Ticket, step: Step) {
-        match step {
-            Step::Reply(reply) | Step::IfCurrent(reply) => cx.reply(ticket, reply),
-            Step::Wait(wait) => self.wait(cx, ticket, wait),
-            Step::Busy => cx.redirect(ticket),
+    fn apply_action(&mut self, cx: &mut ControlContext, call_id: CallId, action: RequestAction) {
+        match action {
+            RequestAction::Reply(reply) | RequestAction::IfCurrent(reply) => cx.reply(call_id, reply),
+            RequestAction::Wait(wait) => self.wait(cx, call_id, wait),
+            RequestAction::Busy => cx.redirect(call_id),
         }
     }
 }
 
 pub(super) fn propose(
-    cx: &mut Context,
-    command: &Command,
+    cx: &mut ControlContext,
+    command: &CatalogCommand,
     submits: Option<JobId>,
-    then: Option<Request>,
-) -> Step {
+    then: Option<ClientRequest>,
+) -> RequestAction {
     cx.propose(command)
-        .map_or(Step::Busy, |at| Step::Wait(Wait::Entry { at, submits, then: then.map(Box::new) }))
+        .map_or(RequestAction::Busy, |at| RequestAction::Wait(WaitFor::Entry { at, submits, then: then.map(Box::new) }))
 }

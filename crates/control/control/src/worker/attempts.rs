@@ -7,12 +7,12 @@ use std::sync::Arc;
 use tidewater_types::{AttemptId, JobId, JobPlan, RunRedirect, TaskOutput, TaskDescription, TaskError, TaskKey};
 
 use crate::channel::Channel;
-use crate::context::Context;
+use crate::context::ControlContext;
 use crate::crash::Suspect;
-use crate::event::Action;
-use crate::history::{Begun, Timeline};
-use crate::message::News;
-use crate::protocol::Version;
+use crate::event::ControlAction;
+use crate::history::{AttemptCounts, Timeline};
+use crate::message::WorkerEvent;
+use crate::protocol::CatalogVersion;
 
 pub(super) struct Attempts {
     slots: usize,
@@ -20,33 +20,33 @@ pub(super) struct Attempts {
     waiting: VecDeque<WaitingAttempt>,
     /// Each fills a slot until its thread is done, even if it was called off.
     running: BTreeMap<(JobId, AttemptId), RunningAttempt>,
-    jobs: BTreeMap<JobId, Job>,
+    jobs: BTreeMap<JobId, LocalJob>,
     relocations_are_stale: bool,
     has_relocations: bool,
 }
 
 struct WaitingAttempt {
     task: Arc<TaskDescription>,
-    accepted: Version,
+    accepted: CatalogVersion,
 }
 
 struct RunningAttempt {
-    standing: Standing,
+    status: AttemptStatus,
     key: TaskKey,
-    accepted: Version,
+    accepted: CatalogVersion,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
-    Wanted,
-    CalledOff,
+enum AttemptStatus {
+    Active,
+    Cancelled,
 }
 
 /// An open job that this worker has had a task of.
-struct Job {
-    accepted: Version,
+struct LocalJob {
+    accepted: CatalogVersion,
     plan: Arc<JobPlan>,
-    begun: Begun,
+    counts: AttemptCounts,
     timeline: Timeline,
     /// Kept until the job ends, because it is all that a new leader can rebuild the job from.
     sealed: BTreeMap<AttemptId, Arc<TaskOutput>>,
@@ -65,24 +65,24 @@ impl Attempts {
     }
 
     /// Calls off everything that an earlier session asked for, and tells what is here.
-    pub fn begin_session(&mut self, cx: &mut Context, news: &mut Channel<News>) {
+    pub fn begin_session(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>) {
         self.waiting.clear();
-        self.call_off_running(cx, |_| true);
-        for (&job, Job { accepted, sealed, begun, timeline, .. }) in &self.jobs {
+        self.cancel_running(cx, |_| true);
+        for (&job, LocalJob { accepted, sealed, counts, timeline, .. }) in &self.jobs {
             for sealed in sealed.values().cloned() {
-                news.push(News::Holds { job, accepted: *accepted, sealed });
+                events.push(WorkerEvent::ExistingOutput { job, accepted: *accepted, sealed });
             }
-            news.push(News::History { job, begun: *begun, timeline: timeline.clone() });
+            events.push(WorkerEvent::History { job, counts: *counts, timeline: timeline.clone() });
         }
-        news.push(News::Ready { stopping: self.running.keys().copied().collect() });
+        events.push(WorkerEvent::Ready { stopping: self.running.keys().copied().collect() });
     }
 
     pub fn has_jobs(&self) -> bool {
         !self.jobs.is_empty()
     }
 
-    pub fn enqueue(&mut self, task: Arc<TaskDescription>, accepted: Version, begun: Begun) {
-        self.jobs.entry(task.job).and_modify(|job| job.begun = begun);
+    pub fn enqueue(&mut self, task: Arc<TaskDescription>, accepted: CatalogVersion, counts: AttemptCounts) {
+        self.jobs.entry(task.job).and_modify(|job| job.counts = counts);
         self.waiting.push_back(WaitingAttempt { task, accepted });
     }
 
@@ -94,7 +94,7 @@ impl Attempts {
 
     /// Whether the next attempt must wait because it, or a running attempt of another job, is at a task that
     /// a worker has crashed under.
-    fn is_isolating(&self, cx: &Context) -> bool {
+    fn is_isolating(&self, cx: &ControlContext) -> bool {
         let is_suspect =
             |job, key| cx.catalog.jobs.open(job).is_some_and(|open| open.crashes.is_suspect(key));
         self.waiting.front().is_some_and(|WaitingAttempt { task, .. }| {
@@ -104,7 +104,7 @@ impl Attempts {
     }
 
     /// Fills the free slots, and returns the actions that start those attempts.
-    pub fn start(&mut self, cx: &mut Context, news: &mut Channel<News>) -> Vec<Action> {
+    pub fn start(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>) -> Vec<ControlAction> {
         let mut starting = Vec::new();
         while self.running.len() < self.slots
             && !self.is_isolating(cx)
@@ -113,16 +113,16 @@ impl Attempts {
         {
             match self.plan(cx, task.job, accepted) {
                 Ok(plan) => {
-                    let attempt = RunningAttempt { standing: Standing::Wanted, key: task.key(), accepted };
+                    let attempt = RunningAttempt { status: AttemptStatus::Active, key: task.key(), accepted };
                     self.running.insert((task.job, task.attempt), attempt);
                     self.jobs
                         .entry(task.job)
-                        .and_modify(|job| job.timeline.note_activity(task.stage, cx.age(task.job)));
+                        .and_modify(|job| job.timeline.record_activity(task.stage, cx.age(task.job)));
                     let plans = cx.catalog.jobs.plan_bytes();
-                    starting.push(Action::Start { plan, plans, task: Arc::unwrap_or_clone(task) });
+                    starting.push(ControlAction::StartAttempt { plan, plans, task: Arc::unwrap_or_clone(task) });
                 }
                 Err(error) => {
-                    news.push(News::Ended { job: task.job, attempt: task.attempt, result: Err(error) })
+                    events.push(WorkerEvent::Ended { job: task.job, attempt: task.attempt, result: Err(error) })
                 }
             }
         }
@@ -134,75 +134,75 @@ impl Attempts {
 
     pub fn ended(
         &mut self,
-        cx: &mut Context,
-        news: &mut Channel<News>,
+        cx: &mut ControlContext,
+        events: &mut Channel<WorkerEvent>,
         job: JobId,
         attempt: AttemptId,
         result: Result<TaskOutput, TaskError>,
     ) {
-        let Some(RunningAttempt { standing, .. }) = self.running.remove(&(job, attempt)) else { return };
-        let result = match (self.jobs.get_mut(&job), standing) {
-            (Some(open), Standing::Wanted) => result.map(Arc::new).inspect(|sealed| {
-                open.timeline.note_activity(sealed.stage, cx.age(job));
+        let Some(RunningAttempt { status, .. }) = self.running.remove(&(job, attempt)) else { return };
+        let result = match (self.jobs.get_mut(&job), status) {
+            (Some(open), AttemptStatus::Active) => result.map(Arc::new).inspect(|sealed| {
+                open.timeline.record_activity(sealed.stage, cx.age(job));
                 open.sealed.insert(attempt, sealed.clone());
             }),
-            (Some(_), Standing::CalledOff) => {
-                cx.act(Action::DropRun { job, attempt });
+            (Some(_), AttemptStatus::Cancelled) => {
+                cx.act(ControlAction::DropRun { job, attempt });
                 Err(TaskError::Cancelled)
             }
             (None, _) => {
-                cx.act(Action::DropJob(job));
+                cx.act(ControlAction::DropJob(job));
                 Err(TaskError::Cancelled)
             }
         };
-        news.push(News::Ended { job, attempt, result });
+        events.push(WorkerEvent::Ended { job, attempt, result });
     }
 
-    pub fn call_off(&mut self, cx: &mut Context, news: &mut Channel<News>, job: JobId, attempt: AttemptId) {
+    pub fn cancel(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>, job: JobId, attempt: AttemptId) {
         let waiting = self.waiting.iter().position(|it| (it.task.job, it.task.attempt) == (job, attempt));
         if waiting.and_then(|at| self.waiting.remove(at)).is_some() {
-            news.push(News::Ended { job, attempt, result: Err(TaskError::Cancelled) });
+            events.push(WorkerEvent::Ended { job, attempt, result: Err(TaskError::Cancelled) });
         }
-        self.call_off_running(cx, |key| key == (job, attempt));
+        self.cancel_running(cx, |key| key == (job, attempt));
     }
 
-    pub fn redirect(&mut self, cx: &mut Context, job: JobId, attempt: AttemptId, moves: Arc<[RunRedirect]>) {
+    pub fn redirect(&mut self, cx: &mut ControlContext, job: JobId, attempt: AttemptId, moves: Arc<[RunRedirect]>) {
         match self.waiting.iter_mut().find(|it| (it.task.job, it.task.attempt) == (job, attempt)) {
             Some(waiting) => {
                 Arc::make_mut(&mut waiting.task).sources = waiting.task.sources.redirected(&moves)
             }
-            None => cx.act(Action::Redirect { job, attempt, moves }),
+            None => cx.act(ControlAction::Redirect { job, attempt, moves }),
         }
     }
 
-    pub fn drop_run(&mut self, cx: &mut Context, job: JobId, attempt: AttemptId) {
+    pub fn drop_run(&mut self, cx: &mut ControlContext, job: JobId, attempt: AttemptId) {
         if self.jobs.get_mut(&job).and_then(|open| open.sealed.remove(&attempt)).is_some() {
-            cx.act(Action::DropRun { job, attempt });
+            cx.act(ControlAction::DropRun { job, attempt });
         }
     }
 
     /// The catalog, and not an order, ends a job here, so a worker that missed the end still tidies up.
-    pub fn drop_ended_jobs(&mut self, cx: &mut Context) {
+    pub fn drop_ended_jobs(&mut self, cx: &mut ControlContext) {
         let jobs = &cx.catalog.jobs;
         let has_ended =
-            |&id: &JobId, job: &mut Job| jobs.open(id).is_none_or(|open| open.accepted != job.accepted);
+            |&id: &JobId, job: &mut LocalJob| jobs.open(id).is_none_or(|open| open.accepted != job.accepted);
         let ended: Vec<JobId> = self.jobs.extract_if(.., has_ended).map(|(id, _)| id).collect();
         for id in ended {
-            self.call_off_running(cx, |(job, _)| job == id);
-            cx.act(Action::DropJob(id));
+            self.cancel_running(cx, |(job, _)| job == id);
+            cx.act(ControlAction::DropJob(id));
             self.relocations_are_stale |= self.has_relocations;
         }
     }
 
     /// Drops every job, and says whether there were any. It is for when the log cannot be written: this
     /// worker will not hear of their ends, and their runs may be what fills the disk.
-    pub fn give_up(&mut self, cx: &mut Context) -> bool {
+    pub fn drop_all_jobs(&mut self, cx: &mut ControlContext) -> bool {
         if self.jobs.is_empty() {
             return false;
         }
         self.waiting.clear();
-        self.call_off_running(cx, |_| true);
-        cx.actions.extend(mem::take(&mut self.jobs).into_keys().map(Action::DropJob));
+        self.cancel_running(cx, |_| true);
+        cx.actions.extend(mem::take(&mut self.jobs).into_keys().map(ControlAction::DropJob));
         true
     }
 
@@ -210,15 +210,15 @@ impl Attempts {
         self.relocations_are_stale = true;
     }
 
-    fn call_off_running(&mut self, cx: &mut Context, chosen: impl Fn((JobId, AttemptId)) -> bool) {
+    fn cancel_running(&mut self, cx: &mut ControlContext, chosen: impl Fn((JobId, AttemptId)) -> bool) {
         for (&(job, attempt), running) in self.running.iter_mut().filter(|(key, _)| chosen(**key)) {
-            if mem::replace(&mut running.standing, Standing::CalledOff) == Standing::Wanted {
-                cx.act(Action::Cancel { job, attempt });
+            if mem::replace(&mut running.status, AttemptStatus::Cancelled) == AttemptStatus::Active {
+                cx.act(ControlAction::CancelAttempt { job, attempt });
             }
         }
     }
 
-    fn plan(&mut self, cx: &Context, id: JobId, accepted: Version) -> Result<Arc<JobPlan>, TaskError> {
+    fn plan(&mut self, cx: &ControlContext, id: JobId, accepted: CatalogVersion) -> Result<Arc<JobPlan>, TaskError> {
         let open = cx.catalog.jobs.open(id).filter(|open| open.accepted == accepted);
         let open = open.ok_or(TaskError::Cancelled)?;
         if let Some(job) = self.jobs.get(&id) {
@@ -228,10 +228,10 @@ impl Attempts {
         self.relocations_are_stale |= open.job.reads.is_some();
         self.jobs.insert(
             id,
-            Job {
+            LocalJob {
                 accepted,
                 plan: plan.clone(),
-                begun: Begun::default(),
+                counts: AttemptCounts::default(),
                 timeline: Timeline::default(),
                 sealed: BTreeMap::new(),
             },
@@ -239,11 +239,11 @@ impl Attempts {
         Ok(plan)
     }
 
-    fn relocate(&mut self, cx: &mut Context) {
+    fn relocate(&mut self, cx: &mut ControlContext) {
         let moved: BTreeMap<_, _> =
             self.jobs.iter().flat_map(|(&id, job)| cx.catalog.moved_input(id, &job.plan)).collect();
         if mem::replace(&mut self.has_relocations, !moved.is_empty()) || !moved.is_empty() {
-            cx.act(Action::Relocated(moved));
+            cx.act(ControlAction::UpdateFileLocations(moved));
         }
     }
 }

@@ -1,10 +1,10 @@
 //! The worker's side of [`crate::crash`]: keeping the note current, and reporting what an earlier one says.
 
 use crate::channel::Channel;
-use crate::context::Context;
+use crate::context::ControlContext;
 use crate::crash::{CrashCause, CrashNote, CrashReport, Suspect};
-use crate::event::Action;
-use crate::message::News;
+use crate::event::ControlAction;
+use crate::message::WorkerEvent;
 
 /// A worker that keeps crashing before its reports reach the log keeps only this many of the latest.
 const MAX_UNREPORTED: usize = 4;
@@ -15,35 +15,35 @@ pub(super) struct CrashReporter {
 }
 
 impl CrashReporter {
-    pub fn new(boot: u64) -> Self {
-        Self { note: CrashNote { boot, ..CrashNote::default() }, has_changed: false }
+    pub fn new(incarnation: u64) -> Self {
+        Self { note: CrashNote { incarnation, ..CrashNote::default() }, has_changed: false }
     }
 
     /// Takes over the note of the previous process. One that cannot be decoded is no evidence.
     pub fn recover(&mut self, note: &[u8], cause: Option<CrashCause>, in_data_thread: bool) {
-        let Ok(CrashNote { boot, running, has_several_jobs, mut unreported }) = postcard::from_bytes(note)
+        let Ok(CrashNote { incarnation, running, has_several_jobs, mut unreported }) = postcard::from_bytes(note)
         else {
             return;
         };
         if let Some((cause, first)) = cause.zip(running.first()) {
             let ran_one_job = running.iter().all(|suspect| suspect.job == first.job);
             let is_conclusive = ran_one_job && !(in_data_thread && has_several_jobs);
-            unreported.push(CrashReport { boot, cause, suspects: running, is_conclusive });
+            unreported.push(CrashReport { incarnation, cause, suspects: running, is_conclusive });
         }
         self.note.unreported = unreported.split_off(unreported.len().saturating_sub(MAX_UNREPORTED));
         self.has_changed = true;
     }
 
     /// A report is repeated in each session until it is in the log, since a leader may die with it.
-    pub fn begin_session(&self, news: &mut Channel<News>) {
-        self.note.unreported.iter().cloned().for_each(|report| news.push(News::Crashed(report)));
+    pub fn begin_session(&self, events: &mut Channel<WorkerEvent>) {
+        self.note.unreported.iter().cloned().for_each(|report| events.push(WorkerEvent::Crashed(report)));
     }
 
     /// Call this before the actions that start the attempts in `running` are queued.
-    pub fn update(&mut self, cx: &mut Context, running: Vec<Suspect>) {
+    pub fn update(&mut self, cx: &mut ControlContext, running: Vec<Suspect>) {
         let note = &mut self.note;
         let unreported = note.unreported.len();
-        note.unreported.retain(|report| !is_settled(cx, report));
+        note.unreported.retain(|report| !is_logged(cx, report));
         let has_several_jobs = !running.is_empty() && cx.catalog.jobs.all_open().nth(1).is_some();
         let has_changed = std::mem::take(&mut self.has_changed)
             || note.unreported.len() != unreported
@@ -51,16 +51,16 @@ impl CrashReporter {
         if has_changed {
             (note.running, note.has_several_jobs) = (running, has_several_jobs);
             let is_needed = !note.running.is_empty() || !note.unreported.is_empty();
-            cx.act(Action::SaveCrashNote(is_needed.then(|| crate::encode(note))));
+            cx.act(ControlAction::SaveCrashNote(is_needed.then(|| crate::encode(note))));
         }
     }
 }
 
 /// Whether each suspect's job has either ended or has this crash in its history.
-fn is_settled(cx: &Context, report: &CrashReport) -> bool {
+fn is_logged(cx: &ControlContext, report: &CrashReport) -> bool {
     report.suspects.iter().all(|suspect| {
         let open = cx.catalog.jobs.open(suspect.job).filter(|open| open.accepted == suspect.accepted);
         cx.catalog.version >= suspect.accepted
-            && open.is_none_or(|open| open.crashes.iter().any(|crash| crash.boot == report.boot))
+            && open.is_none_or(|open| open.crashes.iter().any(|crash| crash.incarnation == report.incarnation))
     })
 }

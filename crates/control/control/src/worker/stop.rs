@@ -2,23 +2,23 @@
 
 use std::time::Duration;
 
-use crate::message::Stopping;
+use crate::message::ShutdownUrgency;
 
 /// Once its grace is over, time for the leader to hear so and to tell the others.
-const LAST_WORDS: Duration = Duration::from_secs(1);
+const FINAL_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Longer than a handover. Past it there is no leader to wait for, as when the whole cluster is stopping.
-const LONGEST_UNHEARD: Duration = Duration::from_secs(3);
+const NO_LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct Stop {
     grace_ends: Duration,
     /// When it gives up on finding a leader to report to.
-    alone_at: Duration,
-    was_let_go: bool,
+    no_leader_deadline: Duration,
+    is_acknowledged: bool,
 }
 
 impl Stop {
     pub fn new(now: Duration) -> Self {
-        Self { grace_ends: Duration::MAX, alone_at: now + LONGEST_UNHEARD, was_let_go: false }
+        Self { grace_ends: Duration::MAX, no_leader_deadline: now + NO_LEADER_TIMEOUT, is_acknowledged: false }
     }
 
     pub fn shorten(&mut self, now: Duration, grace: Duration) {
@@ -26,16 +26,16 @@ impl Stop {
     }
 
     /// What to tell the leader, in a report that goes now.
-    pub fn report(&mut self, now: Duration) -> Stopping {
-        self.alone_at = now + LONGEST_UNHEARD;
-        if now < self.grace_ends { Stopping::WhenSpared } else { Stopping::Now }
+    pub fn report(&mut self, now: Duration) -> ShutdownUrgency {
+        self.no_leader_deadline = now + NO_LEADER_TIMEOUT;
+        if now < self.grace_ends { ShutdownUrgency::WhenIdle } else { ShutdownUrgency::Now }
     }
 
-    pub fn let_go(&mut self) {
-        self.was_let_go = true;
+    pub fn acknowledge(&mut self) {
+        self.is_acknowledged = true;
     }
 
     pub fn is_due(&self, now: Duration) -> bool {
-        self.was_let_go || now >= self.alone_at.min(self.grace_ends.saturating_add(LAST_WORDS))
+        self.is_acknowledged || now >= self.no_leader_deadline.min(self.grace_ends.saturating_add(FINAL_HEARTBEAT_TIMEOUT))
     }
 }

@@ -2,17 +2,17 @@
 
 use bytes::Bytes;
 use tidewater_control::protocol::{
-    Cluster, Readable, Reader, Reply, Request, Submission, Upload, Version, WorkerState,
+    ClusterStatus, ReadTarget, ReaderId, ClientReply, ClientRequest, JobSubmission, UploadRequest, CatalogVersion, WorkerState,
 };
-use tidewater_control::{Event, Ticket};
+use tidewater_control::{ControlEvent, CallId};
 use tidewater_types::{
     ByteCount, OutputDestination, Exchange, FileId, InputFormat, JobInput, InputFile, JobId, JobPlan, JobReport, JobState,
     FileLocation, TableManifest, StoredFile, WorkerId,
 };
 
-use crate::world::{SECOND, World};
+use crate::cluster::{SECOND, TestCluster};
 
-pub const READER: Reader = Reader(7);
+pub const READER: ReaderId = ReaderId(7);
 
 pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
     let size = ByteCount::mib(1);
@@ -45,55 +45,55 @@ pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
     }
 }
 
-impl World {
-    pub fn send_request(&mut self, at: usize, request: Request) -> Ticket {
-        let ticket = Ticket(self.fresh());
-        self.give(at, Event::Request { ticket, request });
-        ticket
+impl TestCluster {
+    pub fn send_request(&mut self, index: usize, request: ClientRequest) -> CallId {
+        let call_id = CallId(self.next_id());
+        self.inject(index, ControlEvent::Request { call_id, request });
+        call_id
     }
 
     #[track_caller]
-    pub fn reply(&mut self, ticket: Ticket) -> Reply {
-        self.until(15 * SECOND, |world| world.replies.contains_key(&ticket));
-        self.replies[&ticket].clone()
+    pub fn reply(&mut self, call_id: CallId) -> ClientReply {
+        self.run_until(15 * SECOND, |cluster| cluster.replies.contains_key(&call_id));
+        self.replies[&call_id].clone()
     }
 
     /// Asks whoever leads, until there is an answer.
     #[track_caller]
-    pub fn ask(&mut self, request: Request) -> Reply {
+    pub fn request(&mut self, request: ClientRequest) -> ClientReply {
         for _ in 0..20 {
-            self.until(30 * SECOND, |world| world.leader().is_some());
-            let ticket = self.send_request(self.leader().unwrap(), request.clone());
-            match self.reply(ticket) {
-                Reply::NotLeader { .. } => self.pass(SECOND / 10),
+            self.run_until(30 * SECOND, |cluster| cluster.leader().is_some());
+            let call_id = self.send_request(self.leader().unwrap(), request.clone());
+            match self.reply(call_id) {
+                ClientReply::NotLeader { .. } => self.run_for(SECOND / 10),
                 reply => return reply,
             }
         }
         panic!("nobody answers {request:?}")
     }
 
-    pub fn cluster(&mut self) -> Cluster {
-        let Reply::Cluster(cluster) = self.ask(Request::Cluster) else { panic!() };
-        cluster
+    pub fn cluster_status(&mut self) -> ClusterStatus {
+        let ClientReply::Cluster(cluster_status) = self.request(ClientRequest::Cluster) else { panic!() };
+        cluster_status
     }
 
     pub fn state_of(&mut self, id: WorkerId) -> Option<WorkerState> {
-        self.cluster().workers.iter().find(|worker| worker.member.id == id).map(|worker| worker.state)
+        self.cluster_status().workers.iter().find(|worker| worker.member.id == id).map(|worker| worker.state)
     }
 
     #[track_caller]
     pub fn wait_until_up(&mut self, count: usize) {
-        let up = |world: &mut Self| {
-            world.cluster().workers.iter().filter(|it| it.state == WorkerState::Up).count()
+        let up = |cluster: &mut Self| {
+            cluster.cluster_status().workers.iter().filter(|it| it.state == WorkerState::Up).count()
         };
-        self.until(20 * SECOND, |world| up(world) == count);
+        self.run_until(20 * SECOND, |cluster| up(cluster) == count);
     }
 
-    pub fn submission(&mut self, plan: JobPlan) -> Submission {
-        Submission {
-            id: JobId(self.fresh()),
+    pub fn submission(&mut self, plan: JobPlan) -> JobSubmission {
+        JobSubmission {
+            id: JobId(self.next_id()),
             fingerprint: None,
-            as_of: self.cluster().as_of,
+            as_of: self.cluster_status().as_of,
             reads: None,
             plan,
             label: Default::default(),
@@ -102,13 +102,13 @@ impl World {
 
     pub fn submit(&mut self, plan: JobPlan) -> JobId {
         let submission = self.submission(plan);
-        assert_eq!(self.ask(Request::Submit(submission.clone())), Reply::Done);
+        assert_eq!(self.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
         submission.id
     }
 
-    pub fn report(&mut self, request: Request) -> JobReport {
-        match self.ask(request) {
-            Reply::Job(report) => *report,
+    pub fn report(&mut self, request: ClientRequest) -> JobReport {
+        match self.request(request) {
+            ClientReply::Job(report) => *report,
             other => panic!("{other:?}"),
         }
     }
@@ -116,20 +116,20 @@ impl World {
     #[track_caller]
     pub fn finish(&mut self, job: JobId) -> JobReport {
         let is_open = |report: JobReport| matches!(report.state, JobState::Queued | JobState::Running);
-        self.until(200 * SECOND, |world| !is_open(world.report(Request::Watch(job))));
-        let report = self.report(Request::Job(job));
+        self.run_until(200 * SECOND, |cluster| !is_open(cluster.report(ClientRequest::Watch(job))));
+        let report = self.report(ClientRequest::Job(job));
         assert_eq!(report.state, JobState::Succeeded, "{:?}", report.error);
         report
     }
 
     /// Stores the files of an upload, and does not publish them.
     pub fn upload(&mut self, files: u32) -> (JobId, TableManifest) {
-        let (id, as_of) = (JobId(self.fresh()), self.cluster().as_of);
-        let upload = Upload { id, as_of, copies: 3, size: ByteCount(100), first_file: 0, files };
-        let Reply::Copysets(copysets) = self.ask(Request::Upload(upload)) else { panic!() };
+        let (id, as_of) = (JobId(self.next_id()), self.cluster_status().as_of);
+        let upload = UploadRequest { id, as_of, copies: 3, size: ByteCount(100), first_file: 0, files };
+        let ClientReply::Copysets(copysets) = self.request(ClientRequest::Upload(upload)) else { panic!() };
         let store = |holders: Vec<WorkerId>| {
-            let file = FileId(self.fresh());
-            holders.iter().for_each(|&holder| self.store(self.place_of(holder), file, id));
+            let file = FileId(self.next_id());
+            holders.iter().for_each(|&holder| self.store(self.index_of(holder), file, id));
             StoredFile { id: file, size: ByteCount(100), rows: 1, holders }
         };
         (id, TableManifest { schema: Bytes::new(), files: copysets.into_iter().map(store).collect() })
@@ -138,21 +138,21 @@ impl World {
     pub fn put(&mut self, name: &str, files: u32) -> TableManifest {
         let (id, manifest) = self.upload(files);
         assert_eq!(
-            self.ask(Request::Publish { id, name: name.into(), manifest: manifest.clone() }),
-            Reply::Done
+            self.request(ClientRequest::Publish { id, name: name.into(), manifest: manifest.clone() }),
+            ClientReply::Done
         );
         manifest
     }
 
-    pub fn open(&mut self, name: &str) -> Option<(Version, TableManifest)> {
-        match self.ask(Request::Open { what: Readable::Table(name.into()), reader: READER }) {
-            Reply::Opened { version, manifest } => Some((version, manifest)),
+    pub fn open(&mut self, name: &str) -> Option<(CatalogVersion, TableManifest)> {
+        match self.request(ClientRequest::Open { what: ReadTarget::Table(name.into()), reader: READER }) {
+            ClientReply::Opened { version, manifest } => Some((version, manifest)),
             _ => None,
         }
     }
 
-    pub fn drop_request(&mut self, name: &str) -> Request {
-        Request::DropTable { id: JobId(self.fresh()), name: name.into(), as_of: self.cluster().as_of }
+    pub fn drop_request(&mut self, name: &str) -> ClientRequest {
+        ClientRequest::DropTable { id: JobId(self.next_id()), name: name.into(), as_of: self.cluster_status().as_of }
     }
 
     /// Submits a job with one split for each file of a table.
@@ -166,12 +166,12 @@ impl World {
         };
         submission.plan.input.files = manifest.files.into_iter().map(input).collect();
         submission.reads = Some(version);
-        assert_eq!(self.ask(Request::Submit(submission.clone())), Reply::Done);
-        self.ask(Request::Close { version, reader: READER });
+        assert_eq!(self.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
+        self.request(ClientRequest::Close { version, reader: READER });
         submission.id
     }
 
-    pub fn is_whole(&self, table: &TableManifest) -> bool {
+    pub fn is_fully_replicated(&self, table: &TableManifest) -> bool {
         table.files.iter().all(|file| self.copies(file.id) == 3)
     }
 }

@@ -8,4 +8,4 @@ mod members;
 mod request_ids;
 mod stops;
 mod tables;
-mod world;
+mod cluster;

@@ -1,107 +1,107 @@
 //! A request id that comes again: with the same request, or with another.
 
-use tidewater_control::protocol::{Fingerprint, InputState, Reply, Request, Submission};
+use tidewater_control::protocol::{RequestFingerprint, InputFingerprint, ClientReply, ClientRequest, JobSubmission};
 use tidewater_types::FailureKind;
 
 use crate::client::plan;
-use crate::world::{MS, World};
+use crate::cluster::{MS, TestCluster};
 
-const FIRST: Fingerprint = Fingerprint {
+const FIRST: RequestFingerprint = RequestFingerprint {
     sql: 1,
     destination: 2,
     options: 3,
     path: 4,
-    input: InputState::Files { listed: 5, read: 6 },
+    input: InputFingerprint::Files { listed: 5, read: 6 },
 };
 
-fn with_input(input: InputState) -> Fingerprint {
-    Fingerprint { input, ..FIRST }
+fn with_input(input: InputFingerprint) -> RequestFingerprint {
+    RequestFingerprint { input, ..FIRST }
 }
 
-fn submission(world: &mut World, fingerprint: Fingerprint, table: &str) -> Submission {
-    Submission { fingerprint: Some(fingerprint.into()), ..world.submission(plan(4, 100, Some(table))) }
+fn submission(cluster: &mut TestCluster, fingerprint: RequestFingerprint, table: &str) -> JobSubmission {
+    JobSubmission { fingerprint: Some(fingerprint.into()), ..cluster.submission(plan(4, 100, Some(table))) }
 }
 
 /// Asks in both ways, which must agree.
-fn is_taken_for_a_retry(world: &mut World, first: &Submission, fingerprint: Fingerprint) -> bool {
+fn is_taken_for_a_retry(cluster: &mut TestCluster, first: &JobSubmission, fingerprint: RequestFingerprint) -> bool {
     let reply =
-        world.ask(Request::Submit(Submission { fingerprint: Some(fingerprint.into()), ..first.clone() }));
-    assert_eq!(world.ask(Request::Recognize { id: first.id, fingerprint }), reply);
+        cluster.request(ClientRequest::Submit(JobSubmission { fingerprint: Some(fingerprint.into()), ..first.clone() }));
+    assert_eq!(cluster.request(ClientRequest::CheckRetry { id: first.id, fingerprint }), reply);
     match reply {
-        Reply::Done => true,
-        Reply::Refused(failure) if failure.kind == FailureKind::Invalid => false,
+        ClientReply::Done => true,
+        ClientReply::Refused(failure) if failure.kind == FailureKind::Invalid => false,
         other => panic!("{other:?}"),
     }
 }
 
 #[track_caller]
-fn check_retries(world: &mut World, first: &Submission) {
-    let files = |listed, read| with_input(InputState::Files { listed, read });
-    for same in [FIRST, files(0, 6), files(5, 0), with_input(InputState::Absent)] {
-        assert!(is_taken_for_a_retry(world, first, same), "{same:?}");
+fn check_retries(cluster: &mut TestCluster, first: &JobSubmission) {
+    let files = |listed, read| with_input(InputFingerprint::Files { listed, read });
+    for same in [FIRST, files(0, 6), files(5, 0), with_input(InputFingerprint::Absent)] {
+        assert!(is_taken_for_a_retry(cluster, first, same), "{same:?}");
     }
     for other in [
-        Fingerprint { sql: 0, ..FIRST },
-        Fingerprint { destination: 0, ..FIRST },
-        Fingerprint { options: 0, ..FIRST },
-        Fingerprint { path: 0, ..with_input(InputState::Absent) },
+        RequestFingerprint { sql: 0, ..FIRST },
+        RequestFingerprint { destination: 0, ..FIRST },
+        RequestFingerprint { options: 0, ..FIRST },
+        RequestFingerprint { path: 0, ..with_input(InputFingerprint::Absent) },
         files(0, 0),
-        with_input(InputState::Unreadable),
+        with_input(InputFingerprint::Unreadable),
     ] {
-        assert!(!is_taken_for_a_retry(world, first, other), "{other:?}");
+        assert!(!is_taken_for_a_retry(cluster, first, other), "{other:?}");
     }
 }
 
 #[test]
 fn another_request_is_refused_by_every_leader_and_after_the_report_is_forgotten() {
-    let mut world = World::new(3);
-    let first = submission(&mut world, FIRST, "totals");
-    assert_eq!(world.ask(Request::Recognize { id: first.id, fingerprint: FIRST }), Reply::NotFound);
-    assert_eq!(world.ask(Request::Submit(first.clone())), Reply::Done);
-    check_retries(&mut world, &first);
-    world.restart(world.leader().unwrap());
-    check_retries(&mut world, &first);
-    world.finish(first.id);
+    let mut cluster = TestCluster::new(3);
+    let first = submission(&mut cluster, FIRST, "totals");
+    assert_eq!(cluster.request(ClientRequest::CheckRetry { id: first.id, fingerprint: FIRST }), ClientReply::NotFound);
+    assert_eq!(cluster.request(ClientRequest::Submit(first.clone())), ClientReply::Done);
+    check_retries(&mut cluster, &first);
+    cluster.restart(cluster.leader().unwrap());
+    check_retries(&mut cluster, &first);
+    cluster.finish(first.id);
     for _ in 0..256 {
-        let later = world.submit(plan(1, 1, Some("other")));
-        world.finish(later);
+        let later = cluster.submit(plan(1, 1, Some("other")));
+        cluster.finish(later);
     }
-    assert!(world.report(Request::Job(first.id)).forgotten);
-    world.restart(world.leader().unwrap());
-    check_retries(&mut world, &first);
+    assert!(cluster.report(ClientRequest::Job(first.id)).forgotten);
+    cluster.restart(cluster.leader().unwrap());
+    check_retries(&mut cluster, &first);
 }
 
 #[test]
 fn of_two_requests_that_race_for_an_id_exactly_one_is_accepted() {
     for delay in (0..10).map(|ms| ms * MS) {
-        let mut world = World::new(3);
-        let first = submission(&mut world, FIRST, "a");
-        let second = Submission {
+        let mut cluster = TestCluster::new(3);
+        let first = submission(&mut cluster, FIRST, "a");
+        let second = JobSubmission {
             id: first.id,
-            ..submission(&mut world, Fingerprint { destination: 0, ..FIRST }, "b")
+            ..submission(&mut cluster, RequestFingerprint { destination: 0, ..FIRST }, "b")
         };
-        world.send_request(world.leader().unwrap(), Request::Submit(first.clone()));
-        world.pass(delay);
-        assert!(matches!(world.ask(Request::Submit(second)), Reply::Refused(_)));
-        world.finish(first.id);
-        assert!(world.open("a").is_some() && world.open("b").is_none());
+        cluster.send_request(cluster.leader().unwrap(), ClientRequest::Submit(first.clone()));
+        cluster.run_for(delay);
+        assert!(matches!(cluster.request(ClientRequest::Submit(second)), ClientReply::Refused(_)));
+        cluster.finish(first.id);
+        assert!(cluster.open("a").is_some() && cluster.open("b").is_none());
     }
 }
 
 #[test]
 fn a_job_that_replaced_its_own_input_is_recognized_until_another_replaces_it() {
-    let mut world = World::new(3);
-    let current = |world: &mut World| with_input(InputState::Table(world.open("t").unwrap().0));
-    world.put("t", 2);
-    let before = current(&mut world);
-    let first = submission(&mut world, before, "t");
-    assert_eq!(world.ask(Request::Submit(first.clone())), Reply::Done);
-    world.finish(first.id);
+    let mut cluster = TestCluster::new(3);
+    let current = |cluster: &mut TestCluster| with_input(InputFingerprint::Table(cluster.open("t").unwrap().0));
+    cluster.put("t", 2);
+    let before = current(&mut cluster);
+    let first = submission(&mut cluster, before, "t");
+    assert_eq!(cluster.request(ClientRequest::Submit(first.clone())), ClientReply::Done);
+    cluster.finish(first.id);
 
-    let after = current(&mut world);
+    let after = current(&mut cluster);
     assert_ne!(after, before);
-    assert!(is_taken_for_a_retry(&mut world, &first, after));
-    world.put("t", 2);
-    let replaced = current(&mut world);
-    assert!(!is_taken_for_a_retry(&mut world, &first, replaced));
+    assert!(is_taken_for_a_retry(&mut cluster, &first, after));
+    cluster.put("t", 2);
+    let replaced = current(&mut cluster);
+    assert!(!is_taken_for_a_retry(&mut cluster, &first, replaced));
 }

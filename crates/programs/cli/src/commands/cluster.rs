@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use serde::Serialize;
-use tidewater_client::{Cluster, WorkerState, WorkerStatus};
+use tidewater_client::{ClusterStatus, WorkerState, WorkerStatus};
 use tidewater_rpc::ClusterId;
 use tidewater_types::{ByteCount, QuorumRisk, Resource, IoLimits, WorkerId};
 
@@ -152,7 +152,7 @@ async fn status(target: &ClusterArgs) -> Result<()> {
 }
 
 impl Status {
-    fn new(id: Option<ClusterId>, cluster: Option<&Cluster>, local_workers: Vec<LocalWorker>) -> Self {
+    fn new(id: Option<ClusterId>, cluster: Option<&ClusterStatus>, local_workers: Vec<LocalWorker>) -> Self {
         let known = cluster.iter().flat_map(|cluster| &cluster.workers).map(|worker| Worker {
             id: worker.member.id.to_string(),
             state: worker.state,
@@ -180,7 +180,7 @@ impl Status {
         });
         let (term, workers) = (cluster.map(|cluster| cluster.term), known.collect());
         let mut warnings: Vec<_> =
-            cluster.and_then(Cluster::quorum_risk).iter().map(QuorumRisk::to_string).collect();
+            cluster.and_then(ClusterStatus::quorum_risk).iter().map(QuorumRisk::to_string).collect();
         for worker in cluster.iter().flat_map(|cluster| &cluster.workers) {
             warnings.extend(slowness_warning(worker).into_iter().chain(exclusion_warning(worker)));
         }

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use tidewater_client::{Client, Fingerprint, OutputLocation, Readable};
+use tidewater_client::{Client, RequestFingerprint, OutputLocation, ReadTarget};
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState};
 use tokio::time::timeout;
 
@@ -60,7 +60,7 @@ impl JobMonitor {
     }
 
     /// See [`OutputLocation::bind_to_request`].
-    pub fn bind_to_request(&mut self, fingerprint: Fingerprint, is_new: bool) -> Result<()> {
+    pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<()> {
         Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(fingerprint, is_new))?)
     }
 
@@ -122,7 +122,7 @@ impl JobMonitor {
         }
         let output = self.output.as_ref().filter(|output| !output.is_complete());
         if output.is_some() || self.delivery.format.is_some() {
-            let snapshot = client.open(Readable::Result(self.id)).await?;
+            let snapshot = client.open(ReadTarget::Result(self.id)).await?;
             if let Some(output) = output {
                 export(&snapshot, output).await?;
             }

@@ -1,7 +1,7 @@
 //! `tidewater recover`: exporting tables from the data folders of a cluster that cannot run.
 
 use indicatif::HumanCount;
-use tidewater_recovery::{Report, TableReport};
+use tidewater_recovery::{RecoveryReport, RecoveredTable};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 
 use crate::args::RecoverArgs;
@@ -49,8 +49,8 @@ pub fn execute(RecoverArgs { data, output, json }: RecoverArgs) -> Result<()> {
     Ok(())
 }
 
-fn print_tables(report: &Report) -> std::io::Result<()> {
-    let row = |table: &TableReport| {
+fn print_tables(report: &RecoveryReport) -> std::io::Result<()> {
+    let row = |table: &RecoveredTable| {
         vec![
             table.name.clone(),
             table.version.to_string(),

@@ -1,7 +1,7 @@
 //! `tidewater run`: check, plan, submit, follow, fetch.
 
 use tidewater_client::{
-    Client, CostEstimate, ExplainMode, InputState, JobIdentity, JobOptions, PlanOverrides, Planner, PreparedJob, CheckedQuery,
+    Client, CostEstimate, ExplainMode, InputFingerprint, JobIdentity, JobOptions, PlanOverrides, Planner, PreparedJob, CheckedQuery,
     check_table_names,
 };
 use tidewater_types::{OutputDestination, Failure, FailureKind, IoLimits};
@@ -120,7 +120,7 @@ impl QueryRun {
     async fn recognize_unplanned(&mut self, client: &Client, sql: &str, cause: Failure) -> Result<()> {
         let fingerprint =
             client.fingerprint_unplanned(sql, &self.args.tables, &self.options(), self.planner()).await?;
-        let is_unreadable = fingerprint.input == InputState::Unreadable;
+        let is_unreadable = fingerprint.input == InputFingerprint::Unreadable;
         match client.recognize(self.name.id, fingerprint).await {
             Ok(true) => self.is_retry = true,
             Ok(false) => return Err(cause.into()),

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter};
 use std::path::Path;
 
-use tidewater_client::{JobIdentity, Readable};
+use tidewater_client::{JobIdentity, ReadTarget};
 use tidewater_datagen::{ResultDigest, DatasetSpec, ROLLUP};
 use tidewater_types::{OutputDestination, Failure};
 use tokio::task::JoinSet;
@@ -66,7 +66,7 @@ async fn save(night: DatasetSpec, destination: OutputDestination, target: &Clust
 }
 
 async fn digest(name: String, target: &ClusterArgs) -> Result<ResultDigest> {
-    let snapshot = connect(target)?.open(Readable::Table(name.clone())).await?;
+    let snapshot = connect(target)?.open(ReadTarget::Table(name.clone())).await?;
     let batches = snapshot.batches();
     let not_a_rollup =
         move |error| Failure::invalid(format!("{name} is not a result of the rollup: {error}"));

@@ -1,7 +1,7 @@
 //! `tidewater table`.
 
 use serde_json::json;
-use tidewater_client::{OutputLocation, Readable, TableSummary};
+use tidewater_client::{OutputLocation, ReadTarget, TableSummary};
 use tidewater_types::{ByteCount, TableManifest};
 
 use super::{connect, export, print_rows, warn_of_single_replica, warn_of_quorum_risk};
@@ -27,7 +27,7 @@ pub async fn execute(command: TableCommand) -> Result<()> {
         }
         TableCommand::Get { name, dir, target } => {
             let (client, interrupts) = (connect(&target)?, Interrupts::listen()?);
-            let snapshot = interrupts.guard(client.open(Readable::Table(name.clone()))).await?;
+            let snapshot = interrupts.guard(client.open(ReadTarget::Table(name.clone()))).await?;
             let manifest = snapshot.manifest().clone();
             // No other version of a table, in this cluster or another, starts with the same file.
             let version = manifest.files.first().map_or("no rows".into(), |file| format!("file {}", file.id));
@@ -39,7 +39,7 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             report(&format!("Wrote {name} to {}", dir.display()), &name, &manifest, &target)
         }
         TableCommand::Show { name, rows, target } => {
-            let snapshot = connect(&target)?.open(Readable::Table(name)).await?;
+            let snapshot = connect(&target)?.open(ReadTarget::Table(name)).await?;
             print_rows(&snapshot, if target.json { Format::Json } else { Format::Table }, rows).await?;
             note(format!("{} in all.", count(snapshot.manifest().rows(), "row")));
             snapshot.close().await;

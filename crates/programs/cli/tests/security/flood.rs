@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use rand::prelude::*;
-use tidewater_control::protocol::{Reply, Request};
+use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_rpc::{Connection, Credentials, Dialer, PeerIdentity, Service, NetErrorKind};
 use tidewater_types::{ByteCount, FileId, JobId, TableManifest, StoredFile, WorkerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -65,7 +65,7 @@ impl Flood {
             connection.set_timeout(HANG_TIMEOUT);
             connection.send_some(start, HANG_TIMEOUT).await.unwrap();
             match connection.receive_message(1 << 20).await.map_err(|error| error.kind) {
-                Ok(Reply::Refused(why)) if service == Service::Client && start.len() > 4 => {
+                Ok(ClientReply::Refused(why)) if service == Service::Client && start.len() > 4 => {
                     assert!(why.message.contains("malformed"))
                 }
                 refusal => assert!(matches!(refusal, Err(NetErrorKind::Closed | NetErrorKind::Io(_))), "{refusal:?}"),
@@ -90,7 +90,7 @@ async fn send_oversized_requests(address: &str, client: &Dialer) {
     for files in [20_000, 130_000, 130_000, 130_000, 790_000] {
         let file = StoredFile { id: FileId(1), size: ByteCount(1), rows: 1, holders: vec![WorkerId(1)] };
         let manifest = TableManifest { schema: Default::default(), files: vec![file; files] };
-        let request = Request::Publish { id: JobId(1), name: "t".into(), manifest };
+        let request = ClientRequest::Publish { id: JobId(1), name: "t".into(), manifest };
         let (address, client) = (address.to_owned(), client.clone());
         let ask = async move || {
             let mut connection = client.connect_to(&address, Service::Client).await?;
@@ -98,7 +98,7 @@ async fn send_oversized_requests(address: &str, client: &Dialer) {
             connection.receive_message(1 << 20).await
         };
         asking.spawn(timeout(HANG_TIMEOUT, async move {
-            while !matches!(ask().await, Ok(Reply::Refused(_) | Reply::NotLeader { .. })) {}
+            while !matches!(ask().await, Ok(ClientReply::Refused(_) | ClientReply::NotLeader { .. })) {}
         }));
     }
     asking.join_all().await.into_iter().for_each(Result::unwrap);

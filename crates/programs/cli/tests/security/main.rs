@@ -14,7 +14,7 @@ use std::path::Path;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
-use tidewater_control::protocol::{Reply, Request};
+use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_datasource::{PathOpener, resolve_table};
 use tidewater_plan::PlanOverrides;
 use tidewater_rpc::{Connection, Dialer, PeerIdentity, NetError, Service};
@@ -89,15 +89,15 @@ impl RawClient {
         Self { runtime, connection }
     }
 
-    fn ask(&mut self, request: &Request) -> Result<Reply, NetError> {
+    fn ask(&mut self, request: &ClientRequest) -> Result<ClientReply, NetError> {
         self.runtime.block_on(async {
             self.connection.send_message(request).await?;
             self.connection.receive_message(usize::MAX).await
         })
     }
 
-    fn cluster(&mut self) -> tidewater_control::protocol::Cluster {
-        let Ok(Reply::Cluster(cluster)) = self.ask(&Request::Cluster) else { panic!("no leader") };
+    fn cluster(&mut self) -> tidewater_control::protocol::ClusterStatus {
+        let Ok(ClientReply::Cluster(cluster)) = self.ask(&ClientRequest::Cluster) else { panic!("no leader") };
         cluster
     }
 
@@ -123,7 +123,7 @@ impl RawClient {
     /// Gives why the job failed, if it did. One that outlasts `watches` is cancelled.
     fn run(&mut self, plan: JobPlan, watches: usize) -> Result<Option<Failure>, NetError> {
         let (id, as_of, label) = (JobId(rand::random()), self.cluster().as_of, Default::default());
-        let submission = tidewater_control::protocol::Submission {
+        let submission = tidewater_control::protocol::JobSubmission {
             id,
             fingerprint: None,
             as_of,
@@ -131,14 +131,14 @@ impl RawClient {
             plan,
             label,
         };
-        if let Reply::Refused(failure) = self.ask(&Request::Submit(submission))? {
+        if let ClientReply::Refused(failure) = self.ask(&ClientRequest::Submit(submission))? {
             return Ok(Some(failure));
         }
-        for request in std::iter::repeat_n(Request::Watch(id), watches).chain([Request::Cancel(id)]) {
-            if let Reply::Job(report) = self.ask(&request)?
+        for request in std::iter::repeat_n(ClientRequest::Watch(id), watches).chain([ClientRequest::Cancel(id)]) {
+            if let ClientReply::Job(report) = self.ask(&request)?
                 && report.state.has_ended()
             {
-                self.ask(&Request::Release(id))?;
+                self.ask(&ClientRequest::Release(id))?;
                 return Ok(report.error);
             }
         }

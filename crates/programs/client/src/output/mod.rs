@@ -8,7 +8,7 @@ use std::io::Write;
 use std::path::Path;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_control::protocol::Fingerprint;
+use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{FileOpener, ResultWriter};
 use tidewater_s3::S3Url;
 use tidewater_sys::{DirectFile, PageBuffer};
@@ -43,7 +43,7 @@ impl OutputLocation {
 
     /// Says which request the owner's job serves. A job that `is_new` refuses a folder in S3 that another
     /// request began under the same request id, on another cluster or before this one forgot the id.
-    pub fn bind_to_request(&mut self, fingerprint: Fingerprint, is_new: bool) -> Result<()> {
+    pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<()> {
         match &mut self.0 {
             Storage::S3(export) => Ok(export.bind_to_request(fingerprint, is_new)?),
             Storage::Folder(_) => Ok(()),

@@ -10,7 +10,7 @@
 //! A file's name has the id of its bytes in it, so a step that is done twice changes nothing, and an
 //! owner that was killed at any point starts again from the first.
 
-use tidewater_control::protocol::Fingerprint;
+use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER};
 use tidewater_s3::{S3ErrorKind, ListedObject, S3Url};
 use tidewater_types::{Failure, FailureKind, FileId, StoredFile};
@@ -84,7 +84,7 @@ impl S3Folder {
     }
 
     /// See [`super::OutputLocation::bind_to_request`].
-    pub fn bind_to_request(&mut self, fingerprint: Fingerprint, is_new: bool) -> Result<(), Failure> {
+    pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<(), Failure> {
         self.request = Some(request_digests(fingerprint));
         self.is_new_job = is_new;
         self.started.as_ref().map_or(Ok(()), |started| self.check_owner(started))

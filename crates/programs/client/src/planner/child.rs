@@ -20,7 +20,7 @@ use tidewater_sys::{DirectFile, child, process};
 use tidewater_types::{ByteCount, Failure, PartitionColumns, InputFormat, InputFile, TaskError};
 
 use super::protocol::{BoundStatement, JobRequest, StatementKind, PlannerStep, ToChild, ToParent, encode_batch};
-use crate::InputState;
+use crate::InputFingerprint;
 use crate::fingerprint::digest_files;
 
 /// The batches of a selection that may wait to be asked for, so that reading goes on while the parent sends.
@@ -198,8 +198,8 @@ impl Session {
             Ok(((statement, listed), used))
         })?;
         let state = match source.files.len() as u64 + source.folders.pruned_files {
-            0 => InputState::Absent,
-            _ => InputState::Files { listed, read: digest_files(&source.files) },
+            0 => InputFingerprint::Absent,
+            _ => InputFingerprint::Files { listed, read: digest_files(&source.files) },
         };
         let csv_size = if source.format == InputFormat::Csv { size_of_files(&source.files) } else { ByteCount(0) };
         let binding = BoundStatement { explain: statement.explain, state, csv_size };

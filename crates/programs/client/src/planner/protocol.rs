@@ -13,7 +13,7 @@ use tidewater_plan::PlanOverrides;
 use tidewater_sql::ExplainMode;
 use tidewater_types::{ByteCount, OutputDestination, Failure, InputFile, Member, IoLimits, TaskError};
 
-use crate::InputState;
+use crate::InputFingerprint;
 
 #[derive(Serialize, Deserialize)]
 pub enum ToChild {
@@ -62,7 +62,7 @@ pub enum StatementKind {
 #[derive(Serialize, Deserialize)]
 pub struct BoundStatement {
     pub explain: ExplainMode,
-    pub state: InputState,
+    pub state: InputFingerprint,
     pub csv_size: ByteCount,
 }
 

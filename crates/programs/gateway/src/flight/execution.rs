@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use tidewater_client::{
-    Client, Error, ExplainMode, JobIdentity, JobOptions, Planner, PreparedJob, CheckedQuery, Readable, Result, TableSnapshot,
+    Client, Error, ExplainMode, JobIdentity, JobOptions, Planner, PreparedJob, CheckedQuery, ReadTarget, Result, TableSnapshot,
     StatementKind, TableHandle,
 };
 use tidewater_types::{OutputDestination, Failure, FailureKind, JobId, JobReport, JobState};
@@ -92,7 +92,7 @@ impl CheckedStatement {
         job.submit(client, prepared).await?;
         let report = cancellable(&mut abandoned, job.follow(client)).await?;
         Ok(match explain {
-            ExplainMode::No => QueryResult::Result(client.open(Readable::Result(job.name.id)).await?.into()),
+            ExplainMode::No => QueryResult::Result(client.open(ReadTarget::Result(job.name.id)).await?.into()),
             _ => QueryResult::Text(format!("{explanation}\n{}", (gateway.describe)(&report))),
         })
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use tidewater_client::{Cluster, JobSummary, TableSummary, WorkerState, WorkerStatus};
+use tidewater_client::{ClusterStatus, JobSummary, TableSummary, WorkerState, WorkerStatus};
 use tidewater_types::{JobId, JobReport, WorkerId};
 
 /// An election takes about 3 s, and should not pass for an outage.
@@ -16,7 +16,7 @@ const MAX_ENDED_JOBS: usize = 512;
 #[derive(Clone, Default)]
 pub struct ClusterView {
     /// When a leader last answered, and what it said.
-    pub last_response: Option<(Instant, Arc<Cluster>)>,
+    pub last_response: Option<(Instant, Arc<ClusterStatus>)>,
     /// Oldest first, as is `ended`.
     pub open: Vec<Arc<JobView>>,
     pub ended: Vec<Arc<JobView>>,
@@ -71,7 +71,7 @@ impl ClusterView {
         self.age().is_some_and(|age| age < STALE_AFTER)
     }
 
-    pub fn cluster(&self) -> Option<&Cluster> {
+    pub fn cluster(&self) -> Option<&ClusterStatus> {
         self.last_response.as_ref().map(|(_, cluster)| &**cluster)
     }
 

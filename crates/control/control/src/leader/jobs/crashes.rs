@@ -5,40 +5,40 @@ use std::collections::BTreeSet;
 use tidewater_scheduler::{CrashRecord, JobScheduler};
 use tidewater_types::{Failure, FailureKind, JobId, WorkerId};
 
-use super::Jobs;
-use crate::catalog::{Command, OpenJob};
-use crate::context::Context;
+use super::JobManager;
+use crate::catalog::{CatalogCommand, OpenJob};
+use crate::context::ControlContext;
 use crate::crash::{CrashReport, TaskCrash};
 
-impl Jobs {
-    pub fn crash_reported(&mut self, cx: &mut Context, worker: WorkerId, report: CrashReport) {
+impl JobManager {
+    pub fn crash_reported(&mut self, cx: &mut ControlContext, worker: WorkerId, report: CrashReport) {
         let jobs: BTreeSet<_> = report.suspects.iter().map(|suspect| suspect.job.to_string()).collect();
         tracing::warn!(%worker, cause = %report.cause, ?jobs, "crashed while it ran tasks");
-        self.unlogged_crashes.push(Command::RecordCrash { worker, report });
+        self.unlogged_crashes.push(CatalogCommand::RecordCrash { worker, report });
         self.log_crashes(cx);
     }
 
     /// A job's history of crashes has grown.
-    pub fn crash_logged(&mut self, cx: &Context, id: JobId) {
+    pub fn crash_logged(&mut self, cx: &ControlContext, id: JobId) {
         if let Some((job, open)) = self.running.get_mut(&id).zip(cx.catalog.jobs.open(id)) {
             replay(cx, open, &mut job.schedule);
         }
     }
 
     /// Proposes the reports, and keeps those that the log cannot take just now.
-    pub(super) fn log_crashes(&mut self, cx: &mut Context) {
+    pub(super) fn log_crashes(&mut self, cx: &mut ControlContext) {
         self.unlogged_crashes.retain(|command| cx.propose(command).is_none());
     }
 }
 
 /// Tells a job's schedule of all the crashes that the log holds for it.
-pub(super) fn replay(cx: &Context, open: &OpenJob, schedule: &mut JobScheduler) {
+pub(super) fn replay(cx: &ControlContext, open: &OpenJob, schedule: &mut JobScheduler) {
     let is_member = |worker| cx.catalog.members.get(worker).is_some();
     schedule.forget_crashes_of_former_members(is_member);
-    for &TaskCrash { task, worker, boot, cause, is_conclusive } in open.crashes.iter() {
+    for &TaskCrash { task, worker, incarnation, cause, is_conclusive } in open.crashes.iter() {
         if is_member(worker) {
             let cause = Failure::new(FailureKind::Faults, format!("{worker} {cause} (see its log)"));
-            schedule.task_crashed(task, CrashRecord { worker, id: boot, cause, is_conclusive }, cx.awake);
+            schedule.task_crashed(task, CrashRecord { worker, id: incarnation, cause, is_conclusive }, cx.uptime);
         }
     }
 }

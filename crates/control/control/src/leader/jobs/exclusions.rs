@@ -6,10 +6,10 @@ use std::time::Duration;
 use tidewater_scheduler::JobScheduler;
 use tidewater_types::{JobId, WorkerId};
 
-use crate::protocol::Exclusion;
+use crate::protocol::ExclusionStatus;
 
 /// An exclusion ends with its job, and its cause seldom does. So it is still shown for this long.
-const SHOWN_AFTER_JOB: Duration = Duration::from_secs(600);
+const EXCLUSION_RETENTION: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(in crate::leader) struct Exclusions(BTreeMap<(WorkerId, JobId), Entry>);
@@ -21,7 +21,7 @@ struct Entry {
 
 impl Exclusions {
     /// Takes note of the exclusions that a job has in force now.
-    pub fn follow(&mut self, job: JobId, schedule: &JobScheduler, now: Duration) {
+    pub fn sync(&mut self, job: JobId, schedule: &JobScheduler, now: Duration) {
         for (worker, exclusion) in schedule.excluded_workers() {
             let entry = Entry { reason: exclusion.reason.clone(), last_in_force: now };
             if self.0.insert((worker, job), entry).is_none_or(|known| known.reason != exclusion.reason) {
@@ -49,10 +49,10 @@ impl Exclusions {
         self.0.retain(|&(other, _), _| other != worker);
     }
 
-    pub fn latest(&self, worker: WorkerId, now: Duration) -> Option<Exclusion> {
+    pub fn latest(&self, worker: WorkerId, now: Duration) -> Option<ExclusionStatus> {
         let entries = self.0.range((worker, JobId(0))..=(worker, JobId(u64::MAX)));
         let (&(_, job), entry) = entries.max_by_key(|(_, entry)| entry.last_in_force)?;
         let ago = now.saturating_sub(entry.last_in_force);
-        (ago < SHOWN_AFTER_JOB).then(|| Exclusion { job, reason: entry.reason.clone(), ago })
+        (ago < EXCLUSION_RETENTION).then(|| ExclusionStatus { job, reason: entry.reason.clone(), ago })
     }
 }

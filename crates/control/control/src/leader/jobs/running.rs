@@ -7,31 +7,31 @@ use tidewater_types::{ByteCount, Failure, JobId, JobReport, RedoneReport, SlowWo
 
 use super::saves;
 use crate::catalog::listing;
-use crate::context::Context;
-use crate::history::{Begun, Timeline};
-use crate::leader::instalments;
-use crate::leader::links::Links;
-use crate::leader::roll_call::RollCall;
-use crate::protocol::Version;
+use crate::context::ControlContext;
+use crate::history::{AttemptCounts, Timeline};
+use crate::leader::chunked_proposal;
+use crate::leader::sessions::Sessions;
+use crate::leader::replica_check::ReplicaCheck;
+use crate::protocol::CatalogVersion;
 
-pub(super) struct Running {
+pub(super) struct RunningJob {
     pub schedule: JobScheduler,
     /// While a new leader gathers, the members that had not reported when the schedule was made.
-    pub unheard: Vec<WorkerId>,
-    pub accepted: Version,
+    pub awaited: Vec<WorkerId>,
+    pub accepted: CatalogVersion,
     pub disk: ByteCount,
     pub attempts: usize,
     /// The latest instalment of its result's files.
-    pub instalment: Version,
+    pub last_chunk: CatalogVersion,
     /// Between the success of a job that saves a table, and the proposal of its end.
-    pub roll_call: Option<RollCall>,
+    pub replica_check: Option<ReplicaCheck>,
     /// What the schedule cannot know: earlier leaders' losses, and the workers that died with the last.
     pub inherited: RedoneReport,
-    pub next_recap: Duration,
+    pub next_redone_record: Duration,
     /// The job's age when its schedule was made.
     pub timed_from: Duration,
     /// What earlier leaders had handed out, and when it ran, as the workers remember it.
-    pub begun_before: Begun,
+    pub earlier_counts: AttemptCounts,
     pub earlier_timeline: Timeline,
     /// When it was last given a slot, or else when it started.
     pub served_at: Duration,
@@ -40,14 +40,14 @@ pub(super) struct Running {
     pub slow_workers: Vec<SlowWorkerReport>,
 }
 
-impl Running {
+impl RunningJob {
     pub fn redone(&self) -> RedoneReport {
         let mut redone = self.inherited.clone();
         redone.add(self.schedule.redone());
         redone
     }
 
-    pub fn date_losses(&mut self, id: JobId, age: Duration) {
+    pub fn timestamp_losses(&mut self, id: JobId, age: Duration) {
         for worker in self.redone().lost_workers {
             self.inherited.lost_at_s.entry(worker).or_insert_with_key(|worker| {
                 tracing::warn!(job = %id, %worker, "job lost a worker that died or restarted, and redoes its work");
@@ -61,14 +61,14 @@ impl Running {
         let mut report = JobReport { redone: self.redone(), timed_from_s, ..self.schedule.report() };
         report.excluded_workers.iter_mut().for_each(|worker| worker.at_s += timed_from_s);
         report.slow_workers.clone_from(&self.slow_workers);
-        self.begun().complete(&mut report);
+        self.counts().complete(&mut report);
         self.earlier_timeline.complete(&mut report);
         report
     }
 
-    pub fn begun(&self) -> Begun {
+    pub fn counts(&self) -> AttemptCounts {
         let speculative_attempts = self.schedule.speculative_attempts_started();
-        self.begun_before.plus(Begun {
+        self.earlier_counts.plus(AttemptCounts {
             input_bytes: self.schedule.input_bytes_started(),
             attempts: self.schedule.attempts_started() - speculative_attempts,
             speculative_attempts,
@@ -76,31 +76,31 @@ impl Running {
     }
 
     /// Until the end is proposed, a fault can still send a job back to work.
-    pub fn tell(&mut self, change: impl FnOnce(&mut JobScheduler)) {
+    pub fn update_schedule(&mut self, change: impl FnOnce(&mut JobScheduler)) {
         self.schedule.update_uncommitted(change);
-        self.roll_call = self.roll_call.take().filter(|_| self.schedule.outcome().is_some());
+        self.replica_check = self.replica_check.take().filter(|_| self.schedule.outcome().is_some());
     }
 
     pub fn outcome(
         &mut self,
-        cx: &mut Context,
-        links: &mut Links,
+        cx: &mut ControlContext,
+        sessions: &mut Sessions,
         id: JobId,
     ) -> Option<Result<CompletedJob, Failure>> {
         let outcome = self.schedule.outcome()?;
-        if let (Ok(finished), None) = (outcome, &self.roll_call) {
-            if cx.catalog.version < self.instalment {
+        if let (Ok(finished), None) = (outcome, &self.replica_check) {
+            if cx.catalog.version < self.last_chunk {
                 return None;
             }
-            if let Some(next) = instalments::next(cx, id, &listing::pack(&finished.manifest.files)) {
-                self.instalment = cx.propose(&next).unwrap_or(self.instalment);
+            if let Some(next) = chunked_proposal::next(cx, id, &listing::pack(&finished.manifest.files)) {
+                self.last_chunk = cx.propose(&next).unwrap_or(self.last_chunk);
                 return None;
             }
         }
         if let (Ok(finished), true) = (outcome, saves(cx, id)) {
-            let roll_call =
-                self.roll_call.get_or_insert_with(|| RollCall::begin(links, &finished.manifest.files));
-            return roll_call.is_answered(links).then(|| outcome.clone());
+            let replica_check =
+                self.replica_check.get_or_insert_with(|| ReplicaCheck::begin(sessions, &finished.manifest.files));
+            return replica_check.is_answered(sessions).then(|| outcome.clone());
         }
         Some(outcome.clone())
     }

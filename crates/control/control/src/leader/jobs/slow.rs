@@ -2,26 +2,26 @@
 
 use tidewater_types::SlowWorkerReport;
 
-use super::Jobs;
-use super::running::Running;
-use crate::context::Context;
-use crate::leader::links::Links;
+use super::JobManager;
+use super::running::RunningJob;
+use crate::context::ControlContext;
+use crate::leader::sessions::Sessions;
 
 /// A report goes into the log, so a job that meets ever more slow workers lists only the first.
 const MAX_REPORTED_SLOW_WORKERS: usize = 64;
 
-impl Jobs {
-    pub fn follow_slow_workers(&mut self, cx: &Context, links: &Links) {
+impl JobManager {
+    pub fn sync_slow_workers(&mut self, cx: &ControlContext, sessions: &Sessions) {
         for (&id, job) in &mut self.running {
-            job.follow_slow_workers(cx, links, cx.age(id).as_secs_f64());
+            job.sync_slow_workers(cx, sessions, cx.age(id).as_secs_f64());
         }
     }
 }
 
-impl Running {
-    pub fn follow_slow_workers(&mut self, cx: &Context, links: &Links, age_s: f64) {
-        let slow: Vec<_> = links.slow.iter().collect();
-        self.schedule.set_slow_workers(&slow, cx.awake);
+impl RunningJob {
+    pub fn sync_slow_workers(&mut self, cx: &ControlContext, sessions: &Sessions, age_s: f64) {
+        let slow: Vec<_> = sessions.slow.iter().collect();
+        self.schedule.set_slow_workers(&slow, cx.uptime);
         for (worker, slowness) in slow {
             let id = worker.to_string();
             let is_new = self.slow_workers.iter().all(|known| known.id != id);

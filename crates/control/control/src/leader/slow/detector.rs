@@ -15,9 +15,9 @@ use std::time::Duration;
 use tidewater_types::{WorkerLoad, LoadMetric, ResourceProbe, Resource, Slowdown, WorkerId};
 
 use super::meters::{Meters, Summary};
-use crate::message::Order;
+use crate::message::WorkerCommand;
 
-const SIGNS_FOR_TRIAL: u8 = 2;
+const SYMPTOMS_FOR_TRIAL: u8 = 2;
 const CONTROLS: usize = 2;
 const SLOW_FACTOR: u64 = 4;
 /// A probe stops at this many times the suspect's throughput. So a suspect is acquitted if its probe triples that,
@@ -29,7 +29,7 @@ const LINK_PROBE_PEERS: usize = 8;
 const WORKERS_PER_SLOW_WORKER: usize = 4;
 /// Probes add to an overload. So there is one trial at a time for this many workers, and a pause after an acquittal.
 const WORKERS_PER_TRIAL: usize = 32;
-const PAUSE_AFTER_ACQUITTAL: Duration = Duration::from_secs(1);
+const PAUSE_AFTER_PASSED_TRIAL: Duration = Duration::from_secs(1);
 /// For this long, a worker that keeps up with the last controls is no suspect.
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(30);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -47,34 +47,34 @@ const MAX_SLOW_TIME: Duration = Duration::from_secs(600);
 pub struct SlowWorkers {
     meters: Meters,
     workers: BTreeMap<WorkerId, History>,
-    verdicts: BTreeMap<WorkerId, Verdict>,
-    trials: Vec<Trial>,
+    slow: BTreeMap<WorkerId, SlowStatus>,
+    trials: Vec<ProbeTrial>,
     next_trial: Duration,
     /// For each measure, the rate at which the latest controls were saturated, and when.
     capacities: [Option<(u64, Duration)>; LoadMetric::ALL.len()],
     /// Workers take turns as controls and peers, so that no one of them spoils every probe.
     turn: usize,
-    orders: Vec<(WorkerId, Order)>,
+    commands: Vec<(WorkerId, WorkerCommand)>,
 }
 
 #[derive(Default)]
 struct History {
     has_new_load: bool,
     /// The latest sign against it, and in how many windows in a row there has been one.
-    sign: Option<(LoadMetric, u8)>,
+    symptom: Option<(LoadMetric, u8)>,
     /// Until then it owes the result of a probe.
     probing_until: Duration,
     next_probe: Duration,
     /// For each measure, so that an acquittal by one does not hide a fault that another shows.
-    acquitted_until: [Duration; LoadMetric::ALL.len()],
-    acquittals: u32,
+    passed_until: [Duration; LoadMetric::ALL.len()],
+    passed_trials: u32,
     /// Whether it has lost a trial while its present sign has lasted.
-    has_lost_trial: bool,
+    has_failed_trial: bool,
     relapses: u32,
     cleared_at: Option<Duration>,
 }
 
-struct Trial {
+struct ProbeTrial {
     measure: LoadMetric,
     max_rate: u64,
     /// The suspect and then the controls, with the results of their probes.
@@ -82,7 +82,7 @@ struct Trial {
     deadline: Duration,
 }
 
-struct Verdict {
+struct SlowStatus {
     slowness: Slowdown,
     since: Duration,
     good_probes: u8,
@@ -90,11 +90,11 @@ struct Verdict {
 
 impl SlowWorkers {
     pub fn get(&self, worker: WorkerId) -> Option<Slowdown> {
-        self.verdicts.get(&worker).map(|verdict| verdict.slowness)
+        self.slow.get(&worker).map(|status| status.slowness)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (WorkerId, Slowdown)> {
-        self.verdicts.iter().map(|(&worker, verdict)| (worker, verdict.slowness))
+        self.slow.iter().map(|(&worker, status)| (worker, status.slowness))
     }
 
     /// `slowness` is the verdict that the worker has from an earlier session.
@@ -108,14 +108,14 @@ impl SlowWorkers {
     ) {
         self.meters.add(worker, address, device);
         self.workers.insert(worker, History::default());
-        self.verdicts
-            .extend(slowness.map(|slowness| (worker, Verdict { slowness, since: now, good_probes: 0 })));
+        self.slow
+            .extend(slowness.map(|slowness| (worker, SlowStatus { slowness, since: now, good_probes: 0 })));
     }
 
     pub fn end_session(&mut self, worker: WorkerId) {
         self.meters.remove(worker);
         self.workers.remove(&worker);
-        self.verdicts.remove(&worker);
+        self.slow.remove(&worker);
         self.trials.retain(|trial| trial.results.iter().all(|&(other, _)| other != worker));
     }
 
@@ -128,30 +128,30 @@ impl SlowWorkers {
         self.workers.entry(worker).and_modify(|history| history.probing_until = Duration::ZERO);
         let results = self.trials.iter_mut().flat_map(|trial| &mut trial.results);
         results.filter(|(other, _)| *other == worker).for_each(|(_, result)| _ = result.get_or_insert(rate));
-        if let Some(verdict) = self.verdicts.get_mut(&worker) {
-            let is_good = rate.saturating_mul(RECOVERED_FACTOR) >= verdict.slowness.peer_rate;
-            verdict.good_probes = if is_good { verdict.good_probes.saturating_add(1) } else { 0 };
+        if let Some(status) = self.slow.get_mut(&worker) {
+            let is_good = rate.saturating_mul(RECOVERED_FACTOR) >= status.slowness.peer_rate;
+            status.good_probes = if is_good { status.good_probes.saturating_add(1) } else { 0 };
         }
     }
 
     /// Acts on what has been recorded since the last review. Returns probes to run, and changes of verdict.
-    pub(in crate::leader) fn review(&mut self, now: Duration) -> Vec<(WorkerId, Order)> {
+    pub(in crate::leader) fn review(&mut self, now: Duration) -> Vec<(WorkerId, WorkerCommand)> {
         let is_over =
-            |trial: &mut Trial| now >= trial.deadline || trial.results.iter().all(|(_, it)| it.is_some());
+            |trial: &mut ProbeTrial| now >= trial.deadline || trial.results.iter().all(|(_, it)| it.is_some());
         for trial in self.trials.extract_if(.., is_over).collect::<Vec<_>>() {
             self.conclude(&trial, now);
         }
-        self.review_verdicts(now);
+        self.review_slow_workers(now);
         if self.workers.values().any(|history| history.has_new_load) {
-            self.review_signs(now);
+            self.review_symptoms(now);
         }
-        std::mem::take(&mut self.orders)
+        std::mem::take(&mut self.commands)
     }
 
-    fn review_signs(&mut self, now: Duration) {
+    fn review_symptoms(&mut self, now: Duration) {
         let summary = self.meters.summarize(now);
         for (&worker, history) in self.workers.iter_mut().filter(|(_, history)| history.has_new_load) {
-            let count = history.sign.map_or(1, |(_, count)| count.saturating_add(1));
+            let count = history.symptom.map_or(1, |(_, count)| count.saturating_add(1));
             let keeps_up = |measure| {
                 let capacity =
                     self.capacities[measure as usize].filter(|&(_, at)| now < at + CAPACITY_LIFETIME);
@@ -159,17 +159,17 @@ impl SlowWorkers {
                     self.meters.throughput(worker, measure, now) >= capacity / SLOW_FACTOR
                 })
             };
-            let mut signs =
-                self.meters.signs(worker, &summary, now).filter(|_| !self.verdicts.contains_key(&worker));
-            let sign =
-                signs.find(|&measure| now >= history.acquitted_until[measure as usize] && !keeps_up(measure));
-            history.sign = sign.map(|measure| (measure, count));
-            history.has_lost_trial &= sign.is_some();
+            let mut symptoms =
+                self.meters.symptoms(worker, &summary, now).filter(|_| !self.slow.contains_key(&worker));
+            let symptom =
+                symptoms.find(|&measure| now >= history.passed_until[measure as usize] && !keeps_up(measure));
+            history.symptom = symptom.map(|measure| (measure, count));
+            history.has_failed_trial &= symptom.is_some();
             history.has_new_load = false;
         }
-        let signs = self.workers.iter().filter_map(|(&worker, history)| Some((worker, history.sign?)));
-        let mut suspects: Vec<_> = signs.filter(|&(_, (_, count))| count >= SIGNS_FOR_TRIAL).collect();
-        if now < self.next_trial || suspects.len() + self.verdicts.len() > self.max_slow_workers() {
+        let symptoms = self.workers.iter().filter_map(|(&worker, history)| Some((worker, history.symptom?)));
+        let mut suspects: Vec<_> = symptoms.filter(|&(_, (_, count))| count >= SYMPTOMS_FOR_TRIAL).collect();
+        if now < self.next_trial || suspects.len() + self.slow.len() > self.max_slow_workers() {
             return;
         }
         suspects.sort_by_key(|&(_, (_, count))| Reverse(count));
@@ -197,12 +197,12 @@ impl SlowWorkers {
         if workers.len() > CONTROLS {
             workers.iter().for_each(|&worker| self.probe(worker, measure, max_rate, now));
             let results = workers.into_iter().map(|worker| (worker, None)).collect();
-            self.trials.push(Trial { measure, max_rate, results, deadline: now + PROBE_TIMEOUT });
+            self.trials.push(ProbeTrial { measure, max_rate, results, deadline: now + PROBE_TIMEOUT });
         }
     }
 
-    fn conclude(&mut self, trial: &Trial, now: Duration) {
-        let &Trial { measure, max_rate, ref results, .. } = trial;
+    fn conclude(&mut self, trial: &ProbeTrial, now: Duration) {
+        let &ProbeTrial { measure, max_rate, ref results, .. } = trial;
         let suspect = results[0].0;
         let rate_of = |&(worker, result): &(WorkerId, Option<u64>)| {
             Some(self.meters.machine_rate(worker, measure, result?, now).min(max_rate))
@@ -217,16 +217,16 @@ impl SlowWorkers {
             best_rate.map(|best| (best, now)).or(self.capacities[measure as usize]);
         let history = self.workers.get_mut(&suspect).expect("a trial ends with any of its sessions");
         if rate.saturating_mul(SLOW_FACTOR) >= peer_rate {
-            history.acquitted_until[measure as usize] =
-                now + PROBE_INTERVAL * (1 << history.acquittals.min(2));
-            history.acquittals += 1;
-            history.has_lost_trial = false;
-            self.next_trial = now + PAUSE_AFTER_ACQUITTAL;
+            history.passed_until[measure as usize] =
+                now + PROBE_INTERVAL * (1 << history.passed_trials.min(2));
+            history.passed_trials += 1;
+            history.has_failed_trial = false;
+            self.next_trial = now + PAUSE_AFTER_PASSED_TRIAL;
             return;
         }
         // Oversubscribed cores starve one process or another for a second or two, and a link's probe needs a core too.
         let needs_two_trials = !matches!(measure, LoadMetric::Pauses | LoadMetric::Disk);
-        if needs_two_trials && !std::mem::replace(&mut history.has_lost_trial, true) {
+        if needs_two_trials && !std::mem::replace(&mut history.has_failed_trial, true) {
             return;
         }
         let serving_bytes_per_second = match measure {
@@ -240,7 +240,7 @@ impl SlowWorkers {
         };
         let slowness = Slowdown { metric: measure, rate, peer_rate, serving_bytes_per_second };
         for worker in [suspect].into_iter().chain(self.meters.sharers(suspect, measure)).collect::<Vec<_>>() {
-            if self.verdicts.len() < self.max_slow_workers() && !self.verdicts.contains_key(&worker) {
+            if self.slow.len() < self.max_slow_workers() && !self.slow.contains_key(&worker) {
                 self.declare_slow(worker, slowness, now);
             }
         }
@@ -253,14 +253,14 @@ impl SlowWorkers {
         *history = History { relapses, next_probe: now + PROBE_INTERVAL, ..History::default() };
         let percent_of_peers = (100.0 * slowness.relative_rate()) as u32;
         tracing::warn!(%worker, resource = %slowness.metric.resource(), percent_of_peers, "is slow");
-        self.verdicts.insert(worker, Verdict { slowness, since: now, good_probes: 0 });
-        self.orders.push((worker, Order::Slow(Some(slowness))));
+        self.slow.insert(worker, SlowStatus { slowness, since: now, good_probes: 0 });
+        self.commands.push((worker, WorkerCommand::Slow(Some(slowness))));
     }
 
     /// Clears the slow workers that have recovered, and has the others probe again.
-    fn review_verdicts(&mut self, now: Duration) {
+    fn review_slow_workers(&mut self, now: Duration) {
         for (worker, Slowdown { metric: measure, peer_rate, .. }) in self.iter().collect::<Vec<_>>() {
-            let Verdict { since, good_probes, .. } = self.verdicts[&worker];
+            let SlowStatus { since, good_probes, .. } = self.slow[&worker];
             let history = self.workers.get_mut(&worker).expect("a slow worker has a session");
             let min_time = MIN_SLOW_TIME * (1 << history.relapses.min(8));
             if (good_probes >= GOOD_PROBES_TO_RECOVER && now >= since + min_time)
@@ -269,8 +269,8 @@ impl SlowWorkers {
                 tracing::info!(%worker, "is no longer considered slow");
                 history.cleared_at = Some(now);
                 history.next_probe = now;
-                self.verdicts.remove(&worker);
-                self.orders.push((worker, Order::Slow(None)));
+                self.slow.remove(&worker);
+                self.commands.push((worker, WorkerCommand::Slow(None)));
             } else if self.may_probe(worker, measure, now) {
                 // A link that is full in one direction is slow in both, so it must recover in both.
                 let directions = [LoadMetric::Outbound, LoadMetric::Inbound];
@@ -288,7 +288,7 @@ impl SlowWorkers {
             peers.extend(self.healthy_peers(worker, measure, now).into_iter().cycle().take(LINK_PROBE_PEERS));
         }
         self.workers.entry(worker).and_modify(|history| history.probing_until = now + PROBE_TIMEOUT);
-        self.orders.push((worker, Order::Probe(ResourceProbe { metric: measure, max_rate, peers })));
+        self.commands.push((worker, WorkerCommand::Probe(ResourceProbe { metric: measure, max_rate, peers })));
     }
 
     /// Workers that share a resource would divide it between their probes, so they take turns.
@@ -299,15 +299,15 @@ impl SlowWorkers {
     }
 
     fn is_probing(&self, worker: WorkerId, now: Duration) -> bool {
-        let mut on_trial = self.trials.iter().flat_map(|trial| &trial.results);
-        now < self.workers[&worker].probing_until || on_trial.any(|&(other, _)| other == worker)
+        let mut in_trial = self.trials.iter().flat_map(|trial| &trial.results);
+        now < self.workers[&worker].probing_until || in_trial.any(|&(other, _)| other == worker)
     }
 
     /// The workers that report, have no sign against them, and do not share the resource with this one.
     fn healthy_peers(&mut self, worker: WorkerId, measure: LoadMetric, now: Duration) -> Vec<WorkerId> {
         let is_healthy = |&(&peer, history): &(&WorkerId, &History)| {
-            history.sign.is_none()
-                && !self.verdicts.contains_key(&peer)
+            history.symptom.is_none()
+                && !self.slow.contains_key(&peer)
                 && self.meters.load(peer, now).is_some()
                 && !self.meters.share(worker, peer, measure)
         };

@@ -79,7 +79,7 @@ impl Meters {
     }
 
     /// The measures by which a worker seems to be held back, or to hold others back.
-    pub fn signs(&self, worker: WorkerId, summary: &Summary, now: Duration) -> impl Iterator<Item = LoadMetric> {
+    pub fn symptoms(&self, worker: WorkerId, summary: &Summary, now: Duration) -> impl Iterator<Item = LoadMetric> {
         let load = self.load(worker, now).copied().unwrap_or_default();
         let is_awaited = summary.awaited.contains(&worker);
         LoadMetric::ALL.into_iter().filter(move |&measure| {

@@ -12,45 +12,45 @@ use tidewater_types::WorkerId;
 
 pub(super) use self::detector::SlowWorkers;
 use super::Leader;
-use crate::context::Context;
+use crate::context::ControlContext;
 use crate::message::HealthReport;
 
 impl Leader {
     /// `is_first` says that this is the first report of the worker's session.
-    pub(super) fn hear_health(
+    pub(super) fn handle_health_report(
         &mut self,
-        cx: &Context,
+        cx: &ControlContext,
         worker: WorkerId,
         is_first: bool,
         report: HealthReport,
     ) {
-        let Some(device) = self.links.get(worker).map(|link| link.vitals.device) else { return };
+        let Some(device) = self.sessions.get(worker).map(|session| session.resources.device) else { return };
         let Some(member) = cx.catalog.members.get(worker) else { return };
-        let slow = &mut self.links.slow;
+        let slow = &mut self.sessions.slow;
         if is_first {
-            slow.begin_session(worker, &member.address, device, report.slowness, cx.awake);
+            slow.begin_session(worker, &member.address, device, report.slowness, cx.uptime);
         }
         if let Some(load) = report.load {
-            slow.record_load(worker, load, cx.awake);
+            slow.record_load(worker, load, cx.uptime);
         }
         if let Some(rate) = report.probed_rate {
             slow.record_probe(worker, rate);
         }
     }
 
-    pub(super) fn review_slow_workers(&mut self, cx: &mut Context) {
-        for (worker, order) in self.links.slow.review(cx.awake) {
-            self.links.order(worker, order);
+    pub(super) fn review_slow_workers(&mut self, cx: &mut ControlContext) {
+        for (worker, command) in self.sessions.slow.review(cx.uptime) {
+            self.sessions.send(worker, command);
         }
-        self.jobs.follow_slow_workers(cx, &self.links);
-        if self.links.slow.get(cx.me).is_some() {
-            let links = &self.links;
-            let is_fit = |id: WorkerId| {
-                let is_staying = links.get(id).is_some_and(|link| link.is_staying() && link.votes);
-                is_staying && links.slow.get(id).is_none() && !cx.catalog.members.is_draining(id)
+        self.jobs.sync_slow_workers(cx, &self.sessions);
+        if self.sessions.slow.get(cx.me).is_some() {
+            let sessions = &self.sessions;
+            let is_eligible = |id: WorkerId| {
+                let is_active = sessions.get(id).is_some_and(|session| session.is_active() && session.votes);
+                is_active && sessions.slow.get(id).is_none() && !cx.catalog.members.is_draining(id)
             };
             // If it is refused, this worker leads no more, which is as good.
-            let _ = cx.consensus.hand_over(cx.now, is_fit);
+            let _ = cx.consensus.transfer_leadership(cx.now, is_eligible);
         }
     }
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 use tidewater_types::{WorkerLoad, LoadMetric, Utilization, WorkerId};
 
 use super::SlowWorkers;
-use crate::message::Order;
+use crate::message::WorkerCommand;
 
 const WINDOW: Duration = Duration::from_millis(500);
 
-struct Cluster {
+struct TestCluster {
     slow: SlowWorkers,
     size: u64,
     now: Duration,
@@ -18,7 +18,7 @@ struct Cluster {
     probes: usize,
 }
 
-impl Cluster {
+impl TestCluster {
     fn new(size: u64, workers_per_host: u64, capacity: fn(u64) -> u64) -> Self {
         let mut slow = SlowWorkers::default();
         for id in 0..size {
@@ -33,8 +33,8 @@ impl Cluster {
         for _ in 0..windows {
             self.now += WINDOW;
             (0..self.size).for_each(|id| self.slow.record_load(WorkerId(id), load_of(id), self.now));
-            for (worker, order) in self.slow.review(self.now) {
-                if matches!(order, Order::Probe(_)) {
+            for (worker, command) in self.slow.review(self.now) {
+                if matches!(command, WorkerCommand::Probe(_)) {
                     self.slow.record_probe(worker, (self.capacity)(worker.0));
                     self.probes += 1;
                 }
@@ -73,7 +73,7 @@ fn saturated(measure: LoadMetric, rate: fn(u64) -> u64) -> impl Fn(u64) -> Worke
 fn a_tenth_of_any_resource_is_slow_after_two_windows_and_its_trials() {
     for measure in LoadMetric::ALL {
         for size in [3, 16, 400] {
-            let mut cluster = Cluster::new(size, 1, first_has_a_tenth);
+            let mut cluster = TestCluster::new(size, 1, first_has_a_tenth);
             let windows = 2 + u32::from(!matches!(measure, LoadMetric::Pauses | LoadMetric::Disk));
             assert_eq!(cluster.run(windows, saturated(measure, first_has_a_tenth)), []);
             assert_eq!(cluster.run(1, saturated(measure, first_has_a_tenth)), [(0, measure)]);
@@ -86,7 +86,7 @@ fn a_slow_link_is_found_while_every_processor_and_disk_is_busy() {
     for measure in [LoadMetric::Inbound, LoadMetric::Outbound] {
         let busy = usage(100, 1000);
         let load = |id| WorkerLoad { processor: busy, disk: busy, ..saturated(measure, first_has_a_tenth)(id) };
-        assert_eq!(Cluster::new(16, 1, first_has_a_tenth).run(4, load), [(0, measure)]);
+        assert_eq!(TestCluster::new(16, 1, first_has_a_tenth).run(4, load), [(0, measure)]);
     }
 }
 
@@ -98,16 +98,16 @@ fn nobody_is_slow_if_all_are_or_if_machines_differ_twofold() {
         for capacity in capacities {
             // Only the first worker is awaited, so by that measure the third cluster has just one suspect.
             if measure != LoadMetric::Outbound || capacity(1) != 100 {
-                assert_eq!(Cluster::new(16, 1, capacity).run(20, saturated(measure, capacity)), []);
+                assert_eq!(TestCluster::new(16, 1, capacity).run(20, saturated(measure, capacity)), []);
             }
         }
     }
 }
 
 #[test]
-fn a_worker_that_is_only_short_of_its_share_is_acquitted_and_seldom_probed() {
+fn a_worker_that_is_only_short_of_its_share_passes_its_trials_and_is_seldom_probed() {
     for measure in LoadMetric::ALL {
-        let mut cluster = Cluster::new(16, 1, |_| 1000);
+        let mut cluster = TestCluster::new(16, 1, |_| 1000);
         assert_eq!(cluster.run(120, saturated(measure, first_has_a_tenth)), []);
         assert!((3..=30).contains(&cluster.probes), "{}", cluster.probes);
     }
@@ -115,7 +115,7 @@ fn a_worker_that_is_only_short_of_its_share_is_acquitted_and_seldom_probed() {
 
 #[test]
 fn a_source_that_sends_as_fast_as_the_last_controls_is_not_probed_again() {
-    let mut cluster = Cluster::new(16, 1, |_| 1000);
+    let mut cluster = TestCluster::new(16, 1, |_| 1000);
     assert_eq!(cluster.run(50, saturated(LoadMetric::Outbound, |_| 1000)), []);
     assert_eq!(cluster.probes, 3);
     cluster.capacity = first_has_a_tenth;
@@ -125,12 +125,12 @@ fn a_source_that_sends_as_fast_as_the_last_controls_is_not_probed_again() {
 #[test]
 fn a_link_that_stays_slow_in_either_direction_is_not_cleared() {
     for slow_direction in [LoadMetric::Inbound, LoadMetric::Outbound] {
-        let mut cluster = Cluster::new(16, 1, first_has_a_tenth);
+        let mut cluster = TestCluster::new(16, 1, first_has_a_tenth);
         assert_eq!(cluster.run(4, saturated(LoadMetric::Inbound, first_has_a_tenth)), [(0, LoadMetric::Inbound)]);
         for _ in 0..100 {
             cluster.now += WINDOW;
-            for (worker, order) in cluster.slow.review(cluster.now) {
-                let Order::Probe(probe) = order else { panic!("{order:?}") };
+            for (worker, command) in cluster.slow.review(cluster.now) {
+                let WorkerCommand::Probe(probe) = command else { panic!("{command:?}") };
                 cluster.slow.record_probe(worker, if probe.metric == slow_direction { 100 } else { 1000 });
             }
         }
@@ -140,14 +140,14 @@ fn a_link_that_stays_slow_in_either_direction_is_not_cleared() {
 #[test]
 fn a_slow_disk_that_keeps_the_processor_busy_is_harmless() {
     let load = |id| WorkerLoad { processor: usage(90, 1000), ..saturated(LoadMetric::Disk, first_has_a_tenth)(id) };
-    assert_eq!(Cluster::new(16, 1, first_has_a_tenth).run(20, load), []);
+    assert_eq!(TestCluster::new(16, 1, first_has_a_tenth).run(20, load), []);
 }
 
 #[test]
 fn a_worker_that_loses_out_to_others_on_its_machine_is_not_slow() {
     for measure in [LoadMetric::Processor, LoadMetric::Disk, LoadMetric::Inbound] {
         for workers_per_host in [4, 16] {
-            let mut cluster = Cluster::new(16, workers_per_host, first_has_a_tenth);
+            let mut cluster = TestCluster::new(16, workers_per_host, first_has_a_tenth);
             assert_eq!(cluster.run(20, saturated(measure, first_has_a_tenth)), []);
         }
     }
@@ -157,7 +157,7 @@ fn a_worker_that_loses_out_to_others_on_its_machine_is_not_slow() {
 fn all_the_workers_of_a_slow_machine_are_named_together() {
     for measure in [LoadMetric::Processor, LoadMetric::Disk, LoadMetric::Inbound] {
         let share = |id| first_has_a_tenth(id / 4);
-        let named = Cluster::new(16, 4, share).run(4, saturated(measure, share));
+        let named = TestCluster::new(16, 4, share).run(4, saturated(measure, share));
         assert_eq!(named, [0, 1, 2, 3].map(|id| (id, measure)));
     }
 }
@@ -165,7 +165,7 @@ fn all_the_workers_of_a_slow_machine_are_named_together() {
 #[test]
 fn a_source_that_readers_wait_for_is_slow_only_if_it_sends_little() {
     let check = |sent: fn(u64) -> u64, expected: &[(u64, LoadMetric)]| {
-        assert_eq!(Cluster::new(16, 1, sent).run(5, saturated(LoadMetric::Outbound, sent)), expected);
+        assert_eq!(TestCluster::new(16, 1, sent).run(5, saturated(LoadMetric::Outbound, sent)), expected);
     };
     check(first_has_a_tenth, &[(0, LoadMetric::Outbound)]);
     check(|id| if id == 0 { 500 } else { 1000 }, &[]);
@@ -174,17 +174,17 @@ fn a_source_that_readers_wait_for_is_slow_only_if_it_sends_little() {
 
 #[test]
 fn good_probes_clear_a_worker_and_a_relapse_makes_that_take_longer() {
-    let mut cluster = Cluster::new(16, 1, first_has_a_tenth);
+    let mut cluster = TestCluster::new(16, 1, first_has_a_tenth);
     let idle = |_| WorkerLoad::default();
-    let verdict = [(0, LoadMetric::Disk)];
+    let status = [(0, LoadMetric::Disk)];
     cluster.run(3, saturated(LoadMetric::Disk, first_has_a_tenth));
-    assert_eq!(cluster.run(100, idle), verdict);
+    assert_eq!(cluster.run(100, idle), status);
     cluster.capacity = |_| 900;
     assert_eq!(cluster.run(9, idle), []);
 
     cluster.capacity = first_has_a_tenth;
-    assert_eq!(cluster.run(3, saturated(LoadMetric::Disk, first_has_a_tenth)), verdict);
+    assert_eq!(cluster.run(3, saturated(LoadMetric::Disk, first_has_a_tenth)), status);
     cluster.capacity = |_| 900;
-    assert_eq!(cluster.run(15, idle), verdict);
+    assert_eq!(cluster.run(15, idle), status);
     assert_eq!(cluster.run(1, idle), []);
 }

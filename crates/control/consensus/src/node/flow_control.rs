@@ -19,24 +19,24 @@ use crate::message::Transmit;
 const WINDOW_BYTES: usize = 4 << 20;
 /// Followers that are dead, or whose disks are slow, do not answer. Their bytes are taken to have left
 /// at this rate.
-const SLOWEST_BYTES_PER_SECOND: f64 = (40 << 20) as f64;
+const MIN_DRAIN_BYTES_PER_SECOND: f64 = (40 << 20) as f64;
 /// A message this small is not worth holding back: a thousand of them fit in the window.
-const SMALL_BYTES: usize = 4 << 10;
+const MAX_UNTHROTTLED_BYTES: usize = 4 << 10;
 /// More for one follower are dropped, as if lost.
-const MOST_HELD: usize = 16;
+const MAX_HELD_PER_FOLLOWER: usize = 16;
 
 #[derive(Default)]
-pub(super) struct Pace {
-    turns: VecDeque<WorkerId>,
-    held: BTreeMap<WorkerId, Vec<(Load, Transmit)>>,
+pub(super) struct FlowControl {
+    queue: VecDeque<WorkerId>,
+    held: BTreeMap<WorkerId, Vec<(Payload, Transmit)>>,
     /// Oldest first, and counting only the bytes that may not have left yet.
-    unanswered: VecDeque<Load>,
+    in_flight: VecDeque<Payload>,
     drained_at: Duration,
 }
 
 /// What an append or a snapshot carries.
 #[derive(Clone, Copy)]
-pub(super) struct Load {
+pub(super) struct Payload {
     to: WorkerId,
     /// Where in the log it begins. A snapshot begins at 0.
     after: u64,
@@ -44,7 +44,7 @@ pub(super) struct Load {
     bytes: usize,
 }
 
-impl Load {
+impl Payload {
     pub fn of(message: &Message) -> Option<Self> {
         let bytes = match message.msg_type {
             MessageType::MsgAppend => message.entries.iter().map(|it| it.data.len() + it.context.len()).sum(),
@@ -57,45 +57,45 @@ impl Load {
     }
 }
 
-impl Pace {
+impl FlowControl {
     /// Gives the message back if it may go at once.
-    pub fn admit(&mut self, load: Load, transmit: Transmit) -> Option<Transmit> {
-        if load.bytes <= SMALL_BYTES && !self.held.contains_key(&load.to) {
+    pub fn admit(&mut self, payload: Payload, transmit: Transmit) -> Option<Transmit> {
+        if payload.bytes <= MAX_UNTHROTTLED_BYTES && !self.held.contains_key(&payload.to) {
             return Some(transmit);
         }
-        let held = self.held.entry(load.to).or_insert_with(|| {
-            self.turns.push_back(load.to);
+        let held = self.held.entry(payload.to).or_insert_with(|| {
+            self.queue.push_back(payload.to);
             Vec::with_capacity(1)
         });
         // Raft repeats itself at every heartbeat to a follower that is behind.
-        held.pop_if(|(last, _)| last.after == load.after && last.bytes <= load.bytes);
-        if held.len() < MOST_HELD {
-            held.push((load, transmit));
+        held.pop_if(|(last, _)| last.after == payload.after && last.bytes <= payload.bytes);
+        if held.len() < MAX_HELD_PER_FOLLOWER {
+            held.push((payload, transmit));
         }
         None
     }
 
     /// A follower holds the log up to `index`.
-    pub fn answered(&mut self, follower: WorkerId, index: u64) {
-        self.unanswered.retain(|load| load.to != follower || load.through > index);
+    pub fn acknowledge(&mut self, follower: WorkerId, index: u64) {
+        self.in_flight.retain(|payload| payload.to != follower || payload.through > index);
     }
 
     /// Gives the messages for which there is room now.
     pub fn release(&mut self, now: Duration) -> Vec<Transmit> {
-        let mut left = ((now - self.drained_at).as_secs_f64() * SLOWEST_BYTES_PER_SECOND) as usize;
+        let mut left = ((now - self.drained_at).as_secs_f64() * MIN_DRAIN_BYTES_PER_SECOND) as usize;
         self.drained_at = now;
-        while let Some(load) = self.unanswered.pop_front_if(|load| load.bytes <= left) {
-            left -= load.bytes;
+        while let Some(payload) = self.in_flight.pop_front_if(|payload| payload.bytes <= left) {
+            left -= payload.bytes;
         }
-        self.unanswered.front_mut().into_iter().for_each(|load| load.bytes -= left);
-        let mut on_the_way: usize = self.unanswered.iter().map(|load| load.bytes).sum();
+        self.in_flight.front_mut().into_iter().for_each(|payload| payload.bytes -= left);
+        let mut bytes_in_flight: usize = self.in_flight.iter().map(|payload| payload.bytes).sum();
         let mut released = Vec::new();
-        while on_the_way < WINDOW_BYTES
-            && let Some(follower) = self.turns.pop_front()
+        while bytes_in_flight < WINDOW_BYTES
+            && let Some(follower) = self.queue.pop_front()
         {
-            for (load, transmit) in self.held.remove(&follower).unwrap_or_default() {
-                self.unanswered.push_back(load);
-                on_the_way += load.bytes;
+            for (payload, transmit) in self.held.remove(&follower).unwrap_or_default() {
+                self.in_flight.push_back(payload);
+                bytes_in_flight += payload.bytes;
                 released.push(transmit);
             }
         }

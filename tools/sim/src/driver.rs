@@ -10,23 +10,23 @@ use crate::clients::{Client, TABLES};
 use crate::executor::Sim;
 use crate::workload::COPIES;
 use crate::world::World;
-use crate::{Promise, faults, slow};
+use crate::{Invariant, faults, slow};
 
 const FOUNDING_BOUND: Duration = Duration::from_secs(5);
 /// From the start of the last fault until all have been undone and every job has ended.
 const ENDING_BOUND: Duration = Duration::from_secs(300);
 /// From then until every copy is repaired, and every disk is tidy.
-const TIDYING_BOUND: Duration = Duration::from_secs(120);
+const CLEANUP_BOUND: Duration = Duration::from_secs(120);
 
-pub async fn play(sim: Sim) {
+pub async fn run_scenario(sim: Sim) {
     let scenario = sim.world().scenario;
     for _ in 0..scenario.workers {
         sim.world().add_machine();
     }
     (0..scenario.workers).for_each(|at| sim.world().start(at));
-    while let Some(flaw) = sim.with(World::membership_flaw) {
+    while let Some(problem) = sim.with(World::membership_problem) {
         if sim.now() > FOUNDING_BOUND {
-            return sim.world().violate(Promise::Ends, format!("the cluster was not founded: {flaw}"));
+            return sim.world().violate(Invariant::Ends, format!("the cluster was not founded: {problem}"));
         }
         sim.sleep_ms(50..100).await;
     }
@@ -41,7 +41,7 @@ pub async fn play(sim: Sim) {
     sim.spawn(async move |sim| watchdog(sim, until + ENDING_BOUND).await);
     let mut client = Client::new(sim.clone());
     client.upload(TABLES[0]).await;
-    sim.spawn(async move |sim| faults::make_trouble(sim, until).await);
+    sim.spawn(async move |sim| faults::inject_faults(sim, until).await);
     if let Some(extent) = scenario.slow_resources {
         sim.spawn(async move |sim| slow::slow_down(sim, extent, until).await);
     }
@@ -49,16 +49,16 @@ pub async fn play(sim: Sim) {
     sim.world().busy_clients = clients;
     for _ in 0..clients {
         sim.spawn(async move |sim| {
-            Client::new(sim.clone()).keep_busy(until).await;
+            Client::new(sim.clone()).run_workload(until).await;
             sim.world().busy_clients -= 1;
         });
     }
     sim.sleep(scenario.length).await;
     sim.until(|world| world.busy_clients == 0).await;
     wait_for_every_job(&sim, &mut client).await;
-    sim.world().troubles.may_end = true;
-    sim.until(|world| world.troubles.active == 0).await;
-    sim.world().troubles.are_over = true;
+    sim.world().faults.may_end = true;
+    sim.until(|world| world.faults.active == 0).await;
+    sim.world().faults.are_over = true;
     sim.world().trace("the troubles are over");
     client.run_job(TABLES[1]).await;
     wait_for_every_job(&sim, &mut client).await;
@@ -69,15 +69,15 @@ pub async fn play(sim: Sim) {
 async fn watchdog(sim: Sim, deadline: Duration) {
     sim.sleep(deadline - sim.now()).await;
     if sim.world().jobs_have_ended {
-        sim.sleep(2 * TIDYING_BOUND).await;
+        sim.sleep(2 * CLEANUP_BOUND).await;
     }
     let mut world = sim.world();
-    let (clients, faults, flaw) = (world.busy_clients, world.troubles.active, world.membership_flaw());
-    world.violate(Promise::Ends, format!("{clients} clients and {faults} faults still wait; {flaw:?}"));
+    let (clients, faults, problem) = (world.busy_clients, world.faults.active, world.membership_problem());
+    world.violate(Invariant::Ends, format!("{clients} clients and {faults} faults still wait; {problem:?}"));
 }
 
 async fn wait_for_every_job(sim: &Sim, client: &mut Client) {
-    let jobs: Vec<JobId> = sim.world().ledger.jobs.keys().copied().collect();
+    let jobs: Vec<JobId> = sim.world().history.jobs.keys().copied().collect();
     for job in jobs {
         client.wait_for_end(job).await;
     }
@@ -85,7 +85,7 @@ async fn wait_for_every_job(sim: &Sim, client: &mut Client) {
 
 /// Looks at every machine, again and again, until nothing is amiss or the time is up.
 async fn inspect(sim: &Sim, client: &mut Client) {
-    let deadline = sim.now() + TIDYING_BOUND;
+    let deadline = sim.now() + CLEANUP_BOUND;
     loop {
         let mut files = Vec::new();
         for table in TABLES {
@@ -94,27 +94,27 @@ async fn inspect(sim: &Sim, client: &mut Client) {
                 client.close(opened).await;
             }
         }
-        let Some((promise, flaw)) = sim.with(|world| world.flaw(&files)) else { return };
+        let Some((invariant, problem)) = sim.with(|world| world.problem(&files)) else { return };
         if sim.now() > deadline {
-            return sim.world().violate(promise, flaw);
+            return sim.world().violate(invariant, problem);
         }
         sim.sleep(Duration::from_secs(2)).await;
     }
 }
 
 impl World {
-    fn flaw(&self, files: &[StoredFile]) -> Option<(Promise, String)> {
+    fn problem(&self, files: &[StoredFile]) -> Option<(Invariant, String)> {
         let ends =
-            self.membership_flaw().or_else(|| self.unfinished_work()).map(|flaw| (Promise::Ends, flaw));
-        ends.or_else(|| Some((Promise::Saved, files.iter().find_map(|file| self.missing_copy(file))?)))
-            .or_else(|| Some((Promise::Tidy, self.litter(files)?)))
+            self.membership_problem().or_else(|| self.unfinished_work()).map(|problem| (Invariant::Ends, problem));
+        ends.or_else(|| Some((Invariant::Saved, files.iter().find_map(|file| self.missing_copy(file))?)))
+            .or_else(|| Some((Invariant::NoLeaks, self.leaked_data(files)?)))
     }
 
-    fn membership_flaw(&self) -> Option<String> {
+    fn membership_problem(&self) -> Option<String> {
         let Some((_, leader)) = self.leader() else { return Some("there is no leader".into()) };
         let is_member =
-            |at| self.consensus(at).and_then(|it| it.id()).is_some_and(|id| leader.roster().is_voter(id));
-        let stray = self.present().find(|&at| !self.is_seated(at) || !is_member(at));
+            |at| self.consensus(at).and_then(|it| it.id()).is_some_and(|id| leader.membership().is_voter(id));
+        let stray = self.present().find(|&at| !self.is_full_member(at) || !is_member(at));
         stray.map(|at| format!("machine {at} is not a full member"))
     }
 
@@ -122,7 +122,7 @@ impl World {
         self.machines.iter().enumerate().find_map(|(at, machine)| {
             let process = machine.process.as_ref()?;
             let attempt = process.attempts.keys().next().map(|attempt| format!("attempt {attempt:?}"));
-            let request = process.tickets.values().next().map(|(_, came)| format!("a request from {came:?}"));
+            let request = process.call_ids.values().next().map(|(_, came)| format!("a request from {came:?}"));
             Some(format!("on machine {at}, {} has not ended", attempt.or(request)?))
         })
     }
@@ -131,16 +131,16 @@ impl World {
     fn missing_copy(&self, file: &StoredFile) -> Option<String> {
         let label = |at: usize| &self.machines[at].member.failure_domain;
         let domains = self.present().map(label).collect::<BTreeSet<_>>().len();
-        let holders = file.holders.iter().map(|holder| self.homes[holder]);
-        let sound: Vec<_> = holders.filter(|&at| self.has_sound_copy(at, file.id)).map(label).collect();
-        let is_lost = sound.is_empty() && self.ledger.files[&file.id].may_be_lost();
-        let is_spread = sound.iter().collect::<BTreeSet<_>>().len() == sound.len();
-        let is_whole = is_spread && sound.len() >= domains.min(COPIES.into());
+        let holders = file.holders.iter().map(|holder| self.machine_of[holder]);
+        let intact: Vec<_> = holders.filter(|&at| self.has_intact_replica(at, file.id)).map(label).collect();
+        let is_lost = intact.is_empty() && self.history.files[&file.id].may_be_lost();
+        let is_spread = intact.iter().collect::<BTreeSet<_>>().len() == intact.len();
+        let is_whole = is_spread && intact.len() >= domains.min(COPIES.into());
         (!is_lost && !is_whole)
-            .then(|| format!("file {} of {:?} has copies in {sound:?}", file.id, file.holders))
+            .then(|| format!("file {} of {:?} has copies in {intact:?}", file.id, file.holders))
     }
 
-    fn litter(&self, files: &[StoredFile]) -> Option<String> {
+    fn leaked_data(&self, files: &[StoredFile]) -> Option<String> {
         let holders: BTreeMap<FileId, _> = files.iter().map(|file| (file.id, &file.holders)).collect();
         self.machines.iter().enumerate().find_map(|(at, machine)| {
             let process = machine.process.as_ref()?;

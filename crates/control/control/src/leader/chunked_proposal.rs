@@ -7,30 +7,30 @@
 
 use tidewater_types::JobId;
 
-use crate::catalog::{Command, Instalment};
-use crate::context::Context;
+use crate::catalog::{CatalogCommand, Chunk};
+use crate::context::ControlContext;
 
 /// To a thousand workers, this is half a second of a gigabit link.
-const MOST_BYTES: usize = 48 << 10;
+const MAX_BYTES: usize = 48 << 10;
 
 /// The entry that must go next, unless what is left of `list` can go in the one that uses it.
-pub(super) fn next(cx: &Context, id: JobId, list: &[u8]) -> Option<Command> {
-    let kept = sent_already(cx, id, list);
-    let more = list[kept..].get(..=MOST_BYTES)?[..MOST_BYTES].to_vec().into();
-    Some(Command::Ahead { id, part: Instalment { kept: kept as u32, more } })
+pub(super) fn next(cx: &ControlContext, id: JobId, list: &[u8]) -> Option<CatalogCommand> {
+    let kept = staged_prefix_len(cx, id, list);
+    let bytes = list[kept..].get(..=MAX_BYTES)?[..MAX_BYTES].to_vec().into();
+    Some(CatalogCommand::StageChunk { id, chunk: Chunk { kept: kept as u32, bytes } })
 }
 
 /// The instalment that completes a list. If the list is long, call it only when no other is on its way.
-pub(super) fn last(cx: &Context, id: JobId, list: &[u8]) -> Instalment {
-    let kept = sent_already(cx, id, list);
-    Instalment { kept: kept as u32, more: list[kept..].to_vec().into() }
+pub(super) fn last(cx: &ControlContext, id: JobId, list: &[u8]) -> Chunk {
+    let kept = staged_prefix_len(cx, id, list);
+    Chunk { kept: kept as u32, bytes: list[kept..].to_vec().into() }
 }
 
 pub(super) fn is_long(list: &[u8]) -> bool {
-    list.len() > MOST_BYTES
+    list.len() > MAX_BYTES
 }
 
-fn sent_already(cx: &Context, id: JobId, list: &[u8]) -> usize {
-    let ahead = if is_long(list) { cx.catalog.jobs.ahead(id) } else { &[] };
-    ahead.iter().zip(list).take_while(|(sent, byte)| sent == byte).count()
+fn staged_prefix_len(cx: &ControlContext, id: JobId, list: &[u8]) -> usize {
+    let staged = if is_long(list) { cx.catalog.jobs.staged(id) } else { &[] };
+    staged.iter().zip(list).take_while(|(sent, byte)| sent == byte).count()
 }

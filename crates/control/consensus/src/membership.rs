@@ -1,7 +1,7 @@
 //! The cluster's members. The roster changes only through the log, so it is the same everywhere.
 //!
-//! Every change is a joint consensus: [`Change::Alter`] makes any number of changes at once, and
-//! until [`Change::Settle`] a decision needs a majority of the voters before it and of those after.
+//! Every change is a joint consensus: [`MembershipChange::EnterJoint`] makes any number of changes at once, and
+//! until [`MembershipChange::LeaveJoint`] a decision needs a majority of the voters before it and of those after.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
@@ -12,18 +12,18 @@ use tidewater_types::{Member, WorkerId};
 
 /// Tells one start of a process from every other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Boot(pub u64);
+pub(crate) struct IncarnationId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Seat {
+pub(crate) struct MemberRecord {
     pub member: Member,
     /// The process that was admitted. No other may take this id with an empty disk.
-    pub boot: Boot,
+    pub incarnation: IncarnationId,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roster {
-    seats: BTreeMap<WorkerId, Seat>,
+pub struct Membership {
+    records: BTreeMap<WorkerId, MemberRecord>,
     voters: BTreeSet<WorkerId>,
     /// The voters before a change that has yet to settle.
     outgoing: BTreeSet<WorkerId>,
@@ -35,36 +35,36 @@ pub struct Roster {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Change {
+pub(crate) enum MembershipChange {
     /// A seat with a new id is admitted without a vote. One with a known id replaces its details.
-    Alter {
-        seat: Vec<Seat>,
+    EnterJoint {
+        records: Vec<MemberRecord>,
         promote: Vec<WorkerId>,
         remove: Vec<WorkerId>,
     },
-    Settle,
+    LeaveJoint,
 }
 
-impl Roster {
+impl Membership {
     pub(crate) fn empty() -> &'static Arc<Self> {
-        static EMPTY: LazyLock<Arc<Roster>> = LazyLock::new(Arc::default);
+        static EMPTY: LazyLock<Arc<Membership>> = LazyLock::new(Arc::default);
         &EMPTY
     }
 
     /// Only the founder votes at first, so it leads at once. The others are promoted like any joiner.
-    pub(crate) fn found(founder: WorkerId, seats: Vec<Seat>) -> Self {
-        let last_id = seats.len() as u64;
-        let seats = seats.into_iter().map(|seat| (seat.member.id, seat)).collect();
-        Self { seats, voters: [founder].into(), last_id, version: 1, ..Self::default() }
+    pub(crate) fn bootstrap_cluster(founder: WorkerId, records: Vec<MemberRecord>) -> Self {
+        let last_id = records.len() as u64;
+        let records = records.into_iter().map(|record| (record.member.id, record)).collect();
+        Self { records, voters: [founder].into(), last_id, version: 1, ..Self::default() }
     }
 
     /// In the order of their ids.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
-        self.seats.values().map(|seat| &seat.member).filter(|member| !self.leaving.contains(&member.id))
+        self.records.values().map(|record| &record.member).filter(|member| !self.leaving.contains(&member.id))
     }
 
     pub fn member(&self, id: WorkerId) -> Option<&Member> {
-        self.seat(id).filter(|_| !self.leaving.contains(&id)).map(|seat| &seat.member)
+        self.record(id).filter(|_| !self.leaving.contains(&id)).map(|record| &record.member)
     }
 
     /// A member that does not vote yet is still joining.
@@ -73,7 +73,7 @@ impl Roster {
     }
 
     pub fn len(&self) -> usize {
-        self.seats.len() - self.leaving.len()
+        self.records.len() - self.leaving.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -81,25 +81,25 @@ impl Roster {
     }
 
     /// Whether no change is half made.
-    pub fn is_settled(&self) -> bool {
+    pub fn is_stable(&self) -> bool {
         self.outgoing.is_empty()
     }
 
-    pub(crate) fn seat(&self, id: WorkerId) -> Option<&Seat> {
-        self.seats.get(&id)
+    pub(crate) fn record(&self, id: WorkerId) -> Option<&MemberRecord> {
+        self.records.get(&id)
     }
 
-    pub(crate) fn admitted_as(&self, boot: Boot) -> Option<WorkerId> {
-        self.seats.values().find(|seat| seat.boot == boot).map(|seat| seat.member.id)
+    pub(crate) fn admitted_as(&self, incarnation: IncarnationId) -> Option<WorkerId> {
+        self.records.values().find(|record| record.incarnation == incarnation).map(|record| record.member.id)
     }
 
     /// Everyone who takes part in the log, those who are leaving too.
-    pub(crate) fn seats(&self) -> impl ExactSizeIterator<Item = &Seat> {
-        self.seats.values()
+    pub(crate) fn records(&self) -> impl ExactSizeIterator<Item = &MemberRecord> {
+        self.records.values()
     }
 
     /// The sets of voters of which a decision needs a majority each.
-    pub(crate) fn electorates(&self) -> impl Iterator<Item = &BTreeSet<WorkerId>> {
+    pub(crate) fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<WorkerId>> {
         [&self.voters, &self.outgoing].into_iter().filter(|voters| !voters.is_empty())
     }
 
@@ -113,35 +113,35 @@ impl Roster {
     }
 
     pub(crate) fn has_removed(&self, id: WorkerId) -> bool {
-        id <= self.last_id() && !self.seats.contains_key(&id)
+        id <= self.last_id() && !self.records.contains_key(&id)
     }
 
     /// Whether Raft would accept it. Only a roster read from outside could fail.
-    pub(crate) fn is_sound(&self) -> bool {
+    pub(crate) fn is_valid(&self) -> bool {
         let mut named = self.voters.iter().chain(&self.outgoing).chain(&self.leaving);
         !self.voters.is_empty()
             && self.voters.is_disjoint(&self.leaving)
-            && named.all(|id| self.seats.contains_key(id))
-            && self.seats.iter().all(|(&id, seat)| id.0 != 0 && id == seat.member.id)
+            && named.all(|id| self.records.contains_key(id))
+            && self.records.iter().all(|(&id, record)| id.0 != 0 && id == record.member.id)
     }
 
     /// Makes the change, and gives the same change in Raft's terms.
-    pub(crate) fn apply(&mut self, index: u64, change: Change) -> ConfChangeV2 {
-        let conf_change = change.for_raft(self);
+    pub(crate) fn apply(&mut self, index: u64, change: MembershipChange) -> ConfChangeV2 {
+        let conf_change = change.to_raft(self);
         self.version = index;
         match change {
-            Change::Alter { seat, promote, remove } => {
+            MembershipChange::EnterJoint { records, promote, remove } => {
                 self.outgoing = self.voters.clone();
-                for seat in seat {
-                    self.last_id = self.last_id.max(seat.member.id.0);
-                    self.seats.insert(seat.member.id, seat);
+                for record in records {
+                    self.last_id = self.last_id.max(record.member.id.0);
+                    self.records.insert(record.member.id, record);
                 }
                 self.voters.extend(promote);
                 self.leaving.extend(remove);
                 self.voters.retain(|id| !self.leaving.contains(id));
             }
-            Change::Settle => {
-                self.seats.retain(|id, _| !self.leaving.contains(id));
+            MembershipChange::LeaveJoint => {
+                self.records.retain(|id, _| !self.leaving.contains(id));
                 self.outgoing.clear();
                 self.leaving.clear();
             }
@@ -149,7 +149,7 @@ impl Roster {
         conf_change
     }
 
-    pub(crate) fn for_raft(&self) -> ConfState {
+    pub(crate) fn to_raft(&self) -> ConfState {
         let learners = self.members().map(|member| member.id).filter(|id| !self.is_voter(*id));
         ConfState {
             voters: self.voters.iter().map(|id| id.0).collect(),
@@ -160,12 +160,12 @@ impl Roster {
     }
 }
 
-impl Change {
-    pub fn for_raft(&self, roster: &Roster) -> ConfChangeV2 {
-        let Self::Alter { seat, promote, remove } = self else { return ConfChangeV2::default() };
+impl MembershipChange {
+    pub fn to_raft(&self, membership: &Membership) -> ConfChangeV2 {
+        let Self::EnterJoint { records, promote, remove } = self else { return ConfChangeV2::default() };
         let step =
             |change_type, id: WorkerId| ConfChangeSingle { change_type, node_id: id.0, ..Default::default() };
-        let admitted = seat.iter().map(|seat| seat.member.id).filter(|id| *id > roster.last_id());
+        let admitted = records.iter().map(|record| record.member.id).filter(|id| *id > membership.last_id());
         // Raft takes a change with no steps for the end of a joint consensus, and skips steps for id 0.
         let changes = [step(ConfChangeType::AddNode, WorkerId(0))]
             .into_iter()

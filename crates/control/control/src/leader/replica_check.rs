@@ -7,24 +7,24 @@ use std::collections::BTreeSet;
 
 use tidewater_types::{StoredFile, WorkerId};
 
-use super::links::Links;
+use super::sessions::Sessions;
 
-pub(super) struct RollCall {
+pub(super) struct ReplicaCheck {
     number: u64,
     /// The distinct sets of holders that have not been seen to answer.
     copysets: Vec<Vec<WorkerId>>,
 }
 
-impl RollCall {
-    pub fn begin(links: &mut Links, files: &[StoredFile]) -> Self {
+impl ReplicaCheck {
+    pub fn begin(sessions: &mut Sessions, files: &[StoredFile]) -> Self {
         let holders: BTreeSet<WorkerId> =
             files.iter().flat_map(|file| file.holders.iter().copied()).collect();
         let copysets: BTreeSet<&Vec<WorkerId>> = files.iter().map(|file| &file.holders).collect();
-        Self { number: links.call_roll(holders), copysets: copysets.into_iter().cloned().collect() }
+        Self { number: sessions.start_replica_check(holders), copysets: copysets.into_iter().cloned().collect() }
     }
 
-    pub fn is_answered(&mut self, links: &Links) -> bool {
-        let has_answered = |holder: &&WorkerId| links.has_answered(**holder, self.number);
+    pub fn is_answered(&mut self, sessions: &Sessions) -> bool {
+        let has_answered = |holder: &&WorkerId| sessions.has_answered(**holder, self.number);
         let is_safe = |set: &mut Vec<WorkerId>| set.iter().filter(has_answered).count() >= set.len().min(2);
         while self.copysets.pop_if(is_safe).is_some() {}
         self.copysets.is_empty()

@@ -12,13 +12,13 @@ use raft::{ReadState, StateRole};
 use rand::seq::IteratorRandom;
 use tidewater_types::{Member, WorkerId};
 
-use super::membership::Wishes;
-use super::pace::Pace;
-use super::{EXPIRY, HEARTBEAT_TICKS, Replica, TICK};
-use crate::{Event, MAX_COMMAND, ReadId, Refusal};
+use super::reconfiguration::PendingChanges;
+use super::flow_control::FlowControl;
+use super::{QUORUM_TIMEOUT, HEARTBEAT_TICKS, RaftNode, TICK};
+use crate::{ConsensusEvent, MAX_COMMAND_BYTES, ReadId, ConsensusError};
 
 /// A leader hands over once its disk has kept it this long from entries that others have committed.
-const DISK_PATIENCE: Duration = Duration::from_secs(3);
+const SLOW_DISK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each confirmation is a message to everyone, so they are spaced by this much for each worker.
 const READ_GAP_PER_WORKER: Duration = Duration::from_micros(100);
 const MAX_UNCOMMITTED_ENTRIES: u64 = 4096;
@@ -28,15 +28,15 @@ pub(super) struct Leadership {
     tick_at: Duration,
     /// The log's last index at each time that it grew, until that is committed.
     uncommitted: VecDeque<(u64, Duration)>,
-    reads: Reads,
-    pub wishes: Wishes,
-    pub pace: Pace,
+    reads: ReadIndexQueue,
+    pub pending_changes: PendingChanges,
+    pub flow_control: FlowControl,
 }
 
 /// One confirmation is under way at a time, and serves every read that came before it began.
 #[derive(Default)]
-struct Reads {
-    asked: ReadId,
+struct ReadIndexQueue {
+    requested: ReadId,
     begun: ReadId,
     /// With the index that must be applied before they are answered.
     confirmed: Option<(ReadId, u64)>,
@@ -44,9 +44,9 @@ struct Reads {
     begin_at: Duration,
 }
 
-impl Reads {
+impl ReadIndexQueue {
     fn are_waiting_to_begin(&self) -> bool {
-        self.asked > self.begun && self.begun == self.answered
+        self.requested > self.begun && self.begun == self.answered
     }
 }
 
@@ -56,18 +56,18 @@ impl Leadership {
     }
 }
 
-impl Replica {
+impl RaftNode {
     /// Whether it leads, and has applied everything that earlier leaders committed.
     pub fn is_leading(&self) -> bool {
         self.role() == StateRole::Leader && self.applied.term == self.term()
     }
 
-    pub(super) fn note_role(&mut self) {
-        self.note_candidacy();
+    pub(super) fn sync_role(&mut self) {
+        self.sync_candidacy();
         let term = (self.role() == StateRole::Leader).then_some(self.term());
         if self.leadership.take_if(|leadership| Some(leadership.term) != term).is_some() {
             self.following_since = self.now;
-            self.note_leader();
+            self.record_leader_contact();
         }
         if let (Some(term), None) = (term, &self.leadership) {
             // Reads are numbered from the term, so that one from an earlier term is never confirmed by mistake.
@@ -76,21 +76,21 @@ impl Replica {
                 term,
                 tick_at: self.now + TICK,
                 uncommitted: VecDeque::new(),
-                reads: Reads { asked: first, begun: first, answered: first, ..Reads::default() },
-                wishes: Wishes::default(),
-                pace: Pace::default(),
+                reads: ReadIndexQueue { requested: first, begun: first, answered: first, ..ReadIndexQueue::default() },
+                pending_changes: PendingChanges::default(),
+                flow_control: FlowControl::default(),
             });
-            self.welcome_joiners();
+            self.notify_learners();
         }
     }
 
     /// Does what the latest input has made possible.
-    pub(super) fn lead(&mut self) {
+    pub(super) fn advance_leadership(&mut self) {
         if self.is_leading() {
-            self.settle_roster();
+            self.leave_joint_consensus();
             self.begin_read();
         }
-        let log = &self.node.raft.raft_log;
+        let log = &self.raw_node.raft.raft_log;
         let Some(Leadership { uncommitted, .. }) = &mut self.leadership else { return };
         if uncommitted.back().is_none_or(|(index, _)| *index < log.last_index()) {
             uncommitted.push_back((log.last_index(), self.now));
@@ -100,8 +100,8 @@ impl Replica {
 
     pub(super) fn expire_leadership(&mut self) {
         let oldest = self.leadership.as_ref().and_then(|leadership| leadership.uncommitted.front());
-        if oldest.is_some_and(|(_, since)| self.now >= *since + EXPIRY) {
-            self.stand_down();
+        if oldest.is_some_and(|(_, since)| self.now >= *since + QUORUM_TIMEOUT) {
+            self.step_down();
         }
     }
 
@@ -109,75 +109,75 @@ impl Replica {
         let Some(leadership) = self.leadership.as_mut().filter(|it| it.tick_at <= self.now) else { return };
         // Ticks that were missed are not made up: peers would have had no time to answer them.
         leadership.tick_at = (leadership.tick_at + TICK).max(self.now + TICK / 2);
-        self.node.tick();
-        if self.is_busy && self.node.raft.heartbeat_elapsed() == HEARTBEAT_TICKS as usize / 2 {
-            self.node.ping();
+        self.raw_node.tick();
+        if self.is_busy && self.raw_node.raft.heartbeat_elapsed() == HEARTBEAT_TICKS as usize / 2 {
+            self.raw_node.ping();
         }
-        let (waited, log) = (self.disk.waited(self.now), &self.node.raft.raft_log);
-        if waited >= EXPIRY {
-            self.stand_down();
-        } else if waited >= DISK_PATIENCE && log.committed > log.persisted {
-            self.hand_over(|_| true);
+        let (oldest_wait, log) = (self.write_queue.oldest_wait(self.now), &self.raw_node.raft.raft_log);
+        if oldest_wait >= QUORUM_TIMEOUT {
+            self.step_down();
+        } else if oldest_wait >= SLOW_DISK_TIMEOUT && log.committed > log.persisted {
+            self.transfer_leadership(|_| true);
         } else if self.is_leading() {
-            self.alter_roster();
+            self.propose_pending_changes();
         }
     }
 
     /// Asks a willing follower that has the whole log to take over at once.
-    pub fn hand_over(&mut self, is_willing: impl Fn(WorkerId) -> bool) {
-        let raft = &self.node.raft;
-        let is_fit = |id: &WorkerId| {
+    pub fn transfer_leadership(&mut self, is_allowed: impl Fn(WorkerId) -> bool) {
+        let raft = &self.raw_node.raft;
+        let is_eligible = |id: &WorkerId| {
             let progress =
-                raft.prs().get(id.0).filter(|_| *id != self.identity.id && self.roster.is_voter(*id));
+                raft.prs().get(id.0).filter(|_| *id != self.identity.id && self.membership.is_voter(*id));
             progress
                 .is_some_and(|progress| progress.recent_active && progress.matched >= raft.raft_log.committed)
         };
-        let heir = self
-            .roster
+        let successor = self
+            .membership
             .members()
             .map(|member| member.id)
-            .filter(|id| is_fit(id) && is_willing(*id))
+            .filter(|id| is_eligible(id) && is_allowed(*id))
             .choose(&mut self.random);
-        if let (Some(heir), None) = (heir, raft.lead_transferee) {
-            self.node.transfer_leader(heir.0);
+        if let (Some(successor), None) = (successor, raft.lead_transferee) {
+            self.raw_node.transfer_leader(successor.0);
         }
     }
 
-    pub fn propose(&mut self, command: Bytes) -> Result<u64, Refusal> {
+    pub fn propose(&mut self, command: Bytes) -> Result<u64, ConsensusError> {
         let uncommitted = self.last().index - self.applied.index;
-        if command.len() > MAX_COMMAND || uncommitted >= MAX_UNCOMMITTED_ENTRIES {
-            return Err(Refusal::Busy);
+        if command.len() > MAX_COMMAND_BYTES || uncommitted >= MAX_UNCOMMITTED_ENTRIES {
+            return Err(ConsensusError::Busy);
         }
         let entries = vec![Entry { data: command, ..Entry::default() }].into();
         let proposal = Message { msg_type: MessageType::MsgPropose, entries, ..Message::default() };
-        self.node.raft.step(proposal).map_err(|_| Refusal::Busy)?;
+        self.raw_node.raft.step(proposal).map_err(|_| ConsensusError::Busy)?;
         Ok(self.last().index)
     }
 
     pub fn members_holding(&self, index: u64) -> impl Iterator<Item = &Member> {
         let is_applied = self.is_leading() && index <= self.applied.index;
-        let progress = self.node.raft.prs();
-        self.roster.members().filter(move |member| {
+        let progress = self.raw_node.raft.prs();
+        self.membership.members().filter(move |member| {
             is_applied && progress.get(member.id.0).is_some_and(|progress| progress.matched >= index)
         })
     }
 
-    pub fn read(&mut self) -> Result<ReadId, Refusal> {
-        let reads = &mut self.leadership.as_mut().ok_or(Refusal::NotLeader)?.reads;
-        reads.asked.0 += 1;
-        Ok(reads.asked)
+    pub fn read(&mut self) -> Result<ReadId, ConsensusError> {
+        let reads = &mut self.leadership.as_mut().ok_or(ConsensusError::NotLeader)?.reads;
+        reads.requested.0 += 1;
+        Ok(reads.requested)
     }
 
     fn begin_read(&mut self) {
         let Some(Leadership { reads, .. }) = &mut self.leadership else { return };
         if reads.are_waiting_to_begin() && self.now >= reads.begin_at {
-            reads.begun = reads.asked;
-            reads.begin_at = self.now + READ_GAP_PER_WORKER * (self.roster.len() as u32 - 1);
-            self.node.read_index(reads.begun.0.to_le_bytes().to_vec());
+            reads.begun = reads.requested;
+            reads.begin_at = self.now + READ_GAP_PER_WORKER * (self.membership.len() as u32 - 1);
+            self.raw_node.read_index(reads.begun.0.to_le_bytes().to_vec());
         }
     }
 
-    pub(super) fn note_read_confirmed(&mut self, read: &ReadState) {
+    pub(super) fn confirm_read(&mut self, read: &ReadState) {
         if let Some(Leadership { reads, .. }) = &mut self.leadership
             && read.request_ctx == reads.begun.0.to_le_bytes()
         {
@@ -190,21 +190,21 @@ impl Replica {
             && let Some((id, _)) = reads.confirmed.take_if(|(_, index)| *index <= self.applied.index)
         {
             reads.answered = id;
-            self.events.push(Event::Readable(id));
+            self.events.push(ConsensusEvent::ReadConfirmed(id));
         }
     }
 
     /// Raft never lowers its idea of what a peer holds, so a peer that has lost entries must say so.
-    pub(super) fn hear_forgot(&mut self, peer: WorkerId, term: u64) {
+    pub(super) fn handle_reset_progress(&mut self, peer: WorkerId, term: u64) {
         let last = self.last().index;
         if self.role() == StateRole::Leader
             && term == self.term()
-            && let Some(progress) = self.node.raft.mut_prs().get_mut(peer.0)
+            && let Some(progress) = self.raw_node.raft.mut_prs().get_mut(peer.0)
         {
             progress.matched = 0;
             progress.become_probe();
             progress.next_idx = last + 1;
-            self.node.raft.send_append(peer.0);
+            self.raw_node.raft.send_append(peer.0);
         }
     }
 }

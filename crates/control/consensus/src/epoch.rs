@@ -16,39 +16,39 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::WorkerId;
 
-use crate::Roster;
-use crate::roster::Boot;
-use crate::saved::Position;
+use crate::Membership;
+use crate::membership::IncarnationId;
+use crate::state::LogPosition;
 
 /// A later incarnation of a worker is greater. The default is the one in which it was admitted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Incarnation {
+pub(crate) struct RecoveryEpoch {
     /// It comes first, because later members may never have heard of the incarnations before their time.
-    roster_version: u64,
+    membership_version: u64,
     number: u32,
-    boot: Boot,
+    incarnation: IncarnationId,
 }
 
 /// What a worker that may vote keeps in its log, to carry on from after a restart of its process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Claim {
-    pub incarnation: Incarnation,
+pub(crate) struct ContinuityClaim {
+    pub epoch: RecoveryEpoch,
     /// The claim lapses when the members change. A majority of the new ones need not meet the quorum that
     /// recorded a later incarnation.
-    pub roster_version: u64,
-    pub floor: Position,
+    pub membership_version: u64,
+    pub min_position: LogPosition,
 }
 
 /// The latest incarnation known of each worker that has had more than one.
 #[derive(Default)]
-pub(crate) struct Incarnations {
-    latest: BTreeMap<WorkerId, Incarnation>,
+pub(crate) struct CrashVector {
+    latest: BTreeMap<WorkerId, RecoveryEpoch>,
     /// The same, in one buffer that the disk and all messages share.
     encoded: Bytes,
 }
 
-impl Incarnations {
-    pub fn encode(entries: &BTreeMap<WorkerId, Incarnation>) -> Bytes {
+impl CrashVector {
+    pub fn encode(entries: &BTreeMap<WorkerId, RecoveryEpoch>) -> Bytes {
         if entries.is_empty() {
             return Bytes::new();
         }
@@ -64,27 +64,27 @@ impl Incarnations {
         xxhash_rust::xxh3::xxh3_64(&self.encoded)
     }
 
-    pub fn latest(&self, worker: WorkerId) -> Incarnation {
+    pub fn latest(&self, worker: WorkerId) -> RecoveryEpoch {
         self.latest.get(&worker).copied().unwrap_or_default()
     }
 
     /// The incarnation to record for a process that cannot continue an earlier one.
-    pub fn propose(&self, worker: WorkerId, boot: Boot, roster: &Roster) -> Incarnation {
+    pub fn propose(&self, worker: WorkerId, incarnation: IncarnationId, membership: &Membership) -> RecoveryEpoch {
         let latest = self.latest(worker);
-        if latest.boot == boot && latest.roster_version >= roster.version() {
+        if latest.incarnation == incarnation && latest.membership_version >= membership.version() {
             return latest;
         }
-        let roster_version = latest.roster_version.max(roster.version());
-        Incarnation { roster_version, number: latest.number.saturating_add(1), boot }
+        let membership_version = latest.membership_version.max(membership.version());
+        RecoveryEpoch { membership_version, number: latest.number.saturating_add(1), incarnation }
     }
 
     /// Takes in what [`Self::encode`] gave, and forgets former members. Returns whether anything changed.
-    pub fn merge(&mut self, encoded: &[u8], roster: &Roster) -> bool {
-        let mut has_changed = self.latest.extract_if(.., |&worker, _| roster.has_removed(worker)).count() > 0;
-        let entries: Vec<(WorkerId, Incarnation)> = postcard::from_bytes(encoded).unwrap_or_default();
-        for (worker, incarnation) in entries {
-            if incarnation > self.latest(worker) && !roster.has_removed(worker) {
-                self.latest.insert(worker, incarnation);
+    pub fn merge(&mut self, encoded: &[u8], membership: &Membership) -> bool {
+        let mut has_changed = self.latest.extract_if(.., |&worker, _| membership.has_removed(worker)).count() > 0;
+        let entries: Vec<(WorkerId, RecoveryEpoch)> = postcard::from_bytes(encoded).unwrap_or_default();
+        for (worker, epoch) in entries {
+            if epoch > self.latest(worker) && !membership.has_removed(worker) {
+                self.latest.insert(worker, epoch);
                 has_changed = true;
             }
         }

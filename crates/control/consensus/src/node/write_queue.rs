@@ -5,35 +5,35 @@
 
 use std::time::Duration;
 
-use crate::incarnation::{Claim, Incarnations};
+use crate::epoch::{ContinuityClaim, CrashVector};
 use crate::log::{self, Log};
 use crate::message::Transmit;
-use crate::roster::Boot;
-use crate::saved::{Ballot, Entry, Identity};
-use crate::{Write, WriteId};
+use crate::membership::IncarnationId;
+use crate::state::{HardState, Entry, NodeIdentity};
+use crate::{LogWrite, WriteId};
 
 /// Enough for a candidate to address a large cluster twice over. More are dropped, as if lost.
 const MAX_HELD_MESSAGES: usize = 4096;
 /// A follower takes no more entries while this much is waiting for its turn at the disk.
 const MAX_WAITING_BYTES: usize = 1 << 20;
 
-pub(super) struct Disk {
-    durable: Ballot,
+pub(super) struct WriteQueue {
+    durable: HardState,
     /// The ballot of the latest write, or of the next if the term or vote has changed since.
-    latest: Ballot,
+    latest: HardState,
     /// The same for the claim.
-    claim: Option<Claim>,
+    claim: Option<ContinuityClaim>,
     last_write: WriteId,
-    writing: Option<Batch>,
-    next: Option<Batch>,
+    writing: Option<WriteBatch>,
+    next: Option<WriteBatch>,
 }
 
 #[derive(Default)]
-struct Batch {
+struct WriteBatch {
     since: Duration,
-    ballot: Ballot,
+    hard_state: HardState,
     replaces_all: bool,
-    has_incarnations: bool,
+    has_crash_vector: bool,
     first_entry: Option<u64>,
     bytes: usize,
     /// The latest of Raft's numbered outputs that is durable once this is.
@@ -41,13 +41,13 @@ struct Batch {
     held: Vec<Transmit>,
 }
 
-impl Disk {
-    pub fn new(ballot: Ballot, claim: Option<Claim>, boot: Boot) -> Self {
+impl WriteQueue {
+    pub fn new(hard_state: HardState, claim: Option<ContinuityClaim>, incarnation: IncarnationId) -> Self {
         Self {
-            durable: ballot,
-            latest: ballot,
+            durable: hard_state,
+            latest: hard_state,
             claim,
-            last_write: WriteId { boot, serial: 0 },
+            last_write: WriteId { incarnation, serial: 0 },
             writing: None,
             next: None,
         }
@@ -57,7 +57,7 @@ impl Disk {
         self.writing.is_none() && self.next.is_none()
     }
 
-    pub fn is_overwhelmed(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         self.next.as_ref().is_some_and(|batch| batch.bytes > MAX_WAITING_BYTES)
     }
 
@@ -66,7 +66,7 @@ impl Disk {
     }
 
     /// How long the oldest change has been waiting.
-    pub fn waited(&self, now: Duration) -> Duration {
+    pub fn oldest_wait(&self, now: Duration) -> Duration {
         self.writing
             .as_ref()
             .or(self.next.as_ref())
@@ -74,33 +74,33 @@ impl Disk {
     }
 
     /// The commit index alone is not worth a write: a leader will tell it again.
-    pub fn note_ballot(&mut self, now: Duration, ballot: Ballot) {
-        if (ballot.term, ballot.vote) != (self.latest.term, self.latest.vote) {
-            self.latest = Ballot { commit: self.latest.commit, ..ballot };
+    pub fn record_hard_state(&mut self, now: Duration, hard_state: HardState) {
+        if (hard_state.term, hard_state.vote) != (self.latest.term, self.latest.vote) {
+            self.latest = HardState { commit: self.latest.commit, ..hard_state };
             self.next(now);
         }
     }
 
-    pub fn note_claim(&mut self, now: Duration, claim: Option<Claim>) {
+    pub fn record_claim(&mut self, now: Duration, claim: Option<ContinuityClaim>) {
         if std::mem::replace(&mut self.claim, claim) != claim {
             self.next(now);
         }
     }
 
-    pub fn note_incarnations(&mut self, now: Duration) {
-        self.next(now).has_incarnations = true;
+    pub fn record_crash_vector(&mut self, now: Duration) {
+        self.next(now).has_crash_vector = true;
     }
 
-    pub fn note_commit(&mut self, now: Duration, index: u64) {
+    pub fn record_commit(&mut self, now: Duration, index: u64) {
         if self.latest.commit < index {
             self.next(now);
         }
     }
 
-    pub fn note_entry(&mut self, now: Duration, entry: &Entry) {
+    pub fn record_entry(&mut self, now: Duration, entry: &Entry) {
         let batch = self.next(now);
         batch.first_entry = Some(batch.first_entry.map_or(entry.at.index, |first| first.min(entry.at.index)));
-        batch.bytes += log::weight(entry);
+        batch.bytes += log::memory_size(entry);
     }
 
     pub fn rewrite(&mut self, now: Duration) {
@@ -108,7 +108,7 @@ impl Disk {
     }
 
     /// Says whether the output with this number is durable already.
-    pub fn note_ready(&mut self, number: u64) -> bool {
+    pub fn record_ready(&mut self, number: u64) -> bool {
         self.last_batch().map(|batch| batch.ready = number).is_none()
     }
 
@@ -122,28 +122,28 @@ impl Disk {
 
     pub fn start_write(
         &mut self,
-        identity: Identity,
-        ballot: Ballot,
+        identity: NodeIdentity,
+        hard_state: HardState,
         log: &Log,
-        incarnations: &Incarnations,
-    ) -> Option<Write> {
+        crash_vector: &CrashVector,
+    ) -> Option<LogWrite> {
         if self.writing.is_some() {
             return None;
         }
-        let batch = self.writing.insert(Batch { ballot, ..self.next.take()? });
-        self.latest = ballot;
+        let batch = self.writing.insert(WriteBatch { hard_state, ..self.next.take()? });
+        self.latest = hard_state;
         let snapshot = batch.replaces_all.then(|| log.latest_snapshot().clone());
         let first = snapshot.as_ref().map(|snapshot| snapshot.at.index + 1).or(batch.first_entry);
         let entries = first.into_iter().flat_map(|first| log.entries_from(first)).cloned().collect();
-        let incarnations =
-            (batch.replaces_all || batch.has_incarnations).then(|| incarnations.encoded().clone());
+        let crash_vector =
+            (batch.replaces_all || batch.has_crash_vector).then(|| crash_vector.encoded().clone());
         self.last_write.serial += 1;
-        Some(Write {
+        Some(LogWrite {
             id: self.last_write,
             identity,
-            ballot,
+            hard_state,
             claim: self.claim,
-            incarnations,
+            crash_vector,
             snapshot,
             entries,
         })
@@ -152,16 +152,16 @@ impl Disk {
     /// Releases the messages that waited for it, and gives the number of the last durable output.
     pub fn finish_write(&mut self, outbox: &mut Vec<Transmit>) -> u64 {
         let batch = self.writing.take().expect("a write was under way");
-        self.durable = batch.ballot;
+        self.durable = batch.hard_state;
         outbox.extend(batch.held);
         batch.ready
     }
 
-    fn next(&mut self, now: Duration) -> &mut Batch {
-        self.next.get_or_insert_with(|| Batch { since: now, ..Batch::default() })
+    fn next(&mut self, now: Duration) -> &mut WriteBatch {
+        self.next.get_or_insert_with(|| WriteBatch { since: now, ..WriteBatch::default() })
     }
 
-    fn last_batch(&mut self) -> Option<&mut Batch> {
+    fn last_batch(&mut self) -> Option<&mut WriteBatch> {
         self.next.as_mut().or(self.writing.as_mut())
     }
 }

@@ -1,0 +1,154 @@
+//! A worker with an empty disk, until it is given an id.
+//!
+//! It cannot know whether it is new or has lost a disk, so it never chooses an id itself. It knocks
+//! at its peers' addresses, is pointed to the leader, and is admitted under an id never used before.
+//!
+//! The founder, whose address is the least of its peers', creates a cluster only once every one of
+//! them has answered *this process* that it is blank too. A majority would not do: a founder that
+//! lost its disk, with peers that had yet to start, would found a second cluster beside the first.
+//!
+//! A worker that has lost only its log still knows its cluster. It neither founds one nor counts as
+//! blank for a founder, and no other cluster admits it, since that cluster would delete its files.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tidewater_types::{Member, WorkerId};
+
+use crate::message::{MessageBody, JoinRequest, ConsensusMessage, PeerMessage, RecoveryQuery, JoinToken, Transmit};
+use crate::membership::{IncarnationId, MemberRecord};
+use crate::state::{HardState, ClusterId, NodeIdentity, LogPosition, PersistentState, Snapshot};
+use crate::{ConsensusConfig, Output, Membership};
+
+/// Knocks start this often, for a quick start, and slow down to [`MAX_JOIN_INTERVAL`].
+const MIN_JOIN_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_JOIN_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) struct Bootstrap {
+    config: ConsensusConfig,
+    random: SmallRng,
+    started: Duration,
+    next_join_request_at: Duration,
+    /// Where the latest answer said to knock.
+    seed_address: Option<String>,
+    /// At the founder, the peers that are known to be blank, by address.
+    founders: Option<BTreeMap<String, Option<MemberRecord>>>,
+    record: Option<PersistentState>,
+}
+
+impl Bootstrap {
+    pub fn new(mut config: ConsensusConfig, now: Duration) -> Self {
+        let me = config.me.address.clone();
+        if config.peers.is_empty() {
+            config.peers.push(me.clone());
+        }
+        let seed_address = config.peers.iter().min().cloned();
+        let is_founder = seed_address.as_ref() == Some(&me) && config.former_cluster.is_none();
+        let founders = is_founder.then(|| {
+            let mut founders: BTreeMap<_, _> = config.peers.iter().map(|peer| (peer.clone(), None)).collect();
+            founders.insert(me, Some(MemberRecord { member: config.me.clone(), incarnation: IncarnationId(config.seed) }));
+            founders
+        });
+        let random = SmallRng::seed_from_u64(config.seed);
+        Self { config, random, started: now, next_join_request_at: now, seed_address, founders, record: None }
+    }
+
+    pub fn poll_timeout(&self) -> Duration {
+        self.next_join_request_at
+    }
+
+    pub fn handle_timeout(&mut self, now: Duration, output: &mut Output) {
+        if now < self.next_join_request_at {
+            return;
+        }
+        self.next_join_request_at = now + ((now - self.started) / 4).clamp(MIN_JOIN_INTERVAL, MAX_JOIN_INTERVAL);
+        let random_peer =
+            self.config.peers.choose(&mut self.random).filter(|peer| Some(*peer) != self.seed_address.as_ref());
+        for seed_address in self.seed_address.iter().chain(random_peer).filter(|seed_address| **seed_address != self.config.me.address) {
+            self.send_join_request(seed_address, None, output);
+        }
+    }
+
+    pub fn handle_message(&mut self, ConsensusMessage { reply_to, body }: ConsensusMessage, output: &mut Output) {
+        match body {
+            MessageBody::JoinRequest(request) if request.identity.is_none() && request.former_cluster.is_none() => {
+                self.handle_founder_request(*request, output)
+            }
+            MessageBody::JoinChallenge { at, token } => {
+                // Without a token it is hearsay, and following it at once could go round in circles.
+                if token.is_some() || self.seed_address.as_ref() != Some(&at) {
+                    self.send_join_request(&at, token, output);
+                }
+                self.seed_address = Some(at);
+            }
+            MessageBody::JoinAccepted { incarnation, identity } if incarnation == self.incarnation() && identity.id.0 != 0 => {
+                self.record = Some(PersistentState::new(identity, HardState::default(), Snapshot::default()));
+            }
+            MessageBody::Peer { to, payload: PeerMessage::RecoveryQuery(RecoveryQuery { round, .. }), .. } => {
+                self.send(&reply_to, MessageBody::NotAMember { round, id: to }, output);
+            }
+            // The leader may be calling a seat that was given to this process.
+            MessageBody::Peer { payload: PeerMessage::Raft(_), .. } if self.seed_address.as_ref() == Some(&reply_to) => {
+                self.send_join_request(&reply_to, None, output);
+            }
+            _ => {}
+        }
+    }
+
+    /// What to start from, once this worker has been admitted or can found the cluster.
+    pub fn take_initial_state(&mut self) -> Option<(ConsensusConfig, PersistentState)> {
+        let state = self.record.take().or_else(|| self.bootstrap_cluster())?;
+        Some((self.config.clone(), state))
+    }
+
+    fn handle_founder_request(&mut self, request: JoinRequest, output: &mut Output) {
+        let token = JoinToken { issuer: self.incarnation(), last_id: WorkerId(0) };
+        let Some(slot) = self.founders.as_mut().and_then(|all| all.get_mut(&request.member.address)) else {
+            return;
+        };
+        if request.token == Some(token) {
+            *slot = Some(MemberRecord { member: request.member, incarnation: request.incarnation });
+        } else if slot.as_ref().is_none_or(|record| record.incarnation != request.incarnation) {
+            let challenge = MessageBody::JoinChallenge { at: self.config.me.address.clone(), token: Some(token) };
+            self.send(&request.member.address, challenge, output);
+        }
+    }
+
+    fn bootstrap_cluster(&mut self) -> Option<PersistentState> {
+        let founders = self.founders.as_mut().filter(|all| all.values().all(Option::is_some))?;
+        let listed = self.config.peers.iter().filter_map(|peer| founders.remove(peer).flatten());
+        let number =
+            |(id, record): (u64, MemberRecord)| MemberRecord { member: Member { id: WorkerId(id), ..record.member }, ..record };
+        let records: Vec<MemberRecord> = (1..).zip(listed).map(number).collect();
+        let id = records.iter().find(|record| record.member.address == self.config.me.address)?.member.id;
+        Some(PersistentState::new(
+            NodeIdentity { cluster: ClusterId(self.random.random()), id },
+            HardState { term: 1, vote: 0, commit: 1 },
+            Snapshot::pack(LogPosition { term: 1, index: 1 }, &Membership::bootstrap_cluster(id, records), &[]),
+        ))
+    }
+
+    fn incarnation(&self) -> IncarnationId {
+        IncarnationId(self.config.seed)
+    }
+
+    fn send_join_request(&self, seed_address: &str, token: Option<JoinToken>, output: &mut Output) {
+        let former_cluster = self.config.former_cluster.map(ClusterId);
+        let request = JoinRequest {
+            member: self.config.me.clone(),
+            incarnation: self.incarnation(),
+            identity: None,
+            former_cluster,
+            token,
+        };
+        self.send(seed_address, MessageBody::JoinRequest(Box::new(request)), output);
+    }
+
+    fn send(&self, to: &str, body: MessageBody, output: &mut Output) {
+        let message = ConsensusMessage { reply_to: self.config.me.address.clone(), body };
+        output.transmits.push_back(Transmit { to: to.to_owned(), message });
+    }
+}

@@ -1,0 +1,150 @@
+//! Whether this worker may vote, and how a restarted one comes to.
+//!
+//! An old copy of a disk passes every checksum, so no restarted worker can trust its own. It may have voted, or
+//! acknowledged entries, and not know it. Until a [survey](super::recovery) has given its verdict, it follows the
+//! log but lends no weight: it does not vote or stand, and its answers count towards no commit and no read.
+//!
+//! The verdict either confirms its [claim](crate::epoch) to have forgotten nothing, or bounds what it can
+//! have forgotten. In that case it acts as though it had voted in the greatest term that the survey found, and
+//! had held the longest log (its *floor*).
+
+use std::time::Duration;
+
+use raft::INVALID_ID;
+use raft::eraftpb::{Message, MessageType};
+use tidewater_types::WorkerId;
+
+use super::{QUORUM_TIMEOUT, RaftNode};
+use crate::epoch::{ContinuityClaim, RecoveryEpoch};
+use crate::message::{Requester, RecoveryStatus, RecoveryResult};
+use crate::membership::IncarnationId;
+use crate::state::LogPosition;
+
+pub(super) enum VotingEligibility {
+    Recovering { started: Duration, claim: Option<ContinuityClaim> },
+    Recovered(RecoveredState),
+}
+
+#[derive(Default)]
+pub(super) struct RecoveredState {
+    epoch: RecoveryEpoch,
+    min_position: LogPosition,
+    /// A lower floor, and the time from which it applies if there is no leader. The floor may be an entry that
+    /// was never committed, on workers that have since died and left too few for another survey.
+    fallback: Option<(LogPosition, Duration)>,
+    /// Whether it continues the incarnation of an earlier process.
+    is_resumed: bool,
+}
+
+impl VotingEligibility {
+    pub fn recovered(epoch: RecoveryEpoch) -> Self {
+        Self::Recovered(RecoveredState { epoch, ..RecoveredState::default() })
+    }
+
+    /// Whether a log that ends at `last` is known to hold all that this worker helped to commit.
+    pub fn allows_voting_for(&self, last: LogPosition) -> bool {
+        matches!(self, Self::Recovered(recovered) if last >= recovered.min_position)
+    }
+}
+
+impl RaftNode {
+    pub fn is_recovering(&self) -> bool {
+        matches!(self.eligibility, VotingEligibility::Recovering { .. })
+    }
+
+    pub fn has_resumed(&self) -> bool {
+        matches!(self.eligibility, VotingEligibility::Recovered(RecoveredState { is_resumed: true, .. }))
+    }
+
+    /// Entries that are committed already are safe to acknowledge, and that is enough to catch up.
+    pub(super) fn withhold_support_while_recovering(&self, answer: &mut Message) {
+        match answer.msg_type {
+            _ if !self.is_recovering() => {}
+            MessageType::MsgAppendResponse if !answer.reject => {
+                answer.index = answer.index.min(answer.commit)
+            }
+            MessageType::MsgHeartbeatResponse => answer.context.clear(),
+            _ => {}
+        }
+    }
+
+    /// What the next process may claim, if the machine's memory vouches for its log.
+    pub(super) fn claim(&self) -> Option<ContinuityClaim> {
+        match self.eligibility {
+            VotingEligibility::Recovering { claim, .. } => claim,
+            VotingEligibility::Recovered(RecoveredState { epoch, min_position, .. }) => {
+                Some(ContinuityClaim { epoch, membership_version: self.membership.version(), min_position })
+            }
+        }
+    }
+
+    pub(super) fn requester(&self) -> Requester {
+        let (has_waited_out_votes, status) = match self.eligibility {
+            VotingEligibility::Recovering { started, claim } => {
+                (self.now >= started + QUORUM_TIMEOUT, claim.map_or(RecoveryStatus::Unknown, RecoveryStatus::Claimed))
+            }
+            VotingEligibility::Recovered(_) => (true, RecoveryStatus::Recovered),
+        };
+        Requester { incarnation: self.incarnation(), has_waited_out_votes, status }
+    }
+
+    pub(super) fn handle_recovery_result(&mut self, incarnation: IncarnationId, result: RecoveryResult, crash_vector: &[u8]) {
+        if incarnation != self.incarnation() {
+            return;
+        }
+        // An old disk has also forgotten which of the others' incarnations it recorded.
+        self.merge_crash_vector(crash_vector);
+        match (&mut self.eligibility, result) {
+            (VotingEligibility::Recovering { claim, .. }, RecoveryResult::ClaimRejected) => *claim = None,
+            (
+                &mut VotingEligibility::Recovering { claim: Some(ContinuityClaim { epoch, min_position, .. }), .. },
+                RecoveryResult::ClaimConfirmed,
+            ) => {
+                self.eligibility = VotingEligibility::Recovered(RecoveredState { epoch, min_position, fallback: None, is_resumed: true });
+            }
+            (
+                VotingEligibility::Recovering { .. },
+                RecoveryResult::Bounds { term, min_position, fallback_position, epoch: Some(epoch) },
+            ) => {
+                let fallback = Some((fallback_position, self.now + QUORUM_TIMEOUT));
+                self.eligibility = VotingEligibility::Recovered(RecoveredState { epoch, min_position, fallback, is_resumed: false });
+                self.act_as_having_voted_in(term);
+            }
+            (VotingEligibility::Recovered(recovered), RecoveryResult::Bounds { min_position, epoch, .. }) => {
+                recovered.min_position = recovered.min_position.min(min_position);
+                recovered.epoch = recovered.epoch.max(epoch.unwrap_or_default());
+            }
+            _ => {}
+        }
+    }
+
+    fn act_as_having_voted_in(&mut self, term: u64) {
+        if term > self.term() {
+            self.raw_node.raft.become_follower(term, INVALID_ID);
+        }
+        if term == self.term() && self.raw_node.raft.vote == INVALID_ID {
+            self.raw_node.raft.vote = self.id().0;
+        }
+    }
+
+    pub(super) fn apply_fallback_if_due(&mut self) {
+        if !self.has_leader()
+            && let VotingEligibility::Recovered(recovered) = &mut self.eligibility
+            && let Some((min_position, _)) = recovered.fallback.take_if(|(_, at)| *at <= self.now)
+        {
+            recovered.min_position = recovered.min_position.min(min_position);
+        }
+    }
+
+    pub(super) fn merge_crash_vector(&mut self, encoded: &[u8]) {
+        if self.crash_vector.merge(encoded, &self.membership) {
+            self.write_queue.record_crash_vector(self.now);
+        }
+    }
+
+    pub(super) fn request_recovery_if_needed(&mut self, leader: WorkerId) {
+        if self.is_recovering() {
+            self.request_recovery(leader);
+        }
+    }
+}

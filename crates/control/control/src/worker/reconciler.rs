@@ -1,0 +1,261 @@
+//! Makes this disk agree with the catalog: fetches the files that it should hold, and deletes the rest.
+//!
+//! Nobody orders a deletion, because an order can arrive late. Each worker decides for itself, and
+//! deletes a file only when all of these hold:
+//!
+//! 1. Its catalog has reached a version that the leader confirmed as current *after the file was seen
+//!    here*. Whatever caused the file is in the log before the file is written, so the catalog now knows
+//!    of it, however old this disk is and however far the log had lagged.
+//! 2. The job or upload that made the file has ended, so it can never publish it.
+//! 3. No version of any table lists this worker as a holder of the file, or as the target of its move.
+//! 4. If a table has the file, two of its holders are up. A worker that returns under a new id is listed for
+//!    nothing, and yet its copy may be the last.
+//!
+//! A later move may send the same file here again. It is fetched afresh once the deletion is done, and
+//! only then reported as received.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use tidewater_types::{ByteCount, FileId, JobId, WorkerId};
+
+use crate::catalog::{Catalog, TableFile, FileRef};
+use crate::channel::Channel;
+use crate::context::ControlContext;
+use crate::event::ControlAction;
+use crate::message::WorkerEvent;
+use crate::protocol::CatalogVersion;
+
+/// A sweep looks at every file in the catalog, so changes that come close together share one.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(300);
+const FETCH_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// While jobs run and two other copies are up, rest this many times as long as the last fetch took.
+const THROTTLE_FACTOR: u32 = 9;
+/// But no longer than the file would take at this rate. On a busy disk a small fetch is nearly all
+/// waiting, which took nothing from the jobs.
+const MIN_THROTTLED_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
+const MAX_THROTTLE_DELAY: Duration = Duration::from_secs(30);
+const MAX_QUEUED_FETCHES: usize = 256;
+const MAX_MISSING_REPORTED: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct ReplicaReconciler {
+    files: BTreeMap<FileId, LocalFile>,
+    arrivals: u64,
+    is_query_pending: bool,
+    has_changed: bool,
+    next_sweep: Duration,
+    /// The most urgent last.
+    to_fetch: Vec<FileRef>,
+    /// The file being fetched, its size, and since when.
+    fetching: Option<(FileId, ByteCount, Duration)>,
+    throttled_until: Duration,
+    /// Files that are wanted and could not be fetched, with when to try again.
+    missing: BTreeMap<FileId, Duration>,
+    reported_missing: Vec<FileId>,
+    reported_received: BTreeSet<(FileId, CatalogVersion)>,
+}
+
+struct LocalFile {
+    owner: JobId,
+    state: FileState,
+    is_intact: bool,
+    /// Set afresh by each sweep.
+    is_listed: bool,
+    /// A table has this file, and too few of its holders are up. Also set afresh by each sweep.
+    is_under_replicated: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FileState {
+    /// Its place in the order of arrival. The catalog may be too old to judge it.
+    New(u64),
+    /// A catalog of this version or later can judge it.
+    Confirmed(CatalogVersion),
+    Deleting,
+}
+
+impl LocalFile {
+    /// A file that is being deleted is fetched only afterwards, or the deletion could take the new copy.
+    fn needs_fetch(&self) -> bool {
+        !self.is_intact && self.state != FileState::Deleting
+    }
+}
+
+impl ReplicaReconciler {
+    pub fn stored(&mut self, file: FileId, owner: JobId) {
+        self.arrivals += 1;
+        self.files.insert(
+            file,
+            LocalFile {
+                owner,
+                state: FileState::New(self.arrivals),
+                is_intact: true,
+                is_listed: false,
+                is_under_replicated: false,
+            },
+        );
+        self.has_changed = true;
+    }
+
+    pub fn damaged(&mut self, file: FileId) {
+        self.files.entry(file).and_modify(|local| local.is_intact = false);
+        self.has_changed = true;
+    }
+
+    pub fn gone(&mut self, file: FileId) {
+        self.files.remove(&file);
+        self.has_changed = true;
+    }
+
+    pub fn fetch_ended(&mut self, cx: &ControlContext, file: FileId) {
+        let Some((_, size, since)) = self.fetching.take_if(|(fetching, ..)| *fetching == file) else {
+            return;
+        };
+        let longest = MAX_THROTTLE_DELAY.min(Duration::from_secs_f64(size.0 as f64 / MIN_THROTTLED_BYTES_PER_SECOND));
+        self.throttled_until = cx.now + ((cx.now - since) * THROTTLE_FACTOR).min(longest);
+        if !self.has(file) {
+            self.missing.insert(file, cx.now + FETCH_RETRY_DELAY);
+        }
+        self.has_changed = true;
+    }
+
+    pub(super) fn mark_dirty(&mut self) {
+        self.has_changed = true;
+    }
+
+    pub(super) fn begin_session(&mut self) {
+        (self.is_query_pending, self.has_changed) = (false, true);
+        self.reported_missing.clear();
+        self.reported_received.clear();
+    }
+
+    pub(super) fn handle_current_version(&mut self, query_id: u64, version: CatalogVersion) {
+        (self.is_query_pending, self.has_changed) = (false, true);
+        for local in self.files.values_mut() {
+            if matches!(local.state, FileState::New(arrival) if arrival <= query_id) {
+                local.state = FileState::Confirmed(version);
+            }
+        }
+    }
+
+    pub(super) fn tick(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>, down: &BTreeSet<WorkerId>) {
+        if cx.now < self.next_sweep || (!mem::take(&mut self.has_changed) && self.missing.is_empty()) {
+            return;
+        }
+        self.next_sweep = cx.now + SWEEP_INTERVAL;
+        self.compare(cx, down);
+        self.mark_under_replicated(cx, down);
+        self.report_changes(cx, events);
+        self.collect_garbage(cx, events);
+    }
+
+    pub(super) fn fetch_next(&mut self, cx: &mut ControlContext, down: &BTreeSet<WorkerId>) {
+        while self.fetching.is_none()
+            && let Some(&at) = self.to_fetch.last()
+        {
+            let is_missing =
+                |file: &&TableFile| is_listed(cx, file) && self.files.get(&file.id).is_none_or(LocalFile::needs_fetch);
+            if let Some(file) = cx.catalog.tables.file(at).filter(is_missing) {
+                let jobs_run = cx.catalog.jobs.all_open().next().is_some();
+                if jobs_run && cx.now < self.throttled_until && sources(cx, file, down) >= 2 {
+                    return;
+                }
+                let mut stored = file.stored();
+                stored.holders.retain(|&holder| holder != cx.me);
+                self.fetching = Some((file.id, stored.size, cx.now));
+                cx.act(ControlAction::FetchReplica(stored));
+            }
+            self.to_fetch.pop();
+        }
+    }
+
+    fn has(&self, file: FileId) -> bool {
+        self.files.get(&file).is_some_and(|local| local.is_intact && local.state != FileState::Deleting)
+    }
+
+    /// Marks the files that should be here, and queues those of them that are not.
+    fn compare(&mut self, cx: &ControlContext, down: &BTreeSet<WorkerId>) {
+        self.files.values_mut().for_each(|local| local.is_listed = false);
+        let earlier_missing = mem::take(&mut self.missing);
+        let (mut urgent, mut others) = (Vec::new(), Vec::new());
+        for (at, _, file) in cx.catalog.tables.files().filter(|(_, _, file)| is_listed(cx, file)) {
+            if let Some(local) = self.files.get_mut(&file.id) {
+                local.is_listed = true;
+                if !local.needs_fetch() {
+                    continue;
+                }
+            }
+            let retry_at = earlier_missing.get(&file.id).copied();
+            let sources = sources(cx, file, down);
+            self.missing.extend(retry_at.or((sources == 0).then_some(cx.now)).map(|at| (file.id, at)));
+            let queue = if sources < 2 { &mut urgent } else { &mut others };
+            if sources > 0 && retry_at.is_none_or(|at| at <= cx.now) && queue.len() < MAX_QUEUED_FETCHES {
+                queue.push(at);
+            }
+        }
+        others.append(&mut urgent);
+        self.to_fetch = others;
+    }
+
+    fn mark_under_replicated(&mut self, cx: &ControlContext, down: &BTreeSet<WorkerId>) {
+        self.files.values_mut().for_each(|local| local.is_under_replicated = false);
+        if self.files.values().all(|local| local.is_listed) {
+            return;
+        }
+        for (_, _, file) in cx.catalog.tables.files().filter(|(_, _, file)| sources(cx, file, down) < 2) {
+            self.files.entry(file.id).and_modify(|local| local.is_under_replicated = true);
+        }
+    }
+
+    fn report_changes(&mut self, cx: &ControlContext, events: &mut Channel<WorkerEvent>) {
+        let moves =
+            cx.catalog.tables.moves().filter(|&(file, planned)| planned.to == cx.me && self.has(file));
+        let received: BTreeSet<_> = moves.map(|(file, planned)| (file, planned.planned)).collect();
+        for &(file, planned) in received.difference(&self.reported_received) {
+            events.push(WorkerEvent::Received { file, planned });
+        }
+        self.reported_received = received;
+        let missing: Vec<FileId> = self.missing.keys().copied().take(MAX_MISSING_REPORTED).collect();
+        if missing != self.reported_missing {
+            self.reported_missing.clone_from(&missing);
+            events.push(WorkerEvent::MissingReplicas(missing));
+        }
+    }
+
+    fn collect_garbage(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>) {
+        let Catalog { jobs, version: current, .. } = &cx.catalog;
+        let (mut garbage, mut needs_version) = (Vec::new(), false);
+        for (&file, local) in &mut self.files {
+            let is_being_fetched = self.fetching.is_some_and(|(fetching, ..)| fetching == file);
+            if local.is_listed || local.is_under_replicated || is_being_fetched || jobs.is_open(local.owner) {
+                continue;
+            }
+            match local.state {
+                FileState::New(_) => needs_version = true,
+                FileState::Confirmed(version) if version > *current => self.has_changed = true,
+                FileState::Confirmed(_) => {
+                    local.state = FileState::Deleting;
+                    garbage.push(file);
+                }
+                FileState::Deleting => {}
+            }
+        }
+        if needs_version && !mem::replace(&mut self.is_query_pending, true) {
+            events.push(WorkerEvent::VersionQuery { query_id: self.arrivals });
+        }
+        if !garbage.is_empty() {
+            cx.act(ControlAction::DeleteFiles(garbage));
+        }
+    }
+}
+
+fn is_listed(cx: &ControlContext, file: &TableFile) -> bool {
+    file.is_held_by(cx.me) || cx.catalog.tables.move_of(file.id).is_some_and(|planned| planned.to == cx.me)
+}
+
+/// How many other holders are up.
+fn sources(cx: &ControlContext, file: &TableFile, down: &BTreeSet<WorkerId>) -> usize {
+    file.holders().filter(|holder| *holder != cx.me && !down.contains(holder)).count()
+}

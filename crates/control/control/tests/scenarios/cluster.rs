@@ -1,0 +1,354 @@
+//! A few workers, a network that takes a millisecond, and tasks that only take time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewater_consensus::{ConsensusConfig, PersistentState, LogWrite};
+use tidewater_control::protocol::ClientReply;
+use tidewater_control::{ControlAction, ControlPlane, ControlEvent, ControlMessage, CallId, WorkerResources};
+use tidewater_types::{
+    AttemptId, ByteCount, FileId, JobId, JobPlan, Member, TaskOutput, StageKind, StoredFile, TaskDescription, TaskError,
+    TaskStats, WorkerId,
+};
+
+pub const MS: Duration = Duration::from_millis(1);
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const FREE_DISK: ByteCount = ByteCount::mib(1000);
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub log: Option<PersistentState>,
+    /// With each one's owner, and whether it is sound.
+    pub files: BTreeMap<FileId, (JobId, bool)>,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub control: Option<ControlPlane>,
+    pub id: Option<WorkerId>,
+    pub disk: Disk,
+    pub runs: BTreeSet<(JobId, AttemptId)>,
+    pub known_dead: BTreeSet<WorkerId>,
+    pub relocated: BTreeMap<FileId, Vec<WorkerId>>,
+    pub removed: Option<bool>,
+    /// What is due waits until it wakes.
+    pub is_paused: bool,
+    /// Messages to it are lost.
+    pub drops_inbound: bool,
+    /// Its log cannot be written while it holds runs.
+    pub is_full: bool,
+    /// When all that it has sent will have left.
+    link_free_at: Duration,
+    due: BTreeMap<(Duration, u64), Pending>,
+}
+
+enum Pending {
+    ControlEvent(Box<ControlEvent>),
+    LogWrite(LogWrite),
+    Attempt(TaskDescription, StageKind, bool),
+}
+
+#[derive(Default)]
+pub struct TestCluster {
+    pub now: Duration,
+    pub machines: Vec<Machine>,
+    pub replies: BTreeMap<CallId, ClientReply>,
+    /// Every attempt that has been started, and every death that any machine has been told of.
+    pub started: Vec<TaskDescription>,
+    pub deaths: Vec<(usize, WorkerId)>,
+    /// Every so many messages, one is lost and the next comes twice, the second time late.
+    pub network_fault_period: Option<u64>,
+    /// How much longer each fetch takes than on an idle disk.
+    pub fetch_delay: Duration,
+    /// Whether a cancelled attempt stops at once. Otherwise it runs to its end.
+    pub cancels_at_once: bool,
+    pub bytes_sent: usize,
+    /// How long each byte holds up its sender's link, and the longest that any message has waited for one.
+    pub byte_time: Duration,
+    pub longest_wait: Duration,
+    founders: usize,
+    serial: u64,
+    messages: u64,
+}
+
+impl TestCluster {
+    pub fn new(workers: usize) -> Self {
+        let mut cluster = Self { founders: workers, ..Self::default() };
+        (0..workers).for_each(|_| _ = cluster.add());
+        cluster.run_until(10 * SECOND, |cluster| cluster.leader().is_some());
+        cluster.wait_until_up(workers);
+        cluster
+    }
+
+    pub fn add(&mut self) -> usize {
+        self.machines.push(Machine::default());
+        self.restart(self.machines.len() - 1);
+        self.machines.len() - 1
+    }
+
+    pub fn crash(&mut self, index: usize) {
+        self.machines[index] = Machine { disk: self.machines[index].disk.clone(), ..Machine::default() };
+    }
+
+    /// Spares the leader.
+    pub fn crash_two_holders(&mut self, file: FileId) {
+        let holds =
+            |&index: &usize| self.machines[index].disk.files.contains_key(&file) && self.leader() != Some(index);
+        let holders: Vec<_> = (0..self.machines.len()).filter(holds).take(2).collect();
+        holders.into_iter().for_each(|index| self.crash(index));
+    }
+
+    pub fn restart(&mut self, index: usize) {
+        self.crash(index);
+        let (address, label) = (address_of(index), format!("machine {index}"));
+        let me = Member { id: WorkerId(0), address, failure_domain: label, memory: ByteCount::mib(64), cores: 1 };
+        let mut config = ConsensusConfig::new(me, (0..self.founders).map(address_of).collect(), self.next_id());
+        config.snapshot_threshold = ByteCount::kib(2);
+        let Disk { log, files } = self.machines[index].disk.clone();
+        let mut control = ControlPlane::new(config, log, self.now);
+        control.handle(
+            self.now,
+            ControlEvent::Resources(WorkerResources {
+                device: index as u64,
+                free_disk: FREE_DISK,
+                peak_rss: ByteCount::mib(30),
+                ..WorkerResources::default()
+            }),
+        );
+        for (file, (owner, _)) in files {
+            control.handle(self.now, ControlEvent::FileStored { file, owner });
+        }
+        self.machines[index].control = Some(control);
+    }
+
+    pub fn next_id(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+
+    pub fn leader(&self) -> Option<usize> {
+        let leads = |machine: &Machine| {
+            let consensus = machine.control.as_ref().filter(|_| !machine.is_paused)?.consensus();
+            (consensus.leader()? == consensus.id()?).then_some(consensus.term())
+        };
+        let leaders =
+            self.machines.iter().enumerate().filter_map(|(index, machine)| Some((leads(machine)?, index)));
+        leaders.max().map(|(_, index)| index)
+    }
+
+    pub fn follower(&self) -> usize {
+        (self.leader().unwrap() + 1) % self.machines.len()
+    }
+
+    pub fn id(&self, index: usize) -> WorkerId {
+        self.machines[index].disk.log.as_ref().unwrap().id()
+    }
+
+    pub fn index_of(&self, id: WorkerId) -> usize {
+        self.machines.iter().position(|it| it.disk.log.as_ref().is_some_and(|log| log.id() == id)).unwrap()
+    }
+
+    /// The running machines with a sound copy.
+    pub fn copies(&self, file: FileId) -> usize {
+        let has = |it: &&Machine| it.control.is_some() && it.disk.files.get(&file).is_some_and(|held| held.1);
+        self.machines.iter().filter(has).count()
+    }
+
+    pub fn files(&self) -> usize {
+        self.machines.iter().map(|machine| machine.disk.files.len()).sum()
+    }
+
+    pub fn store(&mut self, index: usize, file: FileId, owner: JobId) {
+        self.machines[index].disk.files.insert(file, (owner, true));
+        self.inject(index, ControlEvent::FileStored { file, owner });
+    }
+
+    pub fn inject(&mut self, index: usize, event: ControlEvent) {
+        self.schedule(index, Duration::ZERO, Pending::ControlEvent(event.into()));
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        (0..time.as_millis()).for_each(|_| self.step());
+    }
+
+    /// Gives the time that it took.
+    #[track_caller]
+    pub fn run_until(&mut self, limit: Duration, mut condition: impl FnMut(&mut Self) -> bool) -> Duration {
+        let start = self.now;
+        while !condition(self) {
+            assert!(self.now - start < limit, "not so after {limit:?}");
+            self.step();
+        }
+        self.now - start
+    }
+
+    fn schedule(&mut self, index: usize, after: Duration, due: Pending) {
+        self.serial += 1;
+        if self.machines[index].control.is_some() {
+            self.machines[index].due.insert((self.now + after, self.serial), due);
+        }
+    }
+
+    fn step(&mut self) {
+        self.now += MS;
+        for index in 0..self.machines.len() {
+            let Some(mut control) = ({
+                let Machine { control, is_paused, .. } = &mut self.machines[index];
+                control.take_if(|_| !*is_paused)
+            }) else {
+                continue;
+            };
+            if control.poll_timeout() <= self.now {
+                control.handle(self.now, ControlEvent::Timeout);
+            }
+            while let Some(first) = self.machines[index].due.first_entry().filter(|it| it.key().0 <= self.now) {
+                let due = first.remove();
+                let machine = &self.machines[index];
+                if matches!(due, Pending::LogWrite(_)) && machine.is_full && !machine.runs.is_empty() {
+                    self.schedule(index, 100 * MS, due);
+                    continue;
+                }
+                let event = self.complete(index, due);
+                control.handle(self.now, event);
+            }
+            let actions: Vec<_> = std::iter::from_fn(|| control.poll_action()).collect();
+            self.machines[index].control = Some(control);
+            actions.into_iter().for_each(|action| self.act(index, action));
+        }
+    }
+
+    fn complete(&mut self, index: usize, due: Pending) -> ControlEvent {
+        match due {
+            Pending::ControlEvent(event) => *event,
+            Pending::LogWrite(write) => {
+                let log = &mut self.machines[index].disk.log;
+                *log = Some(PersistentState::after(log.take(), write));
+                ControlEvent::LogWritten
+            }
+            Pending::Attempt(task, stage, is_last) => {
+                let result = self.attempt(index, &task, stage, is_last);
+                ControlEvent::AttemptEnded { job: task.job, attempt: task.attempt, result }
+            }
+        }
+    }
+
+    /// Each split has one row, and they all fall in range 0.
+    fn attempt(&mut self, index: usize, task: &TaskDescription, stage: StageKind, is_last: bool) -> Result<TaskOutput, TaskError> {
+        for peer in task.sources.iter().map(|source| source.holder).chain(task.replica_targets.iter().copied()) {
+            let machine = self.machines.iter().enumerate().find(|(_, machine)| machine.id == Some(peer));
+            if machine.is_none_or(|(peer_index, it)| peer_index != index && (it.control.is_none() || it.is_paused)) {
+                return Err(TaskError::Peer { peer, detail: "silent".into() });
+            }
+        }
+        for source in task.sources.iter() {
+            let runs = &self.machines[self.index_of(source.holder)].runs;
+            if let Some(run) = source.runs.iter().find(|&run| !runs.contains(&(task.job, run))) {
+                return Err(TaskError::RunLost { holder: source.holder, run, detail: "gone".into() });
+            }
+        }
+        let mut stats = TaskStats { kept_rows: u64::from(stage == StageKind::Map), ..TaskStats::default() };
+        stats.received_bytes = ByteCount::mib(task.sources.len() as u64);
+        let mut files = Vec::new();
+        if is_last {
+            stats.grouped_rows = if task.ranges.start == 0 { task.coverage.count().into() } else { 0 };
+            let holders: Vec<_> = [self.id(index)].into_iter().chain(task.replica_targets.iter().copied()).collect();
+            let id = FileId(self.next_id());
+            for &holder in &holders {
+                let peer_index = self.index_of(holder);
+                self.machines[peer_index].disk.files.insert(id, (task.job, true));
+                let stored = Pending::ControlEvent(ControlEvent::FileStored { file: id, owner: task.job }.into());
+                self.serial += 1;
+                self.machines[peer_index].due.insert((self.now, self.serial), stored);
+            }
+            files.push(StoredFile { id, size: ByteCount(100), rows: 1, holders });
+        }
+        self.machines[index].runs.insert((task.job, task.attempt));
+        Ok(TaskOutput::new(task, task.coverage.clone(), files, stats))
+    }
+
+    fn act(&mut self, index: usize, action: ControlAction) {
+        let machine = &mut self.machines[index];
+        match action {
+            ControlAction::Send { to, message } => self.send(index, to["host:".len()..].parse().unwrap(), &message),
+            ControlAction::WriteLog(write) => self.schedule(index, MS, Pending::LogWrite(write)),
+            ControlAction::Reply { call_id, reply } => assert!(self.replies.insert(call_id, reply).is_none()),
+            ControlAction::StartAttempt { plan, task, .. } => {
+                assert!(!machine.due.values().any(|due| matches!(due, Pending::Attempt(..))), "one slot");
+                self.started.push(task.clone());
+                let stage = plan.stage(task.stage);
+                self.schedule(index, task_time(&plan), Pending::Attempt(task, stage, plan.is_last(stage)));
+            }
+            ControlAction::Redirect { job, attempt, moves } => {
+                for due in machine.due.values_mut() {
+                    if let Pending::Attempt(task, ..) = due
+                        && (task.job, task.attempt) == (job, attempt)
+                    {
+                        task.sources = task.sources.redirected(&moves);
+                    }
+                }
+            }
+            ControlAction::CancelAttempt { job, attempt } if self.cancels_at_once => {
+                let is_it = |due: &Pending| matches!(due, Pending::Attempt(task, ..) if (task.job, task.attempt) == (job, attempt));
+                if machine.due.extract_if(.., |_, due| is_it(due)).count() > 0 {
+                    let ended = ControlEvent::AttemptEnded { job, attempt, result: Err(TaskError::Cancelled) };
+                    self.schedule(index, MS, Pending::ControlEvent(ended.into()));
+                }
+            }
+            ControlAction::DropRun { job, attempt } => _ = machine.runs.remove(&(job, attempt)),
+            ControlAction::DropJob(job) => machine.runs.retain(|run| run.0 != job),
+            ControlAction::FetchReplica(file) => self.fetch(index, &file),
+            ControlAction::DeleteFiles(files) => {
+                machine.disk.files.retain(|file, _| !files.contains(file));
+                files.into_iter().for_each(|file| self.inject(index, ControlEvent::FileDeleted(file)));
+            }
+            ControlAction::UpdateFileLocations(files) => machine.relocated = files,
+            ControlAction::Joined { id, .. } => machine.id = Some(id),
+            ControlAction::Liveness { worker, alive: true } => _ = machine.known_dead.remove(&worker),
+            ControlAction::Liveness { worker, alive: false } => {
+                machine.known_dead.insert(worker);
+                self.deaths.push((index, worker));
+            }
+            ControlAction::Removed { drained } => (machine.removed, machine.control) = (Some(drained), None),
+            ControlAction::Stop => self.crash(index),
+            ControlAction::CancelAttempt { .. } | ControlAction::Probe(_) | ControlAction::Membership(_) | ControlAction::SaveCrashNote(_) => {}
+        }
+    }
+
+    fn send(&mut self, from: usize, to: usize, message: &ControlMessage) {
+        self.messages += 1;
+        let bytes: usize = message.encode().iter().map(|part| part.len()).sum();
+        let free_at = &mut self.machines[from].link_free_at;
+        *free_at = self.now.max(*free_at) + self.byte_time * bytes as u32;
+        let wait = *free_at - self.now;
+        (self.bytes_sent, self.longest_wait) = (self.bytes_sent + bytes, self.longest_wait.max(wait));
+        let delays: &[u32] = match self.network_fault_period.map(|every| self.messages % every) {
+            _ if self.machines.get(to).is_none_or(|machine| machine.drops_inbound) => &[],
+            Some(0) => &[],
+            Some(1) => &[1, 700],
+            _ => &[1],
+        };
+        for &delay in delays {
+            let message = ControlMessage::decode(message.encode().concat().into()).unwrap();
+            self.schedule(to, wait + delay * MS, Pending::ControlEvent(ControlEvent::Message(message).into()));
+        }
+    }
+
+    fn fetch(&mut self, index: usize, file: &StoredFile) {
+        let holders = self.machines.iter().filter(|it| it.id.is_some_and(|id| file.holders.contains(&id)));
+        let mut copies =
+            holders.filter(|it| it.control.is_some()).filter_map(|it| it.disk.files.get(&file.id));
+        if let Some(&(owner, _)) = copies.find(|held| held.1) {
+            self.store(index, file.id, owner);
+        }
+        self.schedule(index, 10 * MS + self.fetch_delay, Pending::ControlEvent(ControlEvent::FetchEnded(file.id).into()));
+    }
+}
+
+fn address_of(index: usize) -> String {
+    format!("host:{index}")
+}
+
+/// A plan's text is how many milliseconds each of its tasks takes.
+fn task_time(plan: &JobPlan) -> Duration {
+    plan.sql.parse::<u32>().unwrap() * MS
+}
