@@ -1,4 +1,5 @@
-//! Gives libFuzzer the target that `TARGET` names, and first puts its seeds in the folder `CORPUS`.
+//! The libFuzzer entry point. It runs the target that `TARGET` names, after writing its seeds to the folder
+//! `CORPUS`.
 
 #![no_main]
 

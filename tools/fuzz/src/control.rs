@@ -1,4 +1,4 @@
-//! Control messages, and what a cluster does with whatever its clients ask.
+//! Fuzz targets for control messages, and for a cluster's handling of arbitrary client requests.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::table::manifest;
 
 const MEMORY_CAP: ByteCount = ByteCount::mib(64);
 const TICK: Duration = Duration::from_millis(100);
-/// A job of very many tasks is left unfinished.
+/// This limit leaves a job with very many tasks unfinished, so that each input ends quickly.
 const MAX_ACTIONS_PER_TICK: usize = 500;
 const MAX_REQUESTS: usize = 32;
 
@@ -150,7 +150,7 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
     })
 }
 
-/// Whatever is understood must come out the same when it is passed on.
+/// Checks that any message that decodes is encoded to stable bytes.
 pub fn decode(frame: &[u8]) {
     if let Some(message) = ControlMessage::decode(frame.to_vec().into()) {
         let again = message.encode().concat();

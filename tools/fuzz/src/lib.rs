@@ -1,9 +1,9 @@
-//! Every decoder of bytes from outside a process, as a function that must end, in little memory and
-//! without a panic, whatever it is given.
+//! Fuzz targets for every decoder of bytes from outside a process. On any input, a target must finish in little
+//! memory and without a panic.
 //!
-//! `cargo xtask fuzz` drives these with libFuzzer, guided by coverage, from the `fuzz` folder at the root.
-//! The tests drive the same ones with [`mutate`] and a fixed seed, and replay what libFuzzer has found.
-//! A target puts checksums right before it decodes, or nothing would get past them.
+//! `cargo xtask fuzz` runs the targets under libFuzzer, from the `fuzz` folder at the root. The tests run the same
+//! targets with [`mutate`] and a fixed seed, and replay the inputs that libFuzzer has found. A target corrects
+//! checksums before it decodes, because otherwise no mutated input would get past them.
 
 mod control;
 pub mod parquet;
@@ -18,7 +18,7 @@ use rand::seq::IndexedRandom;
 pub struct Target {
     pub name: &'static str,
     pub run: fn(&[u8]),
-    /// Sound inputs, made by the real encoders.
+    /// Returns valid inputs, which are made by the real encoders.
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
@@ -33,7 +33,7 @@ pub const TARGETS: [Target; 8] = [
     Target { name: "parquet", run: parquet::check_values, seeds: parquet_seeds::files },
 ];
 
-/// Makes one to three small changes, of the kinds that upset lengths, tags and counts.
+/// Makes one to three small changes, of kinds that are likely to corrupt lengths, tags and counts.
 pub fn mutate(valid: &[u8], random: &mut impl Rng) -> Vec<u8> {
     const NUMBERS: [u64; 8] = [0, 1, 200, 70_000, 1 << 31, u32::MAX as u64, 1 << 63, u64::MAX];
     let mut bytes = valid.to_vec();

@@ -1,4 +1,4 @@
-//! A run's blocks, and the index of one of its spills.
+//! Fuzz targets for a run's blocks, and for the index of one of its spills.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -13,7 +13,7 @@ use tidewater_run::{BlockReader, Buckets, Run, RunMemory, RunWriter, ChecksumSee
 use tidewater_types::{AttemptId, JobId, TaskError};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// With these, checksums have a seed of zero.
+/// These ids give checksums a seed of zero.
 pub const JOB: JobId = JobId(0);
 pub const ATTEMPT: AttemptId = AttemptId { term: 0, serial: 0 };
 pub const BUCKETS: u32 = 4;
@@ -33,7 +33,7 @@ static CODEBOOK: LazyLock<Codebook> = LazyLock::new(|| {
     Codebook { presets: PRESET_KINDS.map(preset).into(), uses_classes: true }
 });
 
-/// Records with a field of each kind.
+/// Returns records that need every field encoding.
 fn preset_batch(kind: RecordKindId, first: i64, rows: usize) -> ColumnarBatch {
     let vector = |word: &dyn Fn(i64) -> i64| (first..first + rows as i64).map(word).collect::<ColumnVector>();
     let id_bits = if kind == PRESET_KINDS[0] { 40 } else { 20 };
@@ -89,7 +89,7 @@ fn fix_checksum(bytes: &mut [u8]) {
     }
 }
 
-/// How many rows there are. The blocks arrive in pieces, as they do from the network.
+/// Decodes the blocks and counts their rows. The bytes are fed in pieces, as they arrive from the network.
 fn count_rows(input: &[u8]) -> Result<usize, TaskError> {
     let mut bytes = input.to_vec();
     let mut rest = &mut bytes[..];

@@ -1,4 +1,4 @@
-//! A table's manifest, and its files: Parquet's footer and pages, and CSV.
+//! Fuzz targets for a table's manifest and for its files: Parquet's footer and pages, and CSV.
 
 use std::io::Write;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use tidewater_types::{ByteCount, FileId, TableManifest, InputSplits, StoredFile,
 
 use crate::encode;
 
-/// A few bytes can stand for billions of rows.
+/// The scan is cut short, because a few bytes can stand for billions of rows.
 const MAX_BATCHES: usize = 8;
 
 fn rows(types: &[DataType]) -> RecordBatch {
@@ -37,7 +37,7 @@ pub fn manifests() -> Vec<Vec<u8>> {
     vec![encode(&manifest())]
 }
 
-/// One client publishes a manifest, and others, the gateway among them, make what they can of it.
+/// One client publishes a manifest and others decode it, including the gateway, so its bytes are not trusted.
 pub fn open(input: &[u8]) {
     let Ok(manifest) = postcard::from_bytes::<TableManifest>(input) else { return };
     let _ = (manifest.rows(), manifest.size());
@@ -60,7 +60,8 @@ pub fn scan(input: &[u8]) {
     }
 }
 
-/// Each type in each of its encodings, with the compressions and the versions of page dealt among them.
+/// Returns a file for each type in each of its encodings. The files cycle through the codecs and the page
+/// versions.
 pub fn files() -> Vec<Vec<u8>> {
     use {DataType::*, Encoding::*};
     let numbers = [Int8, UInt32, Int64, Decimal128(9, 2), Timestamp(TimeUnit::Millisecond, None)];

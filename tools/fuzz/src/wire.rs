@@ -1,6 +1,8 @@
-//! A worker's port, through a real socket: the hello, the handshake, frames, and the two data services.
+//! A fuzz target for a worker's port, through a real socket: the hello, the handshake, frames and the two data
+//! services.
 //!
-//! An input's first byte says how far its caller behaves, and the rest is sent as it is.
+//! An input's first byte selects how much of the protocol the caller follows, and the remaining bytes are sent
+//! unchanged.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -73,7 +75,8 @@ async fn serve(arrival: IncomingConnection, runs: Arc<RunStore>, store: Arc<Repl
     }
 }
 
-/// Gives all that the worker says. It may hang up at any point, but it must.
+/// Sends the bytes and returns the worker's whole reply. The worker must close the connection, and may do so at
+/// any point.
 fn exchange(address: SocketAddr, bytes: &[u8]) -> Vec<u8> {
     let (mut stream, mut answer) = (TcpStream::connect(address).expect("the port is open"), Vec::new());
     let _ = stream.write_all(bytes).and_then(|()| stream.shutdown(Shutdown::Write));
@@ -114,7 +117,7 @@ pub fn calls() -> Vec<Vec<u8>> {
     vec![shuffle, store, hello, [vec![HANDSHAKE], client_hello()].concat()]
 }
 
-/// What a caller with credentials says before it has heard anything.
+/// Returns the first bytes that a caller with credentials sends.
 fn client_hello() -> Vec<u8> {
     let listener = TcpListener::bind("127.0.0.1:0").expect("a port");
     let (address, dialer) = (listener.local_addr().expect("a port").to_string(), secured(&WORKER.folder));

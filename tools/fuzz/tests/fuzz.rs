@@ -1,4 +1,4 @@
-//! Each target for a fixed number of inputs, and for those that once broke it.
+//! Runs each fuzz target on a fixed number of mutated inputs, and on the inputs that have crashed it before.
 
 use std::fs;
 use std::panic::catch_unwind;

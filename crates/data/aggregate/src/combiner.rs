@@ -1,8 +1,11 @@
-//! Adding up records with equal keys, in a fixed amount of memory.
+//! The combiner: partial hash aggregation in a fixed amount of memory, as in MapReduce's map-side combining.
 //!
-//! Each kind has a table, and the tables share the memory. One that cannot grow is emptied into the
-//! next step, so the output may hold a key many times. How much is combined depends on timing and
-//! memory, but what the output adds up to does not.
+//! Each record kind has a hash table, and the tables share the memory. A table that cannot grow is flushed to the
+//! output, so the output may hold a key many times. How much is combined depends on timing and memory, but the
+//! totals of the output do not.
+//!
+//! The combiner adapts to its input. A table that removes few records is replaced by a small one, which only
+//! catches hot keys. If that catches none, records bypass the combiner for a while.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,30 +16,33 @@ use crate::duplicates::Duplicates;
 use crate::table::{TableSchema, GroupTable};
 use crate::{ColumnarBatch, BatchSink, Grouping, RecordKindId};
 
-/// A table must have room for every record of a step to be new, so a step may take only this fraction of the memory.
+/// A batch is added in steps. A table reserves space for every record of a step to be a new group, so a step may
+/// take only this fraction of the memory.
 const STEP_MEMORY_DIVISOR: usize = 8;
 const MIN_STEP_BYTES: usize = 64 << 10;
-/// Narrow records take short steps even so, which keeps the tables of small grouping sets small.
+/// Steps are this short even for narrow records, which keeps the tables of small grouping sets small.
 const STEP_ROWS: usize = 1024;
-/// Every vector costs something in each step, even while it is zero, so records with more vectors take longer steps.
+/// Each vector has a fixed cost in every step, even if it is zero, so records with more vectors than this take
+/// longer steps.
 const MANY_VECTORS: usize = 32;
-/// A full table pays for itself only if it removes this share of its records.
+/// A full-size table is kept only if it removes this share of its records.
 const MIN_REDUCTION: f64 = 0.2;
 const MIN_SMALL_TABLE_REDUCTION: f64 = 0.1;
-/// The groups in a table that is kept only to catch hot keys. It stays in the cache.
+/// The capacity of a table that is kept only to catch hot keys. Such a table stays in the processor's cache.
 const SMALL_TABLE_GROUPS: usize = 16 << 10;
-/// After a small table has caught nothing, this many records pass by before the next look.
+/// After a small table has found no hot key, this many records bypass the combiner before it samples again.
 const BYPASS_ROWS: usize = 16 * SMALL_TABLE_GROUPS;
-/// A full table that did not pay is tried again after this many times its records.
+/// A full-size table that removed too few records is tried again after this many times as many records.
 const RETRY_BACKOFF_FACTOR: usize = 16;
 
 pub struct Combiner {
     schemas: Arc<[TableSchema]>,
     kinds: Vec<TableState>,
     memory: usize,
-    /// What the tables held when each was last touched.
+    /// The total bytes of the tables, as of the last change to each.
     held: usize,
-    /// The kinds that have tables, by size, and those whose tables are empty. A CUBE has thousands.
+    /// The record kinds that have tables, ordered by table size, and those whose tables are empty. These are
+    /// indexed because a CUBE has thousands of kinds.
     by_size: BTreeSet<(usize, usize)>,
     idle: BTreeSet<usize>,
     hot_share: f64,
@@ -46,17 +52,17 @@ pub struct Combiner {
 struct TableState {
     table: Option<Box<GroupTable>>,
     bytes: usize,
-    /// Records that went into the table since it was empty.
+    /// The records that were added since the table was last empty.
     taken: usize,
-    /// While these count down, the table stays small.
+    /// The table stays small until this many more records have arrived.
     small_rows: usize,
     bypass_rows: usize,
     is_on_huge_pages: bool,
 }
 
 impl Combiner {
-    /// A key with `hot_share` of a kind's records would overload its reader, so the combiner is
-    /// passed by only while there is none. With zero, it never is.
+    /// A key with `hot_share` of a kind's records would overload its reducer, so records bypass the combiner only
+    /// while there is no such key. If `hot_share` is zero, they never do.
     pub fn new(grouping: &Grouping, memory: usize, hot_share: f64) -> Self {
         let schemas = grouping.schemas();
         Self {
@@ -83,7 +89,7 @@ impl Combiner {
         self.add_in_steps(kind, batch, emit)
     }
 
-    /// Like [`Combiner::add`], but looks up only one record of each class, since all of them have the same key.
+    /// Like [`Combiner::add`], but looks up only the first record of each class of duplicates.
     pub(crate) fn add_with_duplicates(
         &mut self,
         kind: RecordKindId,
@@ -94,7 +100,7 @@ impl Combiner {
         let classes = duplicates.firsts.len();
         let worst_case_groups =
             if self.table(kind.index()).growth_bytes(batch) > 0 { batch.rows } else { classes };
-        // Classes cannot be divided into steps, so they may take more memory than one step does.
+        // The classes span the whole batch, so it cannot be cut into steps and may take the memory of several.
         if worst_case_groups > 4 * self.max_step_rows(kind, batch) {
             return self.add_in_steps(kind, batch, emit);
         }
@@ -112,13 +118,14 @@ impl Combiner {
             .try_for_each(|step| self.with_table(kind, &step, step.rows, emit, |table| table.add(&step)))
     }
 
-    /// A table's groups have every vector that any record has had, so they may be far wider than these records.
+    /// A table's groups have a word for every vector that any record has used, so they may be far wider than these
+    /// records.
     fn max_step_rows(&mut self, kind: RecordKindId, batch: &ColumnarBatch) -> usize {
         let step_bytes = (self.memory / STEP_MEMORY_DIVISOR).max(MIN_STEP_BYTES);
         step_bytes / self.table(kind.index()).bytes_per_record(batch)
     }
 
-    /// Lends a kind's table, with room for a batch that makes up to `new_groups` groups.
+    /// Calls `work` with the kind's table, after reserving space for a batch that makes up to `new_groups` groups.
     fn with_table(
         &mut self,
         kind: RecordKindId,
@@ -144,14 +151,14 @@ impl Combiner {
         state.small_rows = state.small_rows.saturating_sub(batch.rows);
         let bytes = self.table(at).bytes();
         self.resized(at, bytes);
-        // An empty table grows whatever the limit, so others may have to make way for it.
+        // An empty table may grow past the limit, so other tables may have to be released to make up for it.
         while self.held > bytes.max(self.memory + self.memory / 8) {
             self.release(self.largest_except(kind), emit)?;
         }
         Ok(())
     }
 
-    /// Notes that a table is in use and now holds `bytes`, or with none, that it is gone.
+    /// Records that a table is in use and now takes `bytes`. Zero means that it has been released.
     fn resized(&mut self, at: usize, bytes: usize) {
         self.idle.remove(&at);
         let before = std::mem::replace(&mut self.kinds[at].bytes, bytes);
@@ -166,13 +173,13 @@ impl Combiner {
         self.kinds[at].table.get_or_insert_with(|| GroupTable::new(self.schemas[at].clone()).into())
     }
 
-    /// The kind with the largest table, other than this one if there is any other.
+    /// Returns the kind with the largest table other than `kind`, or `kind` if there is no other table.
     fn largest_except(&self, kind: RecordKindId) -> RecordKindId {
         let mut largest_first = self.by_size.iter().rev().map(|&(_, at)| RecordKindId::at(at));
         largest_first.find(|&other| other != kind).unwrap_or(kind)
     }
 
-    /// Frees memory for a table that is full. Tables that all want more end with about equal shares.
+    /// Frees memory for a table that is full. Tables that all want to grow end up with about equal shares.
     fn free_memory(&mut self, kind: RecordKindId, emit: BatchSink) -> Result<(), TaskError> {
         if let Some(&idle) = self.idle.iter().find(|&&at| at != kind.index()) {
             return self.release(RecordKindId::at(idle), emit);
@@ -188,7 +195,7 @@ impl Combiner {
         Ok(())
     }
 
-    /// Empties a table, and judges by what it achieved how to go on.
+    /// Flushes a table, and decides from its reduction whether to shrink it or bypass it.
     fn empty(&mut self, kind: RecordKindId, emit: BatchSink) -> Result<(), TaskError> {
         let state = &mut self.kinds[kind.index()];
         let table = state.table.as_mut().expect("a table in use");
@@ -214,7 +221,7 @@ impl Combiner {
         state.table.take().map_or(Ok(()), |mut table| table.drain(|batch| emit(kind, batch)))
     }
 
-    /// Gives up every group. The tables keep their memory for whatever is added next.
+    /// Emits every group. The tables keep their memory for the records that are added next.
     pub fn flush(&mut self, emit: BatchSink) -> Result<(), TaskError> {
         for (at, state) in self.kinds.iter_mut().enumerate() {
             (state.taken, state.small_rows, state.bypass_rows) = (0, 0, 0);

@@ -1,8 +1,9 @@
-//! Counting distinct values, with no set for any group.
+//! Exact distinct counting without a set of values for each group.
 //!
-//! Rows are routed by their value, so all the rows of one value meet, whatever their groups. Each
-//! group that a value touches gains one, and then the value can be forgotten: it will not come again.
-//! One pass serves every grouping set, and a hot group costs no more than any other.
+//! Rows are routed by their DISTINCT value, so all the rows of one value reach the same task, whatever their
+//! groups. The count of each group that the value occurs in goes up by one. The value can then be forgotten,
+//! because it will not arrive again. One pass serves every grouping set, and a hot group costs no more than any
+//! other.
 
 use tidewater_types::TaskError;
 
@@ -45,7 +46,7 @@ impl<'a> DistinctCounter<'a> {
     }
 }
 
-/// A vector of a sum, with zero in every row that repeats an earlier one.
+/// Returns a copy of `vector` with zero in every row that is a duplicate of an earlier row.
 fn only_in_first_rows(vector: &ColumnVector, first_of: &[u16]) -> ColumnVector {
     let masks = first_of.iter().enumerate().map(|(row, &first)| -i64::from(first == row as u16));
     match vector {

@@ -1,4 +1,4 @@
-//! Finding the rows of a batch that have the same key and the same value.
+//! Finds the rows of a batch that have the same key and the same value, with a branch-free hash table.
 //!
 //! An ordinary hash table branches on whether a row is new to it, which the processor cannot predict. Here a slot
 //! holds the lowest row number that has reached it, and an empty slot is higher than any. So a row takes the
@@ -21,14 +21,14 @@ const EMPTY: u16 = u16::MAX;
 pub struct Duplicates {
     /// For each row, the first row of its class.
     pub first_of: Vec<u16>,
-    /// The first row of each class, in rising order.
+    /// The first row of each class, in ascending order.
     pub firsts: Vec<u32>,
 }
 
 pub struct DuplicateFinder {
-    /// It is random, as is the multiplier, so that no input can be chosen to collide.
+    /// The seed and the multiplier are random, so that no input can be chosen to collide.
     seed: u64,
-    /// Odd, for multiply-shift hashing of a key of one word.
+    /// An odd multiplier, for multiply-shift hashing of a key of one word.
     multiplier: u64,
     /// For each row, a hash of its value that no different value shares.
     values: Vec<u64>,
@@ -48,7 +48,8 @@ impl DuplicateFinder {
         }
     }
 
-    /// Starts on a batch. Its values are the same for every key, so wide ones are compared only here.
+    /// Starts a new batch. The values are the same for every grouping set, so wide values are compared only once,
+    /// here.
     pub fn set_values(&mut self, values: &[ColumnVector], rows: usize) {
         assert!(rows <= MAX_ROWS, "a batch of {rows} rows is too large to count");
         let Varying { vectors, words, strings } = Varying::of(values);
@@ -82,7 +83,7 @@ impl DuplicateFinder {
         hash_vectors(&vectors, rows, self.seed, &mut self.hashes);
         self.hashes.iter_mut().zip(values).for_each(|(hash, &value)| *hash = hash.wrapping_add(value));
         let hashes = &self.hashes[..rows];
-        // Where the keys are equal, so are their hashes, and then these sums differ just as the values do.
+        // If two keys are equal then so are their hashes, so these sums are equal only if the values are too.
         let are_equal = |one: usize, other: usize| {
             hashes[one] == hashes[other]
                 && have_same_words(&words, one, other)
@@ -92,7 +93,7 @@ impl DuplicateFinder {
     }
 }
 
-/// The vectors that differ between rows, all together and by kind.
+/// The vectors that are not constant, as one list and also split into words and strings.
 #[derive(Default)]
 struct Varying<'a> {
     vectors: Vec<ColumnVector>,
@@ -122,7 +123,7 @@ fn have_same_words(vectors: &[&[i64]], one: usize, other: usize) -> bool {
 
 #[inline(always)]
 fn have_same_strings(vectors: &[&BinaryArray], one: usize, other: usize) -> bool {
-    // Most are empty where a dictionary has missed a few, and `==` would call `memcmp` even for those.
+    // If a dictionary has missed only a few strings, most are empty, and `==` would call `memcmp` even for those.
     let are_equal = |a: &[u8], b: &[u8]| a.len() == b.len() && (a.is_empty() || a == b);
     vectors.iter().all(|strings| are_equal(strings.value(one), strings.value(other)))
 }
@@ -169,7 +170,7 @@ fn claim(slot: &mut u16, row: usize) -> usize {
     first
 }
 
-/// Lists the rows that are their own first. A vector comparison finds them, 16 at a time.
+/// Lists the rows that are the first of their class. A SIMD comparison tests 16 rows at a time.
 fn list_firsts(first_of: &[u16], firsts: &mut Vec<u32>) {
     const BLOCK: usize = 16;
     firsts.clear();

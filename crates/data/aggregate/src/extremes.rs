@@ -1,4 +1,4 @@
-//! The least and the greatest of strings, as integers where the plan's dictionary allows.
+//! The minimum and the maximum of strings, computed on integers for the strings in the plan's dictionary.
 //!
 //! The state of such an aggregate is two vectors. The first is for the strings in the dictionary, and holds
 //! a code that is in the same order as they are (order-preserving dictionary encoding). The second is for
@@ -49,7 +49,7 @@ impl StringExtremes {
 
     /// The state of each row, for [`MergeOp::Min`] or [`MergeOp::Max`].
     pub fn vectors(&self, coded: &Coded, op: MergeOp) -> [ColumnVector; 2] {
-        // A code that is not an entry's is below all entries, so it changes no maximum.
+        // The codes for NULL and for a literal are below those of all entries, so they change no maximum.
         let codes = match &coded.codes {
             _ if op == MergeOp::Max || self.0.entries().is_empty() => coded.codes.clone(),
             ColumnVector::Words(codes) if codes.iter().fold(true, |all, &code| all & (code >= FIRST_ENTRY)) => {
@@ -81,7 +81,7 @@ impl StringExtremes {
     }
 }
 
-/// Puts a byte before each literal, since an empty string stands for no value.
+/// Puts a marker byte before each literal, because an empty state means that there is no value.
 fn marked(codes: &[i64], literals: &ColumnVector) -> ColumnVector {
     let mut bytes = Vec::with_capacity(literals.string_bytes() + codes.len());
     let mut offsets = Vec::with_capacity(codes.len() + 1);

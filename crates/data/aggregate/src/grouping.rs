@@ -1,4 +1,8 @@
-//! A query's records: the kinds that they travel in, and how one kind is made from another.
+//! The record kinds of a query, and the conversions between them.
+//!
+//! A record is a list of column vectors. [`Grouping`] knows which vectors hold the keys, the DISTINCT values and
+//! the aggregate states in each kind, so it converts one kind to another by rearranging vectors, without copying
+//! them.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,22 +19,22 @@ use crate::sum::Sum;
 use crate::table::TableSchema;
 use crate::{AggregateExpr, BATCH_BYTES, ColumnarBatch, WordDictionary, ColumnVector, RecordKindId};
 
-/// A kind of record. `column` counts among the query's DISTINCT columns.
+/// What a record holds. `column` is an index into the query's DISTINCT columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RecordKind {
     /// Partial aggregates of one grouping set, routed by their key.
     Partials { set: usize },
-    /// One set's key and a value, routed by both. Equal pairs can be combined on the way, and even one
-    /// value spreads over the cluster. But each row makes a record for every set.
+    /// One set's key and a DISTINCT value, routed by both. Equal pairs can be combined on the way, and even a
+    /// single hot value spreads over the cluster. The cost is that each row makes one record for every set.
     Pairs { column: usize, set: usize },
-    /// Input rows with the keys of all sets and perhaps their measures, routed by their value alone.
+    /// Input rows with the keys of all sets, and optionally their measures, routed by their DISTINCT value alone.
     Rows { column: usize },
 }
 
 #[derive(Debug)]
 pub struct Grouping {
     keys: Vec<KeyCodec>,
-    /// Where each key's vectors start, and after the last, how many there are.
+    /// The index of each key's first vector, followed by the total number of key vectors.
     key_starts: Vec<usize>,
     sets: Vec<Vec<usize>>,
     states: StateLayout,
@@ -42,12 +46,12 @@ pub struct Grouping {
 struct DistinctColumn {
     argument: usize,
     codec: KeyCodec,
-    /// Its vectors in a group's state: the count, and then the limbs of any sum.
+    /// The column's vectors in a group's state: the count, and then the limbs of the sum, if there is one.
     states: Range<usize>,
 }
 
 impl DistinctColumn {
-    /// In a record, the value is followed by what it adds to the sum.
+    /// The column's vectors in a record: the value, followed by the limbs that it adds to a DISTINCT sum.
     fn vectors(&self) -> usize {
         self.codec.vectors() + self.states.len() - 1
     }
@@ -127,10 +131,10 @@ impl Grouping {
         }
     }
 
-    /// Where there are very many sets, moves each one's hashes into a stretch of the hash space of its own.
+    /// If there are very many grouping sets, maps each set's hashes into its own interval of the hash space.
     ///
-    /// A reader needs a table for every set that it meets, and thousands do not fit. The stretches are
-    /// spread evenly and overlap many times over, so that large sets and small ones still even out.
+    /// A reducer needs a table for every set that it receives, and thousands of tables do not fit. The intervals
+    /// are spread evenly and overlap many times, so large sets and small ones still balance out.
     pub fn cluster_by_set(&self, id: RecordKindId, hashes: &mut [u64]) {
         const MAX_OVERLAPPING_SETS: usize = 64;
         const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -141,7 +145,7 @@ impl Grouping {
         }
     }
 
-    /// The common words of the key that starts at this vector of [`RecordKind::Rows`].
+    /// Returns the word dictionary of the key that starts at this vector of [`RecordKind::Rows`].
     pub fn common(&self, vector: usize) -> Option<&WordDictionary> {
         self.keys.get(self.key_starts.binary_search(&vector).ok()?)?.common.as_ref()
     }
@@ -171,14 +175,14 @@ impl Grouping {
         vectors.cloned().collect()
     }
 
-    /// Partials with these measures, and nothing in the vectors after them.
+    /// Builds partials from a key and some measures. The remaining states are set to their identities.
     fn partials(&self, mut key: Vec<ColumnVector>, measures: &[ColumnVector], rows: usize) -> ColumnarBatch {
         key.extend_from_slice(measures);
         key.extend(self.states.ops[measures.len()..].iter().map(|op| ColumnVector::Constant(op.identity())));
         ColumnarBatch { rows, vectors: key }
     }
 
-    /// Makes partials count a value once each. `sum` is what the value adds to a DISTINCT sum.
+    /// Makes each partial count its DISTINCT value once. `sum` is what the value adds to a DISTINCT sum.
     fn counting(&self, column: usize, mut partials: ColumnarBatch, sum: &[ColumnVector]) -> ColumnarBatch {
         let count = partials.vectors.len() - self.states.ops.len() + self.distinct[column].states.start;
         partials.vectors[count] = ColumnVector::Constant(1);
@@ -186,32 +190,34 @@ impl Grouping {
         partials
     }
 
-    /// A group that no row is in. With no key, SQL wants one even from an empty input.
+    /// Returns a group without rows if the set has no key, because SQL gives one result row even for an empty
+    /// input.
     pub fn empty_group(&self, set: usize) -> Option<ColumnarBatch> {
         self.sets[set].is_empty().then(|| self.partials(Vec::new(), &[], 1))
     }
 
-    /// The measures that records of [`RecordKind::Rows`] carry, if they carry any, as one set's partials.
+    /// Converts the measures in records of [`RecordKind::Rows`] to one set's partials. Returns `None` if they have
+    /// none.
     pub fn measures_of(&self, column: usize, set: usize, rows: &ColumnarBatch) -> Option<ColumnarBatch> {
         let measures = &rows.vectors[self.key_vectors() + self.distinct[column].vectors()..];
         (!measures.is_empty()).then(|| self.partials(self.key_of(set, &rows.vectors), measures, rows.rows))
     }
 
-    /// Records of [`RecordKind::Rows`] as one set's [`RecordKind::Pairs`], leaving their measures behind.
+    /// Converts records of [`RecordKind::Rows`] to one set's [`RecordKind::Pairs`], dropping their measures.
     pub fn pairs_of(&self, column: usize, set: usize, rows: &ColumnarBatch) -> ColumnarBatch {
         let mut vectors = self.key_of(set, &rows.vectors);
         vectors.extend_from_slice(&rows.vectors[self.key_vectors()..][..self.distinct[column].vectors()]);
         ColumnarBatch { rows: rows.rows, vectors }
     }
 
-    /// Pairs that are known to be unique, as partials that count each once.
+    /// Converts pairs that are known to be unique to partials that count each pair once.
     pub fn count_pairs(&self, column: usize, set: usize, pairs: &ColumnarBatch) -> ColumnarBatch {
         let (key, value) = pairs.vectors.split_at(self.schemas[set].keys);
         let partials = self.partials(key.to_vec(), &[], pairs.rows);
         self.counting(column, partials, &value[self.distinct[column].codec.vectors()..])
     }
 
-    /// Records of [`RecordKind::Rows`] as partials, as if each were the first of its group and value.
+    /// Converts records of [`RecordKind::Rows`] to partials, as if each were the first with its group and value.
     pub(crate) fn partials_to_count(&self, column: usize, set: usize, rows: &ColumnarBatch) -> ColumnarBatch {
         let (value, measures) = rows.vectors[self.key_vectors()..].split_at(self.distinct[column].vectors());
         let partials = self.partials(self.key_of(set, &rows.vectors), measures, rows.rows);
@@ -253,7 +259,7 @@ impl Grouping {
 pub struct InputEncoder<'a> {
     grouping: &'a Grouping,
     remaps: Vec<DictionaryRemap>,
-    /// For each argument and derived column, in case its minimum or maximum is wanted.
+    /// One for each argument and derived column. They are used for the minimum and the maximum of strings.
     argument_remaps: Vec<DictionaryRemap>,
     max_value_bytes: usize,
 }
@@ -269,7 +275,7 @@ pub struct EncodedInput<'a> {
 }
 
 impl<'a> InputEncoder<'a> {
-    /// No record made from what this accepts has more than `record_bytes` of strings.
+    /// The encoder rejects any value that could give a record more than `record_bytes` of strings.
     pub fn new(grouping: &'a Grouping, record_bytes: usize) -> Self {
         let is_string = |field: &&Field| ordinal::class(field.data_type()) == StorageClass::Bytes;
         let codecs = grouping.keys.iter().chain(grouping.distinct.iter().map(|column| &column.codec));
@@ -280,7 +286,7 @@ impl<'a> InputEncoder<'a> {
         Self { grouping, remaps, argument_remaps, max_value_bytes: record_bytes / strings.max(1) }
     }
 
-    /// How many rows to encode at a time. Most vectors stay zero, but any may be used.
+    /// How many rows to encode at a time. This allows for every state vector being used, although most stay zero.
     pub fn step_rows(&self) -> usize {
         (8 * BATCH_BYTES / (8 * self.grouping.states.ops.len())).max(16)
     }
@@ -353,7 +359,7 @@ impl EncodedInput<'_> {
         ColumnarBatch { rows: self.rows, vectors: [&self.keys[..], &self.values[column].0, measures].concat() }
     }
 
-    /// The rows in which a DISTINCT column is NULL, and so counts for nothing.
+    /// The rows in which a DISTINCT column is NULL. Those rows are not counted.
     pub fn nulls(&self, column: usize) -> Option<&NullBuffer> {
         self.values[column].1.as_ref()
     }

@@ -1,4 +1,4 @@
-//! Naming the groups with the most rows, for a job's report.
+//! Finds and formats the groups with the most rows, for a job's report.
 
 use std::fmt::{self, Write};
 
@@ -7,11 +7,11 @@ use tidewater_types::HotKeyTracker;
 
 use crate::{ColumnarBatch, Grouping, ValueFormatter};
 
-/// A key may be a megabyte of text.
+/// Keys are truncated to this length, because one may be a megabyte of text.
 const MAX_KEY_CHARS: usize = 80;
 
 impl Grouping {
-    /// Offers complete groups. Only the few that get in are put into words.
+    /// Offers complete groups to the list of hot keys. Only the few that enter the list are formatted.
     pub fn offer_hot_keys(&self, set: usize, groups: &ColumnarBatch, hottest: &mut HotKeyTracker) {
         if self.has_key(set) {
             let mut to_beat = hottest.threshold_rows();
@@ -24,7 +24,7 @@ impl Grouping {
         }
     }
 
-    /// The key of one of these partials, as in `depot=HUB, day=2027-01-01`.
+    /// Formats the key of one of these partials, as in `depot=HUB, day=2027-01-01`.
     pub fn format_key(&self, set: usize, partials: &ColumnarBatch, row: usize) -> String {
         let (mut words, options) = (TruncatedText::default(), FormatOptions::new().with_null("NULL"));
         for (at, (field, value)) in self.keys_of(set, &partials.slice(row, 1)).enumerate() {
@@ -35,7 +35,7 @@ impl Grouping {
     }
 }
 
-/// Text that ends in an ellipsis once it is too long, and cannot move a terminal's cursor.
+/// Text that is truncated with an ellipsis. Control characters are replaced, so it is safe to print on a terminal.
 #[derive(Default)]
 struct TruncatedText {
     text: String,

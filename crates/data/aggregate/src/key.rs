@@ -1,14 +1,12 @@
-//! A grouping key, or a value to be counted once, as vectors.
+//! Encodes a grouping key or a DISTINCT value as column vectors.
 //!
-//! | StorageClass  | Vectors                                                                              |
-//! |--------|------------------------------------------------------------------------------------|
-//! | narrow | one: 0 for NULL, with the values from 0 upwards moved up by one                    |
-//! | wide   | the word, and a flag for NULL                                                      |
-//! | bytes  | a code, and the string itself where the code says that it is not in the dictionary |
+//! - A *narrow* value takes one vector. Zero means NULL, and the values from zero upwards are increased by one.
+//! - A *wide* value takes two: the word, and a NULL flag.
+//! - A *string* takes two: a dictionary code, and the string itself (a *literal*) if it is not in the dictionary.
 //!
-//! Strings may also have a [`Template`]. The first vector is then negative, the complement of the code, for a
-//! string that does not match. One that matches is its words: in the first vector if the template is short,
-//! and otherwise in vectors of their own after the string's.
+//! Strings may also have a [`Template`]. For a string that does not match it, the first vector holds the bitwise
+//! complement of the code, which is negative. A string that matches is packed into words. These are in the first
+//! vector if the template is short, and otherwise in further vectors after the literals.
 
 use std::sync::{Arc, Weak};
 
@@ -27,19 +25,20 @@ use crate::{WordDictionary, ColumnVector};
 const NULL: i64 = 0;
 pub const LITERAL: i64 = 1;
 pub const FIRST_ENTRY: i64 = 2;
-/// The codes of a larger Arrow dictionary would take memory that nothing has set aside.
+/// A larger Arrow dictionary is not remapped, because no memory is budgeted for its codes.
 const MAX_REMAPPED_ENTRIES: usize = 32 << 10;
 
 /// A column's common values, chosen from a sample and fixed in the job's plan.
 ///
-/// A string in it is a small number all through the job: cheap to hash, compare and send. One that
-/// the sample missed travels as itself, so a poor dictionary costs time and never a right answer.
+/// A string in the dictionary is a small integer throughout the job, which is cheap to hash, compare and send. A
+/// string that the sample missed is sent as a literal, so a poor dictionary costs time but never changes the
+/// answer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct KeyDictionary {
     strings: Vec<Bytes>,
     /// The pattern that most of the other strings match, or nothing.
     pattern: Vec<PatternByte>,
-    /// For a column whose values are single words. An encoded row names these by their ranks.
+    /// The most frequent values of a column that is encoded as one word. An encoded row stores their ranks.
     words: Vec<i64>,
 }
 
@@ -49,13 +48,14 @@ impl KeyDictionary {
     const MAX_ENTRY_BYTES: usize = 128;
     /// A column whose strings are in the dictionary this often has no template, as codes are smaller.
     const MIN_COVERAGE_WITHOUT_TEMPLATE: f64 = 0.95;
-    /// This many rows show a pattern. The job waits while the planner counts strings, on one core.
+    /// A pattern is learnt from this many rows. The limit is low because the job waits while one core counts
+    /// strings.
     const SUBSAMPLE_ROWS: usize = 8192;
     /// A string that misses the template costs more than it would without one.
     const MIN_TEMPLATE_COVERAGE: f64 = 0.75;
 
-    /// Takes the commonest strings of a sample or else their pattern, unless that would cover too little
-    /// of the sample to pay.
+    /// Learns a sample's most frequent strings, or else their pattern. The dictionary stays empty if neither
+    /// covers enough of the sample.
     pub fn learn(field: &Field, sample: &[ArrayRef]) -> Self {
         if ordinal::class(field.data_type()) != StorageClass::Bytes {
             return Self::default();
@@ -75,7 +75,8 @@ impl KeyDictionary {
         Self::with_template(&subsample).unwrap_or(common)
     }
 
-    /// Takes strings with their counts. Also gives the share of other such rows that it is likely to cover.
+    /// Builds a dictionary from strings and their counts. Also estimates the share of future rows that it will
+    /// cover.
     fn from_most_frequent(mut counts: Vec<(&[u8], usize)>) -> (Self, f64) {
         let rows = total_of(&counts);
         let repeats = |counts: &[(&[u8], usize)]| counts.iter().map(|(_, count)| count - 1).sum::<usize>();
@@ -96,7 +97,7 @@ impl KeyDictionary {
         (Self { strings, ..Self::default() }, repeats(&counts) as f64 / rows.max(1) as f64)
     }
 
-    /// The pattern of these strings, with the commonest of those that do not match it.
+    /// The pattern of these strings, with the most frequent of those that do not match it.
     fn with_template(counts: &[(&[u8], usize)]) -> Option<Self> {
         let strings = Vec::from_iter(counts.iter().map(|(string, _)| *string));
         let pattern = template::learn(&strings)?;
@@ -109,7 +110,7 @@ impl KeyDictionary {
         is_worthwhile.then(|| Self { pattern, ..Self::from_most_frequent(missed).0 })
     }
 
-    /// Adds the commonest words of a sample, unless they would save too little.
+    /// Adds the most frequent words of a sample, unless they would save too little.
     pub fn learn_words(&mut self, field: &Field, sample: &[ArrayRef], max_words: usize) {
         let codec = KeyCodec::new(field.clone(), self);
         let is_one_word =
@@ -128,12 +129,12 @@ impl KeyDictionary {
         !self.words.is_empty()
     }
 
-    /// Keeps only so many of its commonest words.
+    /// Keeps only the `max_words` most frequent words.
     pub fn limit_words(&mut self, max_words: usize) {
         self.words.truncate(max_words);
     }
 
-    /// About what it takes on a worker, with the tables that are built from it.
+    /// Estimates the bytes that the dictionary takes on a worker, with the tables that are built from it.
     pub fn memory(&self) -> usize {
         const ENTRY_BYTES: usize = 160;
         const WORD_BYTES: usize = 48;
@@ -181,12 +182,12 @@ pub struct KeyCodec {
     entries: Vec<Bytes>,
     codes: HashMap<Bytes, i64>,
     template: Option<Template>,
-    /// Of its first vector.
+    /// The word dictionary of the key's first vector.
     pub common: Option<WordDictionary>,
 }
 
-/// The codes for the entries of the last Arrow dictionary seen, which many batches in a row share.
-/// It does not keep that dictionary, whose memory the scan gives to the next.
+/// Caches the codes for the entries of the last Arrow dictionary, which many consecutive batches share. The
+/// reference is weak, because the scan reuses the dictionary's memory.
 #[derive(Default)]
 pub struct DictionaryRemap(Option<(Weak<dyn Array>, Vec<i64>)>);
 
@@ -370,7 +371,7 @@ pub fn fill_nulls(words: ScalarBuffer<i64>, nulls: Option<&NullBuffer>, filler: 
     let Some(nulls) = nulls else { return ColumnVector::Words(words) };
     let mut words = Vec::from(words);
     for (words, valid) in words.chunks_mut(64).zip(nulls.inner().bit_chunks().iter_padded()) {
-        // With no branch for each row, this is a vector loop.
+        // This loop has no branch, so the compiler vectorizes it.
         for (row, word) in words.iter_mut().enumerate() {
             let keep = (valid >> row & 1).wrapping_neg() as i64;
             *word = *word & keep | filler & !keep;
@@ -379,7 +380,7 @@ pub fn fill_nulls(words: ScalarBuffer<i64>, nulls: Option<&NullBuffer>, filler: 
     ColumnVector::Words(words.into())
 }
 
-/// One for each NULL row.
+/// Returns a vector with a one in each NULL row, and a zero elsewhere.
 pub fn null_flags(nulls: Option<&NullBuffer>) -> ColumnVector {
     nulls.map_or(ColumnVector::ZERO, |nulls| fill_nulls(vec![0; nulls.len()].into(), Some(nulls), 1))
 }

@@ -1,16 +1,16 @@
-//! Keys, accumulators and the combiner. No I/O.
+//! Hash aggregation: key encoding, aggregate states and the combiner. This crate does no I/O.
 //!
-//! Whatever its SQL types, a record is a few *vectors* of 64-bit words or of byte strings: first its
-//! key's, then its state's. Two ideas keep the rest small:
+//! Whatever its SQL types, a record is a few column vectors of 64-bit words or of byte strings. The key's vectors
+//! come first, followed by those of the aggregate states. Two ideas keep the rest small:
 //!
-//! - **An input row is already a partial aggregate**, of one row. Updating a group and merging two
-//!   partials are the same operation, and passing rows by the combiner needs no conversion.
-//! - **A vector of zeros costs nothing**, in a table, in a hash or in a run. So null flags, carries and
-//!   the limbs of an exact floating-point sum are always there, and are paid for only when used.
+//! - **An input row is already a partial aggregate** of one row. Updating a group and merging two partials are the
+//!   same operation, and rows can bypass the combiner without conversion.
+//! - **A vector of zeros costs nothing** in a table, in a hash or in a run. So NULL flags, carries and the limbs
+//!   of an exact floating-point sum always exist, and take time and space only when they are used.
 //!
-//! [`Grouping`] turns Arrow arrays into records and back. [`Combiner`] adds up records with equal
-//! keys in a fixed amount of memory. [`DistinctCounter`] counts distinct values with no set per group.
-//! The `function` module has the aggregate functions, and says how to add one.
+//! [`Grouping`] converts Arrow arrays to records and back. [`Combiner`] merges records with equal keys in a fixed
+//! amount of memory. [`DistinctCounter`] counts distinct values without a set for each group. The `function`
+//! module has the aggregate functions, and explains how to add one.
 
 mod combiner;
 mod distinct;

@@ -1,6 +1,7 @@
-//! Every SQL value as a word or a byte string that is equal, and ordered, exactly as the value is.
+//! Maps each SQL value to a word or a byte string that compares exactly as the value does.
 //!
-//! Floats are normalised first: the two zeros are one value, and so are all NaNs, the greatest.
+//! Floats are normalized first. The two zeros become one value, and all NaNs become one value that is the
+//! greatest.
 
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ pub const WORD_DIGITS: u8 = 18;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StorageClass {
-    /// A word with room to spare.
+    /// A word of at most 32 significant bits, which leaves a spare value for NULL.
     Narrow,
     Wide,
     Bytes,
@@ -51,7 +52,7 @@ pub fn nulls(array: &dyn Array) -> Option<NullBuffer> {
     array.logical_nulls().filter(|nulls| nulls.null_count() > 0)
 }
 
-/// The words of a narrow or wide array. Those of NULL rows mean nothing.
+/// Returns the words of a narrow or wide array. The words of NULL rows are unspecified.
 pub fn words(field: &Field, array: &dyn Array) -> Result<ScalarBuffer<i64>, Failure> {
     fn map<T: ArrowNativeType>(array: &dyn Array, word: impl Fn(T) -> i64) -> ScalarBuffer<i64> {
         native::<T>(array).iter().map(|&value| word(value)).collect::<Vec<_>>().into()
@@ -114,7 +115,7 @@ pub fn from_words(data_type: &DataType, words: &[i64], nulls: Option<NullBuffer>
     }
 }
 
-/// The strings of an array of [`StorageClass::Bytes`]. Those of NULL rows mean nothing.
+/// Returns the strings of an array of [`StorageClass::Bytes`]. The strings of NULL rows are unspecified.
 pub fn strings(array: &dyn Array) -> BinaryArray {
     match array.data_type() {
         DataType::Utf8 => array.as_string::<i32>().clone().into(),

@@ -1,7 +1,7 @@
-//! A group's state: which vectors a query's aggregates need, and how each is combined and finished.
+//! The layout of a group's state: which vectors a query's aggregates need, and how each is merged and finished.
 //!
-//! The first vector counts rows. Then come the *measures*, which every row adds to. Last come the vectors
-//! of each DISTINCT column, which a row adds to only if its value is new to the group.
+//! The first vector counts rows. It is followed by the *measures*, which every row updates. Last come the vectors
+//! of each DISTINCT column, which a row updates only if its value is new to the group.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,16 +18,16 @@ use crate::ordinal::{self, StorageClass};
 use crate::sum::Sum;
 use crate::{KeyDictionary, ColumnVector};
 
-/// How two values of a vector become one. Each is associative and commutative.
+/// How two values of a state vector are merged. Each operation is associative and commutative.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MergeOp {
-    /// A sum that overflows gives `carry` to the next vector, or takes it.
+    /// Addition. On overflow, `carry` is added to the next vector, or subtracted from it if the sum fell.
     Add {
         carry: i64,
     },
     Min,
     Max,
-    /// A vector of strings, in which an empty one stands for no state.
+    /// A vector of byte strings with their own merge function. An empty string means that there is no state.
     Opaque(&'static Opaque),
 }
 
@@ -58,7 +58,7 @@ impl MergeOp {
 /// The vectors that hold one state of one column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum StatePart {
-    /// NULLs are counted, and not values, so that a column without any costs no vector.
+    /// The count of NULLs. Counting those in place of values leaves the vector zero for a column that has none.
     Nulls,
     Sum,
     Min,
@@ -105,7 +105,7 @@ impl StatePart {
 
 /// How large a group's state can be.
 pub struct StateSize {
-    /// Those that stay zero are among them.
+    /// This includes the vectors that stay zero.
     pub vectors: usize,
     pub opaque_bytes: usize,
 }
@@ -128,11 +128,11 @@ pub struct StateLayout {
 #[derive(Debug)]
 struct Column {
     field: Field,
-    /// How it is computed and from which arguments, unless it is an argument itself.
+    /// The column's function and its arguments, or `None` if the column is itself an argument.
     derivation: Option<(&'static Derived, Vec<usize>)>,
     /// Each part with its vectors, in the order in which they were first needed.
     parts: Vec<(StatePart, Range<usize>)>,
-    /// For strings whose minimum or maximum is wanted.
+    /// This is set for a string column whose minimum or maximum is needed.
     extremes: Option<StringExtremes>,
 }
 
@@ -237,7 +237,7 @@ impl StateLayout {
         Self { aggregates: aggregates.to_vec(), columns, ops: ops.into() }
     }
 
-    /// Of the arguments, and then of the derived columns.
+    /// Returns the fields of the arguments, followed by those of the derived columns.
     pub fn fields(&self) -> impl Iterator<Item = &Field> {
         self.columns.iter().map(|column| &column.field)
     }
@@ -296,12 +296,12 @@ impl CompleteGroups<'_> {
         self.column(Input::Argument(position)).field.data_type()
     }
 
-    /// The input rows of each group. Every group counts those.
+    /// Returns the number of input rows in each group.
     pub fn rows(&self) -> ScalarBuffer<i64> {
         self.vectors[0].words(self.groups)
     }
 
-    /// From a [`State::Count`] or a [`State::Sum`].
+    /// Returns the count of values. The function must have declared a [`State::Count`] or a [`State::Sum`].
     pub fn count(&self, input: Input) -> ScalarBuffer<i64> {
         if self.aggregate.distinct {
             return self.vectors_of(input, StatePart::DistinctCount)[0].words(self.groups);
@@ -309,13 +309,13 @@ impl CompleteGroups<'_> {
         self.values(input)
     }
 
-    /// From a [`State::Sum`]: a DECIMAL of 38 digits, or for floats the nearest DOUBLE.
+    /// Returns a declared [`State::Sum`], as a DECIMAL of 38 digits or, for floats, as the nearest DOUBLE.
     pub fn sum(&self, input: Input) -> Result<ArrayRef, Failure> {
         let (sum, limbs) = self.limbs(input);
         sum.total(&self.aggregate.name, limbs, &self.count(input))
     }
 
-    /// From a [`State::Sum`]: the DOUBLE that is nearest to the exact sum over the count.
+    /// Returns the DOUBLE that is nearest to a declared [`State::Sum`] divided by its count.
     pub fn mean(&self, input: Input) -> ArrayRef {
         let (sum, limbs) = self.limbs(input);
         sum.mean(limbs, &self.count(input))
@@ -343,7 +343,7 @@ impl CompleteGroups<'_> {
         &self.vectors[self.column(input).vectors_of(part).expect("a declared state")]
     }
 
-    /// The rows in which the input is not NULL.
+    /// Counts the rows in which the input is not NULL.
     fn values(&self, input: Input) -> ScalarBuffer<i64> {
         match &self.vectors_of(input, StatePart::Nulls)[0] {
             ColumnVector::Constant(0) => self.rows(),

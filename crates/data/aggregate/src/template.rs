@@ -43,7 +43,8 @@ impl Alphabet {
     }
 }
 
-/// The pattern of the strings that have the commonest length, if they have one. Each is given once.
+/// Learns the pattern of the strings that have the most frequent length, if there is one. `strings` has no
+/// duplicates.
 pub fn learn(strings: &[&[u8]]) -> Option<Vec<PatternByte>> {
     let with_length = |length: usize| strings.iter().filter(move |string| string.len() == length);
     let mut lengths = [0usize; MAX_LENGTH + 1];
@@ -113,7 +114,7 @@ struct Segment {
     alphabet: Alphabet,
 }
 
-/// Some strings' words, which mean nothing for a string that does not match.
+/// The words of packed strings. They are unspecified for a string that does not match.
 pub struct Packed {
     pub words: Vec<Vec<i64>>,
     /// Zero for each string that matches.

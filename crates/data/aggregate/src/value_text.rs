@@ -41,7 +41,7 @@ impl<'a> ValueFormatter<'a> {
         Ok(text)
     }
 
-    /// What cannot be written is an error, and never text.
+    /// Returns an error for a value that cannot be formatted, and never writes a message in its place.
     pub fn write(&self, row: usize, out: &mut dyn Write) -> Result<(), ArrowError> {
         let count =
             self.counts.as_ref().filter(|counts| counts.is_valid(row)).map(|counts| counts.value(row));

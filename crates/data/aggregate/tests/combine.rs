@@ -1,4 +1,4 @@
-//! Rows go through combiners of any size and come out as exact answers.
+//! Tests that rows give exact answers after passing through combiners of any size.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,7 +20,7 @@ fn grouping(argument: &DataType, function: &str, distinct: bool) -> Grouping {
     Grouping::new(column("key", &DataType::Int64), &[vec![0]], column("x", argument), &[aggregate])
 }
 
-/// Combines in `memory`, and then completes in a table that has room for everything.
+/// Combines the rows in `memory` bytes, and then aggregates the partials in a table that holds them all.
 fn answer(
     keys: &[Option<i64>],
     argument: ArrayRef,
@@ -39,7 +39,7 @@ fn answer(
     let mut pass_on = |kind, batch: ColumnarBatch| second.add(kind, &batch, &mut |_, _| panic!("there is room"));
     let mut partials = rows.partials(0);
     if distinct {
-        // As at the map, a row whose value is NULL passes the counter by, but still makes its group.
+        // As in a map task, a row whose value is NULL bypasses the counter, but still creates its group.
         let is_null = |row: &u32| rows.nulls(0).is_some_and(|nulls| nulls.is_null(*row as usize));
         let (nulls, values): (Vec<_>, Vec<_>) = (0..keys.len() as u32).partition(is_null);
         if !values.is_empty() {
@@ -97,7 +97,7 @@ proptest! {
         prop_assert_eq!(sums(answer(&keys, Arc::new(Int64Array::from(values)), "sum", distinct, memory).unwrap()), expected);
     }
 
-    /// One addition or division in hardware is correctly rounded, and so is a fair judge.
+    /// A single hardware addition or division is correctly rounded, so it serves as the reference.
     #[test]
     fn floats_are_rounded_once(a: f64, b: f64, noise in prop::collection::vec(any::<f64>(), 0..50), count in 1..20usize) {
         let cancelling = noise.iter().copied().chain(noise.iter().map(|value| -value));

@@ -1,15 +1,15 @@
-//! Records, a column at a time.
+//! Batches of records, stored by column.
 
 use arrow::array::{Array, BinaryArray};
 use arrow::buffer::{Buffer, OffsetBuffer, ScalarBuffer};
 use tidewater_types::TaskError;
 
-/// A batch is cut at about this many rows, so that its vectors stay in the processor's cache...
+/// A batch has at most about this many rows, so that its vectors stay in the processor's cache.
 pub const BATCH_ROWS: usize = 2048;
-/// ...or at about this many bytes of words or of strings.
+/// A batch also has at most about this many bytes of words, and as many of strings.
 pub const BATCH_BYTES: usize = 256 << 10;
 
-/// A kind's number among those of its query.
+/// The index of a record kind among those of its query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecordKindId(pub u32);
 
@@ -23,10 +23,10 @@ impl RecordKindId {
     }
 }
 
-/// Where records go next.
+/// A consumer of batches.
 pub type BatchSink<'a> = &'a mut dyn FnMut(RecordKindId, ColumnarBatch) -> Result<(), TaskError>;
 
-/// One column of a batch. There are no NULLs here: those that matter have a vector of their own.
+/// One physical column of a batch. It has no NULLs: where those matter, they have a vector of their own.
 #[derive(Clone, Debug)]
 pub enum ColumnVector {
     /// The same word in every row. Zero also stands for a vector of empty strings.
@@ -46,7 +46,7 @@ impl ColumnVector {
         matches!(self, Self::Constant(0))
     }
 
-    /// Whether both are the very same words, as the vectors of `min(x)` and `max(x)` are for input rows.
+    /// Whether both vectors are the same memory, as the vectors of `min(x)` and `max(x)` are for input rows.
     pub fn shares_buffer(&self, other: &Self) -> bool {
         matches!((self, other), (Self::Words(a), Self::Words(b)) if a.ptr_eq(b))
     }
@@ -88,9 +88,11 @@ impl ColumnVector {
         }
     }
 
-    /// The rows in which any of `vectors` has a string, in rising order, unless there are more than `max`.
+    /// Returns the rows in which any of `vectors` has a string, in ascending order, or `None` if there are more
+    /// than `max`.
     pub fn rows_with_strings(vectors: &[Self], max: usize) -> Option<Vec<u32>> {
-        /// Strings with more than this for each row allowed are taken to be too many, without being counted.
+        /// If the strings average more than this over `max` rows, they are assumed to be too many and are not
+        /// counted.
         const USUAL_BYTES: usize = 32;
         if vectors.iter().map(Self::string_bytes).sum::<usize>() > max * USUAL_BYTES {
             return None;
@@ -135,7 +137,7 @@ impl ColumnVector {
         Self::Bytes(BinaryArray::from_iter_values(strings))
     }
 
-    /// A vector of empty strings, but for those given with their rows, in rising order.
+    /// Builds a vector whose strings are empty except in the given rows, which must be in ascending order.
     pub fn sparse_strings<'a>(rows: usize, strings: impl Iterator<Item = (usize, &'a [u8])>) -> Self {
         let mut offsets = Vec::with_capacity(rows + 1);
         let mut bytes = Vec::new();
@@ -172,7 +174,7 @@ impl ColumnarBatch {
         (0..self.rows).step_by(rows).map(move |start| self.slice(start, rows.min(self.rows - start)))
     }
 
-    /// Copies some rows, given in rising order. Vectors that were the same stay the same.
+    /// Copies some rows, which must be in ascending order. Vectors that shared a buffer still do.
     pub fn take(&self, rows: &[u32]) -> Self {
         if rows.len() == self.rows {
             return self.clone();
@@ -187,13 +189,13 @@ impl ColumnarBatch {
         Self { rows: rows.len(), vectors }
     }
 
-    /// The first vector that is the same as this one, if it is an earlier one.
+    /// Returns the first earlier vector that shares this vector's buffer.
     pub fn alias_of(&self, index: usize) -> Option<usize> {
         let vector @ ColumnVector::Words(_) = &self.vectors[index] else { return None };
         self.vectors[..index].iter().position(|earlier| earlier.shares_buffer(vector))
     }
 
-    /// About what one of these records takes as a group in a table.
+    /// Estimates the bytes that one of these records takes as a group in a hash table.
     pub fn group_bytes(&self) -> usize {
         16 + 8 * self.vectors.iter().filter(|vector| !vector.is_zero()).count()
             + self.string_bytes() / self.rows.max(1)

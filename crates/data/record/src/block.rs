@@ -1,4 +1,4 @@
-//! Encoded rows that share a kind, a bucket and a layout.
+//! A block of encoded rows that share a record kind, a bucket and a layout.
 
 use std::rc::Rc;
 
@@ -15,7 +15,7 @@ impl From<CorruptBlock> for TaskError {
     }
 }
 
-/// Nothing in it is trusted. Whatever its bytes are, decoding gives rows or an error.
+/// A block's bytes are not trusted. Decoding any bytes gives rows or an error, and never a panic.
 #[derive(Clone, Copy)]
 pub struct RowBlock<'a> {
     pub kind: RecordKindId,
@@ -29,7 +29,7 @@ impl RowBlock<'_> {
         self.rows.is_empty()
     }
 
-    /// At least its size, were no row shorter than `row_bytes`. Strings count as further rows.
+    /// Returns an upper bound on the block's size if every row were padded to at least `row_bytes`.
     pub fn padded_size(&self, row_bytes: usize) -> usize {
         self.rows.len().max(self.rows.len() / self.layout.min_row_bytes() * row_bytes)
     }

@@ -1,7 +1,8 @@
 //! The buffer that holds encoded rows by bucket.
 //!
-//! Each bucket of each kind is a chain of short *extents*, cut from one arena as they are needed. So
-//! a crowded bucket takes what an empty one leaves, and the arena is nearly full when it is spilled.
+//! Each bucket of each record kind is a linked list (a *chain*) of short *extents*, which are allocated from one
+//! arena on demand. So a full bucket can use the space that an empty one does not, and the arena is nearly full
+//! when it is spilled.
 
 use std::ops::RangeInclusive;
 use std::rc::Rc;
@@ -19,17 +20,17 @@ const EXTENT_BYTES: RangeInclusive<usize> = 128..=32 << 10;
 const MAX_ARENA_BYTES: usize = 1 << 30;
 /// Each chain's last extent is half empty on average, so a chain should have many.
 const EXTENTS_PER_CHAIN: usize = 12;
-/// Each extent costs cache misses when it is spilled, so a chain of shorter ones than this has half as many.
+/// Each extent costs cache misses when it is spilled, so extents shorter than this are doubled in size.
 const SHORT_EXTENT_BYTES: usize = 2 << 10;
-/// Layouts after each kind's first may take an eighth as much as the arena, or this.
+/// Layouts other than each kind's first may take this many bytes, or an eighth of the arena if that is more.
 const MIN_LAYOUT_BYTES: usize = 256 << 10;
 /// A kind has chains for rows in its preset's layout, for other rows without strings, and for those with.
 const CHAINS_PER_KIND: usize = 3;
-/// So much of an extent is fetched while the one before it is read.
+/// This many bytes of an extent are prefetched while the previous extent is read.
 const PREFETCH_BYTES: usize = 1 << 10;
 const NO_EXTENT: u32 = u32::MAX;
 
-/// Rows that lie together and share a layout.
+/// Consecutive rows in the arena that share a layout.
 struct Extent {
     start: u32,
     end: u32,
@@ -37,23 +38,23 @@ struct Extent {
     layout: u32,
 }
 
-/// Where a chain's next row goes. Kept apart from the rest so that all of them fit the fastest cache.
+/// The write position of a chain. Cursors have an array of their own, so that all of them fit in the L1 cache.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Cursor {
     pub at: u32,
     pub limit: u32,
 }
 
-/// A chain's last extent has no room for the next row.
+/// A request for a new extent, because the next row does not fit in its chain's last one.
 pub(crate) struct SpaceRequest {
-    /// Counted from the buffer's first.
+    /// The bucket, relative to the buffer's first.
     pub bucket: usize,
     pub bytes: usize,
 }
 
-/// Rows on their way into the arena.
+/// A producer of rows for the arena.
 pub(crate) trait RowSource {
-    /// Takes room for rows, until there are no more or one does not fit.
+    /// Allocates space for rows, until there are no more or one does not fit.
     fn place(&mut self, arena: &mut [u8], cursors: &mut [Cursor]) -> Result<Option<SpaceRequest>, CorruptBlock>;
 
     /// Finishes storing the rows that have been placed since the last call. Returns their number and bytes.
@@ -68,7 +69,7 @@ struct Chains {
     cursors: Vec<Cursor>,
     /// Each bucket's first and last extent.
     ends: Vec<(u32, u32)>,
-    /// The rows that it has been offered.
+    /// The number of rows that have been offered to these chains.
     rows: u64,
 }
 
@@ -76,18 +77,20 @@ pub struct BucketBuffer {
     buckets: Buckets,
     arena: PageBuffer,
     used: usize,
-    /// How many chains have been set up since it was last cleared.
+    /// The number of chains that have been set up since the buffer was last cleared.
     chains_used: usize,
     extents: Vec<Extent>,
     layouts: Vec<Rc<RowLayout>>,
     /// The positions of restored blocks' layouts, by their kind and serialized form.
     restored: HashMap<u32, HashMap<Box<[u8]>, u32>>,
-    /// Of those that are not their kind's first. Wide, sparse records need a new one for most batches.
+    /// The bytes of the layouts other than each kind's first. Wide, sparse records need a new layout for most
+    /// batches.
     extra_layout_bytes: usize,
     chains: Vec<Chains>,
     rows: u64,
     mixed_bytes: u64,
-    /// The bucket of each row in hand, counted from the first, and then its place in the arena.
+    /// For each row being added, first its bucket relative to the buffer's first, and then its offset in the
+    /// arena.
     targets: Vec<u32>,
 }
 
@@ -146,7 +149,7 @@ impl BucketBuffer {
         self.rows
     }
 
-    /// About what those rows will take in a reader's buffer, among the rows of other writers.
+    /// Estimates the bytes that those rows will take in a reader's buffer, among the rows of other writers.
     pub fn mixed_bytes(&self) -> u64 {
         self.mixed_bytes
     }
@@ -203,8 +206,8 @@ impl BucketBuffer {
         }
     }
 
-    /// Puts back a block of a spill, as it is, unless the arena is full. Until the buffer is cleared,
-    /// it then takes only more of these.
+    /// Copies a spilled block back in, unchanged. Returns false if the arena is full. After this call, the buffer
+    /// accepts only restored blocks until it is cleared.
     pub fn restore(&mut self, block: &RowBlock) -> bool {
         let (start, end) = (self.used, self.used + block.rows.len());
         let serialized = block.layout.serialized();
@@ -233,7 +236,7 @@ impl BucketBuffer {
         true
     }
 
-    /// Lends out a set of chains, made ready for use.
+    /// Initializes a set of chains and moves it out of the buffer. The caller puts it back.
     fn take_chains(&mut self, index: usize) -> Chains {
         self.chains.resize_with(self.chains.len().max(index + 1), Chains::default);
         let mut chains = std::mem::take(&mut self.chains[index]);
@@ -243,14 +246,14 @@ impl BucketBuffer {
         chains
     }
 
-    /// Counts a further layout of some kind, and says whether there is room for it.
+    /// Accounts for the memory of one more layout, and returns whether it is within the limit.
     fn reserve_layout(&mut self, layout: &RowLayout) -> bool {
         self.extra_layout_bytes += layout.memory();
         self.extra_layout_bytes <= (self.arena.len() / 8).max(MIN_LAYOUT_BYTES)
     }
 
-    /// Makes `layout` that of the chains' next rows, unless there is no room for it. They start new
-    /// extents, in the old ones' room.
+    /// Sets the layout of the chains' next rows, and returns false if there is no memory for it. Each chain starts
+    /// a new extent in the unused space of its last one.
     fn set_layout(&mut self, chains: &mut Chains, layout: &Rc<RowLayout>) -> bool {
         match chains.layout {
             Some(held) if Rc::ptr_eq(&self.layouts[held as usize], layout) => return true,
@@ -293,7 +296,7 @@ impl BucketBuffer {
         let usual =
             usual.max((2 * usual).min(SHORT_EXTENT_BYTES)).clamp(*EXTENT_BYTES.start(), *EXTENT_BYTES.end());
         let end = self.used + usual.max(bytes).next_multiple_of(64);
-        // What keeps track of the arena is counted as part of it.
+        // The extents' metadata counts against the arena's size.
         let bookkeeping = match self.is_empty() {
             true => 0,
             false => 2 * size_of::<Extent>() * (self.extents.len() + self.chains_used / 2),
@@ -306,7 +309,7 @@ impl BucketBuffer {
         true
     }
 
-    /// One bucket's rows, kind by kind. Neighbours with the same layout share its allocation.
+    /// Returns one bucket's rows, ordered by record kind. Adjacent blocks with the same layout share one `Rc`.
     pub fn blocks(&self, bucket: u32) -> impl Iterator<Item = RowBlock<'_>> {
         let at = (bucket - self.buckets.span.start) as usize;
         let used = self.chains.iter().enumerate().filter(|(_, chains)| !chains.ends.is_empty());
@@ -332,8 +335,8 @@ impl BucketBuffer {
         blocks.filter(|block| !block.is_empty())
     }
 
-    /// The size of each of [`BucketBuffer::blocks`] with its serialized layout, in no order. This neither follows the
-    /// chains nor touches the arena.
+    /// Returns the size of each of [`BucketBuffer::blocks`] with its serialized layout, in no particular order.
+    /// This neither follows the chains nor touches the arena.
     pub fn block_sizes(&self) -> impl Iterator<Item = usize> {
         let closed = self.extents.iter().map(|extent| (extent, extent.end));
         let open = self.chains.iter().flat_map(|chains| chains.ends.iter().zip(&chains.cursors));

@@ -1,8 +1,9 @@
-//! A few hundred encoded rows, held as the first word of every row, then the second of every row, and so on.
+//! A few hundred encoded rows, transposed: the first word of every row, then the second word of every row, and so
+//! on.
 //!
-//! In that form, putting a field in or taking it out is a loop over arrays that the compiler vectorizes. That
-//! holds even where the field's place differs from row to row, since AVX2 and NEON shift each element by a count
-//! of its own. So the codec needs no `PEXT` or `PDEP`, and no intrinsics.
+//! In that form, packing or unpacking a field is a loop over arrays, which the compiler vectorizes. That holds
+//! even if the field's position differs from row to row, because AVX2 and NEON can shift each element by its own
+//! count. So the codec needs neither `PEXT` and `PDEP` nor intrinsics.
 
 use std::ops::Range;
 
@@ -11,7 +12,7 @@ use tidewater_sys::prefetch;
 use crate::layout::{CLASS_BITS, CLASSES, LAST_CLASS, RowLayout, mask};
 use crate::{RowBlock, CorruptBlock};
 
-/// With these, the words and the temporary columns stay in the first-level cache.
+/// These limits keep the words and the temporary columns in the L1 cache.
 const MAX_ROWS: usize = 256;
 const MAX_WORDS: usize = 8 << 10;
 const MIN_ROWS: usize = 8;
@@ -19,7 +20,7 @@ const MIN_ROWS: usize = 8;
 const COLUMN_GAP: usize = 8;
 const POSITION_BITS: usize = 32;
 const POSITION_MASK: u64 = (1 << POSITION_BITS) - 1;
-/// A walk along rows fetches the bytes this far ahead.
+/// A scan of encoded rows prefetches this many bytes ahead.
 pub const READ_AHEAD_BYTES: usize = 512;
 pub const TRUNCATED: CorruptBlock = CorruptBlock("a block ends within a row");
 
@@ -29,7 +30,8 @@ pub struct RowChunk {
     stride: usize,
     pub row_words: usize,
     pub rows: usize,
-    /// For each row, the first bit of its next classed field. An encoder gathers the classes above that.
+    /// For each row, the bit offset of its next variable-width field. An encoder collects the classes in the high
+    /// half.
     positions: Vec<u64>,
     /// The least and the greatest that a position can be.
     position_bounds: (usize, usize),
@@ -74,13 +76,13 @@ impl RowChunk {
         self.row_words = layout.max_row_bytes().div_ceil(8);
         self.rows = rows;
         self.stride = rows.next_multiple_of(COLUMN_GAP) + COLUMN_GAP;
-        // A classed field is taken to lie in at least two words, so there are spare columns.
+        // A variable-width field always accesses at least two words, so there are spare columns.
         self.words.resize(self.words.len().max(self.stride * (self.row_words + 2)), 0);
         self.position_bounds = (layout.classed_start(), layout.classed_start());
         self.classed_fields = 0;
     }
 
-    /// Starts on `rows` rows whose bits are all zero.
+    /// Resets the chunk to `rows` rows whose bits are all zero.
     pub fn clear(&mut self, layout: &RowLayout, rows: usize) {
         self.reshape(layout, rows);
         self.words[..self.stride * self.row_words].fill(0);
@@ -92,8 +94,8 @@ impl RowChunk {
         &self.words[word * self.stride..][..self.rows]
     }
 
-    /// Stores the low `width` bits of each value's `number` at bit `at` of its row. Returns the union of the bits
-    /// of the numbers.
+    /// Stores the low `width` bits of `number(value)` at bit `at` of each row. Returns the bitwise OR of the
+    /// numbers, from which the caller can tell whether any was too wide.
     #[inline(never)]
     pub fn put(&mut self, at: usize, width: usize, values: &[u64], number: impl Fn(u64) -> u64) -> u64 {
         let (shift, mask) = (at % 64, mask(width));
@@ -114,7 +116,8 @@ impl RowChunk {
         union
     }
 
-    /// Appends, for each row, `value` of its first word and of the `width` bits from its bit `at`.
+    /// Appends `value(head, bits)` for each row, where `head` is its first word and `bits` are its `width` bits
+    /// from `at`.
     #[inline(never)]
     pub fn get(&self, at: usize, width: usize, values: &mut Vec<u64>, value: impl Fn(u64, u64) -> u64) {
         let (shift, mask) = (at % 64, mask(width));
@@ -132,7 +135,8 @@ impl RowChunk {
         }
     }
 
-    /// Moves on to the next classed field. Returns the first bit of its class, and the words that it may lie in.
+    /// Advances to the next variable-width field. Returns the bit offset of its class, and the words that it may
+    /// lie in.
     fn next_classed(&mut self, widths: [u8; CLASSES]) -> (usize, Range<usize>) {
         let (least, greatest) = self.position_bounds;
         if self.classed_fields == 0 {
@@ -144,9 +148,9 @@ impl RowChunk {
         (CLASS_BITS * (self.classed_fields - 1), least / 64..self.position_bounds.1.div_ceil(64))
     }
 
-    /// Appends the next classed field, whose numbers are `values` less `base`. With `RANKED`, the first classes hold
-    /// `ranks`, and only the last holds numbers. Returns the union of the bits that were to be stored. A row for
-    /// which those are too wide is left as garbage.
+    /// Packs the next variable-width field, whose numbers are `values` minus `base`. With `RANKED`, the first
+    /// classes hold `ranks`, and only the last holds numbers. Returns the bitwise OR of everything that was
+    /// stored. A row whose number is too wide is left with unspecified bits.
     #[inline(never)]
     pub fn put_classed<const RANKED: bool>(
         &mut self,
@@ -193,8 +197,9 @@ impl RowChunk {
         union
     }
 
-    /// Appends the numbers of the next classed field, plus `base`. With `RANKED`, a row in one of the first classes
-    /// gets zero, and its number goes to `ranks`, where the other rows have zero.
+    /// Unpacks the next variable-width field, and appends its numbers plus `base` to `values`. With `RANKED`, a
+    /// row in one of the first classes gets zero there, and its number goes to `ranks`, where the other rows have
+    /// zero.
     #[inline(never)]
     pub fn get_classed<const RANKED: bool>(
         &mut self,
@@ -260,7 +265,8 @@ impl RowChunk {
                 self.walk(bytes, move |_, _| length)
             }
             [low] => {
-                // Each row's start waits for the length of the row before, so the table gives whole bytes.
+                // Each row's offset depends on the previous row's length, so the table holds bytes to keep that
+                // chain short.
                 let extra = &mut [0; 256];
                 extra.iter_mut().zip(low).for_each(|(bytes, bits)| *bytes = (bits + start as u16 % 8) / 8);
                 let extra = &*extra;
@@ -322,8 +328,9 @@ impl RowChunk {
         (rows, at)
     }
 
-    /// As [`RowChunk::load`] for rows with strings, which also stops once those reach `max_string_bytes`. `starts`
-    /// gets where each row's strings start in the block as it was. Returns the bytes of the strings.
+    /// Like [`RowChunk::load`] for rows with strings, but also stops once the strings reach `max_string_bytes`.
+    /// `starts` receives the offset of each row's strings in the original block. Returns the total bytes of the
+    /// strings.
     #[inline(never)]
     pub fn load_with_strings(
         &mut self,

@@ -1,4 +1,4 @@
-//! Decoding rows into vectors, and gathering the rows of many blocks into one batch.
+//! Decodes rows into column vectors, and collects the rows of many blocks into one batch.
 
 use arrow::array::BinaryArray;
 use arrow::buffer::OffsetBuffer;
@@ -10,7 +10,8 @@ use crate::{ColumnarBatch, RowBlock, CorruptBlock, BatchSink, ColumnVector, RowL
 
 const MIXED_VECTOR: CorruptBlock = CorruptBlock("a vector holds both words and strings");
 
-/// Gathers rows of one kind, up to a limit. Vectors that are constant, or aliases, in every block stay so.
+/// Collects decoded rows of one kind, up to a limit. A vector that is a constant or an alias in every block stays
+/// one.
 pub struct RowDecoder {
     vectors: Vec<VectorBuilder>,
     rows: usize,
@@ -20,7 +21,7 @@ pub struct RowDecoder {
     max_bytes: usize,
     kind: RecordKindId,
     chunk: RowChunk,
-    /// The vectors to which the block in hand adds anything.
+    /// The vectors that the current block appends values to.
     growing: Vec<usize>,
     numbers: Vec<u64>,
     /// Where the next string of each of the chunk's rows starts.
@@ -96,7 +97,7 @@ impl RowDecoder {
         Ok(())
     }
 
-    /// Finds the vectors to which a layout's rows add anything. A sum of doubles has dozens to which they do not.
+    /// Finds the vectors that a layout's rows append values to. A sum of doubles has many that stay constant.
     fn set_layout(&mut self, layout: &RowLayout) -> Result<(), CorruptBlock> {
         let fields = &layout.body.fields;
         if self.rows == 0 {
@@ -133,7 +134,7 @@ impl RowDecoder {
         Ok(())
     }
 
-    /// The words gathered so far in a vector, serialized out in full.
+    /// Takes the words collected so far for a vector, expanding a constant or an alias.
     fn take_words(&mut self, vector: usize) -> Result<Vec<u64>, CorruptBlock> {
         let mut source = vector;
         while let VectorBuilder::Alias(alias) = self.vectors[source] {
@@ -166,7 +167,7 @@ impl RowDecoder {
                 frame.scale(&mut words[self.rows..]);
             }
             FieldEncoding::Dictionary(frame, [a, b, c]) => {
-                // A row without a rank gets the most_frequent word added all the same, so that is taken off first.
+                // A row without a rank also gets the word of rank zero added, so that word is subtracted first.
                 let dictionary = preset().dictionary(vector);
                 let base = (frame.base as u64).wrapping_sub(dictionary.most_frequent());
                 chunk.get_classed::<true>([a, b, c, frame.width], base, words, numbers);
@@ -205,7 +206,7 @@ impl RowDecoder {
             end as i32
         }));
         bytes.resize(end, 0);
-        // Strings lie in the order of their vectors, so each vector moves every row's start on.
+        // A row's strings are in the order of their vectors, so each vector advances every row's offset.
         for (ends, start) in offsets[first..].windows(2).zip(&mut self.string_starts) {
             let string = &mut bytes[ends[0] as usize..ends[1] as usize];
             copy_string(&block.rows[*start..][..string.len()], string);
@@ -244,7 +245,7 @@ impl VectorBuilder {
     }
 }
 
-/// Appends the words of a vector that is fixed or windowed. Unlike classed ones, it can be read without the others.
+/// Appends the words of a fixed or windowed field. Unlike a variable-width field, it can be read on its own.
 pub fn append_unclassed(chunk: &RowChunk, layout: &RowLayout, vector: usize, words: &mut Vec<u64>) {
     let (field, at) = layout.body.fields[vector];
     let at = layout.body_start + at;

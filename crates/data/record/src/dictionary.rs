@@ -1,15 +1,16 @@
-//! The most_frequent words of a key, so that an encoded row can name each by its rank.
+//! Dictionary encoding for the most frequent words of a key. An encoded row stores such a word as its frequency
+//! rank.
 
 use std::sync::Arc;
 
 use hashbrown::HashMap;
 
-/// A dictionary must save this many bits a row, to pay for being sent and looked up.
+/// A dictionary must save this many bits a row to be worth sending and looking up.
 const MIN_SAVING_BITS: usize = 5;
 const MIN_SLOTS_PER_WORD: usize = 3;
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// A direct-mapped table, so a lookup has no branch. Of two words with one slot, the rarer is not found.
+/// A direct-mapped table, so a lookup has no branch. If two words share a slot, the rarer one is not found.
 ///
 /// A word's hash is a bijection. Its top bits choose the slot, which holds the rest of the hash and then the rank
 /// (quotienting). So one load both finds a rank and shows whether it is this word's.
@@ -21,7 +22,7 @@ pub struct WordDictionary {
 }
 
 impl WordDictionary {
-    /// The words of a sample that are worth a rank, the most_frequent first.
+    /// Returns the words of a sample that are worth a rank, the most frequent first.
     pub fn learn(sample: &[i64], max_words: usize) -> Vec<i64> {
         let (Some(min), Some(max)) = (sample.iter().min(), sample.iter().max()) else { return Vec::new() };
         let mut counts: HashMap<i64, usize> = HashMap::new();
@@ -32,14 +33,14 @@ impl WordDictionary {
 
         let width = |number: u64| (u64::BITS - number.leading_zeros()) as usize;
         let word_width = width(max.abs_diff(*min));
-        // One sighting of each word is discounted, as the word was chosen for having been seen.
+        // One occurrence of each word is discounted, because the word was chosen for being in the sample.
         let saving =
             |(rank, (_, count)): (u64, &(i64, usize))| (count - 1) * word_width.saturating_sub(width(rank));
         let pays = (0..).zip(&counts).map(saving).sum::<usize>() >= MIN_SAVING_BITS * sample.len();
         if pays { counts.into_iter().map(|(word, _)| word).collect() } else { Vec::new() }
     }
 
-    /// From its words, the most_frequent first.
+    /// Builds a dictionary from its words, which are in descending order of frequency.
     pub fn new(words: &[i64]) -> Option<Self> {
         u16::try_from(words.len()).ok().filter(|&count| count > 0)?;
         let count = (MIN_SLOTS_PER_WORD * words.len()).next_power_of_two();
@@ -71,7 +72,7 @@ impl WordDictionary {
         }));
     }
 
-    /// Adds to each of `sums` the word of a rank. One that is out of range, in a forged block, stands for another.
+    /// Adds the word of each rank to `sums`. A rank that is out of range, as in a forged block, wraps around.
     #[inline(never)]
     pub(crate) fn add_words(&self, ranks: &[u64], sums: &mut [u64]) {
         let last = self.by_rank.len() - 1;

@@ -1,4 +1,8 @@
-//! Encoding a batch's vectors as rows.
+//! Encodes a batch's column vectors as rows.
+//!
+//! If the plan has a [`Preset`] for the record kind, each row is tried in that layout first. The rows that do not
+//! fit are *exceptions*, as in patched frame-of-reference coding (Zukowski et al., 2006). Exceptions, and kinds
+//! without a preset, use an adaptive layout, which the writer widens whenever a row does not fit.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -12,16 +16,18 @@ use crate::fit::{LayoutFitter, MIN_ROWS_FOR_CLASSES, inlier_bounds};
 use crate::layout::{FieldEncoding, HASH_HALF_BITS, RowLayout, Window, mask};
 use crate::{ColumnarBatch, RowBlock, Codebook, ColumnVector, Preset, RecordKindId};
 
-/// A window should stay put for this many rows in each bucket, since each move starts a new block in all of them.
+/// A window should not move for this many rows in each bucket, because each move starts a new block in every
+/// bucket.
 const WINDOW_ROWS_PER_BUCKET: usize = 256;
-/// A fitted layout is compared with a fresh one after this many rows, and later and later while it holds up.
+/// An adaptive layout is compared with a fresh one after this many rows. The interval doubles while it stays the
+/// better.
 const REEVALUATION_ROWS: Range<usize> = 2 << 10..64 << 10;
-/// What a transcoder of layout costs in each bucket: a block's header, and those of the refits that slide_windows.
+/// The cost of a change of layout in each bucket: one block header, and those of the refits that follow.
 const CHANGE_BITS_PER_BUCKET: usize = 2048;
 /// A fresh layout looks better than it is, since it has not yet had to grow.
 const MIN_CHANGE_SAVING_BITS: usize = 4;
 const FEW_STRINGS_DIVISOR: usize = 32;
-/// After most of a batch has missed the preset, this many batches do not try it.
+/// After most of a batch has missed the preset, this many batches skip it.
 const BATCHES_WITHOUT_PRESET: u32 = 15;
 
 /// A chunk of rows on its way to a buffer.
@@ -29,10 +35,10 @@ pub struct EncodedRows<'a> {
     pub kind: RecordKindId,
     pub layout: &'a Rc<RowLayout>,
     pub chunk: &'a RowChunk,
-    /// The bytes of each row, with its strings. A row of none is to be skipped.
+    /// The bytes of each row, including its strings. A row of length zero is skipped.
     pub lengths: &'a [u32],
     pub hashes: &'a [u64],
-    /// The vectors of strings, and the row of theirs at which the chunk starts.
+    /// The string vectors, and the row in them at which the chunk starts.
     pub strings: &'a [&'a BinaryArray],
     pub first_row: usize,
 }
@@ -51,12 +57,12 @@ pub struct RowEncoder {
     scratch: Scratch,
 }
 
-/// The layout that a writer fits to one kind itself.
+/// The layout that a writer fits to one record kind by itself.
 struct Adaptive {
     fitter: LayoutFitter,
     layout: Rc<RowLayout>,
     rows_since_change: usize,
-    /// The layout is next reviewed when `rows_since_change` reaches this.
+    /// The layout is next reevaluated when `rows_since_change` reaches this.
     reevaluate_at: usize,
 }
 
@@ -65,8 +71,8 @@ impl Adaptive {
         Self { layout: layout_of(&fitter), fitter, rows_since_change: 0, reevaluate_at: REEVALUATION_ROWS.start }
     }
 
-    /// Starts afresh if the records have changed enough, as partials do from the first of a table to the last. The
-    /// new layout is expected to last as long as this one has.
+    /// Replaces the layout with a fresh one if the records have changed enough, as partials do between a table's
+    /// first groups and its last. The new layout is assumed to last as long as this one has.
     fn reevaluate(&mut self, batch: &ColumnarBatch, buckets: usize) {
         let rows = self.rows_since_change;
         let cost = MIN_CHANGE_SAVING_BITS + buckets * CHANGE_BITS_PER_BUCKET / rows;
@@ -93,7 +99,7 @@ struct Scratch {
     numbers: Vec<u64>,
     ranks: Vec<u64>,
     repeated: [Vec<u64>; 2],
-    /// The vectors of the batch that must be stored or checked. A sum of doubles has dozens that need neither.
+    /// The vectors of the batch that must be stored or checked. A sum of doubles has many that need neither.
     active_vectors: Vec<usize>,
     /// The vectors, and the rows, that did not fit the layout. `is_exception` is empty if all did.
     exception_vectors: Vec<usize>,
@@ -170,7 +176,7 @@ impl RowEncoder {
         self.encode_fitted(kind, &batch.take(&exceptions), &hashes, sink)
     }
 
-    /// Rows with strings take longer and have no classes, so a few of them are parted from the rest.
+    /// Rows with strings are slower and have no width classes, so if there are few, they are encoded separately.
     fn encode_fitted(
         &mut self,
         kind: RecordKindId,
@@ -245,7 +251,8 @@ impl RowEncoder {
         Ok(())
     }
 
-    /// The layout to which a block's rows can be moved without being decoded, if they are in that of a preset.
+    /// Returns the layout to which a block's rows can be moved without decoding, or `None` unless they are in a
+    /// preset's layout.
     pub fn layout_for(&mut self, block: &RowBlock) -> Option<&Rc<RowLayout>> {
         let state = self.preset_of(block.kind).map(|at| &mut self.presets[at])?;
         if !Arc::ptr_eq(&block.layout.body, &state.preset.body) {
@@ -263,7 +270,7 @@ fn layout_of(fitter: &LayoutFitter) -> Rc<RowLayout> {
 }
 
 impl PresetState {
-    /// Moves the windows to where the bulk of some rows is, and says whether any moved.
+    /// Moves the windows to cover most of these rows, and returns whether any window moved.
     #[cold]
     fn slide_windows(&mut self, batch: &ColumnarBatch, rows: &Range<usize>, buckets: usize, scratch: &mut Scratch) -> bool {
         let body = self.preset.body.clone();
@@ -299,7 +306,7 @@ impl PresetState {
     }
 }
 
-/// Some rows of a vector of words. `repeated` is where a constant is serialized out.
+/// Returns some rows of a vector of words. A constant is expanded into `repeated`.
 fn words<'a>(vector: &'a ColumnVector, rows: &Range<usize>, repeated: &'a mut Vec<u64>) -> &'a [u64] {
     match vector {
         ColumnVector::Words(words) => &words.inner().typed_data()[rows.clone()],
@@ -312,7 +319,8 @@ fn words<'a>(vector: &'a ColumnVector, rows: &Range<usize>, repeated: &'a mut Ve
     }
 }
 
-/// Marks the rows whose numbers are wider than `width`, and says whether there are any. `union` has all their bits.
+/// Marks the rows whose numbers are wider than `width`, and returns whether there are any. `union` is the OR of
+/// the numbers.
 #[inline(always)]
 fn mark_wider(
     union: u64,
@@ -463,7 +471,7 @@ impl Scratch {
     }
 }
 
-/// About what these records take in a reader's buffer, if the hash space has so many buckets.
+/// Estimates the bytes that these records take in a reader's buffer, if the hash space has `buckets` buckets.
 pub fn encoded_bytes<'a>(
     kind: RecordKindId,
     batches: impl Iterator<Item = (&'a ColumnarBatch, Vec<u64>)>,

@@ -1,13 +1,13 @@
-//! Fitting fields to the words that a writer sees. A poor fit costs only bytes.
+//! Chooses field encodings for the values that a writer sees. A poor choice costs bytes, and never correctness.
 
 use crate::layout::{
     CLASS_BITS, ClassWidths, FieldEncoding, FrameOfReference, LAST_CLASS, MAX_CLASSED_FIELDS, Window, mask, width_of,
 };
 use crate::{ColumnarBatch, ColumnVector};
 
-/// Classes must save this many bits a row, to pay for their time.
+/// Width classes must save this many bits a row to be worth their time.
 pub const MIN_CLASSES_SAVING_BITS: usize = 1;
-/// Fewer rows than this say too little about their widths.
+/// Width classes are not chosen from fewer rows than this, because the distribution would be unreliable.
 pub const MIN_ROWS_FOR_CLASSES: usize = 64;
 /// Few rows are in the last class, so spare bits cost little there.
 const LAST_CLASS_SLACK_BITS: u8 = 2;
@@ -19,7 +19,8 @@ const OUTLIERS_DIVISOR: usize = 32;
 pub struct ValueRange {
     pub min: i64,
     pub max: i64,
-    /// Divides every difference. Timestamps in microseconds are often whole milliseconds or seconds.
+    /// The greatest common divisor of the differences. Timestamps in microseconds are often whole milliseconds or
+    /// seconds.
     pub step: u64,
 }
 
@@ -49,7 +50,7 @@ impl ValueRange {
         Self { min: self.min.min(other.min), max: self.max.max(other.max), step }
     }
 
-    /// A frame with `slack` bits to grow into, unless the words are all the same.
+    /// Returns a frame with `slack` spare bits, or `None` if the words are all equal.
     pub fn frame(self, slack: u8, is_rising: bool) -> Option<FrameOfReference> {
         let steps = self.max.abs_diff(self.min).checked_div(self.step).filter(|&steps| steps > 0)?;
         let width = width_of(steps) + slack;
@@ -73,7 +74,7 @@ impl ValueRange {
 /// The fields of a kind's records, which are widened whenever a batch does not fit them.
 pub struct LayoutFitter {
     pub fields: Vec<FieldEncoding>,
-    /// What each vector's earlier fields were fitted to. So each refit is wider than the last, and there are few.
+    /// The range that each vector has had so far. Each refit covers it, so frames only widen and refits are few.
     seen: Vec<Option<ValueRange>>,
 }
 
@@ -85,7 +86,7 @@ impl LayoutFitter {
         fitter
     }
 
-    /// Makes the fields of `vectors` hold all of the batch.
+    /// Refits the fields of `vectors` so that they hold every row of the batch.
     pub fn refit(&mut self, batch: &ColumnarBatch, vectors: impl Iterator<Item = usize>, uses_classes: bool) {
         for vector in vectors {
             let spare_classes = MAX_CLASSED_FIELDS + usize::from(self.fields[vector].class_widths().is_some())
@@ -140,7 +141,8 @@ impl LayoutFitter {
             && words.len() >= MIN_ROWS_FOR_CLASSES
             && let Some(wide) = range.frame(LAST_CLASS_SLACK_BITS, true)
         {
-            // The most_frequent word is often the least, and then takes no bits. Only a vector that falls needs room below.
+            // The most frequent word is often the minimum, and then takes no bits. Only a falling vector needs
+            // space below it.
             let is_falling = before.is_some_and(|before| own.min < before.min);
             let wide = if is_falling { wide } else { FrameOfReference { base: range.min, ..wide } };
             let (widths, bits) = choose_classes(wide.numbers_of(words).into_iter(), words.len(), wide.width);
@@ -152,8 +154,8 @@ impl LayoutFitter {
     }
 }
 
-/// The widths that code `rows` rows in the fewest bits, and those bits. The rows that `numbers` leaves
-/// out, and those that fit no other class, take `last_width`.
+/// Returns the class widths that encode `rows` rows in the fewest bits, and that number of bits. The rows that
+/// `numbers` leaves out, and those that fit no other class, take `last_width`.
 ///
 /// This is dynamic programming: each round finds the best way to end one more class at each width.
 pub fn choose_classes(
@@ -215,8 +217,8 @@ impl Window {
         self.start <= low && high <= self.last()
     }
 
-    /// A window that covers `low..=high`. Each move starts a new block in every bucket, so a window that `is_early`
-    /// to move grows, and covers what it did before too. One of no width has not been used yet.
+    /// Returns a window that covers `low..=high`. Each move starts a new block in every bucket, so if the move
+    /// `is_early`, the window grows to cover its old range too. A window of width zero has not been used yet.
     pub(crate) fn moved(self, (low, high): (u64, u64), max_width: u8, is_early: bool) -> Self {
         let is_falling = low < self.start;
         let (low, high) = match is_early && self.width > 0 {

@@ -1,4 +1,4 @@
-//! Moving encoded rows to other buckets, without decoding them.
+//! Moves encoded rows to other buckets without decoding them.
 //!
 //! Two layouts of one preset differ only in their heads. So each row gets a new first word, and the rest of it is
 //! shifted by a number of bits that is the same for the whole block.
@@ -14,13 +14,13 @@ use crate::{RowBlock, Buckets, CorruptBlock, ColumnVector, hash_vectors};
 
 /// After its first word, a row is copied in pieces of this size.
 const PIECE_BYTES: usize = 16;
-/// Moving a row reads this many bytes beside its pieces.
+/// Moving a row reads this many bytes in addition to its pieces.
 const EXTRA_READ_BYTES: usize = 16;
 const WRITE_AHEAD_BYTES: usize = 128;
 
 pub struct RowForwarder<'a> {
     block: RowBlock<'a>,
-    /// The hash of each row, unless the rows hold theirs.
+    /// The hash of each row, or `None` if the rows store their hashes.
     hashes: Option<&'a [u64]>,
     buckets: Buckets,
     transcoder: RowTranscoder<'a>,
@@ -31,10 +31,10 @@ pub struct RowForwarder<'a> {
     moved: (usize, usize),
 }
 
-/// How a row of one layout becomes a row of another. Shifts to the left are given as multipliers, because an x86
-/// multiplication can take its operand from memory, and there are too few registers for all of these.
+/// Converts a row from one layout of a preset to another. Left shifts are stored as multipliers, because an x86
+/// multiplication can take its operand from memory, and there are too few registers for all of these values.
 struct RowTranscoder<'a> {
-    /// The classes and the first window, which stay where they are.
+    /// The mask of the classes and the first window, which do not move.
     kept: u64,
     second_window: u64,
     second_window_by: u64,
@@ -43,12 +43,12 @@ struct RowTranscoder<'a> {
     hash_mask: u64,
     hash_by: u64,
     old_head_bits: usize,
-    /// For the bits that slide_windows the old head in the first word, and for the second word.
+    /// The multipliers for the bits that follow the old head in the first word, and for the second word.
     body_by: [u64; 2],
-    /// The old bit with which the new second word starts.
+    /// The bit of the old row at which the new row's second word starts.
     second_word: usize,
     pieces: usize,
-    /// The bits of a row without its classed fields, plus seven to round up.
+    /// The bits of a row without its variable-width fields, plus seven to round up to a byte.
     old_bits: usize,
     new_bits: usize,
     classed_bits: [&'a [u16; 256]; 2],
@@ -111,8 +111,8 @@ impl<'a> RowForwarder<'a> {
         Self { block, hashes, buckets, transcoder, at: 0, row: 0, moved: (0, 0) }
     }
 
-    /// Moves the rows that can be read whole from `bytes`, which start with the next one, and are in the block.
-    /// `PIECES` is zero if their number is not a constant.
+    /// Moves the rows that can be read whole from `bytes`, which start at the block's next row. `PIECES` is zero
+    /// if the number of pieces is not known at compile time.
     #[inline(never)]
     fn move_rows<const PIECES: usize, const HASHED: bool>(
         &mut self,
@@ -189,7 +189,7 @@ impl RowSource for RowForwarder<'_> {
     }
 }
 
-/// Takes some rows from the front of a block with a preset that is not hashed, and hashes their routing vectors.
+/// Takes some rows from the front of a block whose preset does not store hashes, and hashes their routing vectors.
 pub fn hash_front<'a>(
     block: &mut RowBlock<'a>,
     chunk: &mut RowChunk,

@@ -107,7 +107,8 @@ pub fn hash_vectors(vectors: &[ColumnVector], rows: usize, seed: u64, hashes: &m
     }
 }
 
-/// A keyed bijection on the numbers of some width. As a hash, it can be stored in its number's place.
+/// A keyed bijection on the numbers of a given width. It serves as a hash that can be stored in place of the
+/// number.
 #[derive(Clone, Copy, Debug)]
 pub struct Permutation {
     mask: u64,

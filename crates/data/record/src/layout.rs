@@ -1,14 +1,15 @@
-//! How a record's vectors are laid out in an encoded row.
+//! The layout of a record's vectors in an encoded row.
 //!
 //! ```text
 //! row  = head, body, padding to a whole byte, strings
 //! head = classes, windows, the upper half of the hash    one word, rewritten when the row changes buffers
-//! body = fields of fixed width, fields whose width depends on their class
+//! body = fixed-width fields, variable-width fields
 //! ```
 //!
-//! A vector of words is stored by frame of reference, as `(word - base) / step`. A constant vector, and one that
-//! repeats another, take no bits. A skewed vector has four widths, and two bits at the start of the row choose one,
-//! as in RecordKind VByte but by the bit. So a row's first two bytes give its length.
+//! A vector of words is stored by frame of reference, as `(word - base) / step`. A constant vector, and an alias
+//! of another vector, take no bits. A skewed vector has four *width classes*, and two bits at the start of the row
+//! choose one, as in Stream VByte (Lemire et al., 2018) but with widths in bits. So a row's first two bytes
+//! determine its length.
 
 use std::sync::Arc;
 
@@ -22,13 +23,14 @@ pub const CLASSES: usize = 4;
 pub const CLASS_BITS: usize = 2;
 /// The last class has its frame's whole width.
 pub const LAST_CLASS: usize = CLASSES - 1;
-/// Their classes fill two bytes.
+/// The classes of this many variable-width fields fill two bytes.
 pub const MAX_CLASSED_FIELDS: usize = 8;
 const MAX_LENGTH_BITS: u8 = 31;
-/// The frame of a window is this much wider than the sample needs, since its width costs nothing.
+/// The frame of a windowed field is this much wider than the sample needs, because its width costs no bytes.
 pub const WINDOW_SLACK_BITS: u8 = 4;
 pub const MAX_WINDOWS: usize = 2;
-/// Only this much of a hash decides its bucket. It is in the head, and the rest is in the body.
+/// Only this many top bits of a hash decide its bucket. They are stored in the head, and the other bits in the
+/// body.
 pub const HASH_HALF_BITS: usize = 32;
 const MALFORMED: CorruptBlock = CorruptBlock("a block's layout makes no sense");
 
@@ -54,8 +56,8 @@ pub struct FrameOfReference {
 }
 
 impl FrameOfReference {
-    /// Returns values, and what to subtract from them, to get the numbers of `words`. A word outside the frame gets
-    /// a number that is too wide.
+    /// Returns values and a base such that `value - base` is the number of each word. A word outside the frame
+    /// gets a number that is too wide.
     #[inline(never)]
     pub(crate) fn numbers<'a>(self, words: &'a [u64], quotients: &'a mut Vec<u64>) -> (&'a [u64], u64) {
         let base = self.base as u64;
@@ -83,7 +85,8 @@ impl FrameOfReference {
         values.iter().map(|value| value.wrapping_sub(base)).collect()
     }
 
-    /// What a decoder adds to each number at once. Unless the step is one, [`FrameOfReference::scale`] does that later.
+    /// The base that a decoder adds while unpacking. If the step is not one, [`FrameOfReference::scale`] adds it
+    /// later.
     pub(crate) fn early_base(self) -> u64 {
         if self.step == 1 { self.base as u64 } else { 0 }
     }
@@ -122,14 +125,14 @@ pub enum FieldEncoding {
     VariableWidth(FrameOfReference, ClassWidths),
     /// The length of a string, in this many bits.
     Length(u8),
-    // Only a preset has the kinds below.
+    // Only a preset uses the encodings below.
     /// The word's rank in the preset's dictionary, or else its number in the last class.
     Dictionary(FrameOfReference, ClassWidths),
-    /// A number that drifts through its frame, as time does. So many low bits are in the body, and the rest
-    /// is counted from the start of a [`Window`].
+    /// A number that drifts through its frame, as a timestamp does. The given number of low bits are in the body,
+    /// and the high bits are stored relative to the start of a [`Window`].
     Windowed(FrameOfReference, u8),
-    /// A permutation of the number, which is also the hash that routes the row. So the bits that the bucket implies
-    /// are left out.
+    /// A permutation of the number, which is also the hash that routes the row. The bits that the bucket implies
+    /// are not stored.
     Hashed(FrameOfReference),
 }
 
@@ -160,11 +163,11 @@ impl FieldEncoding {
 /// What all the layouts of one preset share: the fields, and their places in the body.
 #[derive(Debug)]
 pub struct BodyLayout {
-    /// Each vector's field, with the first bit of one of fixed width.
+    /// Each vector's encoding, with its bit offset if it has a fixed width.
     pub fields: Vec<(FieldEncoding, usize)>,
     pub class_bits: usize,
     pub fixed_bits: usize,
-    /// With every classed field in its last class.
+    /// The bits of the body if every variable-width field is in its last class.
     pub max_bits: usize,
     /// For each byte of classes, the bits that each of its values adds to the row.
     pub classed_bits: Vec<[u16; 256]>,
@@ -253,7 +256,7 @@ impl Window {
     }
 }
 
-/// A layout as a block states it.
+/// A layout as it is stored in a block's header.
 #[derive(Serialize, Deserialize)]
 enum SerializedLayout {
     /// The number of vectors, and the fields that are not zero.
@@ -345,7 +348,7 @@ impl RowLayout {
         !self.body.lengths.is_empty()
     }
 
-    /// The first bit of the classed fields.
+    /// The bit offset of the first variable-width field.
     pub(crate) fn classed_start(&self) -> usize {
         self.body_start + self.body.fixed_bits
     }
@@ -375,19 +378,19 @@ impl RowLayout {
         })
     }
 
-    /// Without strings. It is never zero, so that rows can be counted.
+    /// The size of the shortest row, without strings. It is never zero, so that rows can be counted.
     pub(crate) fn min_row_bytes(&self) -> usize {
         let classed: usize = self.body.classed_bits.iter().map(|bits| usize::from(bits[0])).sum();
         (self.classed_start() + classed).div_ceil(8).max(1)
     }
 
-    /// Without strings.
+    /// The size of the longest row, without strings.
     pub(crate) fn max_row_bytes(&self) -> usize {
         (self.body_start + self.body.max_bits).div_ceil(8).max(1)
     }
 
-    /// About what `rows` rows that take `bytes` will take in a reader's buffer, among those of other writers.
-    /// A window must then span its vector's whole range, and another writer's classes may suit them less.
+    /// Estimates the size of `rows` rows of `bytes` bytes once a reader has merged them with other writers' rows.
+    /// A window must then span its vector's whole range, and another writer's classes may suit the rows less well.
     pub(crate) fn bytes_after_merge(&self, rows: usize, bytes: usize) -> usize {
         if self.preset.is_none() {
             return bytes.max(rows * self.max_row_bytes());

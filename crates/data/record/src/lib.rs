@@ -1,20 +1,22 @@
-//! Records, the hash that routes them, and their encoding as rows. This crate knows nothing of SQL, and does no I/O.
+//! Records, the hash that routes them, and their encoding as rows. This crate knows nothing of SQL, and does no
+//! I/O.
 //!
-//! Whatever its SQL types, a record is a few *vectors* of 64-bit words or of byte strings. A [`ColumnarBatch`] holds records
-//! of one *kind* a vector at a time.
+//! Whatever its SQL types, a record is a few *column vectors* of 64-bit words or of byte strings. A
+//! [`ColumnarBatch`] holds records of one *record kind* by column.
 //!
-//! A record is encoded once, as a [`HashPartitioner`] scatters it to the bucket of its hash. Those bytes go to the disk
-//! and the network unchanged, and a [`RowDecoder`] turns them back into batches. They are rows and not columns,
-//! because a row is moved to its bucket with a few stores, and not with one for each vector.
+//! A record is encoded once, when a [`HashPartitioner`] scatters it to the bucket of its hash. Those bytes go to
+//! the disk and the network unchanged, and a [`RowDecoder`] turns them back into batches. The encoding is by row,
+//! because a row reaches its bucket with a few stores, where columns would need one store for each vector.
 //!
 //! ```text
 //! batch --push--> buffer --> disk, network --> block --forward--> finer buffer --> block --gather--> batch
 //! ```
 //!
-//! A [`RowLayout`] says how the vectors lie in a row. A writer fits its own to what it sees, unless the plan has a
-//! [`Preset`] for the kind. Rows in a preset's layout can be sorted into finer buckets without being decoded.
+//! A [`RowLayout`] gives the position of each vector in a row. A writer fits a layout to its own records, unless
+//! the plan has a [`Preset`] for the kind. Rows in a preset's layout can be partitioned into finer buckets without
+//! being decoded.
 //!
-//! Left out: rows are not sorted within a bucket, and there is no entropy coding. See `journal/row-format.md`.
+//! Rows are not sorted within a bucket, and there is no entropy coding. `journal/row-format.md` explains why.
 
 #![forbid(unsafe_code)]
 

@@ -1,4 +1,4 @@
-//! Sorting records into buckets by their hash, in one pass and with no comparisons.
+//! Hash partitioning: sorts records into buckets in one pass, without comparisons.
 
 use std::ops::Range;
 
@@ -39,7 +39,7 @@ impl Buckets {
     }
 }
 
-/// Takes all the rows of a full buffer, which is then emptied.
+/// A function that takes all the rows of a full buffer. The buffer is cleared afterwards.
 pub type SpillFn<'a> = &'a mut dyn FnMut(&BucketBuffer) -> Result<(), TaskError>;
 
 /// Encodes each record straight into its bucket of a buffer.
@@ -66,7 +66,7 @@ impl HashPartitioner {
         self.encoder.codebook()
     }
 
-    /// Empties it, and changes its buckets.
+    /// Clears the buffer, and changes its buckets.
     pub fn reset(&mut self, buckets: Buckets) {
         self.encoder.set_buckets(buckets.of, buckets.span.len());
         self.buffer.reset(buckets);

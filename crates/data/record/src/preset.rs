@@ -1,8 +1,9 @@
-//! A layout that the plan fixes for one kind, from a sample.
+//! A *preset* is a row layout that the plan fixes for one record kind, from a sample.
 //!
 //! All writers then give a record the same body, so a row can move from one buffer to another without being
-//! decoded. A preset is fitted to the bulk of the sample. A record that does not fit it, such as one with an outlier
-//! or a string, travels in a fitted layout in blocks of its own, and costs time only for itself.
+//! decoded. A preset is fitted to the bulk of the sample. A record that does not fit it, such as one with an
+//! outlier or a string, is an *exception*. It travels in an adaptive layout in separate blocks, and does not slow
+//! the other records.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,25 +18,25 @@ use crate::layout::{
 use crate::{ColumnarBatch, WordDictionary, ColumnVector, Permutation, RecordKindId, hash_vectors};
 
 const MAX_SAMPLE_ROWS: usize = 8 << 10;
-/// What a record that does not fit costs in bytes and time, as a number of bits.
+/// The cost of an exception in bytes and time, expressed in bits.
 const EXCEPTION_BITS: usize = 600;
-/// Ranks must save this many bits a row, to pay for their time.
+/// Dictionary ranks must save this many bits a row to be worth their time.
 const MIN_RANKS_SAVING_BITS: usize = 3;
 /// Frames are tried that leave out these fractions of the sample.
 const TRIM_DIVISORS: [usize; 4] = [usize::MAX, 1024, 256, 64];
 /// There is no preset if over this fraction of the sample has strings.
 const STRING_ROWS_DIVISOR: usize = 32;
-/// So many consecutive rows show a vector's step, and how much it varies locally.
+/// This many consecutive rows are used to find a vector's step, and how much it varies locally.
 const LOCAL_SAMPLE_ROWS: usize = 64;
 /// A vector is windowed if neighbouring rows need this many fewer bits than the whole sample.
 const MIN_DRIFT_BITS: u8 = 6;
-/// A narrower number takes fewer bits than a hash's upper half does without those of its bucket.
+/// A narrower number is not hashed, because it takes fewer bits than the stored part of a hash does.
 const MIN_HASHED_BITS: u8 = 24;
 
 /// What the classes and the windows may take. The head is then shorter than a word.
 const MAX_SHARED_HEAD_BITS: usize = 63 - HASH_HALF_BITS;
 
-/// What the plan holds of a [`Preset`].
+/// The serializable part of a [`Preset`], which is stored in the plan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PresetFields(Vec<FieldEncoding>);
 
@@ -45,12 +46,12 @@ pub struct Preset {
     /// The vectors that route a record, with the seed of their hash.
     pub(crate) routing: Range<usize>,
     pub(crate) seed: u64,
-    /// For each vector.
+    /// The dictionary of each vector.
     dictionaries: Vec<Option<WordDictionary>>,
 }
 
 impl Preset {
-    /// The fields come from a client, so they are checked. `dictionary` gives the common words of a vector.
+    /// Validates the fields, which come from a client. `dictionary` returns the word dictionary of a vector.
     pub fn new(
         PresetFields(fields): &PresetFields,
         routing: Range<usize>,
@@ -120,7 +121,7 @@ impl Preset {
 #[derive(Clone, Debug, Default)]
 pub struct Codebook {
     pub presets: Vec<(RecordKindId, Arc<Preset>)>,
-    /// Whether a writer spends time on classes, in the layouts that it fits itself.
+    /// Whether a writer uses width classes in its adaptive layouts. They save bytes and cost time.
     pub uses_classes: bool,
 }
 
@@ -138,7 +139,7 @@ struct Candidate {
 }
 
 impl PresetFields {
-    /// Each batch is of consecutive rows. Returns `None` if too many have strings.
+    /// Each batch of the sample must hold consecutive input rows. Returns `None` if too many rows have strings.
     pub fn learn(
         sample: &[ColumnarBatch],
         routing: Range<usize>,
@@ -161,7 +162,7 @@ impl PresetFields {
             return None;
         }
         let mut fields: Vec<FieldEncoding> = Vec::new();
-        // The vectors that later ones may repeat.
+        // The vectors that later ones may be aliases of.
         let mut varying: Vec<(usize, Vec<i64>)> = Vec::new();
         for vector in 0..sample[0].vectors.len() {
             if sample.iter().all(|batch| batch.vectors[vector].is_zero()) {
@@ -262,7 +263,7 @@ fn best_frame(words: &[i64], uses_classes: bool, dictionary: Option<&WordDiction
         candidates
             .push(Candidate { field: FieldEncoding::Fixed(frame), bits: exceptions + rows * usize::from(frame.width) });
         if uses_classes && exceptions < rows * 64 {
-            // The most_frequent word is often the least, and then takes no bits.
+            // The most frequent word is often the minimum, and then takes no bits.
             for frame in [frame, FrameOfReference { base: range.min, ..frame }] {
                 let numbers = frame.numbers_of(words);
                 let exceptions =

@@ -1,7 +1,7 @@
-//! Storing a chunk's rows in their buckets.
+//! Scatters a chunk's rows to their buckets.
 //!
-//! One loop takes room for the rows and fetches it into the cache, and a second stores them. In a single loop,
-//! each row's load of its cursor waits for the addresses of the stores before it.
+//! One loop allocates space for the rows and prefetches it, and a second loop stores them. In a single loop, each
+//! row's load of its cursor would wait for the addresses of the stores before it.
 
 use std::ops::Range;
 
@@ -17,7 +17,7 @@ pub const WRONG_RANGE: CorruptBlock = CorruptBlock("a row is of the wrong range"
 
 pub struct RowScatter<'a> {
     pub rows: &'a EncodedRows<'a>,
-    /// The place in the arena of each row that has been placed, and the bucket of each later one.
+    /// The arena offset of each row that has been placed, and the bucket of each row that has not.
     pub targets: &'a mut [u32],
     pub placed: usize,
     pub stored: usize,

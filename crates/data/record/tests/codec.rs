@@ -1,4 +1,4 @@
-//! Whatever is encoded comes back from the right bucket, and takes about the bytes that it should.
+//! Tests that every encoded record comes back from the right bucket, and takes about the expected number of bytes.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -135,7 +135,7 @@ struct Distribution {
     base: i64,
     step: i64,
     bits: u32,
-    /// One row in this many has any word at all.
+    /// One row in this many is an outlier, which may be any word.
     outlier_period: u64,
 }
 
@@ -173,7 +173,8 @@ fn distribution() -> impl Strategy<Value = Distribution> {
     )
 }
 
-/// After the distributions' vectors come a alias of the last, and strings in one row of `string_period`.
+/// The distributions' vectors are followed by an alias of the last one, and by a string in one row of
+/// `string_period`.
 fn batch(distributions: &[Distribution], first: i64, rows: usize, string_period: u64) -> ColumnarBatch {
     let numbers = || first..first + rows as i64;
     let vector = |(vector, distribution): (u64, &Distribution)| match Vec::from_iter(numbers().map(|row| distribution.word(row, vector)))

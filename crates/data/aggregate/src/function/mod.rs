@@ -1,4 +1,5 @@
-//! AggregateExpr functions. To add one, implement [`AggregateFunction`] in a file of its own and list it in [`FUNCTIONS`].
+//! Aggregate functions. To add one, implement [`AggregateFunction`] in a file of its own and list it in
+//! [`FUNCTIONS`].
 //!
 //! A function does not update groups itself. It declares the [`State`]s that it needs, and computes its result from
 //! them once a group is complete. The engine stores, combines, spills and shuffles the states, and functions that
@@ -73,7 +74,7 @@ pub enum ParameterType {
 #[derive(Clone, Copy, Debug)]
 pub enum State {
     Count(Input),
-    /// Of a number.
+    /// The input must be a number.
     Sum(Input),
     Min(Input),
     Max(Input),
@@ -96,15 +97,15 @@ pub struct Derived {
     pub compute: fn(&[Argument]) -> Result<ArrayRef, Failure>,
 }
 
-/// One argument of some rows. An array of strings may be dictionary-encoded.
+/// One argument's values for a batch of rows. An array of strings may be dictionary-encoded.
 #[derive(Clone, Copy)]
 pub struct Argument<'a> {
     pub field: &'a Field,
     pub array: &'a dyn Array,
 }
 
-/// Merges the second state into the first, in place. Or else it writes a state that takes the first one's place to
-/// the vector, which starts empty. Neither state is empty.
+/// Merges the second state into the first. The function either updates the first state in place, or writes a
+/// replacement for it to the third argument, which starts empty. Neither state is empty.
 pub type Merge = fn(&mut [u8], &[u8], &mut Vec<u8>);
 
 /// How two byte strings of state become one. It must be a `static`, since its address identifies it.
@@ -112,7 +113,7 @@ pub type Merge = fn(&mut [u8], &[u8], &mut Vec<u8>);
 pub struct Opaque {
     /// It must be associative and commutative, since states meet in any order.
     pub merge: Merge,
-    /// The most that a merged state takes, unless it is no longer than the longer of the two that made it.
+    /// A merged state takes at most this many bytes, or as many as the longer of its two inputs.
     pub max_bytes: usize,
     /// Whether merging a state with itself changes nothing.
     pub is_idempotent: bool,
@@ -226,13 +227,13 @@ pub struct AggregateExpr {
     pub arguments: Vec<usize>,
     /// It is set only for [`DistinctEffect::Deduplicates`].
     pub distinct: bool,
-    /// As the user wrote it, for messages.
+    /// The expression as the user wrote it, for error messages.
     pub name: String,
 }
 
 /// Each method takes all of the query's arguments.
 impl AggregateExpr {
-    /// The type of its result, unless it is not one that the planner could have made.
+    /// Returns the result type, or `None` if the planner could not have produced this aggregate.
     pub fn checked_result_type(&self, arguments: &[Field]) -> Option<DataType> {
         let parameters = self.function.parameters();
         let fits = |(&at, parameter): (&usize, &ParameterType)| {

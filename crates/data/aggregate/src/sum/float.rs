@@ -14,7 +14,7 @@ use std::ops::Range;
 use super::{outliers, unless_zero};
 use crate::ColumnVector;
 
-/// Short of a word, so that a limb takes 2^15 values before it first carries.
+/// A limb has fewer bits than a word, so that 2^15 values can be added before it first carries.
 pub const RADIX: usize = 48;
 /// The exponent of the smallest double, which is the unit of limb zero.
 pub const UNIT: i64 = -1074;
@@ -31,7 +31,8 @@ pub const VECTORS: usize = OUTLIERS + 1;
 const MIN_SPLIT: f64 = power_of_two(exponent_of(LIMBS.start) + 52);
 const MAX_SPLIT: f64 = power_of_two(exponent_of(LIMBS.end));
 
-/// It covers four decimal places. With fewer, both vectors hold multiples of 10, which a run packs away.
+/// This covers four decimal places. With fewer places both vectors hold multiples of 10, which the row codec
+/// removes.
 const SCALE: f64 = 10_000.0;
 /// The scale is this times 2^4.
 pub const SCALE_ODD_FACTOR: u32 = 625;
@@ -72,7 +73,7 @@ impl Rounder {
     }
 }
 
-/// The vectors of these values, in the cheapest form that they have.
+/// Encodes these values in the cheapest form that holds all of them.
 pub fn encode(values: &[f64]) -> Vec<ColumnVector> {
     let mut vectors = vec![ColumnVector::ZERO; VECTORS];
     if write_scaled(values, &mut vectors) {
@@ -86,7 +87,7 @@ pub fn encode(values: &[f64]) -> Vec<ColumnVector> {
     vectors
 }
 
-/// The one form in which a value's vectors do not depend on the other values of its batch.
+/// Encodes values in the one form that does not depend on the other values of the batch.
 pub fn canonical(values: &[f64]) -> Vec<ColumnVector> {
     let mut vectors = vec![ColumnVector::ZERO; VECTORS];
     let mut values = values.to_vec();

@@ -1,12 +1,12 @@
-//! Exact sums, as vectors of signed *limbs*.
+//! Exact sums, stored as multi-word integers with one vector for each signed *limb*.
 //!
-//! A sum is `limb[0] + limb[1] * 2^radix + limb[2] * 2^(2 * radix) + ...`. Limbs are added vector by
-//! vector, and one that overflows carries into the next. Nothing is ever rounded or lost on the way, so the
-//! order in which partials meet cannot change the result.
+//! A sum is `limb[0] + limb[1] * 2^radix + limb[2] * 2^(2 * radix) + ...`. Limbs are added independently, and one
+//! that overflows carries into the next. Nothing is rounded or lost on the way, so the order in which partials are
+//! merged cannot change the result.
 //!
-//! Every finite double is a whole multiple of 2^-1074, so a floating-point sum is just a long
-//! integer, of which real data touches two or three limbs. It is rounded once, at the end. [`float`] has
-//! the forms in which doubles enter it.
+//! Every finite double is a whole multiple of 2^-1074, so a floating-point sum is also a long integer (a Kulisch
+//! accumulator), of which real data touches two or three limbs. It is rounded once, at the end. [`float`] converts
+//! doubles to limbs.
 
 mod float;
 mod outliers;
@@ -26,11 +26,11 @@ use crate::state::MergeOp;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sum {
-    /// Of values that fit a word.
+    /// A sum of values that fit in a word.
     Short {
         scale: i8,
     },
-    /// Of unsigned 64-bit integers and wide decimals.
+    /// A sum of unsigned 64-bit integers or of wide decimals.
     Long {
         scale: i8,
     },
@@ -56,7 +56,7 @@ impl Sum {
         }
     }
 
-    /// How each vector is added: with what it gives to the next when it overflows upwards.
+    /// Returns the merge operation of each vector, with the carry that it passes to the next.
     pub fn ops(self) -> Vec<MergeOp> {
         let op = |vector| match (self, vector) {
             (Self::Float, ..float::SCALED) => MergeOp::Add { carry: 1 << (64 - float::RADIX) },
@@ -95,7 +95,7 @@ impl Sum {
         Ok(())
     }
 
-    /// The sums. `counts` says how many values went into each: with none, it is NULL.
+    /// Returns the final sums. `counts` has the number of values in each, and a sum of no values is NULL.
     pub fn total(self, name: &str, vectors: &[ColumnVector], counts: &[i64]) -> Result<ArrayRef, Failure> {
         let (limbs, nulls) =
             (Limbs::new(self, vectors, counts.len()), valid_where(counts.len(), |row| counts[row] > 0));
@@ -121,7 +121,7 @@ impl Sum {
         Ok(ordinal::primitive(&DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale), totals, nulls))
     }
 
-    /// Each exact sum over its count, rounded once.
+    /// Divides each exact sum by its count, and rounds once.
     pub fn mean(self, vectors: &[ColumnVector], counts: &[i64]) -> ArrayRef {
         let limbs = Limbs::new(self, vectors, counts.len());
         let mean = |(row, &count): (usize, &i64)| match self {
@@ -161,7 +161,7 @@ fn unless_zero(words: Vec<i64>) -> ColumnVector {
     if words.iter().all(|&word| word == 0) { ColumnVector::ZERO } else { ColumnVector::Words(words.into()) }
 }
 
-/// The limbs are signed, so a small value of either sign has only its first.
+/// Splits values into three limbs. The limbs are signed, so a small value of either sign uses only the first.
 fn long_limbs(values: &[i128]) -> [ColumnVector; 3] {
     if values.iter().fold(true, |all, &value| all & (value == i128::from(value as i64))) {
         return [values.iter().map(|&value| value as i64).collect(), ColumnVector::ZERO, ColumnVector::ZERO];
@@ -187,7 +187,7 @@ struct Scaled {
 }
 
 impl Scaled {
-    /// In units of [`float::SCALED_LIMB`], if it is sure to fit 128 bits.
+    /// Returns the sum in units of [`float::SCALED_LIMB`], if it is certain to fit in 128 bits.
     #[inline]
     fn small(&self, row: usize) -> Option<i128> {
         /// The inverse modulo 2^128, by Newton's method. Multiplying by it divides a multiple exactly.
@@ -290,12 +290,12 @@ impl Limbs {
     }
 }
 
-/// As `integer as f64`, which calls a function with many branches.
+/// Equivalent to `integer as f64`, which is slower because it calls a function with many branches.
 #[inline]
 fn nearest_double(integer: i128) -> f64 {
     let shift = integer.unsigned_abs().leading_zeros() % u128::BITS;
     let shifted = integer.unsigned_abs() << shift;
-    // The last of these 63 bits stands for all the rest.
+    // The last of these 63 bits is a sticky bit: it is set if any lower bit is.
     let top = (shifted >> 65) as i64 | i64::from(shifted << 63 != 0);
     (top as f64 * float::power_of_two(65 - i64::from(shift))).copysign((integer >> 64) as i64 as f64)
 }
@@ -303,7 +303,7 @@ fn nearest_double(integer: i128) -> f64 {
 /// The double nearest to `dividend / divisor * 2^exponent`.
 fn divide(dividend: BigInt, divisor: BigUint, exponent: i64) -> f64 {
     let (sign, dividend) = dividend.into_parts();
-    // A quotient of about 100 bits has many to spare, and its last stands for any remainder.
+    // The quotient has about 100 bits, so its last can be the sticky bit for the remainder.
     let shift = 100 + divisor.bits() as i64 - dividend.bits() as i64;
     let (dividend, divisor) = (dividend << shift.max(0), divisor << (-shift).max(0));
     let quotient = &dividend / &divisor;
@@ -314,7 +314,7 @@ fn divide(dividend: BigInt, divisor: BigUint, exponent: i64) -> f64 {
 
 /// As [`divide`], for a dividend other than zero.
 fn divide_small(dividend: i128, divisor: u64, exponent: i64) -> f64 {
-    // The quotient then has at least 64 bits, and its last stands for any remainder.
+    // The quotient then has at least 64 bits, so its last can be the sticky bit for the remainder.
     let shift = dividend.unsigned_abs().leading_zeros();
     let shifted = dividend.unsigned_abs() << shift;
     let quotient = shifted / u128::from(divisor);

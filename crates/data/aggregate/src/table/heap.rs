@@ -1,4 +1,5 @@
-//! The strings of a table's groups. A group's word holds a string's start in its high half and its length in its low.
+//! The string storage of a group table. A group refers to a string by one word, with the offset in the high half
+//! and the length in the low half.
 
 use tidewater_sys::{PageBuffer, prefetch};
 
@@ -51,7 +52,7 @@ impl StringHeap {
         self.used = 0;
     }
 
-    /// An empty string is the word zero.
+    /// Stores a string, and returns the word that refers to it. That word is zero for an empty string.
     #[inline]
     pub fn push(&mut self, string: &[u8]) -> i64 {
         if string.is_empty() {

@@ -1,7 +1,8 @@
-//! Where each vector lies in a group's row.
+//! The position of each column vector's word in a group's row.
 //!
-//! A row starts with its sums and ends with its maxima, so that each kind fills whole registers. Keys and the words
-//! of strings lie between them. A minimum is stored with its bits inverted, which makes it a maximum.
+//! A row starts with its sums and ends with its maxima, so that each of the two fills whole SIMD registers. Keys
+//! and references to strings lie between them. A minimum is stored with its bits inverted, which makes it a
+//! maximum.
 
 use super::TableSchema;
 use crate::ColumnVector;
@@ -12,7 +13,7 @@ pub const SIMD_WORDS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RowOffset {
-    /// Nowhere: it is zero in every group.
+    /// The vector is not stored, because it is zero in every group.
     Absent,
     Word(usize),
     String(usize),
@@ -29,17 +30,17 @@ impl RowOffset {
 
 #[derive(Clone)]
 pub struct GroupLayout {
-    /// For each vector.
+    /// The offset of each vector.
     offsets: Vec<RowOffset>,
-    /// The vectors that have a place, each with whether it holds strings. Within a kind, the first to come stay
-    /// together, so a vector that is used only rarely does not push a common one out of its register.
+    /// The stored vectors, each with whether it holds strings. Within the sums or the maxima they stay in the
+    /// order of their first use, so a rarely used vector does not push a common one out of its register.
     present: Vec<(usize, bool)>,
     /// A new group's row.
     initial_row: Vec<i64>,
 }
 
 impl GroupLayout {
-    /// Only the extremes have offsets at first, since theirs are the only vectors in which a zero changes a group.
+    /// Only minima and maxima are stored at first, because they are the only states that a zero can change.
     pub fn new(schema: &TableSchema) -> Self {
         let vectors = schema.keys + schema.ops.len();
         let empty = Self { offsets: vec![RowOffset::Absent; vectors], present: Vec::new(), initial_row: Vec::new() };
@@ -70,7 +71,7 @@ impl GroupLayout {
         Self { offsets, present, initial_row }
     }
 
-    /// The vectors of some records that are not zero, and have no place yet.
+    /// Returns the vectors of a batch that are not zero and are not stored yet.
     pub fn missing<'a>(&'a self, vectors: &'a [ColumnVector]) -> impl Iterator<Item = usize> + 'a {
         (0..vectors.len()).filter(|&vector| self.offsets[vector] == RowOffset::Absent && !vectors[vector].is_zero())
     }
@@ -111,7 +112,7 @@ fn padded_width(words: usize) -> usize {
     words + usize::from((words + 1).is_multiple_of(SIMD_WORDS))
 }
 
-/// What a vector's words are XORed with on their way into a row, and out of it.
+/// Returns the mask that a vector's words are XORed with when they enter or leave a row.
 pub fn inversion(op: Option<MergeOp>) -> i64 {
     -i64::from(op == Some(MergeOp::Min))
 }

@@ -1,10 +1,10 @@
-//! A hash table of groups.
+//! A hash table of groups, with open addressing and a row-oriented payload.
 //!
-//! Each group is one row of words, holding only the vectors that have ever been other than zero. So a group of the
-//! usual sums, counts and extremes fills one cache line. A string lies in a heap, and its word says where. An index
-//! of tagged group numbers, probed linearly, leads to the rows.
+//! Each group is one row of words, which stores only the vectors that have ever been non-zero. So a group with the
+//! usual sums, counts and extremes fills one cache line. Strings are stored in a heap. A separate index, which is
+//! probed linearly, holds each group's number with a tag from its hash.
 //!
-//! Adding a batch takes two steps. [`probe`] finds each record's group, and [`update`] combines the states.
+//! Adding a batch takes two steps. [`probe`] finds each record's group, and [`update`] merges the states.
 
 mod heap;
 mod layout;
@@ -30,7 +30,7 @@ const MAX_BYTES: usize = 1 << 31;
 const SLOTS_PER_GROUP: usize = 3;
 const INDEX_BYTES_PER_GROUP: usize = SLOTS_PER_GROUP * size_of::<u32>();
 
-/// What a kind's records hold: `keys` vectors of key, then a vector of state for each of `ops`.
+/// The vectors of one record kind: `keys` key vectors, and then one state vector for each of `ops`.
 #[derive(Clone, Debug)]
 pub struct TableSchema {
     pub keys: usize,
@@ -58,8 +58,8 @@ pub struct GroupTable {
     groups: usize,
     capacity: usize,
     hashes: Vec<u64>,
-    /// Random, so that neither chosen keys nor the records of one range crowd one part of the index.
-    /// CompleteGroups are numbered in the order of their arrival, so no output depends on it.
+    /// The seed is random, so that neither chosen keys nor the records of one range crowd one part of the index.
+    /// Groups are numbered in the order of their arrival, so no output depends on the seed.
     seed: u64,
 }
 
@@ -98,7 +98,7 @@ impl GroupTable {
             + self.perfect_hash.bytes()
     }
 
-    /// The room that each of these records needs, apart from its own strings.
+    /// The bytes to reserve for each of these records, apart from its strings.
     pub fn bytes_per_record(&self, batch: &ColumnarBatch) -> usize {
         self.group_bytes(self.layout.missing(&batch.vectors).count()) + self.growth_bytes(batch)
     }
@@ -133,8 +133,8 @@ impl GroupTable {
         self.update(&groups, states);
     }
 
-    /// Grows until it can take a batch that makes up to `new_groups` groups, unless that takes over `limit` bytes.
-    /// An empty table grows whatever the limit, since nothing else would help.
+    /// Grows the table to hold a batch that makes up to `new_groups` groups. Returns false if that would take more
+    /// than `limit` bytes. An empty table ignores the limit, because flushing it would not help.
     pub fn try_reserve(&mut self, batch: &ColumnarBatch, new_groups: usize, limit: usize) -> bool {
         // Merging grows the heap as it needs to, so a table may pass its limit by one step.
         if self.groups > 0 && self.bytes() > limit.min(MAX_BYTES) && self.growth_bytes(batch) > 0 {
@@ -149,14 +149,15 @@ impl GroupTable {
         let group_bytes = self.group_bytes(new_vectors.len());
         let min_bytes = groups.max(self.capacity) * group_bytes + heap.max(self.heap.capacity());
         let spare = limit.min(MAX_BYTES).saturating_sub(min_bytes);
-        // Its capacity was granted to narrower groups. Filled with these, it would be far over the limit.
+        // The capacity was computed for narrower groups. Filled with these wider ones, the table would be far over
+        // the limit.
         if self.groups == 0 && self.capacity > 0 && !new_vectors.is_empty() && spare == 0 {
             self.rows = PageBuffer::empty();
             self.index = PageBuffer::empty();
             self.capacity = 0;
             return self.try_reserve(batch, new_groups, limit);
         }
-        // Growing by a sliver would rebuild the index for almost nothing.
+        // A very small increase is not worth rebuilding the index.
         let is_full = groups > self.capacity && spare < self.capacity * group_bytes / 16;
         if self.groups > 0 && (spare == 0 || is_full || groups > MAX_GROUPS) {
             return false;
@@ -170,7 +171,7 @@ impl GroupTable {
             self.widen(new_vectors.into_iter().map(|vector| (vector, matches!(batch.vectors[vector], ColumnVector::Bytes(_)))));
         }
         if groups > self.capacity {
-            // Round sizes, so that the next task can use this one's pages.
+            // The capacity is a power of two where possible, so that the next task can reuse this task's pages.
             self.grow((groups + spare_groups).min((groups + 1).next_power_of_two()).min(MAX_GROUPS));
         }
         true
@@ -190,12 +191,13 @@ impl GroupTable {
         self.rows.resize(capacity * self.layout.width() * size_of::<i64>());
         self.index = PageBuffer::empty();
         self.index = PageBuffer::huge(capacity * INDEX_BYTES_PER_GROUP);
-        // Even a fresh page is cleared: if read before it is written, it faults twice, and interrupts every core.
+        // Even fresh pages are cleared. A page that is read before it is written faults twice, and causes a TLB
+        // shootdown.
         self.index.fill(0);
         self.rebuild_index();
     }
 
-    /// The groups from `first` on, as many as make a batch, with their first `vectors` vectors.
+    /// Copies the first `vectors` vectors of up to one batch of groups, starting at group `first`.
     fn batch(&self, first: usize, vectors: usize) -> ColumnarBatch {
         let width = self.layout.width();
         let offsets = &self.layout.offsets()[..vectors];
@@ -224,7 +226,7 @@ impl GroupTable {
         ColumnarBatch { rows, vectors: offsets.iter().enumerate().map(vector).collect() }
     }
 
-    /// Gives up every group, and keeps the memory for the next.
+    /// Emits every group, and keeps the memory for reuse.
     pub fn drain<E>(&mut self, mut emit: impl FnMut(ColumnarBatch) -> Result<(), E>) -> Result<(), E> {
         let mut first = 0;
         while first < self.groups {
@@ -239,7 +241,7 @@ impl GroupTable {
         Ok(())
     }
 
-    /// Moves an empty table that has reached its size onto huge pages, which is free just then.
+    /// Moves a table that has reached its final size onto huge pages. It must be empty, so nothing is copied.
     pub fn move_to_huge_pages(&mut self) {
         assert_eq!(self.groups, 0);
         let bytes = self.rows.len();

@@ -1,8 +1,10 @@
-//! Finding groups without hashing, when keys are small numbers, as dictionary codes and flags are.
+//! Finds groups without hashing if the keys are small integers, such as dictionary codes and flags. The bits of
+//! the keys are concatenated to index an array, as in DuckDB's perfect hash aggregate.
 
 /// The most bits that a key's vectors may take together.
 const MAX_BITS: u32 = 15;
-/// The array is paid for by the records that have come, or a table of a few groups would take 128 KiB.
+/// The array may have only this many slots for each record seen. Otherwise a table of a few groups could take 128
+/// KiB.
 const SLOTS_PER_RECORD: usize = 4;
 pub const UNKNOWN: u32 = u32::MAX;
 
@@ -11,7 +13,7 @@ pub const UNKNOWN: u32 = u32::MAX;
 pub struct PerfectHashCache {
     /// The bits given to each vector.
     widths: Vec<u32>,
-    /// Each key's group and one, or zero if it is not known.
+    /// Each key's group number plus one, or zero if the group is not known.
     groups: Vec<u32>,
     records: usize,
 }
@@ -21,13 +23,14 @@ impl PerfectHashCache {
         self.groups.len() * size_of::<u32>()
     }
 
-    /// Each record's place in the array, if the keys are small enough. Wider keys start it afresh.
+    /// Returns each record's slot in the array, if the keys are small enough. Keys that are wider than before
+    /// reset the array.
     pub fn slots(&mut self, vectors: &[(usize, &[i64])]) -> Option<Vec<u32>> {
         let mut widths = Vec::with_capacity(vectors.len());
         for (vector, (_, words)) in vectors.iter().enumerate() {
             let width =
                 |words: &[i64]| i64::BITS - words.iter().fold(0, |bits, word| bits | word).leading_zeros();
-            // A glance at the first words spares most large keys the whole pass.
+            // Checking the first few words rejects most large keys without a pass over the whole vector.
             let width = Some(width(&words[..words.len().min(8)]))
                 .filter(|&first| first <= MAX_BITS)
                 .map(|_| width(words))?;

@@ -1,4 +1,4 @@
-//! Finding each record's group.
+//! Finds each record's group, by linear probing with software prefetching.
 
 use arrow::buffer::ScalarBuffer;
 use tidewater_sys::prefetch;
@@ -12,23 +12,23 @@ use crate::{ColumnVector, hash_vectors};
 const GROUP_MASK: u32 = (1 << 24) - 1;
 /// A table smaller than this is in the cache already.
 const CACHED_BYTES: usize = 256 << 10;
-/// The perfect_hash is tried for a batch in which at most this fraction of the keys have strings.
+/// The perfect hash is tried for a batch in which at most this fraction of the keys have strings.
 const PERFECT_HASH_MISSES_DIVISOR: usize = 32;
 const PREFETCH_DISTANCE: usize = 20;
 
-/// The hash's high bits choose the slot...
+/// The high bits of the hash choose the slot.
 #[inline(always)]
 fn home_slot(hash: u64, slots: usize) -> usize {
     (((hash >> 32) * slots as u64) >> 32) as usize
 }
 
-/// ...and its low bits tag it. A tag is never zero, which marks an empty slot.
+/// The low bits of the hash are the slot's tag. A tag is never zero, because zero marks an empty slot.
 #[inline(always)]
 fn tag(hash: u64) -> u32 {
     (hash as u32 | 1) << 24
 }
 
-/// A batch's keys. The probe is compiled once for each kind, so that the usual ones need no loops.
+/// A batch's keys. The probe is compiled once for each implementation, so that the usual keys need no inner loop.
 trait Keys {
     fn matches(&self, record: usize, row: &[i64], heap: &StringHeap) -> bool;
     fn store(&self, record: usize, row: &mut [i64], heap: &mut StringHeap);
@@ -76,8 +76,8 @@ impl Keys for WithStrings<'_> {
 }
 
 impl GroupTable {
-    /// Each record's group, made if need be. CompleteGroups are numbered from zero as they are made.
-    /// [`GroupTable::try_reserve`] comes first.
+    /// Returns each record's group, and creates the groups that are missing. Groups are numbered from zero in the
+    /// order of their creation. [`GroupTable::try_reserve`] must be called first.
     pub(super) fn find(&mut self, keys: &[ColumnVector], rows: usize) -> Vec<u32> {
         let buffers = self.key_words(keys, rows);
         let words: Vec<(usize, &[i64])> = buffers.iter().map(|(at, words)| (*at, &words[..])).collect();
@@ -85,7 +85,7 @@ impl GroupTable {
         if self.groups == 1 && self.layout.offsets()[..keys.len()].iter().all(is_absent) {
             return vec![0; rows];
         }
-        // The perfect_hash knows only keys without strings. A dictionary may have missed a few.
+        // The perfect hash handles only keys without strings, and a dictionary may have left a few literals.
         let max_misses = rows / PERFECT_HASH_MISSES_DIVISOR;
         let with_strings = ColumnVector::rows_with_strings(keys, max_misses).filter(|_| self.groups > 0);
         let Some((with_strings, slots)) =

@@ -1,11 +1,11 @@
-//! TableState records' states into their groups.
+//! Merges the states of records into their groups, with SIMD.
 //!
-//! Records come as vectors, and groups are rows. Four vectors of four records are transposed in registers, which gives
-//! each record a register that lines up with four words of its group. One pass over the records updates a register of
-//! sums and a register of maxima, and a wider state takes more passes. A vector that would be alone in its register, or
-//! that is mostly zero, is cheaper to update by itself.
+//! Records arrive as column vectors, and groups are rows. Four vectors of four records are transposed in
+//! registers, which gives each record a register that lines up with four words of its group. One pass over the
+//! records updates a register of sums and a register of maxima, and a wider state takes more passes. A vector that
+//! would be alone in its register, or that is mostly zero, is cheaper to update with scalar code.
 //!
-//! A sum that overflows is noted, and its carry is added to the next vector afterwards. So nothing overflows.
+//! A sum that overflows is recorded, and its carry is added to the next vector afterwards. So no value is lost.
 
 use arrow::buffer::ScalarBuffer;
 use wide::i64x4;
@@ -18,7 +18,7 @@ use crate::state::MergeOp;
 /// Records are combined this many at a time, so that their groups stay in the fastest cache from pass to pass.
 const STEP_ROWS: usize = 256;
 
-/// What the words of a register that no vector fills are combined with.
+/// The identities that fill the unused words of a register.
 static NO_ADDENDS: [i64; STEP_ROWS] = [0; STEP_ROWS];
 static NO_MAXIMA: [i64; STEP_ROWS] = [i64::MIN; STEP_ROWS];
 
@@ -120,7 +120,7 @@ pub fn looks_sparse(vector: &ColumnVector) -> bool {
     words.first_chunk::<64>().is_some_and(|words| words.iter().filter(|&&word| word != 0).count() <= 2)
 }
 
-/// Each kind of source comes in the order of its positions.
+/// `sums` and `maxima` must each be sorted by their position in the row.
 fn plan_passes<'a>(sums: &'a [UpdateInput], maxima: &'a [UpdateInput], width: usize) -> Vec<Pass<'a>> {
     let (sum_windows, lone_sums) = windows(sums, width);
     let (mut maximum_windows, lone_maxima) = windows(maxima, width);
@@ -189,7 +189,7 @@ impl UpdateStep<'_> {
         &source.words[if source.is_constant { 0 } else { self.first }..][..self.groups.len()]
     }
 
-    /// A window whose flag is not set is ignored.
+    /// `sums` is ignored unless `SUMS` is set, and `maxima` unless `MAXIMA` is.
     #[inline(never)]
     fn update_simd<const SUMS: bool, const MAXIMA: bool>(&mut self, sums: &SimdWindow, maxima: &SimdWindow) {
         let groups = self.groups;
