@@ -1,8 +1,8 @@
-//! The gateway: what `tidewater serve` puts in front of a cluster.
+//! The gateway, which `tidewater serve` runs in front of a cluster.
 //!
-//! It is a client like any other, and keeps nothing that the cluster does not have. So it may be
-//! restarted at will, and several may serve one cluster. One port speaks Arrow Flight SQL (`flight`),
-//! and the other HTTP (`web`). Both are behind one [`BearerToken`], and share one accept loop (`listen`).
+//! The gateway is an ordinary, stateless client of the cluster. It can be restarted at any time, and several
+//! can serve one cluster. One port speaks Arrow Flight SQL (`flight`), and the other HTTP (`web`). Both
+//! require the same [`BearerToken`], and use the same accept loop (`listen`).
 
 mod flight;
 mod listen;
@@ -22,21 +22,21 @@ pub use token::BearerToken;
 pub struct Gateway {
     pub client: Client,
     pub token: BearerToken,
-    /// Tables outside the cluster, by name and path. They hide any cluster table of the same name.
+    /// External tables, by name and path. They hide any cluster table of the same name.
     pub tables: Vec<(String, String)>,
-    /// Where those tables' files may really be.
+    /// The locations in which those tables' files are allowed to be.
     pub allowed: AllowedPaths,
-    /// How many Flight SQL queries may be under way at once, from planning to the last row.
+    /// The limit on concurrent Flight SQL queries. A query counts from planning until its last row is read.
     pub max_queries: u16,
-    /// For the process in which each query is planned, and is answered if it needs no job.
+    /// The limits of the child process that plans each query and runs its local part.
     pub planner_limits: PlannerLimits,
-    /// Puts a report into words, so that EXPLAIN ANALYZE reads as it does on the command line.
+    /// Formats a job's report, so that EXPLAIN ANALYZE reads as it does on the command line.
     pub describe: fn(&JobReport) -> String,
 }
 
 impl Gateway {
-    /// Serves until `stop` ends, and then gives the requests under way a little time to finish.
-    /// The jobs of those that do not are cancelled.
+    /// Serves until `stop` completes, and then gives running requests a grace period. The jobs of those that
+    /// do not finish in it are cancelled.
     pub async fn serve(self, flight: GatewayListener, http: GatewayListener, stop: impl Future<Output = ()>) {
         let (gateway, stop) = (Arc::new(self), stop.shared());
         let queries = flight::QueryRegistry::new(gateway.clone());

@@ -1,7 +1,8 @@
-//! One port's connections. gRPC is HTTP/2, so both ports are served alike, and under the same limits.
+//! The accept loop of one port. gRPC runs over HTTP/2, so both ports share this code and its limits.
 //!
-//! Anyone can connect, so a connection is a stranger's until it has carried the token. When the port is full,
-//! the oldest stranger makes way: silent or slow ones keep nobody out, and cut off no query.
+//! A connection is unauthenticated until one of its requests has carried the token. When the port is full,
+//! the oldest unauthenticated connection is closed. So idle or slow connections, as in a Slowloris attack,
+//! cannot lock clients out or interrupt a query.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -27,18 +28,18 @@ use tokio_rustls::rustls::ServerConfig;
 
 use crate::BearerToken;
 
-/// On each port. Once all have shown the token, any more wait to be accepted.
-/// Both ports together stay within 1,024 open files.
+/// The limit for each port. If all connections are authenticated, further ones wait to be accepted. Both
+/// ports together stay within 1,024 open files.
 const MAX_CONNECTIONS: usize = 256;
 const MAX_REQUESTS_PER_CONNECTION: u32 = 64;
 const MAX_HEADER_BYTES: usize = 32 << 10;
 /// How long a peer has to begin, to finish a request's headers, or to answer a ping.
 const PEER_TIMEOUT: Duration = Duration::from_secs(20);
-/// A client whose machine has vanished closes nothing, and is found out by a ping.
+/// A client whose machine has vanished never closes its connection, so HTTP/2 pings detect it.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
-/// How long requests may go on once the gateway is told to stop.
+/// How long running requests may continue after the gateway is told to stop.
 const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(10);
-/// Accepting fails when files run out, and would fail again at once.
+/// `accept` fails when file descriptors run out, and an immediate retry would fail too.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub struct GatewayListener {
@@ -47,12 +48,12 @@ pub struct GatewayListener {
     tls: Option<TlsAcceptor>,
 }
 
-/// What serves one connection.
+/// The state that is needed to serve one connection.
 struct ConnectionState {
     router: Router,
     token: BearerToken,
     is_authenticated: Arc<AtomicBool>,
-    /// Once this has lost its sender, no new request is taken.
+    /// When the sender is dropped, the connection accepts no new requests.
     stopping: watch::Receiver<()>,
 }
 
@@ -71,7 +72,7 @@ impl GatewayListener {
         self.tls.is_some()
     }
 
-    /// With the port that was chosen, if 0 was asked for.
+    /// Returns the bound address, which has the real port even if port 0 was requested.
     pub fn address(&self) -> SocketAddr {
         self.address
     }

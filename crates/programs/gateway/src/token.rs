@@ -1,5 +1,5 @@
-//! The secret that opens the gateway. It comes from a file, so that no process list shows it, and it
-//! has no `Debug`, so that no log does.
+//! The gateway's bearer token. It is read from a file, so that process lists do not show it, and it does not
+//! implement `Debug`, so that logs do not either.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use tidewater_types::Failure;
 pub struct BearerToken(Arc<str>);
 
 impl BearerToken {
-    /// White space around the token is not part of it.
+    /// Reads the token from a file, and ignores white space around it.
     pub fn read(path: &Path) -> Result<Self, Failure> {
         let refuse = |why: &str| {
             let path = path.display();
@@ -34,12 +34,12 @@ impl BearerToken {
         }
     }
 
-    /// How long it takes does not depend on how much of `offered` is right.
+    /// Compares in constant time, so that timing does not reveal how much of `offered` is right.
     pub fn matches(&self, offered: &[u8]) -> bool {
         self.0.as_bytes().ct_eq(offered).into()
     }
 
-    /// A proof that whoever wrote `message` has the token, which does not give the token away.
+    /// Returns the HMAC-SHA256 of a message, with the token as the key.
     pub(crate) fn sign(&self, message: &str) -> String {
         let key = hmac::Key::new(hmac::HMAC_SHA256, self.0.as_bytes());
         STANDARD_NO_PAD.encode(hmac::sign(&key, message.as_bytes()))

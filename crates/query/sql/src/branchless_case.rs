@@ -1,7 +1,9 @@
-//! `CASE WHEN condition THEN a ELSE b END` with no branch for each row, where `a` and `b` are at hand.
+//! Branchless evaluation of `CASE WHEN condition THEN a ELSE b END`, where `a` and `b` are columns or
+//! constants.
 //!
 //! DataFusion filters the rows of each branch, evaluates it and merges the results, so that a branch never
-//! fails for a row that does not take it. Columns and constants cannot fail, so a blend of the two will do.
+//! fails for a row that does not take it. Columns and constants cannot fail, so a conditional move for each
+//! row is enough.
 
 use std::sync::Arc;
 
@@ -14,7 +16,7 @@ use datafusion_physical_expr::expressions::Column;
 
 use crate::compile::{PhysicalExprRef, as_literal};
 
-/// As many rows as a word of the condition has.
+/// One word of the condition's bitmap covers this many rows.
 const CHUNK_ROWS: usize = 64;
 
 type Kernel = fn(&BooleanBuffer, &Branch, &Branch) -> Buffer;
@@ -43,7 +45,7 @@ impl Branch {
     }
 }
 
-/// A function of a condition and two branches, if these operands of a CASE are of that kind.
+/// Returns a function of the condition and the two branches, if the operands of this CASE qualify.
 pub(crate) fn function(operands: &[PhysicalExprRef], input: &Schema) -> Option<Arc<ScalarUDF>> {
     let [condition, then, otherwise] = operands else { return None };
     let is_column_or_literal =

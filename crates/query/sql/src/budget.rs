@@ -1,9 +1,9 @@
-//! Keeps what expressions make within a fixed amount of memory.
+//! Bounds the memory of the values that expressions produce.
 //!
-//! DataFusion makes a function's result for all rows at once, and a string can be far longer than what
-//! it was made from. So each operation on strings is [`BudgetedExpr`]: it evaluates its operands, works out
-//! from them the most that its result could take, and gives up before making it if there is no room.
-//! The evaluator then tries again with fewer rows.
+//! DataFusion computes a function for all rows at once, and a string result can be far longer than its
+//! inputs. So each operation on strings is wrapped in a [`BudgetedExpr`]. It evaluates the operands, derives
+//! an upper bound on the size of the result, and fails before allocating if that exceeds the budget. The
+//! evaluator then retries with fewer rows.
 
 use std::cell::Cell;
 use std::fmt;
@@ -22,15 +22,15 @@ use crate::compile::{PhysicalExprRef, as_literal};
 use crate::regex::RegexOperation;
 
 pub(crate) const SLICE_BYTES: usize = tidewater_types::TaskBudget::EXPRESSION_SLICE_BYTES;
-/// The most bytes in a character.
+/// The longest UTF-8 encoding of a character.
 const MAX_CHARACTER_BYTES: usize = 4;
 
 thread_local! {
-    /// DataFusion passes an expression nothing but its rows, so the room that is left is kept here.
+    /// DataFusion passes an expression nothing but its batch, so the remaining budget is thread-local.
     static AVAILABLE_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
-/// Call this before evaluating anything for a slice.
+/// Sets the budget. It must be called before anything is evaluated for a slice.
 pub(crate) fn reset(bytes: usize) {
     AVAILABLE_BYTES.set(bytes);
 }
@@ -42,10 +42,10 @@ pub(crate) fn reserve(bytes: usize) -> Result<()> {
 
 /// The error that makes the evaluator try again with fewer rows.
 pub(crate) fn exhausted() -> DataFusionError {
-    DataFusionError::ResourcesExhausted("no room".into())
+    DataFusionError::ResourcesExhausted("the expression memory budget is exceeded".into())
 }
 
-/// Gives back the room that was taken during `work`.
+/// Runs `work`, and then releases whatever it reserved.
 pub(crate) fn scoped<T>(work: impl FnOnce() -> T) -> T {
     let available = AVAILABLE_BYTES.get();
     let outcome = work();
@@ -65,7 +65,7 @@ pub(crate) fn is_string(data_type: &DataType) -> bool {
     }
 }
 
-/// What the values take once they are written out in full, one for each row.
+/// Returns the size of the values without dictionary encoding.
 pub(crate) fn bytes_of(array: &dyn Array) -> Result<usize> {
     if let Some(strings) = array.as_string_opt::<i32>() {
         return Ok((strings.offsets()[strings.len()] - strings.offsets()[0]) as usize);
@@ -76,7 +76,7 @@ pub(crate) fn bytes_of(array: &dyn Array) -> Result<usize> {
     })
 }
 
-/// As [`bytes_of`]. A constant counts once for each row, since most operations write it out.
+/// Like [`bytes_of`], but a constant counts once for each row, since most operations expand it.
 pub(crate) fn bytes_for(rows: usize, value: &ColumnarValue) -> Result<usize> {
     match value {
         ColumnarValue::Array(array) => bytes_of(array),
@@ -84,7 +84,7 @@ pub(crate) fn bytes_for(rows: usize, value: &ColumnarValue) -> Result<usize> {
     }
 }
 
-/// The lengths of strings, or whole numbers themselves. A constant has one, which is every row's.
+/// The length of each string, or the value of each integer. A constant has one entry, which serves every row.
 struct Sizes(Int64Array);
 
 impl Sizes {
@@ -106,10 +106,10 @@ impl Sizes {
     }
 }
 
-/// The most that one row's result takes beyond its operands, from the [`Sizes`] of those.
+/// Bounds how many more bytes one row's result takes than its operands, given the [`Sizes`] of those.
 type Growth = fn(&[usize]) -> usize;
 
-/// Any other function's result is no longer than its operands together, or is of a fixed size.
+/// Returns `None` if the result has a fixed size, or is no longer than the operands together.
 fn growth_of(function: &str) -> Option<Growth> {
     Some(match function {
         "repeat" => |sizes| sizes[0].saturating_mul(sizes[1]),
@@ -131,7 +131,7 @@ fn growth_of(function: &str) -> Option<Growth> {
     })
 }
 
-/// An operation whose result counts against the room until the operation above it has used it.
+/// An operation whose result counts against the budget until its parent has consumed it.
 #[derive(Debug)]
 pub(crate) struct BudgetedExpr {
     operation: PhysicalExprRef,
@@ -140,12 +140,13 @@ pub(crate) struct BudgetedExpr {
 }
 
 impl BudgetedExpr {
-    /// For a function or an operator that evaluates all of its operands for all rows.
+    /// Checks the result's size beforehand. The operation must evaluate all of its operands for all rows.
     pub fn bounded(operation: PhysicalExprRef, name: &str) -> PhysicalExprRef {
         Arc::new(Self { operation, name: Some(name.into()) })
     }
 
-    /// For a constant, or an operation that makes no more than its operands were counted for.
+    /// Only counts the result afterwards. This suits a constant, or a result no larger than its counted
+    /// operands.
     pub fn counted(operation: PhysicalExprRef) -> PhysicalExprRef {
         Arc::new(Self { operation, name: None })
     }
@@ -199,7 +200,7 @@ fn max_result_bytes(name: &str, rows: usize, operands: &[ColumnarValue]) -> Resu
         ColumnarValue::Array(array) => Sizes::of(array),
         ColumnarValue::Scalar(constant) => Sizes::of(&constant.to_array()?),
     };
-    // Dates and times have no size to speak of.
+    // Dates and times do not affect the size of the result.
     let sized = operands.iter().map(|operand| sizes_of(operand).ok()).collect::<Vec<_>>();
     let mut sizes = vec![0; operands.len()];
     for row in 0..rows {

@@ -1,4 +1,4 @@
-//! From a [`ScalarExpr`] to the DataFusion expression that evaluates it.
+//! Compiles a [`ScalarExpr`] to a DataFusion physical expression.
 
 use std::sync::{Arc, LazyLock};
 
@@ -23,7 +23,7 @@ use crate::{guards, branchless_case, casts, functions};
 
 pub(crate) type PhysicalExprRef = Arc<dyn PhysicalExpr>;
 
-/// Every call of a function holds these, and they take over a kilobyte.
+/// Every function call holds the options, which take over a kilobyte, so all calls share one copy.
 static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
 
 #[rustfmt::skip]
@@ -50,16 +50,16 @@ pub(crate) fn compile(scalar: &ScalarExpr, input: &Schema) -> Result<PhysicalExp
     }
 }
 
-/// For a worker, which has only the client's word for what the scalar gives.
+/// Compiles an expression and checks its type, because a worker cannot trust the type that a client declared.
 pub(crate) fn compile_as(scalar: &ScalarExpr, input: &Schema, declared: &DataType) -> Result<PhysicalExprRef> {
     let compiled = compile(scalar, input)?;
     match compiled.data_type(input)? {
         given if given == *declared => Ok(compiled),
-        given => internal_err!("it gives {given}, and not {declared}"),
+        given => internal_err!("the expression has the type {given}, but was declared as {declared}"),
     }
 }
 
-/// Keeps from an operation the values of an operand that would make it panic.
+/// Wraps an operand in a guard if some of its values would make the operation panic.
 fn guarded(operation: &Operation, position: usize, operand: PhysicalExprRef, input: &Schema) -> Result<PhysicalExprRef> {
     if !matches!(operation, Operation::Call(_) | Operation::Cast(_) | Operation::TryCast(_)) {
         return Ok(operand);
@@ -70,7 +70,7 @@ fn guarded(operation: &Operation, position: usize, operand: PhysicalExprRef, inp
     }
 }
 
-/// Applies an operation so that any strings that it makes count against the room for a slice.
+/// Compiles an operation so that the strings that it produces count against the slice's memory budget.
 fn budgeted(operation: &Operation, mut operands: Vec<PhysicalExprRef>, input: &Schema) -> Result<PhysicalExprRef> {
     let gives_strings = |compiled: &PhysicalExprRef| compiled.data_type(input).is_ok_and(|it| is_string(&it));
     if *operation == Operation::Case {
@@ -157,7 +157,7 @@ pub(crate) fn as_literal(compiled: &PhysicalExprRef) -> Option<&ScalarValue> {
     compiled.downcast_ref::<Literal>().map(Literal::value)
 }
 
-/// Makes a function of a kernel that keeps its operand's type.
+/// Wraps a kernel whose result has the type of its operand.
 fn same_type(
     kernel: fn(&ArrayRef) -> Result<ArrayRef>,
     value: &PhysicalExprRef,
@@ -194,7 +194,7 @@ fn canonical(array: &ArrayRef) -> Result<ArrayRef> {
     })
 }
 
-/// An error's own words, without the names of the layers that it came through.
+/// Returns the first line of an error's root cause, without the prefixes that DataFusion's layers add.
 pub(crate) fn root_cause(error: &DataFusionError) -> String {
     let message = match error.find_root() {
         DataFusionError::ArrowError(error, _) => error.to_string(),

@@ -1,10 +1,10 @@
-//! The scalar work on either side of the aggregation.
+//! Evaluates the filters and projections before and after the aggregation.
 //!
-//! An expression that is a bare column is handed on as it came, in whatever physical form the scan
-//! chose, and runs none of DataFusion's code. Columns are converted to their logical types only for
-//! the expressions that compute with them.
+//! A plain column reference is passed through in whatever physical encoding the scan chose, and runs none of
+//! DataFusion's code. A column is converted to its logical type only if an expression computes with it.
 //!
-//! Rows are evaluated in slices, each as long as there is [`budget`] for. Nearly always, that is all.
+//! A batch is evaluated in slices that each fit the memory [`budget`]. Nearly always, one slice is the whole
+//! batch.
 
 use std::sync::Arc;
 
@@ -26,11 +26,11 @@ use crate::budget::{self, SLICE_BYTES};
 use crate::scalar::ScalarExpr;
 use crate::string_conditions::StringConditions;
 
-/// A row that is a slice by itself has more room, by this many times its own size.
+/// A slice of a single row gets a larger budget, by this many times the size of that row.
 const LONG_ROW_GROWTH: usize = 4;
-/// What may be computed from a batch that is wanted in one piece.
+/// The limit on the values that are computed from a batch whose slices are concatenated.
 const WHOLE_BYTES: usize = 4 * SLICE_BYTES;
-/// What the [`Temporaries`] of a slice may take.
+/// The limit on the [`Temporaries`] of one slice.
 const MAX_TEMPORARY_BYTES: usize = 2 * SLICE_BYTES;
 
 /// Applies WHERE to a table's rows, and computes the keys and arguments of those that pass.
@@ -50,7 +50,7 @@ impl RowEvaluator {
         Self::with_filter(query, query.filter.as_ref())
     }
 
-    /// As if the query had no WHERE.
+    /// Returns an evaluator that ignores the query's WHERE clause.
     pub fn unfiltered(query: &AggregateQuery) -> Result<Self, Failure> {
         Self::with_filter(query, None)
     }
@@ -60,7 +60,8 @@ impl RowEvaluator {
         Ok(Self { operator, key_count: query.keys.len() })
     }
 
-    /// `batch` has the columns of [`AggregateQuery::columns`], in that order. Stop at the first failure.
+    /// Evaluates a batch in slices. The batch has the columns of [`AggregateQuery::columns`], in that order.
+    /// The caller must stop at the first error.
     pub fn slices(&self, batch: &RecordBatch) -> impl Iterator<Item = Result<EvaluatedRows, Failure>> {
         self.operator.slices(batch.num_rows(), batch.columns().to_vec()).map(|slice| Ok(self.rows(slice?)))
     }
@@ -80,7 +81,7 @@ impl RowEvaluator {
         filter.evaluate(count, &columns).map_or(true, |matches| matches[0].as_boolean().true_count() > 0)
     }
 
-    /// All the [`RowEvaluator::slices`] in one. It fails if they are too large together.
+    /// Concatenates the [`RowEvaluator::slices`] of a batch. It fails if they are too large together.
     pub fn evaluate(&self, batch: &RecordBatch) -> Result<EvaluatedRows, Failure> {
         Ok(self.rows(self.operator.evaluate_whole(batch.num_rows(), batch.columns().to_vec())?))
     }
@@ -99,13 +100,14 @@ pub struct GroupEvaluator {
     groupings: Vec<Vec<usize>>,
     result: SchemaRef,
     is_ordered: bool,
-    /// Present with ORDER BY.
+    /// This is present if the query has ORDER BY.
     order: Option<RowConverter>,
 }
 
 pub struct ResultRows {
     pub rows: RecordBatch,
-    /// Present if [`AggregateQuery::is_ordered`]. Their order as bytes is the order that the query asks for.
+    /// These are present if [`AggregateQuery::is_ordered`]. Comparing them as bytes gives the requested
+    /// order.
     pub sort_keys: Option<BinaryArray>,
 }
 
@@ -173,11 +175,11 @@ impl GroupEvaluator {
     }
 }
 
-/// How many rows passed the filter, and their outputs.
+/// The number of rows that passed the filter, and their output columns.
 type Slice = (usize, Vec<ArrayRef>);
 
 enum EvaluationError {
-    /// For the expression of this name.
+    /// The expression with this name exceeded the memory budget.
     OverBudget(String),
     Failed(Failure),
 }
@@ -191,7 +193,7 @@ impl EvaluationError {
     }
 }
 
-/// A filter, then expressions over the rows that pass it.
+/// A filter, followed by a projection of the rows that pass it.
 struct FilterProject {
     filter: Option<Projection>,
     filter_reads: Vec<bool>,
@@ -214,7 +216,8 @@ impl FilterProject {
         Ok(Self { filter, filter_reads, outputs: Projection::new(input, outputs)?, needed })
     }
 
-    /// There is always one, even of no rows. They shrink fast when room runs out, and grow back slowly.
+    /// Yields at least one slice, even for no rows. The slice length halves when the budget is exceeded, and
+    /// grows by an eighth after each success.
     fn slices(&self, count: usize, columns: Vec<ArrayRef>) -> impl Iterator<Item = Result<Slice, Failure>> {
         let (mut next, mut rows) = (Some(0), count);
         std::iter::from_fn(move || {
@@ -285,17 +288,18 @@ impl FilterProject {
 
 struct Projection {
     outputs: Vec<Output>,
-    /// What the computed outputs see: the logical type of each column that they read, else Null, and then the
-    /// results of the `conditions`.
+    /// The input schema of the computed outputs. A column that they read has its logical type, and any other
+    /// has the type Null. The results of the `conditions` come last.
     operands: SchemaRef,
     conditions: StringConditions,
-    /// Of the output that needs the most. Outputs are computed one after another.
+    /// The peak of the most demanding output. Outputs are computed one after another.
     temporaries: Temporaries,
 }
 
 enum Output {
     PassThrough(usize),
-    /// A column that an earlier output hands on too. It is shared here, but whoever takes the slice copies it.
+    /// A column that an earlier output also passes through. It is shared here, but the consumer copies it, so
+    /// it counts against the budget.
     Repeated(usize, Column),
     Computed(PhysicalExprRef, Column),
 }
@@ -339,7 +343,7 @@ impl Projection {
                 let taken = budget::bytes_of(&columns[*position]).and_then(budget::reserve);
                 taken.map(|()| columns[*position].clone()).map_err(|error| EvaluationError::of(&error, column))
             }
-            // A constant that fails must not do so where no row asks for it.
+            // A failing constant must not fail the query if no row needs it.
             Output::Computed(_, column) if count == 0 => Ok(new_null_array(&column.data_type.0, 0)),
             Output::Computed(compiled, column) => {
                 let failed = |error| EvaluationError::of(&error, column);
@@ -379,7 +383,8 @@ impl Projection {
     }
 }
 
-/// The values keep their room until the slice is done. A constant takes its own before it is written out.
+/// The result stays reserved until the slice is done. A constant is reserved before it is expanded to an
+/// array.
 fn compute(compiled: &PhysicalExprRef, operands: &RecordBatch) -> Result<ArrayRef, DataFusionError> {
     let values = budget::scoped(|| compiled.evaluate(operands))?;
     budget::reserve(budget::bytes_for(operands.num_rows(), &values)?)?;
@@ -393,7 +398,7 @@ fn too_large(what: &str, name: &str, budget_bytes: usize) -> Failure {
     ))
 }
 
-/// Holds the place of a column that nothing reads.
+/// Returns a placeholder for a column that no expression reads.
 fn unread_placeholder(count: usize) -> ArrayRef {
     Arc::new(NullArray::new(count))
 }

@@ -1,7 +1,8 @@
-//! What a query's expressions take in memory, as far as their shape tells.
+//! Estimates the memory of a query's expressions from their structure.
 //!
-//! The planner sets a [`ExpressionFootprint`] aside from each task's memory, or refuses the query. What depends on the
-//! number of rows is bounded by evaluating fewer at a time: see [`Temporaries`] and [`crate::budget`].
+//! The planner reserves an [`ExpressionFootprint`] in each task's memory, or refuses the query. Memory that
+//! grows with the number of rows is bounded by evaluating fewer rows at a time. See [`Temporaries`] and
+//! [`crate::budget`].
 
 use std::collections::HashSet;
 
@@ -12,7 +13,7 @@ use crate::like::Like;
 use crate::regex::RegexOperation;
 use crate::scalar::{Operation, ScalarExpr};
 
-/// A node of an expression, as plain data and compiled.
+/// The size of one expression node, in its serializable and its compiled form together.
 const NODE_BYTES: usize = 400;
 /// A constant or a name is held in the query, compiled or in a schema, and once or twice more while in use.
 const COPIES: usize = 4;
@@ -24,11 +25,12 @@ const TEXT_BYTES_PER_DOUBLING: f64 = (2 << 20) as f64;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ExpressionFootprint {
-    /// For the expressions themselves, with their constants and names.
+    /// The bytes of the expression trees, with their constants and names.
     pub expressions: usize,
-    /// For the largest regular expression or LIKE pattern. Only one is compiled at a time.
+    /// The bytes of the largest regular expression or LIKE pattern. Only one is compiled at a time.
     pub pattern: usize,
-    /// For the code that builds and evaluates the expressions, which is resident like any other memory.
+    /// The bytes of the code that builds and evaluates the expressions, which is resident like any other
+    /// memory.
     pub program_text: usize,
 }
 
@@ -84,7 +86,7 @@ fn pattern_bytes(name: &str, operands: &[ScalarExpr]) -> usize {
     regex.constant_memory(text(0), text(1))
 }
 
-/// The most that an expression holds at one time while it is evaluated, other than the strings that it makes.
+/// The peak memory of an expression's intermediate results, not counting the strings that it produces.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Temporaries {
     /// Arrays of intermediate values.
@@ -97,7 +99,7 @@ impl Temporaries {
     pub fn of(scalar: &ScalarExpr) -> Self {
         let ScalarExpr::Apply(operation, operands) = scalar else { return Self::default() };
         let mut peak = Self::default();
-        // The values of earlier operands, which wait for the later ones.
+        // The results of earlier operands stay in memory while later ones are evaluated.
         let mut waiting = 0;
         for (position, operand) in operands.iter().enumerate() {
             let input_copies = match operation {
@@ -125,7 +127,7 @@ impl Temporaries {
         }
     }
 
-    /// For so many rows, whose input takes `input_bytes`.
+    /// Returns the bytes needed for `rows` rows whose input columns take `input_bytes`.
     pub fn bytes(self, rows: usize, input_bytes: usize) -> usize {
         self.arrays * rows * VALUE_BYTES + self.input_copies * input_bytes
     }

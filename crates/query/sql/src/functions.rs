@@ -1,4 +1,4 @@
-//! The scalar functions, which are DataFusion's but for a few [`kernels`].
+//! The registry of scalar functions. All come from DataFusion, except for our own [`kernels`].
 //!
 //! They are listed by name so that a worker builds only those that its query calls. Building all of
 //! them would bring a page of program text into memory for each.
@@ -41,13 +41,13 @@ const FUNCTIONS: &[(&str, Builder)] = functions! {
         to_timestamp_seconds
 };
 
-/// By its own name, not an alias.
+/// Looks a function up by its canonical name. Aliases are not recognized.
 pub(crate) fn named(name: &str, options: &ConfigOptions) -> Option<Arc<ScalarUDF>> {
     let found = FUNCTIONS.iter().find(|(known, _)| *known == name);
     found.map(|(_, build)| build(options)).or_else(|| kernels::named(name))
 }
 
-/// Those that a query may call.
+/// Returns the functions that a query may call by name.
 pub(crate) fn all(options: &ConfigOptions) -> Vec<Arc<ScalarUDF>> {
     FUNCTIONS.iter().map(|(_, build)| build(options)).chain(kernels::PUBLIC.map(Kernel::function)).collect()
 }

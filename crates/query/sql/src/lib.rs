@@ -1,8 +1,9 @@
-//! SQL: everything in a query but the grouping and the aggregates themselves.
+//! The SQL front end, and the evaluation of scalar expressions. Grouping and aggregate functions are
+//! elsewhere.
 //!
-//! The client turns text into a [`AggregateQuery`] with [`plan`]. A query is small plain data, and it is all
-//! that a worker gets: program text counts against the cap, so workers never touch the parser or
-//! the planner. From it they build the two ends of the job:
+//! The client turns SQL text into an [`AggregateQuery`] with [`plan`]. That is a small serializable value,
+//! and it is all that a worker receives. Resident code counts against the memory cap, so workers never run
+//! the parser or the planner. They build an evaluator for each end of the job:
 //!
 //! ```text
 //! columns -> RowEvaluator -> keys, arguments -> (the engine) -> keys, aggregates -> GroupEvaluator -> result

@@ -25,7 +25,7 @@ pub(crate) struct Like {
 }
 
 impl Like {
-    /// From an operator's symbol.
+    /// Returns the LIKE variant that an operator's symbol stands for, if any.
     pub fn of(symbol: &str) -> Option<Self> {
         ["~~", "~~*", "!~~", "!~~*"]
             .contains(&symbol)
@@ -44,7 +44,7 @@ impl Like {
         if needs_regex && Self::uses_arrow_kernel(pattern) { COMPILED_BYTES } else { 0 }
     }
 
-    /// A function of a text and a pattern of these types.
+    /// Returns a function of a string and a pattern, which have these types.
     pub fn function(self, operand_types: Vec<DataType>) -> Arc<ScalarUDF> {
         let body = Arc::new(move |operands: &[ColumnarValue]| self.evaluate(&operands[0], &operands[1]));
         Arc::new(create_udf("like", operand_types, DataType::Boolean, Volatility::Immutable, body))

@@ -1,16 +1,17 @@
-//! Whether any row could pass WHERE, told from the extents of its columns alone.
+//! Min/max pruning: decides from column statistics alone whether any row could pass WHERE.
 //!
-//! A column's *extent* in a file or a row group is a tiny array: a value no greater than any of its
-//! own, one no less, and a NULL if it may have any. An extent of one row is the column's only value.
+//! A column's *bounds* in a file or a row group are a tiny array: a lower bound, an upper bound, and a NULL
+//! if the column may have any. Bounds of one row mean that the column has only that value.
 //!
-//! There is no second set of rules for comparing. The filter is cut into *probes*, which are run on the
-//! extents by the same code that runs the filter on rows:
+//! DataFusion's `PruningPredicate` rewrites the filter into comparisons of statistics. This one has no second
+//! set of comparison rules. It splits the filter into a tree of AND and OR, and evaluates each leaf on the
+//! bounds with the same code that evaluates the filter on rows:
 //!
-//! - If each column that a condition reads has only one value, the condition itself tells.
-//! - A condition that changes its mind at one point as a column grows, such as `x > 5`, holds for some
-//!   row only if it holds at an end of the extent. `x = 5` is `x <= 5` and `x >= 5`.
+//! - If each column that a condition reads has only one value, evaluating the condition gives the answer.
+//! - A monotonic condition, such as `x > 5`, holds for some row only if it holds at one of the bounds. `x =
+//!   5` becomes `x <= 5 AND x >= 5`.
 //!
-//! Anything else may pass, and so may whatever fails to compute.
+//! Any other condition is assumed to match, and so is one whose evaluation fails.
 
 use std::sync::Arc;
 
@@ -21,9 +22,9 @@ use crate::compile::{PhysicalExprRef, compile};
 use crate::scalar::{Operation, ScalarExpr};
 use crate::{AggregateQuery, budget};
 
-/// A longer list is only tried as a whole, since each of its values would take two probes.
+/// A longer IN list is evaluated as one leaf, since each of its values would need two.
 const MAX_IN_LIST_LENGTH: usize = 32;
-/// A filter past this many probes is not worth its memory on a worker.
+/// Leaves beyond this number are assumed to match, to bound a worker's memory.
 const MAX_LEAVES: usize = 256;
 
 pub struct PruningPredicate {
@@ -37,18 +38,18 @@ enum Node {
     Leaf { condition: PhysicalExprRef, reads: Vec<bool>, is_monotonic: bool },
 }
 
-/// It holds for any extents.
+/// An empty conjunction, which matches any bounds.
 const ALWAYS_TRUE: Node = Node::All(Vec::new());
 
 impl PruningPredicate {
-    /// None for a query with no filter.
+    /// Returns `None` if the query has no filter.
     pub fn new(query: &AggregateQuery) -> Option<Self> {
         let columns = query.columns();
         let node = PredicateBuilder { columns: &columns, leaves: 0 }.build(&query.filter.as_ref()?.scalar, true);
         Some(Self { node, columns })
     }
 
-    /// Takes the extent of each of [`AggregateQuery::columns`], or None where it is not known.
+    /// Takes the bounds of each of [`AggregateQuery::columns`], or `None` where they are unknown.
     pub fn may_match(&self, bounds: &[Option<ArrayRef>]) -> bool {
         self.evaluate(&self.node, bounds)
     }
@@ -79,7 +80,7 @@ impl PruningPredicate {
         }
     }
 
-    /// None if it cannot tell.
+    /// Returns `None` if the bounds do not decide the condition.
     fn evaluate_leaf(
         &self,
         condition: &PhysicalExprRef,
@@ -108,7 +109,7 @@ struct PredicateBuilder<'a> {
 }
 
 impl PredicateBuilder<'_> {
-    /// A test for whether a condition can come out as `wanted`. NULL is neither true nor false.
+    /// Builds a test of whether a condition can evaluate to `wanted`. NULL is neither true nor false.
     fn build(&mut self, condition: &ScalarExpr, wanted: bool) -> Node {
         let ScalarExpr::Apply(operation, operands) = condition else {
             return self.leaf(condition, wanted, matches!(condition, ScalarExpr::Column(_)));
@@ -165,7 +166,7 @@ impl PredicateBuilder<'_> {
         }
     }
 
-    /// Whether this is made from one column, never falls as that grows, and is NULL just where that is.
+    /// Whether this is a non-decreasing function of one column, and is NULL exactly where that column is.
     fn is_order_preserving(&self, value: &ScalarExpr) -> bool {
         self.order_preserving_type(value).is_some()
     }
@@ -185,7 +186,7 @@ impl PredicateBuilder<'_> {
     }
 }
 
-/// In other zones, the clock is sometimes put back.
+/// Other time zones do not preserve order, because their clocks are sometimes put back.
 fn is_utc_time(kind: &DataType) -> bool {
     match kind {
         DataType::Timestamp(_, zone) => matches!(zone.as_deref(), None | Some("UTC" | "+00:00")),

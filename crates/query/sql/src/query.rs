@@ -1,4 +1,4 @@
-//! A planned query, as it travels to the workers.
+//! The planned form of an aggregation, which the client sends to the workers.
 
 use std::sync::Arc;
 
@@ -51,7 +51,7 @@ pub(crate) struct Column {
     pub data_type: SerializedType,
 }
 
-/// A scalar, and the column that it makes. Messages call it by that column's name.
+/// An expression and the column that it produces. Error messages refer to it by that column's name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NamedExpr {
     pub column: Column,
@@ -97,7 +97,7 @@ impl AggregateQuery {
         self.arguments.iter().map(|argument| argument.column.field()).collect()
     }
 
-    /// No two are the same. One such as `min` is never distinct, since that would change nothing.
+    /// The aggregate calls, without duplicates. DISTINCT is dropped where it has no effect, as in `min`.
     pub fn aggregates(&self) -> &[AggregateExpr] {
         &self.aggregates
     }
@@ -120,12 +120,12 @@ impl AggregateQuery {
         rows.chain(groups).any(|expression| !matches!(expression.scalar, ScalarExpr::Column(_)))
     }
 
-    /// Whether WHERE is false whatever the row, which is how tools ask for a table's columns.
+    /// Whether WHERE is the constant false. Tools send such queries to learn a table's columns.
     pub(crate) fn has_false_filter(&self) -> bool {
         self.filter.as_ref().is_some_and(|filter| filter.scalar.is_false())
     }
 
-    /// At most `i64::MAX`, as is the offset, so that their sum cannot overflow.
+    /// The limit and the offset are each at most `i64::MAX`, so their sum cannot overflow.
     pub fn limit(&self) -> Option<u64> {
         self.limit
     }

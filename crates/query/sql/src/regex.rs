@@ -16,7 +16,7 @@ use regex_syntax::hir::{Class, Hir, HirKind};
 use regex_syntax::utf8::Utf8Sequences;
 use tidewater_types::ByteCount;
 
-/// The most that a pattern from the data may compile to.
+/// The limit on the compiled size of a pattern that comes from the data.
 const MAX_VARIABLE_PATTERN_BYTES: usize = 6 << 20;
 /// The lazy DFAs, the one-pass DFA and the backtracker each grow to a fixed limit, whatever the pattern.
 const SEARCH_CACHE_BYTES: usize = 5 << 20;
@@ -47,12 +47,12 @@ impl RegexOperation {
         [1, self.flags_position].into_iter().filter_map(|position| operands.get(position))
     }
 
-    /// The memory that it takes with this constant pattern and these flags.
+    /// Returns the memory that the operation needs with this constant pattern and these flags.
     pub fn constant_memory(self, pattern: &str, flags: &str) -> usize {
         self.compiled_bytes(pattern, flags, MAX_SYNTAX_BYTES).saturating_add(SEARCH_CACHE_BYTES)
     }
 
-    /// The most memory that it takes with patterns from the data.
+    /// Returns the peak memory of the operation when its patterns come from the data.
     pub fn variable_memory() -> usize {
         MAX_VARIABLE_PATTERN_BYTES + SEARCH_CACHE_BYTES
     }
@@ -107,7 +107,8 @@ impl RegexOperation {
         )
     }
 
-    /// The most that compiling a pattern takes. Working this out takes no more memory than `limit`.
+    /// Returns an upper bound on the memory for compiling a pattern. The estimate itself uses at most
+    /// `limit`.
     fn compiled_bytes(self, pattern: &str, flags: &str, limit: usize) -> usize {
         /// What the forward and reverse NFAs and their builders take for each transition.
         const TRANSITION_BYTES: usize = 128;
@@ -128,7 +129,7 @@ impl RegexOperation {
     }
 }
 
-/// The most that a pattern's syntax trees take.
+/// Returns an upper bound on the size of a pattern's syntax trees.
 fn syntax_bytes(pattern: &str) -> usize {
     const CHARACTER_BYTES: usize = 400;
     const UNICODE_CLASS_BYTES: usize = 8 << 10;
@@ -148,7 +149,7 @@ fn syntax_bytes(pattern: &str) -> usize {
     pattern.len() * CHARACTER_BYTES + class_bytes
 }
 
-/// About how many transitions a pattern's Thompson NFA has. The parser limits the depth of the tree.
+/// Estimates the number of transitions in a pattern's Thompson NFA. The parser limits the depth of the tree.
 fn transitions(hir: &Hir) -> usize {
     let total = |parts: &[Hir]| parts.iter().map(transitions).fold(1, usize::saturating_add);
     match hir.kind() {

@@ -1,7 +1,7 @@
-//! ScalarExpr expressions as plain data.
+//! The serializable form of scalar expressions.
 //!
-//! Names are resolved, types coerced and constants folded already, and most of SQL's syntax is
-//! reduced to a few forms, so that a worker has little code to run before it can evaluate one.
+//! The planner has already resolved names, coerced types and folded constants. It has also reduced most of
+//! SQL's syntax to a few operations, so a worker runs little code before it can evaluate an expression.
 
 use arrow::array::{Array, ArrayData, make_array};
 use arrow::buffer::Buffer;
@@ -27,12 +27,12 @@ pub(crate) enum Operation {
     In,
     /// Takes WHEN and THEN in pairs, then ELSE if there is one. Rows see only their own branch.
     Case,
-    /// As in Spark: see [`crate::casts`].
+    /// A cast with Spark's semantics. See [`crate::casts`].
     Cast(SerializedType),
     TryCast(SerializedType),
     /// A function of [`crate::functions`], by its name.
     Call(String),
-    /// Turns -0 into 0 and every NaN into the greatest one, so that floats compare as SQL has it.
+    /// Normalizes -0 to 0 and every NaN to the positive one, so that floats compare by SQL's rules.
     Canonical,
 }
 
@@ -51,7 +51,7 @@ impl ScalarExpr {
     }
 }
 
-/// An Arrow type, which travels as its name.
+/// An Arrow type that is serialized as its name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub(crate) struct SerializedType(pub DataType);
@@ -66,7 +66,8 @@ impl TryFrom<String> for SerializedType {
     type Error = arrow::error::ArrowError;
 
     fn try_from(name: String) -> Result<Self, Self::Error> {
-        // The parser recurses, and Arrow's kernels panic on a type that can be named but not held.
+        // The length is limited because Arrow's parser is recursive. Its kernels panic on some types that
+        // parse but are invalid, so those are rejected too.
         const MAX_NAME_BYTES: usize = 256;
         let parsed = if name.len() <= MAX_NAME_BYTES { Some(name.parse()?) } else { None };
         parsed.filter(is_supported).map(Self).ok_or(Self::Error::SchemaError(name))
@@ -88,7 +89,7 @@ fn is_supported(data_type: &DataType) -> bool {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Literal {
     data_type: SerializedType,
-    /// NULL has none.
+    /// This is `None` for NULL.
     buffers: Option<Vec<Bytes>>,
 }
 

@@ -1,4 +1,4 @@
-//! A query that only picks rows and computes columns, such as `SELECT * FROM totals WHERE level = 5`.
+//! A query that only filters and projects, such as `SELECT * FROM totals WHERE level = 5`.
 //!
 //! It has nothing to exchange, so it needs no job: the client's planner process applies it to each batch.
 

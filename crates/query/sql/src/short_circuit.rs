@@ -1,7 +1,9 @@
-//! AND and OR whose right side cannot fail for a row that the left side decides, as in `n <> 0 AND 1 / n > 2`.
+//! Short-circuit evaluation of AND and OR. The right side cannot fail for a row that the left side decides,
+//! as in `n <> 0 AND 1 / n > 2`.
 //!
-//! Filtering the rows for the right side costs more than most conditions do. So both sides see all rows, until
-//! that fails once. The result is the same either way.
+//! Filtering the rows for the right side costs more than evaluating most conditions. So both sides are
+//! evaluated for all rows until that fails once, and only then does filtering begin. The result is the same
+//! either way.
 
 use std::fmt;
 use std::hash::{Hash, Hasher};

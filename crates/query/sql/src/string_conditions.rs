@@ -1,8 +1,8 @@
 //! Comparisons of a string column with constants, evaluated once for each entry of its dictionary.
 //!
-//! A scan gives most string columns dictionary-encoded. Expanding one to compare every row's string costs
+//! A scan returns most string columns dictionary-encoded. Decoding one to compare every row's string costs
 //! more than all the rest of a query such as `sum(CASE WHEN status = 'late' THEN ...)`. So these comparisons
-//! are taken out of their expressions, which read each result as a further Boolean column.
+//! are extracted from their expressions, which then read each result as an extra Boolean column.
 //!
 //! They cannot fail, so it is safe to evaluate them for rows, and for entries, that no branch would reach.
 
@@ -19,7 +19,7 @@ use crate::query::Column;
 use crate::budget;
 use crate::scalar::{Operation, ScalarExpr};
 
-/// Each has a bit for every row and every entry, which nothing else accounts for.
+/// Each condition takes a bit for every row and every entry. No budget counts those, so both are limited.
 const MAX_CONDITIONS: usize = 128;
 const MAX_ENTRIES: usize = 8192;
 
@@ -32,9 +32,9 @@ pub(crate) struct StringConditions {
 
 struct ColumnConditions {
     position: usize,
-    /// Of this column alone.
+    /// A schema with only this column.
     schema: SchemaRef,
-    /// Each with its number among all the conditions.
+    /// Each condition, with its index among the conditions of all columns.
     conditions: Vec<(usize, PhysicalExprRef)>,
     last_dictionary: Mutex<Option<EntryResults>>,
 }
@@ -95,7 +95,8 @@ impl StringConditions {
     }
 }
 
-/// The string column that this compares with constants. The result is then NULL just where the column is.
+/// Returns the string column that this compares with constants. The result is NULL exactly where the column
+/// is.
 fn compared_column(operation: &Operation, operands: &[ScalarExpr], input: &[Column]) -> Option<usize> {
     let [ScalarExpr::Column(position), constants @ ..] = operands else { return None };
     let is_comparison = match operation {
@@ -140,7 +141,7 @@ impl ColumnConditions {
     }
 }
 
-/// The bit at each key. The key of a NULL may be out of range, and then gives any bit.
+/// Gathers the bit at each key. The key of a NULL may be out of range, and then gives an arbitrary bit.
 fn gather(bits: &BooleanBuffer, keys: &[i32]) -> BooleanBuffer {
     let mut words = [0u64; MAX_ENTRIES / 64];
     words.iter_mut().zip(bits.bit_chunks().iter_padded()).for_each(|(word, bits)| *word = bits);

@@ -1,7 +1,7 @@
-//! Whether a query is one that the planner could have made.
+//! Validation of a query that a worker has received from a client.
 //!
-//! A query reaches a worker from a client, and all that runs it takes its positions and its types on
-//! trust. What an expression gives is checked as it is compiled.
+//! The code that runs a query trusts its column positions and types, so they are checked here first. The
+//! result type of each expression is checked later, when it is compiled.
 
 use arrow::datatypes::DataType;
 use tidewater_types::{Failure, ensure_valid};
@@ -18,7 +18,7 @@ impl AggregateQuery {
         };
         let of_rows = || self.keys.iter().chain(&self.arguments);
         let of_groups = || self.select.iter().chain(self.order.iter().map(|key| &key.expression));
-        ensure_valid(of_rows().chain(of_groups()).all(is_supported), "a value has a type that is not held")?;
+        ensure_valid(of_rows().chain(of_groups()).all(is_supported), "a value has an unsupported type")?;
         let is_condition = |condition: &NamedExpr| condition.column.data_type.0 == DataType::Boolean;
         ensure_valid(
             self.filter.iter().chain(&self.having).all(is_condition),
@@ -31,7 +31,7 @@ impl AggregateQuery {
         let are_keys = |keys: &Vec<usize>| keys.iter().all(|&key| key < self.keys.len());
         let is_set = |set: &Vec<usize>| are_keys(set) && set.is_sorted_by(|a, b| a < b);
         let are_sets = (1..=MAX_GROUPING_SETS).contains(&self.sets.len()) && self.sets.iter().all(is_set);
-        ensure_valid(are_sets && self.groupings.iter().all(are_keys), "its grouping sets are not of its keys")?;
+        ensure_valid(are_sets && self.groupings.iter().all(are_keys), "a grouping set refers to a missing key")?;
 
         let keys = self.keys.iter().map(|key| Some(key.column.data_type.0.clone()));
         let arguments = self.arguments();
@@ -39,7 +39,7 @@ impl AggregateQuery {
             .chain(self.aggregates.iter().map(|aggregate| aggregate.checked_result_type(&arguments)))
             .chain(self.groupings.iter().map(|_| Some(DataType::Int64)));
         let declared = self.group_columns.iter().map(|column| Some(column.data_type.0.clone()));
-        ensure_valid(made.eq(declared), "its groups' columns are not its keys and aggregates")?;
+        ensure_valid(made.eq(declared), "the group columns do not match the keys and aggregates")?;
         ensure_valid(self.limit.unwrap_or(0).max(self.offset) <= i64::MAX as u64, "its limit is too large")
     }
 }

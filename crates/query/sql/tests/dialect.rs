@@ -28,7 +28,7 @@ fn table() -> RecordBatch {
     RecordBatch::try_from_iter(columns).unwrap()
 }
 
-/// The query as a worker gets it.
+/// Plans a query and passes it through serialization, as a worker would receive it.
 fn plan(sql: &str) -> Result<AggregateQuery, Failure> {
     let query = tidewater_sql::plan(sql, &table().schema())?.query;
     let received: AggregateQuery = postcard::from_bytes(&postcard::to_stdvec(&query).unwrap()).unwrap();

@@ -1,4 +1,4 @@
-//! What evaluating an expression really allocates, against what the planner sets aside for it.
+//! Compares what evaluating an expression really allocates with what the planner reserves for it.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;

@@ -1,4 +1,4 @@
-"""The right answer to a query, and how another may differ from it. Nothing here has a tolerance."""
+"""Computes the reference answer of a query and compares a result with it, without any tolerance."""
 
 import math
 from collections import Counter
@@ -20,7 +20,7 @@ class Overflow(Exception):
 
 
 def plain(column):
-    """Values that are equal in Python when they are the same in SQL."""
+    """Converts a column to values that are equal in Python exactly when they are equal in SQL."""
     kind = column.type
     if types.is_date(kind):
         return column.cast(pa.int32()).to_pylist()
@@ -68,7 +68,7 @@ def reference(database, query):
 
 
 def difference(query, all_rows, table):
-    """What is wrong with `table` as the query's result, if anything."""
+    """Describes how `table` differs from the query's correct result, if it does."""
     names = [f"o{n}" for n in range(len(query.outputs))]
     if table.column_names != names:
         return f"the columns are {table.column_names}"

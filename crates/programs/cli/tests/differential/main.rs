@@ -1,4 +1,5 @@
-//! Random queries over random tables, through real processes, against DuckDB and exact arithmetic.
+//! Differential tests: random queries over random tables run on real processes, and are compared with DuckDB
+//! and with exact arithmetic.
 //!
 //! `TIDEWATER_CASES=5000` runs more cases, and `TIDEWATER_SEED=n` starts at another. A failure
 //! prints its seed, which `TIDEWATER_SEED=n TIDEWATER_CASES=1` replays.

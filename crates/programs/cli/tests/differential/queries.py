@@ -33,7 +33,7 @@ class Query:
     is_distinct: bool = False
     # From FROM to ORDER BY.
     clauses: str = ""
-    # The outputs whose sequence ORDER BY settles.
+    # The outputs whose order is determined by ORDER BY.
     settled: list = field(default_factory=list)
     limit: int | None = None
     offset: int = 0
@@ -47,7 +47,7 @@ class Query:
         return self.select(output.sql for output in self.outputs) + limit + (f" OFFSET {self.offset}" if self.offset else "")
 
     def reference_sql(self):
-        """Without LIMIT and OFFSET, since ties leave a choice of rows."""
+        """The reference query omits LIMIT and OFFSET, since ties leave a choice of rows."""
         return self.select(output.listing or output.sql for output in self.outputs)
 
 
@@ -145,7 +145,7 @@ class Generator:
         return " GROUP BY " + random.choice(forms)
 
     def keys(self):
-        """At most one for each column, so that no key is a part of another."""
+        """Chooses at most one key for each column, so that no key is a part of another."""
         columns = self.random.sample(self.columns, min(self.random.choice([0, 1, 1, 1, 2, 2, 3, 4]), len(self.columns)))
         return [type(self)(self.random, [column]).term().sql for column in columns]
 

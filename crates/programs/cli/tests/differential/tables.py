@@ -14,7 +14,7 @@ DECIMALS = [pa.decimal128(*size) for size in [(4, 1), (9, 0), (12, 2), (18, 6), 
 TIMES = [pa.date32(), pa.time64("us"), pa.timestamp("us", "UTC"), *map(pa.timestamp, ["ms", "us", "ns"])]
 FAMILIES = [INTEGERS, [pa.int32(), pa.int64()], DECIMALS, TIMES, [pa.float32(), pa.float64(), pa.float64()],
             [pa.string()], [pa.string(), pa.binary(), pa.bool_()]]
-# Those that the text of a CSV file tells apart.
+# The types that can be inferred from the text of a CSV file.
 CSV_TYPES = [pa.int64(), pa.float64(), pa.string(), pa.string(), pa.bool_(), pa.date32(), pa.timestamp("us")]
 SKEWS = ["constant", "few", "few", "some", "some", "hot", "hot", "late hot", "sorted", "near-unique", "near-unique"]
 

@@ -1,4 +1,4 @@
-"""The driver's way to the gateway that `main.rs` has started."""
+"""Connects the ADBC driver to the gateway that `main.rs` has started."""
 
 import contextlib
 import os

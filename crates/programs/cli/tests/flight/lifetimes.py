@@ -1,4 +1,4 @@
-"""What becomes of a query when its result is large, its client leaves, or workers die under it."""
+"""Tests queries whose result is large, whose client leaves, or whose workers die."""
 
 import os
 import signal
@@ -14,7 +14,7 @@ from harness import ask, eventually, tidewater
 from fixture import GATEWAY_PID, connect, raises, rows, assert_equal, write_outside
 
 ENDLESS = "SELECT sum(length(reverse(repeat(CAST(n AS VARCHAR), 20)))) FROM outside"
-# Each group's text is another, so that the result is large as Parquet too.
+# Each group has a different text, so that the result is large as Parquet too.
 NUMBERS = "SELECT i % 3000000 AS n, hash(i % 3000000) AS noise FROM range(4000000) AS t(i)"
 WIDE = "SELECT n, count(*) AS times, repeat(CAST(noise AS VARCHAR), 20) AS text FROM {} GROUP BY n, noise"
 
@@ -34,7 +34,7 @@ def write_endless():
 
 
 def cancelling():
-    """The gateway has one place, so each step also shows that the one before gave it back."""
+    """The gateway allows one query at a time, so each step also shows that the previous one released its permit."""
     write_endless()
 
     with connect() as connection, connect() as other, connection.cursor() as cursor, ThreadPoolExecutor() as thread:
@@ -54,7 +54,7 @@ def cancelling():
                 client.send_signal(ending)
                 is_cancelled(job)
 
-        # A search that finds nothing sends nothing, and must notice all the same that nobody waits.
+        # A scan that matches nothing sends nothing, but must still notice that its client has gone.
         with other.cursor() as searching:
             searching.execute("SELECT n FROM outside WHERE length(repeat(CAST(n AS VARCHAR), 20)) = 0")
             time.sleep(0.5)
@@ -108,7 +108,7 @@ def streaming():
         assert peak < 200 << 20 < size / 5
 
         cursor.execute("SELECT DISTINCT n, noise FROM outside").fetchone()
-    # Left to themselves, results would stay for ten minutes.
+    # Unless the gateway releases them, results stay for ten minutes.
     eventually("both results to go", lambda: stored_bytes() - before < min(result_bytes / 10, 20 << 20))
 
 
@@ -138,7 +138,7 @@ def faults():
 
 
 def outage():
-    """The client leaves while there is no majority, for longer than the gateway's patience."""
+    """The client leaves while there is no majority, and the outage outlasts the gateway's timeout."""
     write_endless()
     workers = [worker["pid"] for worker in ask("cluster", "status")["workers"]]
     with subprocess.Popen([sys.executable, "-B", "-c", f"import fixture; fixture.rows(fixture.connect(), {ENDLESS!r})"]) as client:

@@ -1,4 +1,4 @@
-//! Flight SQL, through the stock ADBC driver, into pandas, Polars and DuckDB.
+//! Tests Flight SQL through the standard ADBC driver, with pandas, Polars and DuckDB as consumers.
 //!
 //! Each test starts a cluster and a gateway, and runs one function of a Python file beside this one.
 

@@ -1,4 +1,4 @@
-"""Queries that never end, crash or take all memory. With one place, each step shows that the last gave it back."""
+"""Tests queries that hang, crash or exhaust memory. With one permit, each step shows that the last released it."""
 
 import contextlib
 import subprocess

@@ -1,4 +1,4 @@
-//! Hostile but legal queries on real workers of 64 MiB, whose memory is measured from outside.
+//! Runs adversarial but legal queries on real workers of 64 MiB, and measures their memory from outside.
 //!
 //! `TIDEWATER_CASES=2000` runs more random cases, and `TIDEWATER_SEED=n` starts at another seed. A failure
 //! prints its seed, which `TIDEWATER_SEED=n TIDEWATER_CASES=1` replays.

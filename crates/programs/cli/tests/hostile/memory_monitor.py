@@ -27,14 +27,14 @@ def kib(pid, file, *fields):
 
 
 def family_kib(pid):
-    """What a process and its descendants hold now. Shared pages and program text count once."""
+    """The current memory of a process and its descendants. Shared pages and code count once."""
     family = [pid, *descendants(pid)]
     data = sum(kib(process, "smaps_rollup", "Pss_Anon", "Pss_Shmem") for process in family)
     return data + max(kib(process, "status", "RssFile") for process in family)
 
 
 def allowed_kib(worker, executor):
-    """What the two would hold if the executor allocated up to its limit. It is 0 before it has one."""
+    """The memory of both processes if the executor allocated up to its limit, or 0 before it has a limit."""
     try:
         limit = re.search(r"Max data size +(\d+)", Path(f"/proc/{executor}/limits").read_text())
     except (FileNotFoundError, ProcessLookupError):

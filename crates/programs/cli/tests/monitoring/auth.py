@@ -1,4 +1,4 @@
-"""Who gets in over TLS: programs with the token, and a browser that has signed in."""
+"""Tests authentication over TLS, for programs with the token and for a browser that has signed in."""
 
 from browser import Browser
 from harness import eventually, tidewater

@@ -1,4 +1,4 @@
-"""Headless Chromium, with a record of what it asked for and what it complained of."""
+"""Headless Chromium, with a record of its requests and its console messages."""
 
 import json
 import os

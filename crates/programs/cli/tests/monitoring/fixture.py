@@ -33,7 +33,7 @@ def trips():
 
 
 def start_rollup(*arguments):
-    """Gives its id once it has some work to lose. The cluster's network is too slow for it to end."""
+    """Starts the rollup, and returns its id once the map stage is done. The network is too slow for it to end."""
     tidewater("scans", "write", SCRATCH / "scans", "--rows", 3_000_000, "--rows-per-file", 100_000)
     table = f"--table=scans={SCRATCH}/scans"
     job = tidewater("run", tidewater("scans", "sql"), table, "--split-size=2MiB", "--save=totals", "--detach", *arguments)

@@ -1,5 +1,5 @@
-//! What whoever is on call relies on, through the programs that they would use: the page in Chromium, the
-//! metrics in Prometheus, and the probes and logs as a supervisor and a collector see them.
+//! Tests monitoring through the programs that operators use: the page in Chromium, the metrics in Prometheus,
+//! and the probes and logs as a supervisor and a log collector see them.
 
 #[path = "../common/mod.rs"]
 mod common;
@@ -7,7 +7,7 @@ mod worker;
 
 use common::{Cluster, Gateway, TOKEN, tidewater};
 
-/// Its network is so slow that the rollup cannot end before a test has seen all that it wants of it.
+/// Starts a cluster whose network is so slow that the rollup keeps running while a test inspects it.
 fn throttled_cluster(mut environment: Vec<(&'static str, String)>) -> Cluster {
     environment.push(("TIDEWATER_NETWORK_RATE", "32KiB".into()));
     Cluster::with_environment(5, "64MiB", environment)

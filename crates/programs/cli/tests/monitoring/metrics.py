@@ -30,7 +30,7 @@ def scrape_until(*beginnings):
 
 
 def start_prometheus():
-    """With the example's settings, but for the port and the pace."""
+    """Starts Prometheus with the example's settings, except for the port and the scrape interval."""
     example = (FOLDER / "prometheus.yml").read_text()
     (FOLDER / "prometheus.yml").write_text(example.replace("127.0.0.1:7442", URL.split("//")[1]).replace("15s", "1s"))
     with open(FOLDER / "log", "w") as log:
@@ -39,7 +39,7 @@ def start_prometheus():
 
 
 def alerts():
-    """The labels of those whose condition holds, by name."""
+    """Returns the labels of the alerts whose condition holds, by alert name."""
     log = (FOLDER / "log").read_text()
     listening = re.search(r'"Listening on" address=(\S+)', log)
     if not listening or "Server is ready" not in log:

@@ -1,4 +1,4 @@
-//! A worker's probes, and the logs.
+//! Tests a worker's health probes, and the logs.
 
 use std::fs;
 use std::io::{Read, Write};
@@ -10,7 +10,7 @@ use crate::common::{
     Cluster, Gateway, Running, Signal, command, eventually, own_network, scratch, signal, tidewater,
 };
 
-/// Empty if nothing answers.
+/// Returns the response, or an empty string if nothing answers.
 fn ask(address: &str, request: &[u8]) -> String {
     let mut answer = String::new();
     if let Ok(mut stream) = TcpStream::connect(address) {

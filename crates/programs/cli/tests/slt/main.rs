@@ -1,4 +1,4 @@
-//! The `.slt` files beside this one, each through the binary on a cluster of its own.
+//! Runs each sqllogictest file in this folder through the binary, on a cluster of its own.
 //!
 //! `CREATE TABLE name AS query` has DuckDB write the query's rows as Parquet.
 //! Any other statement goes to `tidewater run`. An error starts with its exit code.
@@ -11,7 +11,7 @@ use sqllogictest::{DB, DBOutput, DefaultColumnType, Runner};
 
 struct Tidewater {
     cluster: Cluster,
-    /// A `--table` flag for each.
+    /// The `--table` flag of each table that has been created.
     tables: Vec<String>,
 }
 

@@ -1,4 +1,4 @@
-//! What tools ask before any query: which tables there are, and what the server can do.
+//! Flight SQL's metadata requests: the list of tables, and the server's capabilities.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tonic::Status;
 use super::status::{internal, status, unsupported};
 use crate::Gateway;
 
-/// Outside tables are of this type too, because tools ask for it by name and hide what has another.
+/// External tables have this type too, because tools filter by it and hide tables of any other type.
 const TABLE_TYPE: &str = "TABLE";
 
 /// The JDBC driver throws when it is asked about a feature that is in neither list.
@@ -60,7 +60,8 @@ async fn tables(gateway: &Gateway, request: &CommandGetTables) -> Result<Vec<(St
     let mut tables = Vec::new();
     for name in names {
         let mut entry = (name, Arc::new(Schema::empty()));
-        // Finding an outside table's columns means opening all its files, so the filters go first.
+        // Finding an external table's columns means opening all its files, so the request's filters are
+        // applied first.
         if request.include_schema
             && list(request.clone(), std::slice::from_ref(&entry)).map_err(internal)?.num_rows() > 0
         {
@@ -70,7 +71,7 @@ async fn tables(gateway: &Gateway, request: &CommandGetTables) -> Result<Vec<(St
                     entry.1 = table.schema();
                     table.close().await;
                 }
-                // One that was just dropped, or whose files are missing, must not hide the others.
+                // A table that was just dropped, or whose files are missing, must not hide the others.
                 Err(Error::Failed(failure)) => {
                     tracing::warn!(table = entry.0, %failure, "left out of the list of tables");
                     continue;

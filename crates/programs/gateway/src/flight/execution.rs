@@ -1,4 +1,4 @@
-//! From SQL to rows that are ready to be read.
+//! Executes a statement until its rows are ready to be read.
 //!
 //! An aggregation is a job, and its rows are its result's files. A query that only picks rows is
 //! answered by its planner process, as the table streams by. So the gateway itself evaluates no expression.
@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 
 use crate::Gateway;
 
-/// A download then outlasts any two of its holders.
+/// With three replicas, a download survives the loss of any two workers.
 const RESULT_COPIES: u8 = 3;
 
 /// A statement that has been checked against its table.
@@ -39,10 +39,10 @@ pub enum QueryResult {
     Text(String),
 }
 
-/// The job of one query, which must not outlive it.
+/// Tracks a query's job, so that the job can be cancelled or released when the query ends.
 pub struct JobGuard {
     name: JobIdentity,
-    /// The last that was heard. None until it may have been accepted.
+    /// The last known state. It is `None` until the job may have been accepted.
     state: Option<JobState>,
 }
 
@@ -70,8 +70,8 @@ impl CheckedStatement {
         }
     }
 
-    /// Gives up once `abandoned` ends, but for a submission: dropping that half way could let the
-    /// cancellation overtake it.
+    /// Returns early when `abandoned` completes, except during the submission. If that were dropped half way,
+    /// the cancellation could overtake it.
     pub async fn execute(
         self,
         gateway: &Gateway,
@@ -160,8 +160,8 @@ impl JobGuard {
         }
     }
 
-    /// Cancels the job if it goes on, and lets go of its result if it has one. Says whether that is
-    /// settled, which without a majority it is not.
+    /// Cancels the job if it is running, and releases its result if it has one. Returns false if no majority
+    /// could be reached, in which case the caller should retry.
     pub async fn end(&mut self, client: &Client) -> bool {
         let ending = async {
             if self.state.is_some_and(|state| !state.has_ended()) {

@@ -1,11 +1,12 @@
 //! Arrow Flight SQL.
 //!
-//! A client first asks where a command's rows are, and gets a ticket. With that it fetches them.
+//! A client first calls `GetFlightInfo` with a command, and receives a ticket. It passes that to `DoGet` to
+//! fetch the rows.
 //!
-//! - For SQL, the first call lasts as long as the job, so that is where a failure is reported and
-//!   where hanging up cancels. The ticket is a random number, good once (`queries`).
-//! - For a question about the tables or the server, the ticket is the question (`catalog`).
-//! - A prepared statement is kept by its client: the handle is the text (`prepared`).
+//! - For SQL, the first call lasts as long as the job. So that call reports any failure, and closing it
+//!   cancels the job. The ticket is a random number that can be used once (`queries`).
+//! - For a metadata request, the ticket is the request itself (`catalog`).
+//! - A prepared statement's handle contains its text, so only the client stores it (`prepared`).
 //!
 //! Left out: writing, transactions, sessions and Substrait.
 
@@ -42,7 +43,7 @@ pub use self::queries::QueryRegistry;
 use self::status::{malformed, internal, unsupported};
 use crate::Gateway;
 
-/// Room for the longest SQL twice over, which is what a prepared statement's handle may hold.
+/// A prepared statement's handle may hold the longest SQL text twice.
 const MAX_REQUEST_BYTES: usize = 1 << 20;
 const PREPARE: &str = "CreatePreparedStatement";
 const CLOSE_PREPARED: &str = "ClosePreparedStatement";

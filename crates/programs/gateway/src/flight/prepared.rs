@@ -1,6 +1,6 @@
-//! Prepared statements. The gateway keeps none: a handle holds the text, and binding parameters gives a
-//! new handle. So there are none to leak or to expire, and they outlive the gateway. A forged handle
-//! is only SQL that its sender could have sent anyway.
+//! Stateless prepared statements. A handle contains the SQL text, and binding parameters returns a new
+//! handle. So the gateway has none to leak or expire, and they survive its restart. A forged handle is only
+//! SQL that its sender could have sent anyway.
 
 use std::time::Duration;
 
@@ -103,7 +103,7 @@ mod tests {
 
     use super::*;
 
-    /// A panic would end the gateway for everybody.
+    /// A panic would end the gateway for all of its clients.
     #[tokio::test]
     async fn no_damage_to_one_byte_of_the_parameters_causes_a_panic() {
         let values: [ArrayRef; 4] = [

@@ -1,10 +1,10 @@
-//! The queries under way.
+//! The registry of running queries.
 //!
-//! Each has a task of its own, which outlives the calls that it answers. A call may be dropped at any
-//! moment, and the task then still cancels the job and lets go of the result. It holds one of a fixed
-//! number of places from start to end. That bounds the gateway's memory, and the number of its planners.
+//! Each query has its own task, which outlives the calls that it answers. A call may be dropped at any
+//! moment, and the task then still cancels the job and releases the result. The task holds a semaphore permit
+//! from start to end, which bounds the gateway's memory and the number of its child processes.
 //!
-//! Rows are read only as fast as the client takes them.
+//! Rows are read only as fast as the client consumes them (backpressure).
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -27,15 +27,16 @@ use super::execution::{QueryResult, CheckedStatement, JobGuard, client_gone, can
 use super::status::{internal, status};
 use crate::Gateway;
 
-/// How long a query waits for a place. Their number is bounded by that of the connections' requests.
+/// How long a query waits for a permit. The limits on connections and requests bound the number of waiters.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
-/// Drivers fetch at once.
+/// Drivers fetch immediately, so a ticket can expire soon.
 const TICKET_LIFETIME: Duration = Duration::from_secs(60);
 /// How long a client may take no rows, as a cursor that was left open in a notebook does.
 const READER_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a gateway that is stopping waits for its jobs to be cancelled.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
-/// So many jobs may wait, without a place, for a majority to be ended by. Any more are left to expire.
+/// Without a majority, this many jobs may wait to be cleaned up after giving up their permits. Any more are
+/// left to expire.
 const MAX_PENDING_CLEANUPS: usize = 64;
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(600);
 const CLEANUP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,19 +45,19 @@ pub struct QueryRegistry {
     gateway: Arc<Gateway>,
     permits: Arc<Semaphore>,
     pending_cleanups: Semaphore,
-    /// By ticket. Each holds a place.
+    /// The results that have not been fetched yet, by ticket. Each holds a permit.
     unfetched: Mutex<HashMap<Bytes, (SchemaRef, oneshot::Sender<Download>)>>,
 }
 
-/// An answer that waits to be fetched.
+/// A result that is ready to be fetched.
 pub struct ReadyResult {
     pub ticket: Bytes,
     pub schema: SchemaRef,
     pub rows: Option<u64>,
 }
 
-/// The way to a client that is fetching. The outcome goes apart from the rows, so that it never waits
-/// behind them, and so that a download that merely stops cannot pass for a whole one.
+/// The channels to a client that is fetching. The outcome is sent separately from the rows, so that it never
+/// waits behind them, and so that a truncated download cannot look complete.
 struct Download {
     rows: mpsc::Sender<RecordBatch>,
     outcome: oneshot::Sender<Result<()>>,
@@ -87,7 +88,7 @@ impl QueryRegistry {
         Ok(CheckedStatement::new(&self.gateway, sql).await.map_err(status)?.describe().await)
     }
 
-    /// Ends when the rows are ready. Dropping it cancels the query.
+    /// Runs a query until its rows are ready. Dropping the future cancels the query.
     pub async fn run(self: &Arc<Self>, sql: String) -> Result<ReadyResult, Status> {
         let (permit, queries) = (self.admit().await?, self.clone());
         let (caller, offered) = oneshot::channel();
@@ -124,7 +125,7 @@ impl QueryRegistry {
         Ok((schema, batches))
     }
 
-    /// Call it once the connections are closed. It ends when every query has tidied up after itself.
+    /// Waits until every query has cleaned up. It must be called after the connections are closed.
     pub async fn stop(&self) {
         self.unfetched.lock().clear();
         let _ = timeout(SHUTDOWN_TIMEOUT, self.permits.acquire_many(self.gateway.max_queries.into())).await;
@@ -180,7 +181,7 @@ impl QueryRegistry {
     }
 }
 
-/// Blocks until the client has room.
+/// Blocks until the client can accept the batch.
 fn send(rows: &mpsc::Sender<RecordBatch>, batch: RecordBatch) -> Result<()> {
     if batch.num_rows() == 0 {
         return Ok(());

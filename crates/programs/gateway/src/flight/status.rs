@@ -1,4 +1,4 @@
-//! Errors as gRPC's codes, from which drivers choose the exception to raise.
+//! Maps errors to gRPC status codes, from which drivers choose the exception to raise.
 
 use std::fmt::Display;
 

@@ -1,5 +1,5 @@
-//! The page's data, as JSON. Times are in milliseconds since 1970, and come with the gateway's own time, so
-//! that a phone with a wrong clock still shows the right time to a deadline.
+//! The page's JSON API. Times are in milliseconds since 1970. Each overview includes the gateway's own time,
+//! so that a device with a wrong clock still shows the right time to a deadline.
 
 use std::io::Write;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use super::auth::header_contains;
 use super::view::{WorkerHealth, JobView, STALE_AFTER, ClusterView};
 use super::poller::ClusterPoller;
 
-/// Pages that ask within this time share one answer, so that they do not take the threads from queries.
+/// Requests within this time share one response, so that open pages do not take threads from queries.
 const CACHE_LIFETIME: Duration = Duration::from_millis(250);
 
 /// The latest overview, and when it was made.
@@ -110,7 +110,7 @@ fn table(TableSummary { name, rows, bytes, copies, .. }: &TableSummary) -> Value
     json!({"name": name, "rows": rows, "bytes": bytes, "copies": copies})
 }
 
-/// A thousand workers each second are too much for a phone's connection unless they are compressed.
+/// A JSON response with its gzip form. Uncompressed, a thousand workers each second are too much for a phone.
 #[derive(Clone)]
 struct Json {
     text: Bytes,

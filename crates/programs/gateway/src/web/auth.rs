@@ -1,8 +1,9 @@
-//! Who may come in: a program with the token, or a browser that has shown it once.
+//! Authentication: programs send the bearer token, and browsers sign in with it once and get a session
+//! cookie.
 //!
-//! A browser sends its cookies to every port of a host, so the cookie is not the token. It is a time of
-//! expiry, signed with the token: it opens only this port, which only reads. Nothing is stored, so it
-//! outlives a restart and suits any gateway with the same token, and a new token ends every session.
+//! A browser sends its cookies to every port of a host, so the cookie must not be the token. It is an expiry
+//! time signed with the token, and is accepted only on this read-only port. The gateway stores no sessions,
+//! so they survive a restart and work on any gateway with the same token. Changing the token ends them all.
 
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
@@ -22,11 +23,12 @@ use crate::BearerToken;
 
 pub const SIGN_OUT: &str = "/sign-out";
 const SESSION_LIFETIME: Duration = Duration::from_secs(24 * 3600);
-/// `Lax`, so that a link in an alert leads to the job and not to the form. No GET changes anything.
+/// `SameSite=Lax` lets a link in an alert open the job instead of the form. No GET request changes anything.
 const COOKIE_ATTRIBUTES: &str = "Path=/; HttpOnly; SameSite=Lax";
 const COOKIE_NAME: &str = "tidewater_session=";
 
-/// The form can fetch no style sheet, since every route needs the token. The policy names its own by hash.
+/// The form's style is inline, since every route needs the token. Its content security policy allows it by
+/// hash.
 const FORM_STYLE: &str = concat!(include_str!("page/theme.css"), include_str!("page/sign-in.css"));
 static FORM_POLICY: LazyLock<String> = LazyLock::new(|| {
     let hash = BASE64_STANDARD.encode(digest(&SHA256, FORM_STYLE.as_bytes()));

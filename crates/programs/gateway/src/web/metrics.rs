@@ -1,7 +1,8 @@
-//! The whole cluster's metrics for Prometheus, from one scrape of the gateway.
+//! Prometheus metrics. One scrape of the gateway covers the whole cluster.
 //!
-//! Gauges are made afresh from the view for each scrape, so a job or a worker that has gone leaves no series
-//! behind. While no leader answers they are left out: an old figure must not pass for a present one.
+//! Gauges are rebuilt from the cached view for each scrape, so a job or a worker that has gone leaves no
+//! series behind. While no leader responds they are omitted, so that stale values are not mistaken for
+//! current ones.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -25,25 +26,25 @@ use super::view::{WorkerHealth, JobView, ClusterView};
 use super::poller::ClusterPoller;
 
 type Labels = Vec<(&'static str, String)>;
-/// A metric's name, its help, and its value for one thing, if it has one.
+/// A metric's name, its help text, and a function that gives its value for one item, if it has one.
 type Metric<T, Value = Option<f64>> = (&'static str, &'static str, fn(&T) -> Value);
 
 const WORKER_METRICS: [Metric<WorkerStatus>; 7] = [
     ("worker_up", "Whether the worker votes and takes work", |it| Some((it.state == WorkerState::Up).into())),
-    ("worker_attempts", "Attempts that it runs or has waiting", |it| Some(it.attempts.into())),
-    ("worker_memory_cap_bytes", "The cap on its whole process", |it| Some(it.member.memory.0 as f64)),
-    ("worker_resident_bytes", "Its resident memory", |it| measured(it, it.rss.0)),
-    ("worker_peak_resident_bytes", "The most that it has had resident", |it| measured(it, it.peak_rss.0)),
-    ("worker_disk_size_bytes", "The size of its file system", |it| measured(it, it.disk_size.0)),
-    ("worker_disk_free_bytes", "The room left on its file system", |it| measured(it, it.free_disk.0)),
+    ("worker_attempts", "Attempts that are running or queued on the worker", |it| Some(it.attempts.into())),
+    ("worker_memory_cap_bytes", "The worker's memory cap", |it| Some(it.member.memory.0 as f64)),
+    ("worker_resident_bytes", "The worker's resident memory", |it| measured(it, it.rss.0)),
+    ("worker_peak_resident_bytes", "The worker's peak resident memory", |it| measured(it, it.peak_rss.0)),
+    ("worker_disk_size_bytes", "The size of the worker's file system", |it| measured(it, it.disk_size.0)),
+    ("worker_disk_free_bytes", "Free space on the worker's file system", |it| measured(it, it.free_disk.0)),
 ];
 
 const OPEN_JOB_METRICS: [Metric<JobView>; 5] = [
-    ("job_progress_ratio", "How far an open job is, from 0 to 1", |it| Some(it.summary.progress)),
-    ("job_age_seconds", "The time since it was accepted", |it| Some(it.summary.seconds)),
-    ("job_remaining_seconds", "An estimate of the time that it still needs", JobView::seconds_left),
-    ("job_deadline_timestamp_seconds", "When it is due", |it| Some(it.summary.label.due_ms? as f64 / 1e3)),
-    ("job_lost_workers", "Workers it has lost", |it| {
+    ("job_progress_ratio", "The progress of an open job, from 0 to 1", |it| Some(it.summary.progress)),
+    ("job_age_seconds", "The time since the job was accepted", |it| Some(it.summary.seconds)),
+    ("job_remaining_seconds", "The job's estimated remaining time", JobView::seconds_left),
+    ("job_deadline_timestamp_seconds", "The job's deadline", |it| Some(it.summary.label.due_ms? as f64 / 1e3)),
+    ("job_lost_workers", "Workers lost during the job", |it| {
         Some(it.report.as_ref()?.redone.lost_workers.len() as f64)
     }),
 ];
@@ -63,14 +64,14 @@ const LAST_SAVE_METRICS: [Metric<JobView>; 2] = [
 
 const ENDED_JOB_METRICS: [Metric<JobReport, u64>; 6] = [
     ("input_rows", "Rows that ended jobs read", |it| it.input.rows),
-    ("input_bytes", "The size of their input", |it| it.input.bytes.0),
-    ("shuffle_bytes", "What they moved between workers", |it| it.shuffle.bytes.0),
-    ("spilled_bytes", "What they spilled", |it| it.stages.iter().map(|stage| stage.spilled_bytes.0).sum()),
-    ("redone_input_bytes", "Input that they read more than once", |it| it.redone.input_bytes.0),
-    ("redone_tasks", "Tasks that they started again", |it| it.redone.tasks),
+    ("input_bytes", "Input bytes of ended jobs", |it| it.input.bytes.0),
+    ("shuffle_bytes", "Bytes that ended jobs shuffled", |it| it.shuffle.bytes.0),
+    ("spilled_bytes", "Bytes that ended jobs spilled", |it| it.stages.iter().map(|stage| stage.spilled_bytes.0).sum()),
+    ("redone_input_bytes", "Input bytes that ended jobs read more than once", |it| it.redone.input_bytes.0),
+    ("redone_tasks", "Tasks that ended jobs ran again", |it| it.redone.tasks),
 ];
 
-/// What has ended since this gateway started.
+/// Counters of the jobs that have ended since this gateway started.
 pub struct JobCounters {
     ended: Family<Labels, Counter>,
     late: Counter,
@@ -104,7 +105,7 @@ impl JobCounters {
     }
 
     fn register(&self, registry: &mut Registry) {
-        registry.register("jobs_ended", "Jobs that have ended, by how", self.ended.clone());
+        registry.register("jobs_ended", "Jobs that have ended, by outcome", self.ended.clone());
         registry.register("jobs_late", "Jobs that have ended after their deadline", self.late.clone());
         registry.register("job_duration_seconds", "From a job's acceptance to its end", self.seconds.clone());
         for (sum, (name, help, _)) in self.sums.iter().zip(ENDED_JOB_METRICS) {
@@ -127,7 +128,7 @@ pub async fn scrape(State(poller): State<Arc<ClusterPoller>>) -> Result<impl Int
 
 fn register_view(registry: &mut Registry, view: &ClusterView) {
     let term = view.cluster().map(|cluster| (vec![], cluster.term as f64));
-    gauge(registry, "leader_term", "It grows with each election", term);
+    gauge(registry, "leader_term", "The Raft term, which grows with each election", term);
     let workers = |health| view.workers().iter().filter(|it| WorkerHealth::of(it) == health).count() as f64;
     gauge(
         registry,
@@ -187,7 +188,7 @@ fn gauge(registry: &mut Registry, name: &str, help: &str, series: impl IntoItera
     registry.register(name, help, family);
 }
 
-/// A worker that is down has no figures, which is not the same as a disk with no room.
+/// A worker that is down has no measurements. Reporting zero would look like a full disk.
 fn measured(worker: &WorkerStatus, bytes: u64) -> Option<f64> {
     (worker.rss.0 > 0).then_some(bytes as f64)
 }

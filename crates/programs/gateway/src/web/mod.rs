@@ -1,10 +1,11 @@
-//! The HTTP port: the page for whoever is on call, its data, metrics and probes.
+//! The HTTP port: the monitoring page, its JSON API, Prometheus metrics and health probes.
 //!
-//! No request here reaches the cluster. One task (`poller`) asks the leader once a second, and every route
-//! answers from what it last heard, and says how old that is. So a hundred open pages cost the leader no
-//! more than none, and the page still works when it is most needed: while there is no leader.
+//! No HTTP request reaches the cluster. One task (`poller`) polls the leader about once a second, and every
+//! route answers from the cached result and reports its age. So open pages put no load on the leader, and the
+//! page still works while there is no leader.
 //!
-//! The page only reads. It is plain files in `page/`, compiled in, and may load nothing from elsewhere.
+//! The page is read-only. Its static files in `page/` are compiled in, and it may load nothing from other
+//! origins.
 
 mod api;
 mod auth;
@@ -58,7 +59,7 @@ const FILES: [(&str, &str, &str); 13] = [
     ("/workers.js", SCRIPT, include_str!("page/workers.js")),
 ];
 
-/// Starts watching the cluster, which goes on for as long as the runtime does.
+/// Builds the routes and starts polling the cluster, which continues until the runtime stops.
 pub fn router(gateway: Arc<Gateway>) -> Router {
     let files = FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {
         router.route(path, get(move || async move { ([(CONTENT_TYPE, kind)], text) }))
@@ -83,7 +84,7 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .with_state(ClusterPoller::start(gateway.client.clone()))
 }
 
-/// Anyone may ask, so the answer names no address.
+/// This route needs no token, so its response must not reveal any address.
 async fn readiness(State(poller): State<Arc<ClusterPoller>>) -> (StatusCode, &'static str) {
     match poller.view().is_current() {
         true => (StatusCode::OK, "ok\n"),

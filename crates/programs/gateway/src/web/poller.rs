@@ -1,9 +1,9 @@
-//! The one task that asks the cluster how it is.
+//! The background task that polls the cluster's state.
 //!
-//! A round asks the leader for the workers, the jobs, and the report of each job that is running or has
-//! just ended. None of those makes the leader speak to its workers. The list of tables does, and walks
-//! every file, so it is asked for seldom. While no leader answers, each worker is asked whether it is
-//! there, to tell a lost majority from an election or from a gateway that is cut off.
+//! Each poll asks the leader for the workers, the jobs, and the report of each job that is running or has
+//! just ended. The leader answers those without contacting its workers. Listing the tables does contact them
+//! and visits every file, so it is done less often. While no leader responds, each worker is probed, to tell
+//! a lost majority from an election or from a gateway that is cut off.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -20,10 +20,10 @@ use super::metrics::JobCounters;
 use super::view::{JobView, ClusterView};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(800);
-/// Less, if a job has saved a table meanwhile.
+/// Tables are also polled as soon as a job has saved one.
 const TABLE_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// As many as the client keeps connections for.
+/// This matches the size of the client's connection pool.
 const MAX_CONCURRENT_REPORTS: usize = 8;
 const MAX_CONCURRENT_PROBES: usize = 128;
 
@@ -87,7 +87,7 @@ impl ClusterPoller {
         if before.cluster().is_none_or(|last| last.term != cluster.term) || !before.is_current() {
             tracing::info!(leader = %cluster.leader, term = cluster.term, "a leader answers");
         }
-        // What had ended before the first round is history, and is neither counted nor logged.
+        // Jobs that ended before the first poll are neither counted nor logged.
         if before.last_response.is_some() {
             ended.iter().for_each(|job| self.record_end(job));
         }

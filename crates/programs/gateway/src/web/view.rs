@@ -1,4 +1,4 @@
-//! What the gateway last heard of the cluster.
+//! The gateway's cached view of the cluster.
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -8,31 +8,31 @@ use serde::Serialize;
 use tidewater_client::{ClusterStatus, JobSummary, TableSummary, WorkerState, WorkerStatus};
 use tidewater_types::{JobId, JobReport, WorkerId};
 
-/// An election takes about 3 s, and should not pass for an outage.
+/// An election takes about 3 s, and should not be reported as an outage.
 pub const STALE_AFTER: Duration = Duration::from_secs(5);
-/// Twice as many as the cluster remembers.
+/// This is twice as many jobs as the cluster remembers.
 const MAX_ENDED_JOBS: usize = 512;
 
 #[derive(Clone, Default)]
 pub struct ClusterView {
-    /// When a leader last answered, and what it said.
+    /// The time and content of the leader's last response.
     pub last_response: Option<(Instant, Arc<ClusterStatus>)>,
-    /// Oldest first, as is `ended`.
+    /// Both `open` and `ended` list the oldest job first.
     pub open: Vec<Arc<JobView>>,
     pub ended: Vec<Arc<JobView>>,
     pub tables: Arc<[TableSummary]>,
-    /// While no leader answers: why not, and which of the workers do.
+    /// While no leader responds, these hold the last error and the workers that are reachable.
     pub error: Option<String>,
     pub reachable: Option<BTreeSet<WorkerId>>,
 }
 
 pub struct JobView {
     pub summary: JobSummary,
-    /// None while it is queued.
+    /// This is `None` while the job is queued.
     pub report: Option<JobReport>,
 }
 
-/// A worker's state in one word: the worst that is true of it.
+/// The most severe state that applies to a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum WorkerHealth {
@@ -83,7 +83,8 @@ impl ClusterView {
         self.open.iter().chain(&self.ended).map(|job| &**job).find(|job| job.summary.id == id)
     }
 
-    /// Forgets what the cluster has, except that a morning of small queries must not push out the night's job.
+    /// Evicts the ended jobs that the cluster no longer lists. Notable jobs are kept up to a limit, so that
+    /// many small queries do not push out the nightly job.
     pub fn evict_unlisted(&mut self, listed: &HashSet<JobId>) {
         self.ended.retain(|job| listed.contains(&job.summary.id) || job.is_notable());
         let mut excess = self.ended.len().saturating_sub(MAX_ENDED_JOBS);
@@ -109,7 +110,7 @@ impl JobView {
         self.summary.state.has_ended()
     }
 
-    /// By the clock of its client.
+    /// Returns the job's end time, by the clock of the client that submitted it.
     pub fn ended_ms(&self) -> u64 {
         self.summary.label.submitted_ms.saturating_add((self.summary.seconds * 1000.0) as u64)
     }

@@ -1,4 +1,4 @@
-//! The casts for which Arrow does not give what Spark gives in ANSI mode. All others are Arrow's.
+//! Casts with the semantics of Spark in ANSI mode, where Arrow's differ. All other casts are Arrow's.
 //!
 //! Each conversion gives NULL for a value that it cannot convert, which is what TRY_CAST wants. CAST then
 //! looks for new NULLs. The session's time zone is UTC, so a timestamp's own zone never matters.
@@ -23,7 +23,7 @@ pub(crate) struct Cast {
     to: DataType,
 }
 
-/// None if the cast is left to Arrow.
+/// Returns `None` if Arrow's own cast is to be used.
 pub(crate) fn find(from: &DataType, to: &DataType) -> Option<Cast> {
     use DataType::*;
     let is_decimal = |it: &DataType| matches!(*it, Decimal128(precision @ 1..=38, scale @ 0..) if scale as u8 <= precision);
@@ -109,7 +109,7 @@ fn trim(text: &str) -> &str {
     text.trim_matches(|character: char| character == ' ' || character.is_ascii_control())
 }
 
-/// `to` must be laid out as `T` is.
+/// Parses each string. `to` must have the same physical layout as `T`.
 fn parse<T: ArrowPrimitiveType>(
     text: &ArrayRef,
     to: &DataType,
@@ -132,7 +132,7 @@ fn format<T: ArrowPrimitiveType>(
     Ok(Arc::new(texts.finish()))
 }
 
-/// The same bits as another type.
+/// Reinterprets the array's buffers as another type.
 fn reinterpret(values: &dyn Array, to: &DataType) -> Result<ArrayRef> {
     Ok(make_array(values.to_data().into_builder().data_type(to.clone()).build()?))
 }

@@ -28,7 +28,8 @@ pub fn parse_float<T: FromStr>(text: &str) -> Option<T> {
     text.strip_suffix(['d', 'D', 'f', 'F']).filter(is_numeral).unwrap_or(text).parse().ok()
 }
 
-/// As Java prints a float: the fewest digits that identify it, with an exponent outside 0.001 to 10 million.
+/// Formats a float as Java does: with the fewest digits that identify it, and with an exponent outside 0.001
+/// to 10 million.
 pub fn format_float<T: ryu::Float + Into<f64> + LowerExp>(value: T, out: &mut String) -> fmt::Result {
     let double: f64 = value.into();
     if double.is_infinite() {
@@ -80,7 +81,7 @@ fn parse_decimal(text: &str, precision: u8, scale: i8) -> Option<i128> {
     if count == 0 || !digits().all(|digit| digit.is_ascii_digit()) {
         return None;
     }
-    // So many digits are before the last decimal place that is kept.
+    // This is the number of digits up to the last decimal place that is kept.
     let Ok(kept) = usize::try_from(whole.len() as i64 + i64::from(exponent) + i64::from(scale)) else {
         return Some(0);
     };

@@ -77,7 +77,7 @@ pub fn timestamp_to_seconds(timestamps: &ArrayRef, to: &DataType) -> Result<Arra
     Ok(cast(&ticks.unary::<_, Float64Type>(|ticks| ticks as f64 / per_second as f64), to)?)
 }
 
-/// What is finer than a tick is dropped.
+/// Converts seconds since 1970 to timestamps, and truncates any fraction of a tick.
 pub fn seconds_to_timestamp(seconds: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let per_second = ticks_per_second(to);
     let ticks: Int64Array = match *seconds.data_type() {
@@ -171,7 +171,7 @@ impl<'a> Cursor<'a> {
     }
 }
 
-/// Whatever follows a space or a `T` after the day is ignored.
+/// Parses a date, and ignores whatever follows a space or a `T` after the day.
 pub fn parse_date(text: &str) -> Option<i32> {
     let mut cursor = Cursor(text);
     let days = cursor.date(7)?;
@@ -203,7 +203,8 @@ pub fn text_to_timestamp(text: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     })
 }
 
-/// The seconds by which a zone, such as `Z`, `-05:00`, `UTC+1` or `Asia/Tokyo`, is ahead at a local time.
+/// Returns the UTC offset in seconds of a zone, such as `Z`, `-05:00`, `UTC+1` or `Asia/Tokyo`, at a local
+/// time.
 fn zone_offset(zone: &str, local_seconds: i64) -> Option<i64> {
     let offset = ["UTC", "GMT", "UT"].iter().find_map(|prefix| zone.strip_prefix(prefix));
     if zone == "Z" || offset == Some("") {

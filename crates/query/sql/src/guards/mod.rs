@@ -22,7 +22,7 @@ pub(crate) type Guard = fn(&ArrayRef) -> Result<ArrayRef>;
 /// The seconds since 1970 that chrono can move to any time zone. That is its range, less two days at each end.
 const ZONED_SECONDS: RangeInclusive<i64> = -8_334_601_056_000..=8_210_266_703_999;
 
-/// What an operation's operand at this position must pass through first, if anything.
+/// Returns the guard that the operand at this position needs, if any.
 pub(crate) fn guard(operation: &Operation, position: usize, operand: &DataType) -> Option<Guard> {
     let has_zone = |data_type: &DataType| matches!(data_type, DataType::Timestamp(_, Some(_)));
     let is_zoned_cast = |to: &DataType| has_zone(operand) && crate::casts::find(operand, to).is_none();

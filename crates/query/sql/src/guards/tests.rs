@@ -101,7 +101,7 @@ struct Call {
 }
 
 impl Call {
-    /// None if the planner refuses these types.
+    /// Returns `None` if the planner refuses these types.
     fn plan(text: &str, kinds: &[char]) -> Option<Self> {
         let operands: Vec<_> = kinds.iter().map(|&kind| values_of(kind)).collect();
         let field =
@@ -144,7 +144,7 @@ impl Call {
         catch_unwind(AssertUnwindSafe(evaluate)).map(Result::ok).map_err(drop)
     }
 
-    /// No operands as constants, all of them, and all but the first.
+    /// The masks that make no operand a constant, all of them, and all but the first.
     fn constant_masks(&self) -> [u32; 3] {
         [0, !0, !1]
     }

@@ -85,7 +85,7 @@ fn overflow(result_type: &DataType) -> ArrowError {
     ArrowError::ArithmeticOverflow(format!("the result does not fit {result_type}"))
 }
 
-/// The precision and the scale.
+/// Returns the precision and the scale.
 fn digits(decimals: &ArrayRef) -> Result<(u32, i32)> {
     match *decimals.data_type() {
         DataType::Decimal128(precision @ ..=DECIMAL128_MAX_PRECISION, scale) => {
@@ -108,7 +108,7 @@ impl<T: ArrowNativeTypeOp> Factors<T> {
         Some(Self { left: power(left)?, right: power(right)?, result: power(result)? })
     }
 
-    /// None if a step overflows. A divisor is not zero.
+    /// Returns `None` if a step overflows. The divisor must not be zero.
     #[inline(always)]
     fn apply(&self, operator: Operator, left: T, right: T) -> Option<T> {
         let scaled =

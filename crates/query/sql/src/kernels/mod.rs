@@ -1,4 +1,4 @@
-//! ScalarExpr functions of our own, for where DataFusion's give what neither Spark nor DuckDB gives.
+//! Our own scalar functions, for the cases in which DataFusion agrees with neither Spark nor DuckDB.
 //!
 //! A query can call those in [`PUBLIC`] by name. The planner inserts the others.
 //! A plan comes from a client, so every kernel converts its operands and trusts none of their types.
@@ -133,7 +133,7 @@ impl Kernel {
         Arc::new(Function { kernel: self, signature }.into())
     }
 
-    /// The result for operands that are all constants.
+    /// Evaluates the kernel on constant operands.
     pub fn of_constants(self, operands: &[ScalarValue]) -> Result<ScalarValue> {
         let arrays = operands.iter().map(ScalarValue::to_array).collect::<Result<Vec<_>>>()?;
         ScalarValue::try_from_array(&self.compute(&arrays)?, 0)
@@ -164,7 +164,7 @@ fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     Ok(cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() })?)
 }
 
-/// A kernel as DataFusion calls it. Its name identifies it.
+/// Adapts a kernel to DataFusion's interface. Two adapters are equal if their names are.
 #[derive(Debug)]
 struct Function {
     kernel: Kernel,

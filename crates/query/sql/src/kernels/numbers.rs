@@ -35,12 +35,12 @@ fn pairwise<T: ArrowPrimitiveType>(
     Ok(Arc::new(try_binary::<_, _, _, T>(&left, &right, operation)?.with_data_type(data_type)))
 }
 
-/// `/` of integers. Unlike that of floats, it fails on a divisor of zero.
+/// Divides integers as doubles. Unlike the division of floats, it fails if the divisor is zero.
 pub fn divide(operands: &[ArrayRef]) -> Result<ArrayRef> {
     pairwise::<Float64Type>(operands, DataType::Float64, |dividend, divisor| dividend.div_checked(divisor))
 }
 
-/// As [`divide`], for `%`.
+/// Like [`divide`], but computes the remainder.
 pub fn remainder(operands: &[ArrayRef]) -> Result<ArrayRef> {
     pairwise::<Float64Type>(operands, DataType::Float64, |dividend, divisor| dividend.mod_checked(divisor))
 }
@@ -50,14 +50,14 @@ pub fn quotient(operands: &[ArrayRef]) -> Result<ArrayRef> {
     pairwise::<Int64Type>(operands, DataType::Int64, i64::div_checked)
 }
 
-/// Unlike C, Java has no answer for 1 to a power that is not finite.
+/// Follows Java, which unlike C returns NaN for 1 raised to a power that is not finite.
 pub fn power(operands: &[ArrayRef]) -> Result<ArrayRef> {
     pairwise::<Float64Type>(operands, DataType::Float64, |base, exponent| {
         Ok(if base.abs() == 1.0 && !exponent.is_finite() { f64::NAN } else { base.powf(exponent) })
     })
 }
 
-/// DataFusion's fails on a negative number, where Spark gives NaN.
+/// Returns NaN for a negative number, as Spark does. DataFusion's `sqrt` fails instead.
 pub fn square_root(operands: &[ArrayRef]) -> Result<ArrayRef> {
     Ok(Arc::new(as_type::<Float64Type>(&operands[0], &DataType::Float64)?.unary::<_, Float64Type>(f64::sqrt)))
 }
@@ -68,7 +68,7 @@ pub fn if_positive(operands: &[ArrayRef]) -> Result<ArrayRef> {
     Ok(Arc::new(floats.unary_opt::<_, Float64Type>(|float| (float > 0.0 || float.is_nan()).then_some(float))))
 }
 
-/// From a whole float to the nearest BIGINT, as for Spark's `floor` and `ceil`. NaN gives 0.
+/// Converts a whole float to the nearest BIGINT, as Spark's `floor` and `ceil` do. NaN becomes 0.
 pub fn saturate(operands: &[ArrayRef]) -> Result<ArrayRef> {
     let floats = as_type::<Float64Type>(&operands[0], &DataType::Float64)?;
     Ok(Arc::new(floats.unary::<_, Int64Type>(|float| float as i64)))
@@ -95,7 +95,8 @@ fn round_half_up(value: f64, places: i32) -> f64 {
     unscaled(rounded).copysign(value) + 0.0
 }
 
-/// Arrow compares intervals field by field, which makes a day longer than any number of hours.
+/// Converts intervals to durations. Arrow compares intervals field by field, which would make a day longer
+/// than any number of hours.
 pub fn interval_length(operands: &[ArrayRef]) -> Result<ArrayRef> {
     let intervals = as_type::<IntervalMonthDayNanoType>(&operands[0], &IntervalMonthDayNanoType::DATA_TYPE)?;
     let lengths = intervals.try_unary::<_, DurationMicrosecondType, _>(|interval| {
@@ -105,7 +106,7 @@ pub fn interval_length(operands: &[ArrayRef]) -> Result<ArrayRef> {
     Ok(Arc::new(lengths?))
 }
 
-/// Gives dates or times back, or fails if one is beyond Arrow's calendar, where its fields would be NULL.
+/// Returns its input unchanged, but fails on a value outside Arrow's calendar, whose fields would be NULL.
 pub fn in_calendar(operands: &[ArrayRef]) -> Result<ArrayRef> {
     let times = &operands[0];
     let ticks_per_day = |unit: &TimeUnit| match unit {

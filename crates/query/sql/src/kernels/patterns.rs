@@ -1,7 +1,7 @@
-//! Translating the patterns that Spark and DuckDB users write into those that `chrono` and `regex` read.
+//! Translates the patterns that Spark and DuckDB users write into those of the `chrono` and `regex` crates.
 //!
-//! Untranslated, most would be accepted and would mean something else. What has no exact translation is
-//! refused.
+//! Without translation, most patterns would be accepted with a different meaning. A pattern that has no exact
+//! translation is refused.
 
 use datafusion_common::{Result, exec_datafusion_err, exec_err};
 
@@ -19,7 +19,7 @@ pub fn for_parsing_dates(pattern: &str, out: &mut String) -> Result<()> {
     strftime(pattern, Direction::Parse, out)
 }
 
-/// DataFusion takes a time of day that lacks a part for midnight, and drops the parts that it has.
+/// Refuses an incomplete time of day, because DataFusion would silently parse it as midnight.
 pub fn for_parsing_times(pattern: &str, out: &mut String) -> Result<()> {
     strftime(pattern, Direction::Parse, out)?;
     let letter_of = |specifier: &str| specifier.trim_start_matches(['-', '_', '0']).chars().next();

@@ -1,4 +1,4 @@
-//! Capitalizing.
+//! String functions.
 
 use datafusion_common::Result;
 

@@ -1,5 +1,5 @@
-//! Cuts a SELECT where grouping happens: keys and arguments are computed for each row, and whatever
-//! is built on keys and aggregates is computed for each group.
+//! Splits a SELECT at its aggregation. Keys and arguments are computed for each row, and expressions over
+//! keys and aggregates are computed for each group.
 
 use std::collections::HashSet;
 
@@ -71,13 +71,13 @@ pub fn split(scope: &Scope, clauses: Clauses) -> Result<AggregateQuery> {
 
 /// A key or an argument.
 struct RowExpr {
-    /// Over the table.
+    /// The expression, in terms of the table's columns.
     expr: Expr,
     text: String,
 }
 
-/// What has been found so far. Each key, aggregate and grouping has a name of its own, by which
-/// the expressions over groups read it.
+/// Collects the keys, aggregates and GROUPING calls. Each gets a unique name, by which the expressions over
+/// groups refer to it.
 struct AggregateSplitter<'a> {
     scope: &'a Scope<'a>,
     /// The keys as they were written, over the scope.
@@ -121,8 +121,8 @@ impl<'a> AggregateSplitter<'a> {
         self.written_keys.iter().position(|key| key == expr)
     }
 
-    /// Restates an expression over the groups. A column that is not grouped by gives way to the
-    /// alias of its name, as in `sum(charge) AS charge ... HAVING charge > 0`.
+    /// Rewrites an expression in terms of the group columns. If a column is not grouped by, the alias of that
+    /// name is used instead, as in `sum(charge) AS charge ... HAVING charge > 0`.
     fn rewrite_over_groups(&mut self, whole: &Expr, aliases: &[Item]) -> Result<Expr> {
         let rewritten = whole.clone().transform_down(|expr| {
             // A constant inside a larger expression is just a constant, even if it is also a key.

@@ -11,7 +11,7 @@ use crate::scalar::{Operation, SerializedType};
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
-/// What becomes of a value that a cast cannot convert.
+/// What happens to a value that a cast cannot convert.
 #[derive(Clone, Copy, PartialEq)]
 pub enum OnFailure {
     Error,
@@ -82,7 +82,7 @@ pub fn duration_of(microseconds: TypedExpr) -> Result<TypedExpr> {
     whole.cast(&DataType::Int64)?.cast(&DURATION)
 }
 
-/// An operand of AND, OR, NOT or WHEN.
+/// Coerces an operand of AND, OR, NOT or WHEN to a Boolean.
 pub fn condition(value: TypedExpr) -> Result<TypedExpr> {
     match &value.nominal {
         DataType::Boolean | DataType::Null | DataType::Utf8 => value.cast(&DataType::Boolean),
@@ -98,7 +98,7 @@ pub fn narrow_literal(operand: TypedExpr, other: &TypedExpr) -> Result<TypedExpr
     }
 }
 
-/// Casts values of which one is chosen to their common type.
+/// Casts alternatives, such as the branches of a CASE, to their common type.
 pub fn unify(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     let are_days =
         values.iter().any(TypedExpr::is_days) && values.iter().all(|it| it.is_days() || it.storage.is_null());
@@ -150,7 +150,7 @@ fn widest(mut types: impl Iterator<Item = DataType>) -> Result<DataType> {
     })
 }
 
-/// The type that has the decimal places of the nominal type, and room for all of the values as they are held.
+/// Returns a type with the scale of the nominal type and enough range for every value's storage type.
 fn storage_type(nominal: &DataType, values: &[TypedExpr]) -> Result<DataType> {
     let known = || values.iter().filter(|value| !value.storage.is_null());
     if let Some(first) = known().next()

@@ -1,4 +1,4 @@
-//! What DataFusion's planner asks about: functions, aggregates and the names of types.
+//! The catalog of functions, aggregates and type names that DataFusion's SQL planner consults.
 
 use std::sync::Arc;
 
@@ -32,7 +32,7 @@ const SYNONYMS: [(&str, &str); 4] =
 /// The unary operators, and the suffix of `1L`, as functions. Only their names matter, since `dialect` lowers them.
 const UNARY_OPERATORS: [&str; 4] = ["not", "negative", "positive", "long_literal"];
 
-/// The name of the field that stands for TIMESTAMP_NTZ. A TIMESTAMP is held in the same type.
+/// This field name marks a cast to TIMESTAMP_NTZ, because TIMESTAMP has the same storage type.
 pub const WITHOUT_ZONE: &str = "without zone";
 
 fn canonical_name(name: &str) -> &str {

@@ -1,9 +1,9 @@
-//! What each function means.
+//! The semantics of each scalar function.
 //!
-//! Its arguments get Spark's implicit casts, by [`rules::parameters`]. The function itself is DataFusion's,
-//! corrected here where that gives what neither Spark nor DuckDB gives. Where those two disagree on ordinary
-//! arguments, and there is another way to say each meaning, the call is refused with both ways.
-//! `docs/sql.md` lists the differences from Spark that remain.
+//! A function's arguments get Spark's implicit casts, by [`rules::parameters`]. The function itself is
+//! DataFusion's, and is corrected here where it agrees with neither Spark nor DuckDB. If those two disagree
+//! on ordinary arguments, and each meaning can be written another way, the call is refused with a message
+//! that shows both. `docs/sql.md` lists the remaining differences from Spark.
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -326,7 +326,8 @@ pub fn rewrite_text(kernel: Kernel, operand: TypedExpr) -> Result<TypedExpr> {
     }
 }
 
-/// None for `epoch`, which is DataFusion's own. `EXTRACT('hour' FROM x)` leaves the quotes in the name.
+/// Returns `None` for `epoch`, which DataFusion handles itself. `EXTRACT('hour' FROM x)` leaves the quotes in
+/// the name.
 fn date_part_of(name: &TypedExpr) -> Option<DatePart> {
     DatePart::from_str(name.text()?.trim_matches(['\'', '"'])).ok()
 }

@@ -1,4 +1,5 @@
-//! From DataFusion's logical expressions to [`ScalarExpr`](crate::scalar::ScalarExpr)s, typed from the leaves up.
+//! Lowers DataFusion's logical expressions to [`ScalarExpr`](crate::scalar::ScalarExpr)s, and types them
+//! bottom-up.
 //!
 //! Only constants are folded. DataFusion's simplifier is left out, because its algebra can change
 //! which rows fail and what NaN does, and a query's few expressions gain little from it.
@@ -31,9 +32,9 @@ const CLOCKS: [&str; 3] = ["now", "current_date", "current_time"];
 pub struct ExprLowerer<'a> {
     context: &'a Context,
     input: SchemaRef,
-    /// For each column, its nominal type if that does not follow from the type that it is held in.
+    /// The nominal type of each column, where that does not follow from its storage type.
     nominal: Vec<Option<DataType>>,
-    /// Of all the expressions so far, as they were written and as they were lowered.
+    /// The number of nodes in all expressions so far, before and after lowering.
     written_nodes: Cell<usize>,
     lowered_nodes: Cell<usize>,
 }
@@ -47,12 +48,12 @@ impl<'a> ExprLowerer<'a> {
         Self { nominal, ..self }
     }
 
-    /// The type that an expression is held in.
+    /// Returns the storage type of an expression.
     pub fn type_of(&self, expr: &Expr) -> Result<DataType> {
         self.lower(expr).map(|value| value.storage).map_err(|error| within(&display_name(expr), &error))
     }
 
-    /// A key or an argument, in a type that the engine holds, and its nominal type.
+    /// Lowers a key or an argument to a type that the engine supports, and also returns its nominal type.
     pub fn value(&self, expr: &Expr, name: String) -> Result<(NamedExpr, DataType)> {
         self.expression(
             expr,
@@ -233,7 +234,7 @@ fn cast(operand: TypedExpr, to: &FieldRef, on_failure: OnFailure) -> Result<Type
     }
 }
 
-/// The value of a constant.
+/// Evaluates a constant expression as a BIGINT.
 pub fn constant_integer(expr: &Expr, context: &Context) -> Result<Option<i64>> {
     let number = ExprLowerer::new(context, Arc::new(Schema::empty())).lower(expr)?;
     match coerce::cast(number, &DataType::Int64, OnFailure::Error)?.value() {
@@ -242,7 +243,7 @@ pub fn constant_integer(expr: &Expr, context: &Context) -> Result<Option<i64>> {
     }
 }
 
-/// An expression much as it was written. DataFusion would show each literal with its type.
+/// Formats an expression roughly as it was written. DataFusion would show each literal with its type.
 pub fn display_name(expr: &Expr) -> String {
     let plain = expr.clone().transform_up(|expr| {
         Ok(match &expr {

@@ -1,4 +1,4 @@
-//! From text to a [`AggregateQuery`](crate::AggregateQuery). This runs in the client only.
+//! Turns SQL text into an [`AggregateQuery`](crate::AggregateQuery). This runs in the client only.
 //!
 //! DataFusion parses the statement, and plans each scalar expression. The clauses are put
 //! together here, since a query has only one shape:
@@ -39,7 +39,7 @@ pub use self::syntax::{CATALOG, SCHEMA};
 use crate::compile::root_cause;
 use crate::{ExplainMode, Selection, JobStatement};
 
-/// Enough to copy and drop the deepest tree that the longest query can make.
+/// The stack is large enough to copy and drop the deepest tree that the longest query can produce.
 pub const PLANNING_STACK_BYTES: usize = 256 << 20;
 const NO_TABLE: &str = "the query names no table: add FROM";
 const NO_AGGREGATE: &str = "a query that does not aggregate; add GROUP BY, an aggregate or DISTINCT";

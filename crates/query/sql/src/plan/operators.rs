@@ -1,4 +1,4 @@
-//! What each operator means, for each pair of types.
+//! The semantics of each operator, for each pair of operand types.
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion_common::{Result, ScalarValue, plan_err};
@@ -39,7 +39,7 @@ pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<T
     }
 }
 
-/// For the operators and the types that Spark lacks, and where DataFusion agrees with it.
+/// Uses DataFusion's coercion, for operators and types that Spark lacks or on which the two agree.
 fn with_datafusion_coercion(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
     let Ok(types) = BinaryTypeCoercer::new(&left.storage, &operator, &right.storage).get_input_types() else {
         return plan_err!("{operator} cannot take {} and {}", left.storage, right.storage);
@@ -47,7 +47,7 @@ fn with_datafusion_coercion(left: TypedExpr, operator: Operator, right: TypedExp
     left.cast(&types.0)?.binary(operator, right.cast(&types.1)?)
 }
 
-/// DataFusion's own negation wraps.
+/// Negates with an overflow check. DataFusion's own negation wraps.
 pub fn negative(value: TypedExpr) -> Result<TypedExpr> {
     let storage = rules::nominal_type(&value.storage);
     let nominal = value.nominal.clone();

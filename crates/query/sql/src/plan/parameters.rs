@@ -1,4 +1,4 @@
-//! Giving a statement's placeholders their values: `?` takes the next, and `$2` the second.
+//! Binds values to a statement's placeholders. `?` takes the next value, and `$2` takes the second.
 //!
 //! Each becomes a literal in the text, so that the planner, the job's report and EXPLAIN all see one
 //! ordinary statement. The parser's own tokenizer finds them, so none is found in a string or a comment.
@@ -14,12 +14,12 @@ use tidewater_types::Failure;
 
 use super::syntax::MAX_SQL_BYTES;
 
-/// As in PostgreSQL.
+/// PostgreSQL has the same limit.
 const MAX_PARAMETERS: usize = 65_535;
 
 pub struct Placeholders<'a> {
     sql: &'a str,
-    /// Where each is in the text, and which value it takes.
+    /// The byte range of each placeholder in the text, and the index of its value.
     positions: Vec<(Range<usize>, usize)>,
 }
 

@@ -9,7 +9,7 @@ use std::vec::IntoIter;
 
 use datafusion_sql::sqlparser::ast::{BinaryOperator, Expr, Value};
 
-/// A higher one binds more tightly. All are left-associative.
+/// A higher precedence binds more tightly. All of these operators are left-associative.
 fn precedence(operator: &BinaryOperator) -> Option<u8> {
     use BinaryOperator::*;
     Some(match operator {
@@ -26,7 +26,7 @@ fn precedence_of(expr: &Expr) -> Option<u8> {
     if let Expr::BinaryOp { op, .. } = expr { precedence(op) } else { None }
 }
 
-/// Call it for each expression, operands first.
+/// Regroups one chain of operators. It must be called for each expression, bottom-up.
 pub fn regroup(expr: &mut Expr) {
     let (Some(own), Expr::BinaryOp { left, right, .. }) = (precedence_of(expr), &*expr) else { return };
     if precedence_of(left).is_some_and(|left| left < own)

@@ -8,7 +8,7 @@ use datafusion_expr::Operator;
 use datafusion_expr::type_coercion::binary::comparison_coercion;
 
 const MAX_PRECISION: i32 = DECIMAL128_MAX_PRECISION as i32;
-/// A result that is too wide gives up decimal places, but keeps this many.
+/// A result with too many digits loses decimal places, but keeps at least this many.
 const MIN_REDUCED_SCALE: i32 = 6;
 
 /// The type in which Spark reads a column of this type.
@@ -52,7 +52,7 @@ pub fn wider_type(left: &DataType, right: &DataType) -> Option<DataType> {
     in_order(left, right).or_else(|| in_order(right, left)).or_else(|| comparison_coercion(left, right))
 }
 
-/// The size of an integer or a decimal. On the way to a result, it may be more than a decimal can have.
+/// The digits of an integer or a decimal. An intermediate result may have more than a decimal allows.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Digits {
     pub whole: i32,
@@ -110,7 +110,7 @@ impl Digits {
         Self { scale: self.scale.min((MAX_PRECISION - self.whole).max(min_scale)), ..self }
     }
 
-    /// Gives up digits before the point, if there are too many.
+    /// Returns the decimal type. If there are too many digits, it drops those before the point.
     pub fn data_type(self) -> DataType {
         Decimal128((self.whole + self.scale).clamp(1, MAX_PRECISION) as u8, self.scale as i8)
     }

@@ -1,4 +1,4 @@
-//! Names: which column or alias each identifier means.
+//! Name resolution: finds the column or alias that each identifier refers to.
 //!
 //! A name matches its exact spelling first, and otherwise any case. A column wins over an alias.
 
@@ -179,7 +179,8 @@ pub fn column(name: &str) -> Expr {
     Expr::Column(Column::new_unqualified(name))
 }
 
-/// Readers of Parquet cannot tell columns apart by position, and some not by case.
+/// Appends a number to a name that is taken. Parquet readers cannot tell columns apart by position, and some
+/// ignore case.
 pub fn unique(name: String, taken: &mut HashSet<String>) -> String {
     let mut candidate = name.clone();
     let mut repeats = 0;
@@ -194,7 +195,7 @@ fn quoted(name: &str) -> ast::Expr {
     ast::Expr::Identifier(Ident::with_quote('"', name))
 }
 
-/// Spells each name exactly, and respells what DataFusion would misread.
+/// Replaces each name by its exact spelling, and rewrites the syntax that DataFusion would misinterpret.
 struct Resolver<'a> {
     scope: &'a Scope<'a>,
     aliases: &'a [Item],
@@ -324,7 +325,7 @@ fn rewrite_call(call: &mut ast::Function) -> Result<()> {
             return plan_err!("{call} needs a column or an expression in place of *");
         }
         ("ltrim" | "rtrim", [_, _]) => return plan_err!("{AMBIGUOUS_TRIM}"),
-        // As in Spark, what is sought comes first. To DataFusion it is another name for `strpos`.
+        // As in Spark, the substring comes first. DataFusion treats `position` as an alias of `strpos`.
         ("position", [_, _]) => {
             list.args.swap(0, 1);
             call.name = vec![Ident::new("strpos")].into();

@@ -1,9 +1,9 @@
-//! An expression that has been planned, with its two types.
+//! A lowered expression, with its storage type and its nominal type.
 //!
-//! Tidewater holds some values in a wider type than Spark does: `1` is a BIGINT, and a sum of integers is a
-//! DECIMAL(38, 0). Spark's rules look at the type, though. It decides how many decimal places a quotient has,
-//! and whether the quotient is a decimal at all. So each expression also carries its *nominal* type, which is
-//! the one that Spark gives it. The nominal types decide the value, and the held types only add room.
+//! Tidewater stores some values in a wider type than Spark does: `1` is a BIGINT, and a sum of integers is a
+//! DECIMAL(38, 0). But Spark's rules depend on the type, which decides how many decimal places a quotient
+//! has, and whether it is a decimal at all. So each expression also carries its *nominal* type, which is the
+//! one that Spark gives it. Nominal types decide the value, and *storage* types only add range.
 
 use std::sync::Arc;
 
@@ -35,7 +35,7 @@ pub struct TypedExpr {
     /// The type of the values that `scalar` gives.
     pub storage: DataType,
     pub nominal: DataType,
-    /// For an integer that the query spells out. Beside a decimal, it has only these digits.
+    /// The number of digits of an integer literal. Combined with a decimal, it has only this precision.
     pub literal_digits: Option<u8>,
     pub nodes: usize,
 }
@@ -66,7 +66,8 @@ impl TypedExpr {
         if nodes > MAX_NODES {
             return plan_err!("an expression is too large");
         }
-        // Columns stand in for the computed operands, so that those are not compiled again at each level.
+        // Placeholder columns replace the computed operands, so that those are not compiled again at each
+        // level.
         let mut fields = Vec::new();
         let placeholders = operands.iter().map(|operand| match &operand.scalar {
             ScalarExpr::Literal(_) => operand.scalar.clone(),
@@ -94,7 +95,7 @@ impl TypedExpr {
         Ok(Self::new(ScalarExpr::Apply(operation, operands), storage, nodes))
     }
 
-    /// Arrow's operator, on operands whose types it takes as they are.
+    /// Applies Arrow's operator without any coercion of the operands.
     pub fn binary(self, operator: Operator, right: Self) -> Result<Self> {
         Self::apply(Operation::Binary(operator.to_string()), vec![self, right])
     }
@@ -122,7 +123,7 @@ impl TypedExpr {
         if is_negated { Self::apply(Operation::Not, vec![self]) } else { Ok(self) }
     }
 
-    /// The same value, in a form that Arrow compares as SQL does.
+    /// Normalizes the value so that Arrow compares it by SQL's rules.
     pub fn comparable(self) -> Result<Self> {
         match self.storage {
             DataType::Float32 | DataType::Float64 => Self::apply(Operation::Canonical, vec![self]),
@@ -142,8 +143,8 @@ impl TypedExpr {
         self.value()?.try_as_str()?.map(str::to_owned)
     }
 
-    /// Whether this comes from a difference of dates. That is an interval in Spark. It is held as a number of
-    /// days, so that it can also be summed, or compared with a number.
+    /// Whether this comes from a difference of dates, which is an interval in Spark. It is stored as a number
+    /// of days, so that it can also be summed, or compared with a number.
     pub fn is_days(&self) -> bool {
         self.storage.is_numeric() && self.nominal == DURATION
     }

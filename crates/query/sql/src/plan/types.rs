@@ -1,10 +1,10 @@
-//! The types that the engine holds, and what its aggregates make of them.
+//! The storage types that the engine supports, and the argument and result types of its aggregates.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
 use datafusion_common::{Result, plan_err};
 use tidewater_aggregate::{AggregateFunctionRef, ParameterType};
 
-/// The type in which a key, an argument or a result is held, if there is one.
+/// Returns the storage type of a key, an argument or a result, or `None` if the type is not supported.
 pub fn logical(data_type: &DataType) -> Option<DataType> {
     use DataType::*;
     Some(match data_type {
@@ -34,7 +34,7 @@ pub fn logical(data_type: &DataType) -> Option<DataType> {
     })
 }
 
-/// The types in which a function gets these arguments. `call` names it in a message.
+/// Returns the types to which an aggregate's arguments are coerced. `call` names the call in error messages.
 pub fn arguments_of(function: AggregateFunctionRef, call: &str, arguments: &[DataType]) -> Result<Vec<DataType>> {
     let parameters = function.parameters();
     if arguments.len() != parameters.len() {

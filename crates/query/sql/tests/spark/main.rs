@@ -1,4 +1,5 @@
-//! Random expressions over random rows, against Spark 4.1 in ANSI mode: the same values, and the same failures.
+//! Evaluates random expressions over random rows, and expects the values and failures of Spark 4.1 in ANSI
+//! mode.
 //!
 //! `TIDEWATER_CASES=50` runs more seeds, each of several hundred expressions, and `TIDEWATER_SEED=n` starts at
 //! another. `TIDEWATER_SPARK_ANSWERS=DIR` keeps Spark's answers there, and uses them again if they exist.
@@ -120,7 +121,7 @@ fn check(table: &RecordBatch, field: &Field, expected: &ArrayRef) -> Result<(), 
     with_values.iter().enumerate().try_for_each(|(at, &row)| compare(&found, at, row as usize))
 }
 
-/// Takes each row for a group.
+/// Evaluates the query as if each row were a group.
 fn evaluate(query: &AggregateQuery, input: &RecordBatch, rows: &[u32]) -> Result<ArrayRef, Failure> {
     let batch = match input.num_columns() {
         0 => input.slice(0, rows.len()),
@@ -132,7 +133,7 @@ fn evaluate(query: &AggregateQuery, input: &RecordBatch, rows: &[u32]) -> Result
     Ok(concat(&slices.iter().map(|slice| &**slice.rows.column(0)).collect::<Vec<_>>()).unwrap())
 }
 
-/// Whether Spark overflowed where Tidewater holds the value in a wider type.
+/// Whether Spark overflowed where Tidewater stores the value in a wider type.
 fn is_beyond(found: &ArrayRef, spark_type: &DataType) -> bool {
     let is_exact = |it: &DataType| it.is_integer() || it.is_decimal();
     is_exact(found.data_type()) && found.is_valid(0) && cast(found, spark_type).is_ok_and(|it| it.is_null(0))

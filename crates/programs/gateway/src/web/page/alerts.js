@@ -1,4 +1,4 @@
-// What is wrong, worst first, in sentences. Whoever has just been woken should need nothing else.
+// The alerts at the top of the page, most severe first. They should be enough for whoever is on call.
 
 import { h } from './dom.js';
 import { exclusion, isShortOfDisk } from './workers.js';
@@ -63,7 +63,7 @@ function lateJobs({ open, now_ms }) {
   }));
 }
 
-/** An analyst's own mistake, or a cancellation, is nothing to be woken for. */
+/** Cancelled jobs and mistakes in ad hoc queries raise no alert. */
 function failedJobs({ open, ended, now_ms }) {
   const purpose = job => job.table ?? job.sql;
   const newestFirst = [...open, ...ended];

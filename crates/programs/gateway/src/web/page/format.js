@@ -1,4 +1,4 @@
-// Figures and times, as people say them.
+// Formats numbers, sizes and times for display.
 
 export const number = value => value.toLocaleString('en-US');
 

@@ -1,4 +1,4 @@
-// One job: whether it will be in time, how it runs, and what has gone wrong on the way.
+// The page of one job: its deadline, its stages, and its failures.
 
 import { along, card, facts, h, meter } from './dom.js';
 import { stages } from './stages.js';

@@ -1,7 +1,7 @@
-// Asks the gateway once a second, and draws the page that the address names.
+// Polls the gateway once a second, and renders the page that the URL names.
 //
-// Drawing never waits for an answer. Old data must look old, and the only way to be sure of that is to work
-// out its age afresh every second, whatever has become of the requests.
+// Rendering never waits for a response. Stale data must look stale, so its age is recomputed every second,
+// whatever has happened to the requests.
 
 import { h, patch } from './dom.js';
 import { jobPage } from './job.js';
@@ -12,12 +12,12 @@ import { clock, duration } from './format.js';
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 8000;
 
-/** The last answer, and when it came. */
+/** The last response, and the time at which it arrived. */
 let lastResponse = null;
-/** The report last fetched, of whichever job. */
+/** The job report that was fetched last. */
 let report = null;
 let isPolling = false;
-/** Since when the gateway has been asked in vain. */
+/** The start of the current run of unanswered polls. */
 let pollingSince = null;
 /** What the reader has picked, by the `data-choice` of the button. */
 const choices = {};
@@ -44,13 +44,13 @@ async function poll() {
     if (job && !isFinal) report = await get(`/api/jobs/${job.id}`);
     [lastResponse, pollingSince] = [{ cluster, at: Date.now() }, null];
   } catch {
-    // `draw` says so, once it has lasted.
+    // `draw` reports the outage once it has lasted long enough.
   }
   isPolling = false;
   draw();
 }
 
-/** The last answer, with its clock and its age brought up to this moment. */
+/** Returns the last response, with its clock and its age advanced to the present. */
 function present() {
   const { cluster, at } = lastResponse;
   const limitMs = 1000 * cluster.stale_after_s;
@@ -98,7 +98,7 @@ addEventListener('hashchange', () => {
   draw();
   poll();
 });
-// A hidden tab asks nothing, so what it last drew is old when it comes back.
+// A hidden tab does not poll, so its content is stale when it becomes visible again.
 document.addEventListener('visibilitychange', () => {
   pollingSince = null;
   draw();

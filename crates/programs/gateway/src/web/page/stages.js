@@ -1,8 +1,8 @@
 // A job's stages as one picture: a row each, with the tree of its exchanges beside its timeline.
 //
-// The tree is a scale model. A row has at most a dozen dots, but they are joined by the rule that joins the
-// real tasks: a task reads one part of the hash space, from one batch of the tasks above. So a direct
-// shuffle, a grid and a tree each look like what they are.
+// The tree is simplified. A row has at most a dozen dots, but they are joined by the rule that joins the real
+// tasks: a task reads one part of the hash space, from one batch of the tasks above. So a direct shuffle, a
+// grid and a tree can be told apart.
 
 import { along, card, h } from './dom.js';
 import { bytes, count, duration, number } from './format.js';
