@@ -1,8 +1,8 @@
-//! Keeping the runs that were sealed under earlier leaders.
+//! Adopting the runs that workers finished under earlier leaders.
 //!
 //! Task state is not in the replicated log, so a new leader learns it from the workers. Map and reduce tasks
 //! are fixed by the plan, so any attempt at one will do. Batches were the old leader's choice, and two old
-//! leaders may have chosen differently. Merged runs therefore wait as candidates until the schedule starts.
+//! leaders may have chosen differently. Merged runs therefore wait as candidates until the scheduler starts.
 //! A disjoint set of their batches is then kept, and all other runs are batched afresh. How to split a task was
 //! also the old leader's choice, and its fragments are not kept.
 
@@ -29,11 +29,11 @@ struct Candidate {
     run_bytes: u64,
 }
 
-/// What to do with sealed output that no running attempt accounts for.
+/// What to do with reported output that belongs to no running attempt.
 pub enum AdoptionDecision {
-    /// It is known already, or is part of the result, whose files are never dropped from here.
+    /// The output is known already, or is part of the result, whose files the scheduler never deletes.
     Ignore,
-    /// It is a merged run, and has been kept until the schedule starts.
+    /// The output is a merged run, and is kept as a candidate until the scheduler starts.
     Candidate,
     Accept(TaskId),
     Drop,
@@ -86,7 +86,8 @@ impl Adoption {
         self.candidates.values_mut().for_each(|runs| runs.retain(|run| run.holder != holder));
     }
 
-    /// Keeps the batches with the most finished work first, as far as they are disjoint.
+    /// Keeps a disjoint set of the candidates' batches, greedily, starting with those that have the most
+    /// finished work.
     pub fn keep_disjoint_batches(&mut self, execution: &mut Execution) {
         let mut candidates: Vec<_> = std::mem::take(&mut self.candidates).into_iter().collect();
         candidates.sort_by_key(|((stage, _, covers), runs)| {
@@ -98,7 +99,7 @@ impl Adoption {
     }
 }
 
-/// A fragment's report is only ever a repeat, or else too late.
+/// Fragments are never adopted, so such a report either repeats a known one or comes too late.
 fn consider_fragment(graph: &TaskGraph, holder: WorkerIdx, sealed: &TaskOutput) -> AdoptionDecision {
     let mut fragments = graph.split_tasks().flat_map(|task| graph.fragments(task));
     let is_known = fragments.any(|fragment| graph.accepted(fragment) == Some((holder, sealed.attempt)));
@@ -137,7 +138,7 @@ fn keep_batch(execution: &mut Execution, stage: usize, part: u32, covers: &Cover
     }
 }
 
-/// The task whose output this is, if it matches one exactly.
+/// Returns the task that produced this output, if the output matches one exactly.
 fn identify(graph: &TaskGraph, sealed: &TaskOutput) -> Option<TaskId> {
     let number = usize::from(sealed.stage.0);
     let stage = graph.stages().get(number)?;

@@ -62,7 +62,7 @@ impl LoadBalancer {
         self.median_received = median_received(&execution.workers);
     }
 
-    /// Assigns one of the free workers to a group. Returns whether one could go.
+    /// Assigns one of the free workers to a group, and returns whether any was eligible.
     fn assign_remote_worker(
         execution: &mut Execution,
         overloaded: &OverloadedGroup,
@@ -109,11 +109,11 @@ impl LoadBalancer {
     }
 }
 
-/// A task of the group that a worker has been assigned to help.
+/// Takes a task from the group that a remote worker has been assigned to.
 ///
 /// A worker that is helping a column already has connections to it, so it stays until that column has no
-/// tasks left. Each remote read of a split has its own cost, so in the map the need is checked every time,
-/// as it is after a reduce-side merge.
+/// tasks left. In the map stage, and around a reduce-side merge, every remote task has its own cost, so the
+/// need for help is checked again for each task.
 pub fn take_remote_task(
     execution: &mut Execution,
     worker: WorkerIdx,
@@ -134,9 +134,9 @@ pub fn take_remote_task(
     Some(TaskId::whole(stage, index))
 }
 
-/// Whether a column is limited to a third of its slots, because a member is recomputing a map task.
-/// A worker serves its readers before it runs its own task, so they could starve a task that another
-/// column is waiting for.
+/// Returns whether a column must start no more tasks. It is limited to a third of its slots while a member is
+/// recomputing a map task. A worker serves its readers before it runs its own task, so the readers could
+/// otherwise starve a task that another column is waiting for.
 pub fn is_throttled(execution: &Execution, stage: usize, group: usize) -> bool {
     let stage = &execution.graph[stage];
     let column = &stage.groups[group];

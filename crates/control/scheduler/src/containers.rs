@@ -10,7 +10,7 @@ pub struct BitSet {
 }
 
 impl BitSet {
-    /// Whether it was new.
+    /// Adds a number, and returns whether it was new.
     pub fn insert(&mut self, bit: u32) -> bool {
         let word = bit as usize / 64;
         let mask = 1 << (bit % 64);
@@ -33,7 +33,7 @@ impl BitSet {
         self.word(bit as usize / 64) & 1 << (bit % 64) != 0
     }
 
-    /// Adds all of `other`, and says how many were new.
+    /// Adds all the numbers of `other`, and returns how many of them were new.
     pub fn union_with(&mut self, other: &BitSet) -> u32 {
         let new = other.words.iter().enumerate().map(|(at, word)| (word & !self.word(at)).count_ones()).sum();
         self.words.resize(self.words.len().max(other.words.len()), 0);
@@ -54,7 +54,7 @@ impl FromIterator<u32> for BitSet {
     }
 }
 
-/// A queue of task numbers, in which consecutive ones take no extra space.
+/// A run-length encoded queue of task numbers, in which consecutive numbers take no extra space.
 #[derive(Clone, Debug, Default)]
 pub struct TaskQueue {
     spans: VecDeque<Range<u32>>,
@@ -74,7 +74,7 @@ impl TaskQueue {
         self.len += 1;
     }
 
-    /// The first task that is still `valid`. Those before it are thrown away.
+    /// Takes the first task that is still `valid`, and discards those before it.
     pub fn pop(&mut self, valid: impl Fn(u32) -> bool) -> Option<u32> {
         while let Some(span) = self.spans.front_mut() {
             let task = span.start;
@@ -91,7 +91,7 @@ impl TaskQueue {
         None
     }
 
-    /// Removes the last `count` tasks, and gives them in their order.
+    /// Removes the last `count` tasks, and returns them in their order.
     pub fn split_off(&mut self, count: u32) -> Self {
         let mut taken = Self::default();
         while taken.len < count

@@ -1,4 +1,4 @@
-//! The one rule about crashes: a task that has crashed on two workers fails its job.
+//! Crash tracking. A task that has crashed on two workers fails its job.
 //!
 //! It makes no difference whether the task took down its executor or the whole worker. One crash may be the
 //! machine's fault, for example bad memory, so the task is retried on another worker, ahead of other tasks.
@@ -19,10 +19,11 @@ const MAX_CRASHED_WORKERS: usize = 2;
 #[derive(Clone, Debug)]
 pub struct CrashRecord {
     pub worker: WorkerId,
-    /// Tells this crash from the worker's others, so that a repeated report counts once.
+    /// Distinguishes this crash from the worker's others, so that a repeated report counts once.
     pub id: u64,
     pub cause: Failure,
-    /// No other job can have caused it. At least one of the crashes that fail a job must be conclusive.
+    /// Whether no other job can have caused the crash. A job fails only if at least one of its crashes is
+    /// conclusive.
     pub is_conclusive: bool,
 }
 
@@ -36,7 +37,7 @@ impl CrashTracker {
         self.crashes.get(&key).is_some_and(|crashes| crashes.iter().any(|crash| crash.worker == worker))
     }
 
-    /// Returns whether the crash is news.
+    /// Records a crash, and returns whether it was new.
     pub fn record(&mut self, key: TaskKey, crash: CrashRecord) -> bool {
         let crashes = self.crashes.entry(key).or_default();
         let is_new = !crashes.iter().any(|known| (known.worker, known.id) == (crash.worker, crash.id));
@@ -48,7 +49,8 @@ impl CrashTracker {
         self.crashes.values_mut().for_each(|crashes| crashes.retain(|crash| keep(crash.worker)));
     }
 
-    /// Why the job must fail for this task, if it must. A cluster's only worker counts twice.
+    /// Returns the failure that ends the job, if this task has crashed too often. In a cluster of one worker,
+    /// two crashes on that worker are enough.
     pub fn failure(&self, key: TaskKey, task_name: &str, cluster_size: usize) -> Option<Failure> {
         let crashes = self.crashes.get(&key).filter(|crashes| crashes.len() >= MAX_CRASHED_WORKERS)?;
         let conclusive = crashes.iter().rfind(|crash| crash.is_conclusive)?;
@@ -76,8 +78,9 @@ impl CrashTracker {
         }
     }
 
-    /// Whether this worker has crashed, and the retry of some crashed task has yet to show whether the job is at
-    /// fault. It then takes only retries, while the other workers carry on.
+    /// Returns whether this worker has crashed while the retry of some crashed task is still pending. Until
+    /// that retry shows whether the job is at fault, the worker takes only retries. The other workers carry
+    /// on.
     pub fn awaits_retry(&self, execution: &Execution, worker: WorkerId) -> bool {
         let graph = &execution.graph;
         let is_pending =

@@ -17,8 +17,8 @@ use crate::execution::Execution;
 use crate::graph::{MemberQueue, Membership, QueueKind, TaskId, TaskState};
 use crate::workers::WorkerIdx;
 
-/// A task is queued behind a running one only while each slot has this many more to run. A worker of half
-/// the speed then ends both before the others run out.
+/// A task is queued behind a running one only while each slot has this many more tasks to run. Even a worker
+/// of half the usual speed then finishes both before the other workers run out of tasks.
 const MIN_BACKLOG_TO_QUEUE: f64 = 4.0;
 
 /// One worker's request for a task. A task that it returns has left its queue, and the caller must start
@@ -42,7 +42,7 @@ impl Dispatcher<'_> {
             .or_else(|| balance::take_remote_task(self.execution, self.worker, self.open_stages, self.now))
     }
 
-    /// A task to wait behind a running one, which hides the round trip to the leader.
+    /// Takes a task to queue behind a running one, which hides the round trip to the leader.
     pub fn take_for_queue(&mut self) -> Option<TaskId> {
         if self.has_task_that_needs_a_free_slot() || self.execution.has_waiting_attempt(self.worker) {
             return None;
@@ -70,7 +70,8 @@ impl Dispatcher<'_> {
         Some(TaskId::whole(stage, index))
     }
 
-    /// With fewer fragments than slots, the first worker to ask must not fill all of its own slots.
+    /// Takes a fragment, up to the worker's fair share. When there are fewer fragments than slots, the first
+    /// worker to ask must not fill all of its own slots.
     fn take_fragment(&self) -> Option<TaskId> {
         let ready = self.execution.graph.ready_fragments();
         let fragment = *ready.first().filter(|fragment| fragment.stage < self.open_stages)?;
@@ -81,7 +82,8 @@ impl Dispatcher<'_> {
         (running < share.div_ceil(self.execution.usable_slots() as usize)).then_some(fragment)
     }
 
-    /// A worker that always has a queued task never has a free slot, so it would never take these.
+    /// Returns whether the worker has work that only a free slot takes. A worker that always had a queued
+    /// task would never have a free slot, and so would never start that work.
     fn has_task_that_needs_a_free_slot(&self) -> bool {
         let graph = &self.execution.graph;
         let has_one = |&membership: &Membership| {
@@ -102,7 +104,8 @@ impl Dispatcher<'_> {
             .or_else(|| stages.filter(|_| !is_queued).find_map(|stage| self.take_merge(stage, false)))
     }
 
-    /// With `can_wait`, a merge whose sources are very busy is left for later.
+    /// Takes one of the worker's own merges. With `can_wait`, a merge whose sources are very busy is left for
+    /// later.
     fn take_merge(&mut self, stage: usize, can_wait: bool) -> Option<TaskId> {
         let execution = &*self.execution;
         let has_producers_left = || execution.backlog(self.worker, stage - 1) > 0.0;
@@ -119,9 +122,10 @@ impl Dispatcher<'_> {
         Some(TaskId::whole(stage, index))
     }
 
-    /// Always serving the worker's group with the longest backlog moves tasks from slow groups to fast ones.
-    /// Of equal groups it serves the one where its own queue is longest. Its splits are then even over its
-    /// copysets, so if it dies, each partner has the same share of them to map again.
+    /// Takes a map or reduce task from the worker's group with the longest backlog, which moves work from
+    /// slow groups to fast ones. A tie goes to the group where the worker's own queue is longest. That
+    /// spreads its splits evenly over its copysets, so if it dies, each partner has the same share to
+    /// recompute.
     fn take_map_or_reduce(&mut self, stage: usize, is_queued: bool) -> Option<TaskId> {
         let execution = &*self.execution;
         if execution.graph[stage].is_merge() {
@@ -145,7 +149,8 @@ impl Dispatcher<'_> {
         self.take_from_group(membership).map(|index| TaskId::whole(stage, index))
     }
 
-    /// A member whose own queue is empty steals the back half of the longest one.
+    /// Takes a task from a group. A member whose own queue is empty steals the back half of the longest
+    /// queue.
     fn take_from_group(&mut self, membership: Membership) -> Option<u32> {
         let stage = &mut self.execution.graph[usize::from(membership.stage)];
         let group = membership.group as usize;
@@ -162,7 +167,8 @@ impl Dispatcher<'_> {
         None
     }
 
-    /// With fewer ranges than slots, the first worker to ask must not fill all of its own slots.
+    /// Returns whether the worker already runs its share of a group's tasks. When there are fewer ranges than
+    /// slots, the first worker to ask must not fill all of its own slots.
     fn has_fair_share(&self, membership: Membership) -> bool {
         let worker = &self.execution.workers[self.worker];
         let stage = usize::from(membership.stage);
@@ -187,7 +193,7 @@ impl Dispatcher<'_> {
         })
     }
 
-    /// A member of the row that is absent, or else the one furthest behind.
+    /// Chooses the member of a row to steal from: one that is absent, or else the one with the longest queue.
     fn find_victim(&self, stage: usize, row: usize) -> Option<u32> {
         let Execution { graph, workers, .. } = &*self.execution;
         let group = &graph[stage].groups[row];

@@ -1,4 +1,4 @@
-//! The evidence against workers that are alive, and which of them to exclude for it.
+//! Excluding live workers that keep failing, as Spark's `excludeOnFailure` does.
 //!
 //! Overload must exclude nobody, so waiting is never evidence, and any success outweighs earlier failures.
 //!
@@ -20,15 +20,16 @@ const LINK_FAILURE_WINDOW: Duration = Duration::from_secs(120);
 const LINK_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// Excluding a source suspends its readers, which may be about to report other unresponsive peers.
 const LINK_TIMEOUT_BATCHING: Duration = Duration::from_secs(1);
-/// Doubled each time that the same worker is excluded.
+/// The length of a first exclusion. It doubles each time that the same worker is excluded again.
 const MIN_EXCLUSION: Duration = Duration::from_secs(60);
-/// Finding that a link is still broken costs the whole job another timeout, so that is seldom tried.
+/// This exclusion is longer, because finding that the link is still broken costs the whole job another
+/// timeout.
 const MIN_EXCLUSION_AFTER_LINK_TIMEOUT: Duration = Duration::from_secs(600);
 /// A report goes into the replicated log, so it lists only this many exclusions, with reasons this long.
 const MAX_REPORTED_EXCLUSIONS: usize = 64;
 const MAX_REASON_BYTES: usize = 512;
 
-/// A decision to do without a worker for a while.
+/// A decision to exclude a worker for a while.
 #[derive(Debug)]
 pub struct Exclusion {
     pub worker: WorkerIdx,
@@ -39,7 +40,8 @@ pub struct Exclusion {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Evidence {
-    /// Overload can cause these too, so they never exclude more than half of the workers.
+    /// Attempts or connections failed repeatedly. Overload can cause that too, so this evidence never
+    /// excludes more than half of the workers.
     RepeatedFailures,
     /// A peer answered no ping.
     LinkTimeout,
@@ -61,8 +63,8 @@ pub struct LinkFailure {
 pub struct ExclusionTracker {
     /// For each worker, when its attempts have failed since its last success.
     consecutive_failures: BTreeMap<WorkerIdx, Vec<Duration>>,
-    /// Oldest first. They are kept when one end is excluded, or one worker with many broken links could have
-    /// all its peers excluded in turn.
+    /// The recent link failures, oldest first. They are kept when one end is excluded. Otherwise one worker
+    /// with many broken links could have all its peers excluded in turn.
     link_failures: Vec<LinkFailure>,
     /// How often each worker has been excluded.
     counts: BTreeMap<WorkerIdx, u32>,
@@ -83,8 +85,8 @@ impl LinkFailure {
 }
 
 impl ExclusionTracker {
-    /// An attempt has failed or stalled on its own worker. Attempts that overlap count once, because one
-    /// incident fails them all.
+    /// Records that an attempt failed or stalled on its own worker. Attempts that overlap in time count once,
+    /// because one incident fails them all.
     pub fn record_failure(
         &mut self,
         worker: WorkerIdx,
@@ -108,8 +110,9 @@ impl ExclusionTracker {
         self.link_failures.push(failure);
     }
 
-    /// An attempt that began at `started` has succeeded, and has read from or written to the `reached` peers.
-    /// A link may be broken in one direction, so only its caller can show that it works.
+    /// Records the success of an attempt that began at `started`, and that read from or wrote to the
+    /// `reached` peers. A link may be broken in one direction, so only a success of its caller shows that it
+    /// works.
     pub fn record_success(
         &mut self,
         worker: WorkerIdx,
@@ -120,7 +123,7 @@ impl ExclusionTracker {
         self.link_failures.retain(|it| !(it.caller == worker && it.at <= started && reached(it.peer)));
     }
 
-    /// The worker to exclude for the oldest link failure that is confirmed, if there is one.
+    /// Returns the exclusion that follows from the oldest confirmed link failure, if there is one.
     pub fn check_links(&mut self, workers: &Workers, now: Duration) -> Option<Exclusion> {
         self.link_failures.retain(|failure| now < failure.at + LINK_FAILURE_WINDOW);
         let mut broken_links = BTreeMap::<WorkerIdx, BTreeSet<WorkerIdx>>::new();
@@ -158,7 +161,7 @@ impl ExclusionTracker {
         })
     }
 
-    /// `age` is that of the schedule.
+    /// Puts an exclusion into force. `age` is the time since the scheduler was created, for the report.
     pub fn start(&mut self, workers: &Workers, exclusion: Exclusion, age: Duration, now: Duration) {
         let Exclusion { worker, state, mut reason, evidence } = exclusion;
         let base =
@@ -201,7 +204,8 @@ impl ExclusionTracker {
     }
 }
 
-/// When many workers fail, the cause is not in each of them.
+/// Returns whether at least half of the workers would still be usable after one more exclusion. When more
+/// than that fail, the cause is probably not in the workers.
 pub fn has_room_for_exclusion(workers: &Workers) -> bool {
     let is_candidate = |worker: &&Worker| worker.state.holds_replicas() && worker.normal_state.takes_tasks();
     2 * workers.usable().count().saturating_sub(1) >= workers.iter().filter(is_candidate).count()

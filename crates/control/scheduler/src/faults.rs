@@ -14,17 +14,18 @@ use crate::retry::{FailureCause, MAX_TASK_FAILURES, TaskFailure, backoff};
 use crate::workers::{WorkerIdx, WorkerState};
 use crate::{CrashRecord, JobScheduler, speculation, splitting};
 
-/// Retries are meant to last for a time. An attempt that has waited this long for its input uses up several.
+/// A task's retries are meant to span a fixed time, so an attempt that waited this long for its input counts
+/// as several failures.
 const LONG_WAIT_FOR_INPUT: Duration = Duration::from_secs(10);
 const FAILURES_PER_LONG_WAIT: usize = 4;
 
 impl JobScheduler {
-    /// An attempt that never reached its worker fails with [`TaskError::Cancelled`].
+    /// Records a failed attempt. Report an attempt that never reached its worker as [`TaskError::Cancelled`].
     pub fn attempt_failed(&mut self, worker: WorkerId, attempt: AttemptId, error: TaskError, now: Duration) {
         let Some(index) = self.find_if_running(worker) else { return };
         let Some(task) = self.execution.task_of(index, attempt) else { return };
         let error = match error {
-            // It may have come back with less memory than the plan was made for.
+            // The worker may have restarted with less memory than the plan was made for.
             TaskError::Fatal(failure) | TaskError::Crashed(failure)
                 if failure.kind != FailureKind::Internal
                     && self.execution.workers.has_less_memory_than_most(index) =>
@@ -42,8 +43,8 @@ impl JobScheduler {
         self.handle_error(task, index, error, started, now);
     }
 
-    /// A worker has crashed while it ran this task. Attempts at the task that began before this was known are
-    /// started again, since they may be on that worker or beside another job. Repeats are safe.
+    /// Records that a worker crashed while it ran this task. The task's running attempts are restarted,
+    /// because they may be on that worker or share a worker with another job. It is safe to repeat a report.
     pub fn task_crashed(&mut self, key: TaskKey, crash: CrashRecord, now: Duration) {
         if self.outcome.is_none() && self.count_crash(key, crash) {
             for task in self.execution.graph.tasks_with_key(key) {
@@ -62,7 +63,8 @@ impl JobScheduler {
         self.crashes.retain_workers(is_member);
     }
 
-    /// Returns whether the crash is news.
+    /// Records a crash, fails the job if the task has crashed too often, and returns whether the crash was
+    /// new.
     fn count_crash(&mut self, key: TaskKey, crash: CrashRecord) -> bool {
         let is_new = self.crashes.record(key, crash);
         let cluster_size = self.execution.workers.all().count();
@@ -104,7 +106,7 @@ impl JobScheduler {
         }
     }
 
-    /// The attempt, which began at `started`, has already been ended.
+    /// Handles the error of an attempt that began at `started`, and that has already been ended.
     pub(crate) fn handle_error(
         &mut self,
         task: TaskId,
@@ -170,13 +172,15 @@ impl JobScheduler {
         }
     }
 
-    /// Until some worker has finished a task of a stage, failing to finish one says nothing about a worker.
+    /// Returns whether any task of a stage has finished. Until then, failing to finish one says nothing about
+    /// a worker.
     fn has_timed_a_task(&self, stage: usize) -> bool {
         self.execution.graph[stage].metrics.mean_task_time().is_some()
     }
 
-    /// Offers the task to other workers. If one of them runs it, those that could not are excluded. The job
-    /// fails only if none can, and those that have tried are a majority, or too many to be a chance sample.
+    /// Offers a task that one worker cannot run to the others. If one of them runs it, those that could not
+    /// are excluded. The job fails if every usable worker has tried and they are a majority, or if the task
+    /// reaches its limit of failures.
     fn handle_unfit_worker(&mut self, task: TaskId, worker: WorkerIdx, failure: Failure, now: Duration) {
         if self.retries.failures(task).is_empty() {
             self.execution.workers[worker].back_off(now);
@@ -194,7 +198,7 @@ impl JobScheduler {
         self.hold_for_retry(task, if have_all_tried { now + backoff(failures) } else { now });
     }
 
-    /// Call this when a task has succeeded on `worker`.
+    /// Excludes the workers that could not run a task that has now succeeded on `worker`.
     pub(crate) fn exclude_unfit_workers(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) {
         let id = self.execution.workers[worker].id;
         let exclusion = |(unfit, failure)| Exclusion {
@@ -237,7 +241,7 @@ impl JobScheduler {
         }
     }
 
-    /// The input task of `reader` that made this run, and its holder.
+    /// Returns the input task of `reader` that produced this run, and the run's holder.
     fn find_input(&self, reader: TaskId, holder: WorkerId, run: AttemptId) -> Option<(TaskId, WorkerIdx)> {
         let holder = self.execution.workers.find(holder)?;
         let graph = &self.execution.graph;

@@ -1,4 +1,4 @@
-//! What stays the same for as long as one leader runs a job.
+//! The facts about a job that do not change while one leader runs it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use tidewater_types::{ByteCount, JobId, JobPlan, InputSplits};
 
 use crate::graph::{TaskGraph, TaskId};
 
-/// A job gets this long, plus the time for each worker to group its share of the input at this rate.
+/// A job's timeout is this minimum, plus the time for each worker to process its input at this rate.
 const MIN_JOB_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 
@@ -35,7 +35,7 @@ impl JobInfo {
         slices.iter().map(|slice| slice.bytes.end.saturating_sub(slice.bytes.start)).sum()
     }
 
-    /// What to call a task in a message.
+    /// Returns the name by which messages refer to a task.
     pub fn describe(&self, graph: &TaskGraph, task: TaskId) -> String {
         let stage = &graph[task.stage];
         let slices = stage.is_map().then(|| self.splits.get(&self.plan.input, task.index));
@@ -47,7 +47,8 @@ impl JobInfo {
     }
 }
 
-/// The result is capped at some years, so that no size in a plan or a report can overflow a sum of times.
+/// Returns the time to process `bytes`. It is capped at about eight years, so that no size in a plan or a
+/// report can overflow a sum of durations.
 pub fn time_for(bytes: u64, bytes_per_second: u64) -> Duration {
     Duration::from_secs((bytes / bytes_per_second).min(1 << 28))
 }

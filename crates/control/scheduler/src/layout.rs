@@ -1,10 +1,12 @@
-//! Forming the locality groups: for the map by where the input is stored, and then the grid's rows and columns.
+//! Forming the locality groups. The map stage's groups follow the replicas of the input, and the later
+//! stages' groups are the rows and columns of a grid.
 //!
-//! An exchange starts with one *team* of all the workers. Each level cuts every team into rows of about
-//! `fan_in` workers, and gives each of its parts to one member of each row. The members for one part, one
-//! from each row, are a team of the next level. The teams that are left at the end are the columns.
+//! An exchange starts with one *subgrid* that has all the workers. Each level divides every subgrid into rows
+//! of about `fan_in` workers, and gives each of its parts to one member of each row. The owners of one part,
+//! one from each row, form a subgrid of the next level. The subgrids that remain at the end are the columns.
 //!
-//! Every exchange starts from the same order of workers, so exchanges of one shape share their connections.
+//! Every exchange starts from the same order of workers, so exchanges of the same shape share their
+//! connections.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -169,8 +171,8 @@ pub fn distribute_splits(job: &JobInfo, execution: &mut Execution) {
     }
 }
 
-/// Forms a stage's groups from one team for each part of the previous level, and returns the teams for its
-/// own parts.
+/// Forms a stage's groups from one subgrid for each part of the previous level, and returns the subgrids for
+/// its own parts.
 fn form_stage_groups(
     execution: &mut Execution,
     adoption: &Adoption,

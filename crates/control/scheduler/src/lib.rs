@@ -1,15 +1,16 @@
-//! One job's scheduler, as the leader runs it: which worker runs which task, and what is recomputed after a
-//! fault.
+//! The scheduler of one job, which runs on the leader. It decides which worker runs each task, and what to
+//! recompute after a fault. It does the work of Spark's `DAGScheduler` and `TaskSetManager`, and recovers by
+//! lineage as they do (Zaharia et al., NSDI 2012).
 //!
 //! There is no I/O and no clock here. Events come in as calls that carry `now`, and tasks and
 //! [`SchedulerAction`]s go out, so the same calls always give the same answers. Failure detection, messages
 //! and sharing slots between jobs are left to the caller.
 //!
 //! - One attempt at each task is accepted, and only if it covers exactly what was asked for.
-//! - A run joins one batch, after it is accepted, and stays there. So nothing is counted twice.
+//! - An accepted run joins one *run batch* of the next stage and never leaves it, so no row is counted twice.
 //! - A lost run is recomputed only while something needs it, from the same inputs, and before other tasks.
 //! - Retries have a limit, every attempt has a timeout, and the job has a [`JobScheduler::time_bound`].
-//! - A job succeeds only when each range covers each piece once, the rows add up, and the result has its
+//! - A job succeeds only when each range covers all its input once, the rows add up, and the result has its
 //!   replicas.
 //!
 //! [`JobScheduler`] only passes events to its parts, here, in `faults` and in `transitions`. No part refers back to it.
@@ -78,29 +79,31 @@ use crate::retry::RetryTracker;
 use crate::slow::SlowWorkers;
 use crate::workers::WorkerIdx;
 
-/// Something for the caller to do.
+/// An action that the caller must carry out for the scheduler.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SchedulerAction {
     /// This worker was refused a task, and may now get one: call [`JobScheduler::next_task`] again.
     Wake(WorkerId),
-    /// Stop this attempt. The schedule has already forgotten it, and its end need not be reported.
+    /// Cancel this attempt. The scheduler has already forgotten it, so its end need not be reported.
     Cancel(WorkerId, AttemptId),
-    /// Tell this attempt where its lost input now is. An empty list comes first, when the input is lost, and
-    /// tells it to wait for that.
+    /// Tell this attempt which recomputed runs replace its lost input. An empty list is sent first, at the
+    /// time of the loss, and tells the attempt to wait for the replacements.
     Redirect(WorkerId, AttemptId, Arc<[RunRedirect]>),
-    /// Delete this attempt's run, and forget that it was sealed. Never given for files of the result.
+    /// Delete this attempt's run and the record of it. This action never names a file of the result.
 DropRun(WorkerId, AttemptId),
 }
 
-/// A job whose coverage adds up, ready to commit.
+/// The result of a job that has passed every check and is ready to commit.
 #[derive(Clone, Debug, PartialEq)]
 pub struct CompletedJob {
     pub manifest: TableManifest,
     pub receipt: CoverageReport,
 }
 
-/// A schedule *starts* at the first call of [`JobScheduler::next_task`] or [`JobScheduler::tick`]. Until then it
-/// only collects what it is told about workers and about runs from earlier terms.
+/// Schedules the tasks of one job during one leader's term.
+///
+/// The scheduler *starts* at the first call of [`JobScheduler::next_task`] or [`JobScheduler::tick`]. Until
+/// then it only collects what it is told about workers and about runs from earlier terms.
 #[derive(Debug)]
 pub struct JobScheduler {
     job: JobInfo,
@@ -118,8 +121,8 @@ pub struct JobScheduler {
 }
 
 impl JobScheduler {
-    /// Pass every member, and then call [`JobScheduler::worker_lost`] for those that are down. They too count
-    /// for the copysets, and for whether the result needs two failure domains.
+    /// Creates a scheduler. Pass every member, and then call [`JobScheduler::worker_lost`] for those that are
+    /// down. Dead members still determine the copysets, and whether the result needs two failure domains.
     pub fn new<'a>(
         id: JobId,
         term: u32,
@@ -129,7 +132,7 @@ impl JobScheduler {
     ) -> Self {
         let members: Vec<_> = members.into_iter().collect();
         let job = JobInfo::new(id, plan, members.len(), now);
-        // Any member may become the leader, and must then have room for the tasks.
+        // Any member may become the leader, so the task records must fit in the smallest memory cap.
         let cap = members.iter().map(|member| member.memory).min().unwrap_or_default();
         let (stages, outcome) =
             match StageState::from_plan(&job.plan, job.splits.count(), cap.max(WorkerBudget::MIN_CAP)) {
@@ -155,14 +158,15 @@ impl JobScheduler {
         schedule
     }
 
-    /// The longest that this schedule runs before it fails the job: 15 minutes, and a second for each
-    /// MiB of input per worker and grouping set.
+    /// Returns the time after which the scheduler fails the job: 15 minutes, plus one second for each MiB of
+    /// input per worker and grouping set.
     pub fn time_bound(&self) -> Duration {
         self.job.timeout
     }
 
-    /// Keeps output that was sealed under an earlier leader, if it matches a task. Merged runs that are
-    /// reported after the start seldom do.
+    /// Adopts output that a worker finished under an earlier leader, if it matches a task. A merged run that
+    /// is reported after the scheduler has started seldom matches, because its inputs are in new batches by
+    /// then.
     pub fn adopt(&mut self, worker: WorkerId, sealed: TaskOutput, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
         match self.adoption.consider(&self.execution, worker, &sealed) {
@@ -175,9 +179,10 @@ impl JobScheduler {
         }
     }
 
-    /// A task for a worker. `is_queued` says that its slots are all busy, so that the task would wait.
+    /// Returns the next task for a worker. `is_queued` says that all of the worker's slots are busy, so the
+    /// task would wait behind a running one.
     ///
-    /// After a refusal, ask again when one of the worker's attempts ends, or on [`SchedulerAction::Wake`].
+    /// After `None`, ask again when one of the worker's attempts ends, or on [`SchedulerAction::Wake`].
     pub fn next_task(&mut self, worker: WorkerId, is_queued: bool, now: Duration) -> Option<TaskDescription> {
         self.start(now);
         let index = self.find_if_running(worker)?;
@@ -197,7 +202,8 @@ impl JobScheduler {
         Some(self.start_attempt(task?, index, is_queued, now))
     }
 
-    /// Repeats, and reports of attempts that were cancelled or belong to other terms, are safe.
+    /// Records a successful attempt. It is safe to repeat a report, and to report an attempt that was
+    /// cancelled or belongs to another term.
     pub fn attempt_succeeded(&mut self, worker: WorkerId, sealed: TaskOutput, now: Duration) {
         let Some(index) = self.find_if_running(worker) else { return };
         match self.execution.task_of(index, sealed.attempt) {
@@ -206,7 +212,8 @@ impl JobScheduler {
         }
     }
 
-    /// Whether a worker runs an attempt, or holds a run or a replica that the job may need.
+    /// Returns whether a worker is running an attempt, or holds a run or a replica that the job may still
+    /// need.
     pub fn needs_worker(&self, id: WorkerId) -> bool {
         let Some(worker) = self.find_if_running(id) else { return false };
         let worker = &self.execution.workers[worker];
@@ -217,7 +224,7 @@ impl JobScheduler {
             || self.result.iter().any(|file| file.holders.contains(&id))
     }
 
-    /// Repair has changed which workers hold a file. A file that is not in the input is ignored.
+    /// Records that repair has changed the holders of a file. A file that is not in the input is ignored.
     pub fn file_moved(&mut self, file: FileId, holders: &[WorkerId], now: Duration) {
         if !holders.is_empty() {
             self.layout.file_moved(&self.job, &mut self.execution, file, holders, now);
@@ -248,8 +255,8 @@ impl JobScheduler {
         }
     }
 
-    /// If none of the job's attempts can make progress: the workers that could start one of its tasks, if they
-    /// had a free slot.
+    /// Returns the workers that could start one of the job's tasks if they had a free slot. The list is empty
+    /// while any of the job's attempts can make progress.
     pub fn wanted_workers(&self) -> Vec<WorkerId> {
         let Execution { graph, workers, .. } = &self.execution;
         if self.outcome.is_some() || self.execution.working_attempts().next().is_some() {
@@ -263,23 +270,24 @@ impl JobScheduler {
         members.chain(others).filter(|worker| worker.is_usable()).map(|worker| worker.id).collect()
     }
 
-    /// Frees a slot on one of `workers` for a job that has none, and returns whether it could.
+    /// Preempts an attempt on one of `workers` for a job that has no slot, and returns whether it found one.
     pub fn yield_slot(&mut self, workers: &[WorkerId], now: Duration) -> bool {
         self.outcome.is_none() && self.execution.yield_slot(workers, now)
     }
 
-    /// Drain these after every other call.
+    /// Returns the next pending action. The caller must drain the actions after every other call.
     pub fn poll_action(&mut self) -> Option<SchedulerAction> {
         self.execution.poll_action()
     }
 
-    /// Only [`JobScheduler::update_uncommitted`] changes an outcome. The caller drops all of the job's attempts and runs.
+    /// Returns the job's outcome once it has ended. Only [`JobScheduler::update_uncommitted`] can change an
+    /// outcome. The caller is responsible for dropping all of the job's attempts and runs.
     pub fn outcome(&self) -> Option<&Result<CompletedJob, Failure>> {
         self.outcome.as_ref()
     }
 
-    /// Tells the schedule something even if it has succeeded, for a caller that has not committed the
-    /// result yet. The success stands unless `change` leaves a file with too few replicas.
+    /// Applies `change` even if the job has succeeded, for a caller that has not committed the result yet.
+    /// The success stands unless `change` leaves a file with too few replicas.
     pub fn update_uncommitted(&mut self, change: impl FnOnce(&mut Self)) {
         let had_succeeded = self.outcome.take_if(|outcome| outcome.is_ok()).is_some();
         change(self);
@@ -288,17 +296,17 @@ impl JobScheduler {
         }
     }
 
-    /// From 0 to 1, roughly in step with time. It never falls, and is 1 only for a job that succeeded.
+    /// Returns a fraction that grows roughly in step with time. It never falls, and is 1 only after success.
     pub fn progress(&self) -> f64 {
         if matches!(self.outcome, Some(Ok(_))) { 1.0 } else { self.metrics.progress() }
     }
 
-    /// The input of every map attempt that this schedule has begun, including repeated ones.
+    /// Returns the input size of all map attempts that this scheduler has started, including repeated ones.
     pub fn input_bytes_started(&self) -> ByteCount {
         self.metrics.input_bytes_started()
     }
 
-    /// Including the speculative ones.
+    /// Returns how many attempts this scheduler has started, including speculative ones.
     pub fn attempts_started(&self) -> u64 {
         self.execution.attempts_started()
     }
@@ -311,7 +319,8 @@ impl JobScheduler {
         self.metrics.redone(&self.execution.workers, self.outcome.is_some())
     }
 
-    /// Everything but `state`, `error`, `seconds`, `timed_from_s` and the workers' `peak_rss_bytes`.
+    /// Returns the job's report. The caller fills in `state`, `error`, `seconds`, `timed_from_s` and the
+    /// workers' `peak_rss_bytes`.
     pub fn report(&self) -> JobReport {
         let receipt = self.outcome.as_ref().and_then(|outcome| Some(&outcome.as_ref().ok()?.receipt));
         let report = self.metrics.report(&self.job, &self.execution, &self.result, receipt);
@@ -319,7 +328,7 @@ impl JobScheduler {
         JobReport { progress: self.progress(), redone: self.redone(), excluded_workers, ..report }
     }
 
-    /// What to call the task with this key in a message.
+    /// Returns the name by which messages refer to the task with this key.
     fn describe_task(&self, key: TaskKey) -> String {
         let graph = &self.execution.graph;
         match graph.tasks_with_key(key).first() {
@@ -328,12 +337,12 @@ impl JobScheduler {
         }
     }
 
-    /// The worker's index, if it is known and the job has not ended.
+    /// Returns the worker's index, unless the worker is unknown or the job has ended.
     fn find_if_running(&self, worker: WorkerId) -> Option<WorkerIdx> {
         self.execution.workers.find(worker).filter(|_| self.outcome.is_none())
     }
 
-    /// How many stages may start tasks. The last may not while its files could not be replicated.
+    /// Returns how many stages may start tasks. The last stage waits while its files could not be replicated.
     fn open_stages(&self) -> usize {
         self.execution.graph.stage_count() - usize::from(!self.result.can_replicate())
     }
@@ -414,7 +423,7 @@ impl JobScheduler {
         }
     }
 
-    /// Takes the output of a running attempt. It fails the job unless it is exactly what was asked for.
+    /// Handles the output of a running attempt. Output that is not exactly what was asked for fails the job.
     fn complete_attempt(&mut self, task: TaskId, worker: WorkerIdx, sealed: TaskOutput, now: Duration) {
         let execution = &mut self.execution;
         let attempt = execution.end_attempt(task, worker, now);
@@ -457,7 +466,8 @@ impl JobScheduler {
         }
     }
 
-    /// Splits a task whose attempt has found it oversize. One that has lost an input meanwhile finds out again.
+    /// Splits a task whose attempt found its input too large. If the task has lost an input meanwhile, it is
+    /// requeued instead, and its next attempt measures the input again.
     fn split_oversize_task(
         &mut self,
         task: TaskId,
@@ -475,7 +485,7 @@ impl JobScheduler {
         }
     }
 
-    /// Makes sealed output count, unless it is part of the result and has already lost too many replicas.
+    /// Accepts an attempt's output, unless it is part of the result and has already lost too many replicas.
     fn accept(&mut self, task: TaskId, worker: WorkerIdx, sealed: TaskOutput, now: Duration) {
         let execution = &mut self.execution;
         let Some(age) = execution.graph.age_of(sealed.attempt) else { return };

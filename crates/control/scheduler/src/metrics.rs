@@ -67,7 +67,8 @@ impl StageMetrics {
         self.total_time += elapsed;
     }
 
-    /// A fragment's time says nothing about that of the stage's other tasks.
+    /// Records that a fragment has ended. Its duration is left out, because it says nothing about the stage's
+    /// whole tasks.
     pub fn record_fragment_end(&mut self, now: Duration) {
         self.ended = now;
     }
@@ -82,7 +83,7 @@ impl StageMetrics {
 }
 
 impl StageState {
-    /// Returns whether this is the task's first acceptance. Only that one is counted.
+    /// Counts a task's first acceptance, and returns whether this was the first.
     pub fn count_acceptance(&mut self, task: u32, run_bytes: u64) -> bool {
         let is_first = self.accepted_once.insert(task);
         if is_first {
@@ -93,7 +94,7 @@ impl StageState {
         is_first
     }
 
-    /// What its runs will come to, judging by those that have been accepted.
+    /// Projects the total size of the stage's runs from those that have been accepted.
     pub fn projected_run_bytes(&self) -> f64 {
         if self.metrics.pieces == 0 { 0.0 } else { self.metrics.run_bytes as f64 / self.fraction_done() }
     }
@@ -128,7 +129,7 @@ impl JobMetrics {
         self.redone.speculative_attempts
     }
 
-    /// Call this before the attempt changes its task's state.
+    /// Counts the start of an attempt. Call this before the attempt changes its task's state.
     pub fn count_start(&mut self, job: &JobInfo, graph: &mut TaskGraph, task: TaskId, now: Duration) {
         let is_speculative = graph.state(task) == TaskState::Running;
         let bytes = ByteCount(if task.stage == 0 { job.split_bytes(task.index) } else { 0 });
@@ -147,7 +148,8 @@ impl JobMetrics {
         }
     }
 
-    /// Rows are counted at a task's first acceptance only, since every attempt at it has the same rows.
+    /// Counts an accepted attempt. Rows are counted only at a task's first acceptance, since all its attempts
+    /// have the same rows.
     pub fn count_accepted(
         &mut self,
         execution: &mut Execution,
@@ -244,7 +246,7 @@ impl JobMetrics {
         RedoneReport { lost_workers, ..self.redone.clone() }
     }
 
-    /// Leaves out `progress` and `redone`, which depend on the job's outcome.
+    /// Builds the report, except for `progress` and `redone`, which depend on the job's outcome.
     pub fn report(
         &self,
         job: &JobInfo,

@@ -1,12 +1,13 @@
-//! Which workers hold the copies of a file.
+//! Replica placement by copyset replication (Cidon et al., USENIX ATC 2013).
 //!
-//! A file is lost when all its holders die together, so the fewer different sets of holders there
-//! are, the less likely any loss is. But a dead worker's share of reading and repair falls on its
-//! partners, so it should have several. Each worker is therefore in about [`LAYOUTS`] *copysets*.
+//! A file is lost when all its holders die together, so the fewer different sets of holders there are, the
+//! less likely any loss is. But a dead worker's share of reading and repair falls on its partners, so it
+//! should have several. Each worker is therefore in about [`PERMUTATIONS`] *copysets*.
 //!
-//! A layout is one shuffled order of the workers, cut into sets whose labels differ. The order comes
-//! from a hash of each id, and the cuts start afresh at workers chosen by the same hash, so a worker
-//! that joins or leaves disturbs only the sets near it.
+//! Each permutation orders the workers by a hash of their ids, and is cut into copysets whose members are in
+//! different failure domains. The cutting restarts at workers that the same hash selects, as in
+//! content-defined chunking. A worker that joins or leaves therefore changes only the copysets in its own
+//! *segment*.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,18 +15,19 @@ use tidewater_types::{Member, WorkerId};
 
 use crate::containers::splitmix64;
 
-/// With three copies, this gives each worker eight partners.
+/// With three replicas, four permutations give each worker eight partners.
 const PERMUTATIONS: usize = 4;
 const COPYSET_SIZE: usize = 3;
-/// The mean number of workers between two fresh starts: how far a change of membership spreads.
+/// The mean number of workers in a segment, which is how far a change of membership spreads.
 const MEAN_SEGMENT_LENGTH: u64 = 48;
-/// With fewer labels than these, a stretch would have too many of one, so there are no fresh starts.
+/// With fewer failure domains than this, a segment would have too many workers from one, so there is only one
+/// segment.
 const MIN_DOMAINS_FOR_SEGMENTS: usize = 8;
 
 /// Copysets over one list of members. Any leader derives the same ones from the same list.
 #[derive(Clone, Debug)]
 pub struct ReplicaPlacement {
-    /// In the order of their ids.
+    /// The members, sorted by id.
     members: Vec<CopysetMember>,
     domains: usize,
 }
@@ -34,7 +36,8 @@ pub struct ReplicaPlacement {
 struct CopysetMember {
     id: WorkerId,
     domain: u32,
-    /// The others in its copyset, for each layout. Its own position stands in where there are too few.
+    /// The positions of the other members of its copyset, for each permutation. Its own position fills the
+    /// gaps if there are too few.
     partners: [[u32; COPYSET_SIZE - 1]; PERMUTATIONS],
 }
 
@@ -56,7 +59,7 @@ impl ReplicaPlacement {
         placement
     }
 
-    /// How many different labels there are, and so the most copies that a file can have.
+    /// Returns the number of failure domains, which is the most replicas that a file can have.
     pub fn failure_domain_count(&self) -> usize {
         self.domains
     }
@@ -70,10 +73,11 @@ impl ReplicaPlacement {
         own.flat_map(|at| self.members[at].partners.iter().map(ids)).collect()
     }
 
-    /// The workers to add to `holders` so that a file has `copies` copies, no two under one label.
+    /// Returns the workers to add to `holders` so that a file has `replicas` replicas, each in its own
+    /// failure domain.
     ///
-    /// `serial` is any number that differs from file to file. Consecutive ones spread a table's files
-    /// evenly. Fewer are returned only when no further label has a `usable` worker.
+    /// `serial` is any number that differs from file to file. Consecutive numbers spread a table's files
+    /// evenly. Fewer workers are returned only if no further failure domain has a `usable` worker.
     pub fn choose(
         &self,
         holders: &[WorkerId],
@@ -121,20 +125,21 @@ impl ReplicaPlacement {
         }
     }
 
-    /// Cuts one stretch into sets. Workers left over widen a set into a ring, in which each has the next
-    /// two for partners, so that all carry the same load. Where labels forbid that, they borrow partners.
+    /// Cuts one segment into copysets. Leftover workers widen a copyset into a ring, in which each worker's
+    /// partners are the next two, so that all carry the same load. Where failure domains forbid that,
+    /// leftover workers borrow partners from other copysets.
     fn form_copysets(&mut self, permutation: usize, segment: &[usize]) {
         let differs = |set: &[usize], at: usize| {
             set.iter().all(|&other| self.members[other].domain != self.members[at].domain)
         };
-        // A partner that two layouts shared would have twice as much to read after a death.
+        // A partner that two permutations shared would have twice as much to read after a death.
         let shares_earlier_copyset = |set: &[usize], at: usize| {
             let earlier = self.members[at].partners[..permutation].as_flattened();
             set.iter().any(|&other| earlier.contains(&(other as u32)))
         };
         let mut free: VecDeque<usize> = segment.iter().copied().collect();
         let mut candidates = segment.iter().copied().cycle();
-        // Each with the number of its members that are not borrowed.
+        // Each ring is stored with the number of its members that are not borrowed.
         let mut rings: Vec<(Vec<usize>, usize)> = Vec::new();
         while let Some(first) = free.pop_front() {
             let mut set = vec![first];
@@ -177,10 +182,10 @@ mod tests {
 
     use super::*;
 
-    /// Worker `n` has the label `n % labels`.
-    fn placement(workers: impl Iterator<Item = u64>, domain_names: u64) -> ReplicaPlacement {
-        let names: Vec<_> = (0..domain_names).map(|failure_domain| failure_domain.to_string()).collect();
-        ReplicaPlacement::from_failure_domains(workers.map(|id| (WorkerId(id), names[(id % domain_names) as usize].as_str())).collect())
+    /// Worker `n` is in failure domain `n % domain_count`.
+    fn placement(workers: impl Iterator<Item = u64>, domain_count: u64) -> ReplicaPlacement {
+        let names: Vec<_> = (0..domain_count).map(|failure_domain| failure_domain.to_string()).collect();
+        ReplicaPlacement::from_failure_domains(workers.map(|id| (WorkerId(id), names[(id % domain_count) as usize].as_str())).collect())
     }
 
     fn table(placement: &ReplicaPlacement) -> impl Iterator<Item = Vec<WorkerId>> {
@@ -194,13 +199,13 @@ mod tests {
 
     #[test]
     fn replicas_never_share_a_failure_domain_and_load_workers_evenly() {
-        for (workers, domain_names) in
+        for (workers, domain_count) in
             [(1, 1), (2, 2), (6, 1), (6, 2), (4, 4), (8, 8), (15, 15), (99, 3), (800, 20), (800, 800)]
         {
             let mut loads = vec![0; workers as usize];
-            for holders in table(&placement(0..workers, domain_names)) {
-                let domains: BTreeSet<_> = holders.iter().map(|id| id.0 % domain_names).collect();
-                assert_eq!((holders.len(), domains.len()), (3.min(domain_names as usize), holders.len()));
+            for holders in table(&placement(0..workers, domain_count)) {
+                let domains: BTreeSet<_> = holders.iter().map(|id| id.0 % domain_count).collect();
+                assert_eq!((holders.len(), domains.len()), (3.min(domain_count as usize), holders.len()));
                 holders.iter().for_each(|id| loads[id.0 as usize] += 1);
             }
             let mean = f64::from(loads.iter().sum::<u32>()) / workers as f64;

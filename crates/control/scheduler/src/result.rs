@@ -16,7 +16,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct ResultFiles {
     files: BTreeMap<TaskId, Vec<StoredFile>>,
     replicas_wanted: usize,
-    /// Built when it is first needed after a change of labels.
+    /// This is rebuilt on first use after a worker's failure domain has changed.
     placement: Option<ReplicaPlacement>,
     /// Whether there are two failure domains among all the workers, and among those that are alive.
     has_two_domains: bool,
@@ -25,7 +25,7 @@ pub struct ResultFiles {
 }
 
 impl ResultFiles {
-    /// A table is never confirmed with one replica, whatever the plan says.
+    /// A table always gets at least two replicas, whatever the plan says.
     pub fn new(destination: &OutputDestination) -> Self {
         Self {
             files: BTreeMap::new(),
@@ -75,8 +75,8 @@ impl ResultFiles {
         has_enough
     }
 
-    /// The workers besides the writer that get a replica. They are usable ones, but if there are none, any
-    /// live worker takes the second replica. Each `serial` gives another copyset.
+    /// Chooses the workers that get a replica besides the writer. It prefers usable workers, but if there are
+    /// none, any live worker takes the second replica. Each `serial` gives a different copyset.
     pub fn choose_replicas(&mut self, workers: &Workers, writer: WorkerIdx, serial: u64) -> Vec<WorkerId> {
         let placement = self.placement.get_or_insert_with(|| {
             ReplicaPlacement::from_failure_domains(workers.iter().filter_map(|it| Some((it.id, it.failure_domain.as_deref()?))).collect())
@@ -96,7 +96,7 @@ impl ResultFiles {
         let cause = if workers.usable().next().is_none() {
             "no worker could take its tasks"
         } else if !self.can_replicate() {
-            "its result needs a second copy, and the living workers were all in one failure domain"
+            "its result needs a second copy, and the live workers were all in one failure domain"
         } else {
             self.stalled_since = None;
             return Ok(());
@@ -104,7 +104,7 @@ impl ResultFiles {
         if now < *self.stalled_since.get_or_insert(now) + STALL_TIMEOUT {
             return Ok(());
         }
-        let message = format!("the job was given up after {} s in which {cause}", STALL_TIMEOUT.as_secs());
+        let message = format!("the job was abandoned after {} s in which {cause}", STALL_TIMEOUT.as_secs());
         Err(Failure::new(FailureKind::Faults, message))
     }
 }

@@ -14,9 +14,11 @@ use crate::execution::Execution;
 use crate::graph::{TaskId, TaskState};
 use crate::workers::{PinnedTask, Worker, WorkerIdx, Workers};
 
-/// With the backoff between them, these take about 20 s, which is time for a restart or a repair.
+/// With the backoff between them, this many failures take about 20 s, which is enough for a restart or a
+/// repair.
 pub const MAX_TASK_FAILURES: usize = 24;
-/// A job fails if over this time most workers fail, each this many times on average and for each success.
+/// A job fails if most workers report local errors within one window, and the errors outnumber both those
+/// workers and the successes by this ratio.
 const FAILURE_WINDOW: Duration = Duration::from_secs(20);
 const MAX_FAILURE_RATIO: usize = 3;
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
@@ -45,8 +47,8 @@ pub enum FailureCause {
     Other,
 }
 
-/// The local errors of the last while. When most workers' disks are full, failures spread over so many tasks, and
-/// retries wait for so few healthy workers, that no task reaches its own limit.
+/// The local errors of the current window. When most workers' disks are full, the failures spread over many
+/// tasks and the retries wait for the few healthy workers, so no single task reaches its own limit.
 #[derive(Debug)]
 struct FailureWindow {
     since: Duration,
@@ -144,7 +146,7 @@ impl RetryTracker {
         self.due.insert((until, task));
     }
 
-    /// Has a task retried at this time if it is held then.
+    /// Schedules a task's retry for this time. It has no effect unless the task is still held then.
     fn retry_at(&mut self, time: Duration, task: TaskId) {
         self.due.insert((time, task));
     }
@@ -206,7 +208,7 @@ impl RetryTracker {
         self.due.extend(retries.map(|pinned| (now, pinned.task)));
     }
 
-    /// A task that has succeeded has read its input, so any outage before that is over.
+    /// Forgets a task's failures to read its input, since its success shows that the outage is over.
     pub fn task_succeeded(&mut self, task: TaskId) {
         if let Some(failures) = self.failures.get_mut(&task) {
             failures.retain(|failure| {

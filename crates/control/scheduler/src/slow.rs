@@ -1,4 +1,4 @@
-//! Doing without workers that the caller has found slow.
+//! Excluding the workers that the caller has detected as slow.
 //!
 //! A slow worker is [`WorkerState::Excluded`]. Its runs are recomputed only if that is expected to be faster than
 //! fetching what is still needed of them. The comparison is repeated, because a later loss can make more of them needed.
@@ -16,17 +16,17 @@ use crate::{JobScheduler, speculation};
 
 /// With fewer other workers than this, slow ones are used like any other.
 const MIN_HEALTHY_WORKERS: usize = 2;
-/// A comparison reads every task's record.
+/// Comparisons are limited to this interval, because each one reads every task's record.
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
 /// Map tasks are recomputed by the workers that have replicas of their input, which are about this many.
 const MAX_RECOMPUTING_WORKERS: usize = 8;
 
-/// The workers that the job does without, each with when to compare its costs next.
+/// The excluded slow workers, each with the time of its next cost comparison.
 #[derive(Debug, Default)]
 pub struct SlowWorkers(BTreeMap<WorkerIdx, Duration>);
 
 impl JobScheduler {
-    /// Gives all the workers that are slow now. Call it before the schedule starts, and with every tick.
+    /// Sets the complete list of slow workers. Call it before the scheduler starts, and with every tick.
     pub fn set_slow_workers(&mut self, slow: &[(WorkerId, Slowdown)], now: Duration) {
         if self.outcome.is_some() || (slow.is_empty() && self.slow.0.is_empty()) {
             return;

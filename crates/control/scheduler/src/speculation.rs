@@ -1,8 +1,8 @@
-//! Slow attempts: speculative execution, and timeouts.
+//! Speculative execution, as in MapReduce (Dean and Ghemawat, OSDI 2004), and attempt timeouts.
 //!
 //! An attempt that takes several times the stage's mean is a straggler. It gets a speculative attempt on an
-//! idle worker, and the first of them to seal wins. A range can legitimately be far larger than the rest, so
-//! an attempt is given up only at a much later timeout, which allows for all the data of its batch.
+//! idle worker, and the first to finish is accepted. A range can legitimately be far larger than the rest, so
+//! an attempt is cancelled only at a much later timeout, which allows for all the data of its batch.
 
 use std::time::Duration;
 
@@ -21,16 +21,17 @@ const DEFAULT_TASK_TIME: Duration = Duration::from_secs(2);
 const DEFAULT_BYTES_PER_SECOND: u64 = 16 << 20;
 /// A fragment that spreads a hot value can take this many times as long for a byte as a whole task.
 const FRAGMENT_SLOWDOWN: u64 = 3;
-/// An attempt's timeout is the sum of this, this many times the mean, and its input's time at this rate.
+/// An attempt's timeout is the sum of this minimum, this factor times the stage's mean, and the time to read
+/// its input at this rate.
 const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 const TIMEOUT_FACTOR: u32 = 20;
 const MIN_BYTES_PER_SECOND: u64 = 4 << 20;
-/// Longer than it takes to declare a silent worker dead, which is the better remedy.
+/// This is longer than the leader takes to declare a silent worker dead, which is the better remedy.
 pub const MIN_ABSENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct SlowAttempts {
-    /// With how long each has run.
+    /// The attempts that have timed out, each with how long it has run.
     pub timed_out: Vec<(TaskId, WorkerIdx, Duration)>,
     pub stragglers: Vec<(TaskId, WorkerIdx)>,
 }
@@ -91,8 +92,8 @@ pub fn speculate(execution: &mut Execution, stragglers: &[(TaskId, WorkerIdx)], 
     }
 }
 
-/// The workers whose attempts at a task have run far longer than the one that has just sealed it `took`,
-/// and when those attempts began.
+/// Returns the workers whose attempts at a task have run far longer than the successful one, which took
+/// `elapsed`. Each comes with its attempt's start time.
 pub fn stalled_attempts(
     execution: &Execution,
     task: TaskId,
@@ -124,7 +125,7 @@ pub fn expected_time(job: &JobInfo, graph: &TaskGraph, task: TaskId) -> Duration
     })
 }
 
-/// Each time that a task times out, its next attempt gets twice as long.
+/// Returns an attempt's timeout, which doubles each time that its task times out.
 fn timeout(job: &JobInfo, graph: &TaskGraph, retries: &RetryTracker, task: TaskId) -> Duration {
     let mean = graph[task.stage].metrics.mean_task_time().unwrap_or_default();
     let reading = time_for(max_input_bytes(job, graph, task), MIN_BYTES_PER_SECOND);

@@ -1,7 +1,8 @@
-//! When a task is split, and into how many fragments.
+//! Deciding when to split a task, and into how many fragments. Spark's adaptive execution splits skewed
+//! partitions for the same reasons. A task is split in two cases:
 //!
 //! - **It is oversize.** Each task is given a limit on its input. It learns its exact size from its sources, and
-//!   hands itself back if that is over the limit. So a job with no skew sends the leader no sizes at all.
+//!   reports `Oversize` if that is over the limit. So a job with no skew sends the leader no sizes at all.
 //! - **Most slots would be idle beside it,** as when a few ranges are recomputed after a late loss.
 //!
 //! A split needs no entry in the replicated log, because nothing outside the task depends on it: the next stage
@@ -27,13 +28,13 @@ const MAX_MERGE_OVER_MEAN: f64 = 1.2;
 /// Smaller tasks end too soon to be worth splitting.
 const MIN_OVERSIZE_REDUCE: ByteCount = ByteCount::mib(4);
 const MIN_OVERSIZE_MERGE: ByteCount = ByteCount::mib(1);
-/// A smaller job is meant to have fewer tasks than slots.
+/// Below this share, the planner means a job to have fewer tasks than slots.
 const MIN_SHARE_TO_DIVIDE_EVENLY: ByteCount = ByteCount::mib(12);
 const FRAGMENTS_PER_SHARE: f64 = 32.0;
 const MIN_FRAGMENT_BYTES: ByteCount = ByteCount::mib(1);
 /// A fragment of the second step reads about this much from each of its sources, or more.
 const MIN_TRANSFER_BYTES: ByteCount = ByteCount::kib(256);
-/// In one step of one task.
+/// These limits apply to one step of one task.
 const MAX_FRAGMENTS_PER_SLOT: u32 = 4;
 const MAX_FRAGMENTS: u32 = 4096;
 /// A fragment of the second step finishes one bucket before the next, so it needs several.
@@ -47,7 +48,8 @@ const MIN_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 4;
 const MAX_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 16;
 const MIN_FRAGMENT_TIME: Duration = Duration::from_millis(100);
 
-/// The size over which an attempt hands its task back. None if the task cannot be split.
+/// Returns the input size above which an attempt must report `Oversize`, or `None` if the task cannot be
+/// split.
 pub fn max_input_bytes(execution: &Execution, task: TaskId) -> Option<ByteCount> {
     let graph = &execution.graph;
     let stage = &graph[task.stage];
@@ -68,7 +70,7 @@ pub fn max_input_bytes(execution: &Execution, task: TaskId) -> Option<ByteCount>
     Some(ByteCount((usual + share * MAX_EXCESS_OF_SHARE) as u64).max(MIN_OVERSIZE_REDUCE))
 }
 
-/// Splits a task that has been handed back. Its inputs must all be done.
+/// Splits a task whose attempt has reported `Oversize`. All of its inputs must be done.
 pub fn split_oversize(
     execution: &mut Execution,
     task: TaskId,
@@ -85,7 +87,7 @@ pub fn split_oversize(
     let count = ((bytes / fragment_bytes).ceil() as u32).clamp(1, max_fragments);
     let first_step = divide(&sizes, count);
     let sources = u64::from(slots).min(first_step.len() as u64);
-    // A range that is no larger than the others has no hot value. An only range may have.
+    // A range that is no larger than the others has no hot value. A stage's only range may have one.
     let spreads_values = graph[task.stage].ranges == 1
         || bytes > mean_range_bytes(graph, task.stage) + bytes_per_slot(execution) * MAX_EXCESS_OF_SHARE;
     let second_step = (!graph[task.stage].is_merge()).then(|| SecondStep {
@@ -151,8 +153,8 @@ fn partitioning(graph: &TaskGraph, task: TaskId, fragments: u32, spreads_values:
     Partitioning { buckets, spreads_values }
 }
 
-/// A task's inputs by their holders, so that a fragment asks few sources. One holder's are shuffled, because
-/// a hot value is often in consecutive splits.
+/// Returns a task's inputs sorted by holder, so that each fragment reads from few sources. One holder's
+/// inputs are shuffled, because a hot value is often in consecutive splits.
 fn ordered_inputs(graph: &TaskGraph, task: TaskId) -> Arc<[InputId]> {
     graph.shared_inputs(task).unwrap_or_else(|| {
         let mut inputs: Vec<TaskId> = graph.input_runs(task).collect();
@@ -182,8 +184,8 @@ fn input_sizes(
     inputs.iter().map(|input| size(&holders[&holder_of(input)])).collect()
 }
 
-/// Cuts a list into at most `count` spans of about equal size, none of them empty. Gives each with its size.
-/// They are shuffled, or the fragments that run together would all read from the same few holders.
+/// Cuts a list into at most `count` non-empty spans of about equal size, and returns each with its size. The
+/// spans are shuffled, or the fragments that run together would all read from the same few holders.
 fn divide(sizes: &[f64], count: u32) -> Vec<(Range<u32>, u64)> {
     let span_size = (sizes.iter().sum::<f64>() / f64::from(count)).max(1.0);
     let mut spans = BTreeMap::<u32, (Range<u32>, u64)>::new();

@@ -13,7 +13,7 @@ use crate::exclusion::{Evidence, Exclusion, has_room_for_exclusion};
 use crate::workers::{Worker, WorkerIdx, WorkerState};
 
 impl JobScheduler {
-    /// A worker has joined, has come back after being lost, or no longer drains.
+    /// Records that a worker has joined, has returned after being lost, or has stopped draining.
     pub fn worker_up(&mut self, member: &Member, now: Duration) {
         if self.outcome.is_none() {
             self.add_member(member, now);
@@ -21,15 +21,15 @@ impl JobScheduler {
         }
     }
 
-    /// A worker takes no new tasks or replicas, but still serves its runs.
+    /// Records that a worker is draining. It gets no new tasks or replicas, but still serves its runs.
     pub fn worker_draining(&mut self, worker: WorkerId, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
         self.execution.workers[worker].normal_state = WorkerState::Draining;
         self.restrict(worker, WorkerState::Draining, now);
     }
 
-    /// A worker may be dead. Follow this with [`JobScheduler::worker_lost`] or [`JobScheduler::worker_cleared`].
-    /// Repeats are safe.
+    /// Records that a worker may be dead. Follow this with [`JobScheduler::worker_lost`] or
+    /// [`JobScheduler::worker_cleared`]. It is safe to repeat the call.
     pub fn worker_suspected(&mut self, id: WorkerId, now: Duration) {
         let Some(worker) = self.find_if_running(id).filter(|_| self.execution.has_started) else { return };
         let workers = &mut self.execution.workers;
@@ -41,7 +41,7 @@ impl JobScheduler {
         }
     }
 
-    /// A suspected worker has been heard from, and has not restarted.
+    /// Records that a suspected worker has been heard from, and has not restarted.
     pub fn worker_cleared(&mut self, id: WorkerId, now: Duration) {
         let Some(worker) = self.find_if_running(id) else { return };
         if self.execution.workers.suspects.contains(&id) {
@@ -50,7 +50,8 @@ impl JobScheduler {
         }
     }
 
-    /// A worker is dead or has restarted: its attempts, its runs and its replicas of the result are gone.
+    /// Records that a worker is dead or has restarted. Its attempts, its runs and its replicas of the result
+    /// are gone.
     pub fn worker_lost(&mut self, id: WorkerId, now: Duration) {
         let Some(worker) = self.find_if_running(id) else { return };
         if !self.restrict(worker, WorkerState::Dead, now) {
@@ -68,7 +69,7 @@ impl JobScheduler {
         self.recompute_unreplicated_results(now);
     }
 
-    /// The workers that the job does without now although they are alive. Slow workers are not among them.
+    /// Returns the live workers that are excluded for their failures. Slow workers are not among them.
     pub fn excluded_workers(&self) -> impl Iterator<Item = (WorkerId, &ExcludedWorkerReport)> {
         self.exclusions.current().map(|(worker, _, report)| (self.execution.workers[worker].id, report))
     }
@@ -98,7 +99,7 @@ impl JobScheduler {
         }
     }
 
-    /// The last usable worker is never excluded.
+    /// Excludes a worker, unless it is the last usable one or too many are excluded already.
     pub(crate) fn exclude(&mut self, exclusion: Exclusion, now: Duration) {
         let Exclusion { worker, state, evidence, .. } = exclusion;
         let workers = &self.execution.workers;
@@ -140,7 +141,7 @@ impl JobScheduler {
         true
     }
 
-    /// Uses a living worker as before, and takes back those of its runs that have not been recomputed.
+    /// Returns a live worker to service, and accepts again those of its runs that have not been recomputed.
     pub(crate) fn reinstate(&mut self, worker: WorkerIdx, now: Duration) {
         let is_excluded = self.exclusions.is_excluded(worker);
         self.update_worker(worker, now, |worker| {

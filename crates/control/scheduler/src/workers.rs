@@ -1,4 +1,4 @@
-//! The workers, as one job sees them.
+//! The state of each worker, as one job sees it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Index, IndexMut, Range};
@@ -24,11 +24,11 @@ pub type WorkerIdx = u16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WorkerState {
     Up,
-    /// It is leaving or stopping, or it leads a large cluster.
+    /// The worker is leaving or stopping, or it leads a large cluster.
     Draining,
-    /// It is slow, keeps failing, or cannot run tasks that other workers can.
+    /// The worker is slow, keeps failing, or cannot run tasks that other workers can.
     Excluded,
-    /// It has fallen silent, or its readers cannot get its runs. Those are recomputed, but not deleted.
+    /// The worker is silent, or readers cannot fetch from it. Its runs are recomputed, but not deleted.
     Unreachable,
     Dead,
 }
@@ -61,7 +61,7 @@ pub struct PinnedTask {
 #[derive(Debug)]
 pub struct Worker {
     pub id: WorkerId,
-    /// Its failure domain. Unknown for a worker that has only been named as a holder of input.
+    /// This is `None` for a worker that the job knows only as a holder of input, and not as a member.
     pub failure_domain: Option<String>,
     pub slots: u32,
     pub memory: ByteCount,
@@ -74,7 +74,7 @@ pub struct Worker {
     pub unreachable_runs: Vec<(TaskId, AttemptId)>,
     consecutive_failures: usize,
     backoff_until: Duration,
-    /// In the order of their stages.
+    /// The locality groups that it belongs to, sorted by stage.
     pub memberships: Vec<Membership>,
     /// The stage and the group, not its own, that it has been assigned to help.
     pub remote_group: Option<(usize, usize)>,
@@ -101,7 +101,8 @@ impl Worker {
         self.is_usable() && now >= self.backoff_until
     }
 
-    /// Whether it should have asked for a task by now. It may hang, or be busy with another job.
+    /// Returns whether the worker should have asked for a task by now. It may be hung, or busy with another
+    /// job.
     pub fn is_absent(&self, now: Duration, timeout: Duration) -> bool {
         !self.is_usable() || (!self.idle && now > self.seen_at + timeout)
     }
@@ -139,7 +140,8 @@ impl Worker {
 pub struct Workers {
     list: Vec<Worker>,
     indexes: BTreeMap<WorkerId, WorkerIdx>,
-    /// Those that have died since the job started, and those that are unreachable because they are silent.
+    /// The workers that have died since the job started, and those that are unreachable because they are
+    /// silent.
     pub lost: Vec<WorkerId>,
     pub suspects: Vec<WorkerId>,
 }
@@ -149,7 +151,8 @@ impl Workers {
         self.indexes.get(&id).copied()
     }
 
-    /// A new worker starts as dead. Returns None if the job has heard of too many.
+    /// Returns a worker's index, and adds it as `Dead` if it is new. Returns `None` if the indexes have run
+    /// out.
     pub fn find_or_add(&mut self, id: WorkerId, now: Duration) -> Option<WorkerIdx> {
         if let Some(index) = self.find(id) {
             return Some(index);
@@ -189,7 +192,7 @@ impl Workers {
         self.list.iter()
     }
 
-    /// In the order of their ids.
+    /// Returns the workers that may take tasks, in the order of their ids.
     pub fn usable(&self) -> impl Iterator<Item = WorkerIdx> + '_ {
         self.indexes.values().copied().filter(|&index| self[index].is_usable())
     }
@@ -203,7 +206,7 @@ impl Workers {
         2 * members().filter(|other| other.memory > self[worker].memory).count() >= members().count()
     }
 
-    /// Whether the workers that `counts` admits are in more than one failure domain.
+    /// Returns whether the workers that satisfy `counts` are in more than one failure domain.
     pub fn span_failure_domains(&self, counts: impl Fn(&Worker) -> bool) -> bool {
         let mut domain_names =
             self.iter().filter(|worker| counts(worker)).filter_map(|worker| worker.failure_domain.as_ref());

@@ -1,4 +1,4 @@
-//! What a schedule costs its leader at 1,000 workers and 320,000 splits.
+//! The memory that a scheduler takes on its leader, with 1,000 workers and 320,000 splits.
 
 mod common;
 
@@ -35,7 +35,7 @@ unsafe impl GlobalAlloc for CountingAllocator {
     }
 }
 
-/// Workers take turns, and seal each task as soon as they are given it.
+/// Workers take turns, and finish each task as soon as they are given it.
 #[test]
 fn the_largest_job_fits_in_a_leader() {
     let members: Vec<_> = (0..1000).map(|id| member(id, id, 1)).collect();

@@ -8,15 +8,15 @@ use tidewater_record::{RowBlock, Codebook, CorruptBlock, RowLayout, RecordKindId
 use tidewater_types::{AttemptId, JobId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The block's whole length, its bucket and its kind, in four bytes each.
+/// The header holds the block's whole length, its bucket and its record kind, in four bytes each.
 pub const HEADER_BYTES: usize = 12;
 pub const CHECKSUM_BYTES: usize = 8;
 
-/// A reader keeps this many parsed layouts, or fewer if they take this much memory together.
+/// A reader caches this many parsed layouts, or fewer if together they exceed this many bytes.
 const MAX_CACHED_LAYOUTS: usize = 8;
 const MAX_CACHED_LAYOUT_BYTES: usize = 64 << 10;
 
-/// Seeds a run's checksums, so that a sound block of some other run is refused too.
+/// The seed of a run's checksums. It differs between runs, so an intact block of another run is rejected too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChecksumSeed(u64);
 
@@ -40,7 +40,7 @@ impl ChecksumSeed {
 
 /// Finds and checks the blocks in bytes that arrive in pieces of any size.
 pub struct BlockReader {
-    /// The start of a block that the last piece did not finish.
+    /// The start of a block that the last piece ended in the middle of.
     partial_block: Vec<u8>,
     /// The blocks of a spill share a few layouts, so the latest are kept.
     layouts: VecDeque<(RecordKindId, Rc<RowLayout>)>,
@@ -53,7 +53,8 @@ impl BlockReader {
         Self { partial_block: Vec::new(), layouts: VecDeque::new(), codebook, max_block_bytes }
     }
 
-    /// Takes the next whole block from `piece`. Every block must be of one of `buckets`.
+    /// Takes the next whole block from `piece`, or returns `None` if more bytes are needed. Every block must
+    /// belong to one of `buckets`.
     pub fn next<'a, 'p: 'a>(
         &'a mut self,
         piece: &mut &'p [u8],
@@ -77,7 +78,7 @@ impl BlockReader {
             return Err(CorruptBlock("a block fails its checksum"));
         }
         if !buckets.contains(&header_field(block, 1)) {
-            return Err(CorruptBlock("a block is of the wrong range"));
+            return Err(CorruptBlock("a block belongs to another range"));
         }
         let kind = RecordKindId(header_field(block, 2));
         let layout = find_layout(&mut self.layouts, &self.codebook, kind, &body[HEADER_BYTES..])?;
@@ -85,7 +86,7 @@ impl BlockReader {
         Ok(Some(RowBlock { kind, bucket: header_field(block, 1), layout, rows }))
     }
 
-    /// Moves bytes from `piece` to the carried block, and says whether that is now whole.
+    /// Moves bytes from `piece` to the partial block, and returns whether that block is now complete.
     fn extend_partial_block(&mut self, piece: &mut &[u8]) -> Result<bool, CorruptBlock> {
         loop {
             let length = self.length(&self.partial_block)?;
@@ -98,25 +99,25 @@ impl BlockReader {
         }
     }
 
-    /// The length of the block that starts here, once its header is there.
+    /// Returns the length of the block that starts here, or `None` until its whole header has arrived.
     fn length(&self, start: &[u8]) -> Result<Option<usize>, CorruptBlock> {
         if start.len() < HEADER_BYTES {
             return Ok(None);
         }
         let length = header_field(start, 0) as usize;
         let is_valid = (HEADER_BYTES + CHECKSUM_BYTES..=self.max_block_bytes).contains(&length);
-        if is_valid { Ok(Some(length)) } else { Err(CorruptBlock("a block's length makes no sense")) }
+        if is_valid { Ok(Some(length)) } else { Err(CorruptBlock("a block has an invalid length")) }
     }
 
     /// Checks that a run's bytes ended where a block did.
     pub fn end(&mut self) -> Result<(), CorruptBlock> {
         let is_whole = self.partial_block.is_empty() || self.length(&self.partial_block)? == Some(self.partial_block.len());
         self.partial_block.clear();
-        if is_whole { Ok(()) } else { Err(CorruptBlock("a block is cut short")) }
+        if is_whole { Ok(()) } else { Err(CorruptBlock("a block is truncated")) }
     }
 }
 
-/// The layout at the start of `bytes`. It is parsed unless it is among those `kept`.
+/// Returns the layout at the start of `bytes`, which is parsed unless it is in the cache.
 fn find_layout<'a>(
     cache: &'a mut VecDeque<(RecordKindId, Rc<RowLayout>)>,
     codebook: &Codebook,

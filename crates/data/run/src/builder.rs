@@ -47,16 +47,17 @@ impl<S: SpillSink + ?Sized> SpillSink for Box<S> {
 /// Describes a spill whose bytes have all been appended or written.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SpillSummary {
-    /// Where it starts in the run's file, unless it is kept in memory.
+    /// The spill's offset in the run's file, or `None` if it is kept in memory.
     pub file_offset: Option<u64>,
     /// Where each bucket's blocks end. The same index is stored after the last block.
     pub bucket_ends: Vec<u32>,
     pub rows: u64,
-    /// About what its rows will take in a reader's buffer.
+    /// An estimate of the memory that its rows will take in a reader's buffer.
     pub packed_bytes: u64,
 }
 
-/// Owns the run's file from the start, so the file is removed even if its writer is killed.
+/// Builds a [`Run`] from spills. It owns the run's file from the start, so the file is removed even if its
+/// writer is killed.
 pub struct RunBuilder {
     run: Run,
     memory: RunMemory,
@@ -89,12 +90,12 @@ impl RunBuilder {
         Self { run, memory, stage: None, incoming: None }
     }
 
-    /// Lets its blocks lie beside those of the stage's other runs, which will be read with it.
+    /// Lets the run share bucket logs with the stage's other runs, which will be read together with it.
     pub fn with_stage(self, job: JobId, stage: StageId) -> Self {
         Self { stage: Some((job, stage)), ..self }
     }
 
-    /// Runs are not fsynced, because one that is lost is recomputed.
+    /// Returns the finished run. Runs are not fsynced, because a lost run is recomputed.
     pub fn finish(self) -> Run {
         self.run
     }

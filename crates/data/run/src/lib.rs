@@ -1,13 +1,14 @@
 //! The run: encoded records in checksummed blocks, in hash order.
 //!
-//! Records are sorted only as finely as their reader needs, into *buckets* by the top of their hash. Crate `record`
-//! does that, and gives each the form that it keeps in memory, on disk and on the wire.
+//! A run is the output of a task, like a map output file and its index in Spark's sort-based shuffle. Records
+//! are sorted only as finely as their reader needs, into *buckets* by the top bits of their hash. Crate `record`
+//! does that, and gives each record the form that it keeps in memory, on disk and on the wire.
 //!
 //! ```text
 //! run    = spill, spill, ...               one for each time the buffer filled
 //! spill  = bucket, bucket, ..., index
 //! bucket = block, block, ...
-//! block  = length, layout, rows, checksum  whole in itself, so blocks of many runs can be mixed
+//! block  = length, layout, rows, checksum  self-contained, so blocks of many runs can be mixed
 //! ```
 //!
 //! [`RunWriter`] writes the spills of a buffer, [`RunBuilder`] collects them into a [`Run`], which finds a

@@ -14,13 +14,13 @@ use crate::block::{BlockReader, CHECKSUM_BYTES, ChecksumSeed};
 use crate::memory::{IndexReservation, RunGroup};
 use crate::slice::{SliceLocation, RunFile, RunSlice};
 
-/// Immutable. Its file is removed when the last reader lets go.
+/// The immutable output of a task. Its file is removed when the run and all slices of it have been dropped.
 #[derive(Debug)]
 pub struct Run {
     pub checksum_seed: ChecksumSeed,
     pub buckets: Buckets,
     pub rows: u64,
-    /// About what its rows will take in a reader's buffer.
+    /// An estimate of the memory that its rows will take in a reader's buffer.
     pub packed_bytes: u64,
     pub(crate) bytes: u64,
     pub(crate) file: Arc<RunFile>,
@@ -34,7 +34,8 @@ pub struct Run {
 pub(crate) struct FileSpill {
     /// Where its blocks are in the file.
     pub bytes: Range<u64>,
-    /// Where each bucket ends. If there was no room for this, the copy after the blocks is read each time.
+    /// The offset at which each bucket ends. If there was no memory for this index, the copy that follows the
+    /// blocks in the file is read each time.
     pub index: Option<(Box<[u32]>, IndexReservation)>,
 }
 
@@ -68,8 +69,9 @@ impl Run {
         Ok(sizes)
     }
 
-    /// The blocks of `buckets`, each slice with the position of its run. They are in the order that is quickest
-    /// to read, which is the same at every call. No other run's bytes come between the parts of a block.
+    /// Returns the slices that hold the blocks of `buckets`, each with the position of its run in `runs`.
+    /// They are in the order that is fastest to read, which is the same at every call. No other run's bytes
+    /// come between the parts of a block.
     pub fn slices(runs: &[&Self], buckets: &Range<u32>) -> Result<Vec<(usize, RunSlice)>, RunReadError> {
         let mut slices = Vec::new();
         Self::visit_files(runs, buckets, |position, bounds| {
@@ -87,7 +89,8 @@ impl Run {
         Ok(slices)
     }
 
-    /// Gives, for each spill in a run's file, the offsets at which `buckets` start and at which each of them ends.
+    /// Visits each spill in the runs' files, with the offset at which `buckets` start and the offset at which
+    /// each of them ends.
     fn visit_files(
         runs: &[&Self],
         buckets: &Range<u32>,
@@ -106,7 +109,7 @@ impl Run {
         Ok(())
     }
 
-    /// Gives each of the runs' fragments in the logs of `buckets`.
+    /// Visits each segment of the runs in the logs of `buckets`.
     fn visit_logs(
         runs: &[&Self],
         buckets: &Range<u32>,
@@ -184,7 +187,7 @@ impl Run {
         Ok(reader.end()?)
     }
 
-    /// All its buckets, as spans of at most `bytes` each, but for single buckets that are larger.
+    /// Returns all its buckets as spans of at most `bytes` each. A single larger bucket is a span by itself.
     pub fn spans(&self, bytes: u64) -> Result<Vec<Range<u32>>, TaskError> {
         let sizes = Self::sizes(&[self], &self.buckets.span).map_err(unreadable)?;
         Ok(coalesce_buckets(self.buckets.span.start, &sizes.by_bucket, bytes))

@@ -9,11 +9,11 @@ use tidewater_sys::{ALIGN, DirectFile, DirectRead, align_down, read_batch};
 
 use crate::memory::RunGroup;
 
-/// A file of blocks. It is removed when the last reader lets go.
+/// A file of blocks, which is removed when its last reference is dropped.
 #[derive(Debug)]
 pub(crate) struct RunFile {
     pub path: PathBuf,
-    /// Empty until the writer has created the file.
+    /// This is empty until the writer has created the file.
     opened: OnceLock<DirectFile>,
 }
 
@@ -36,7 +36,7 @@ impl RunFile {
 
 impl Drop for RunFile {
     fn drop(&mut self) {
-        // What cannot be removed now goes when the worker next starts.
+        // A file that cannot be removed now is removed when the worker next starts.
         let _ = std::fs::remove_file(&self.path);
     }
 }
@@ -76,7 +76,8 @@ impl RunSlice {
         is_same_location && self.bytes.end == next.bytes.start
     }
 
-    /// Takes from its front what is in memory and fits `buffer`, or else says where its front is on disk.
+    /// Copies the front of the slice into `buffer` and advances past it, if it is in memory. Otherwise it
+    /// returns the front's location on disk.
     fn take_resident(&mut self, buffer: &mut [u8]) -> Result<usize, (Arc<RunFile>, Range<u64>)> {
         let (group, bucket) = match &self.location {
             SliceLocation::File(file) => return Err((file.clone(), self.bytes.clone())),
@@ -93,13 +94,14 @@ impl RunSlice {
         Ok(count)
     }
 
-    /// Copies it to the start of `buffer` if it is in memory, and says how many bytes were copied.
+    /// Copies the slice to the start of `buffer` if it is in memory, and returns how many bytes were copied.
     pub fn copy_if_resident(&self, buffer: &mut [u8]) -> Option<usize> {
         self.clone().take_resident(buffer).ok()
     }
 
-    /// Reads as much from the front of `slices` as fits an aligned buffer, and says where in the buffer those bytes
-    /// are. Slices that lie together take one disk read. An error comes with the position of a slice that it affects.
+    /// Reads as much from the front of `slices` as fits in an aligned buffer, and returns where in the buffer
+    /// those bytes are. Adjacent slices take one disk read. An error comes with the position of a slice that
+    /// it affects.
     pub fn read_front<'a>(
         slices: impl IntoIterator<Item = &'a Self>,
         buffer: &mut [u8],
@@ -135,7 +137,7 @@ struct PlannedRead {
 }
 
 impl ReadBatch {
-    /// Says whether there was room for all of the slice.
+    /// Adds a slice, and returns whether all of it fitted in the buffer.
     fn add(&mut self, position: usize, mut slice: RunSlice, buffer: &mut [u8]) -> bool {
         while slice.bytes() > 0 && self.used < buffer.len() {
             let (file, mut bytes) = match slice.take_resident(&mut buffer[self.used..]) {

@@ -15,7 +15,7 @@ use crate::run::Run;
 
 /// A block is closed at this size, so that it stays in the processor's cache and a reader needs little room.
 const BLOCK_BYTES: usize = 64 << 10;
-/// With the block that passes it, a write stays within one huge page.
+/// Blocks are written out at this size. Even with the block that exceeds it, a write fits in one huge page.
 const WRITE_BYTES: usize = HUGE_PAGE - 2 * BLOCK_BYTES;
 
 /// Turns a [`HashPartitioner`]'s records into blocks, and writes them to the run's file or gives them to the sink.
@@ -30,12 +30,12 @@ pub struct RunWriter<S> {
 struct SpillOutput<S> {
     sink: S,
     path: PathBuf,
-    /// Created at the first spill that does not fit in memory.
+    /// The file is created at the first spill that does not fit in memory.
     file: Option<DirectFile>,
     file_bytes: u64,
 }
 
-/// The bytes of a spill that have been put together and not yet passed on.
+/// The bytes of a spill that have been assembled, but not yet sent to the sink or the file.
 struct SpillStaging<'s, S> {
     checksum_seed: ChecksumSeed,
     bytes: PageBuffer,
@@ -59,13 +59,13 @@ impl<S: SpillSink> RunWriter<S> {
         }
     }
 
-    /// For a buffer whose buckets are this many times finer than the run's. Each block then names its
-    /// sub-bucket, but the run's index lists only whole buckets, and so stays small.
+    /// Configures the writer for a buffer whose buckets are this many times finer than the run's. Each block
+    /// then names its sub-bucket, but the run's index lists only whole buckets, and so stays small.
     pub fn with_sub_buckets(self, sub_buckets: u32) -> Self {
         Self { sub_buckets, ..self }
     }
 
-    /// What has gone to the disk.
+    /// Returns how many bytes have been written to the run's file.
     pub fn file_bytes(&self) -> u64 {
         self.output.file_bytes
     }
@@ -217,7 +217,7 @@ impl<S: SpillSink> SpillStaging<'_, S> {
         self.write(end).map(|()| self.bucket_ends)
     }
 
-    /// Passes on the first `bytes`, which are whole pages.
+    /// Sends the first `bytes`, which must be whole pages, to the sink or the file.
     fn write(&mut self, bytes: usize) -> Result<(), TaskError> {
         debug_assert!(bytes.is_multiple_of(ALIGN));
         let pages = &self.bytes[..bytes];

@@ -1,6 +1,6 @@
 //! Runs that share a worker's memory: appended together, evicted, read meanwhile, and on a disk that fails.
 //!
-//! Memory does not look inside blocks, so any bytes will do.
+//! `RunMemory` does not parse blocks, so the tests use arbitrary bytes.
 
 use std::ops::Range;
 use std::path::Path;
@@ -43,7 +43,7 @@ impl Writer {
         Self { builder, bytes, bucket_ends, appended: 0 }
     }
 
-    /// Says whether any bytes are left.
+    /// Appends up to `count` more bytes, and returns whether any are left.
     fn append(&mut self, count: usize) -> Result<bool, TaskError> {
         let end = self.bytes.len().min(self.appended + count);
         let ended_by = |position: usize| self.bucket_ends.partition_point(|&end| end as usize <= position);

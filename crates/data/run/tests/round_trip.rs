@@ -1,4 +1,5 @@
-//! Whatever goes into a run comes out of the right bucket, and damage never goes unnoticed.
+//! Every record that is written to a run is read back from the right bucket, and corruption is always
+//! detected.
 
 use std::collections::BTreeMap;
 use std::path::Path;

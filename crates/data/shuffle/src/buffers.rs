@@ -11,9 +11,9 @@ use tidewater_sys::SharedSlice;
 #[derive(Clone)]
 pub(crate) struct BufferPool(Arc<Mutex<BTreeMap<usize, SharedSlice>>>);
 
-/// It goes back to its pool when it is dropped.
+/// A part of the pool's region, which returns to the pool when it is dropped.
 pub struct Buffer {
-    /// None if it is empty.
+    /// This is `None` for an empty buffer.
     slice: Option<SharedSlice>,
     pool: BufferPool,
 }
@@ -51,7 +51,7 @@ impl BufferPool {
 }
 
 impl Buffer {
-    /// Where it is in the shared memory.
+    /// Returns the buffer's offsets in the shared memory.
     pub fn range(&self) -> Range<usize> {
         self.slice.as_ref().map_or(0..0, SharedSlice::range)
     }

@@ -45,7 +45,7 @@ const MAX_REQUESTS_IN_FLIGHT: usize = 16;
 /// How often a waiting task checks whether it has been cancelled.
 const CANCEL_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// The leader's word to one running attempt. Clones share it.
+/// The signals that the leader can send to a running attempt: cancellation and redirects. Clones share them.
 #[derive(Clone, Debug, Default)]
 pub struct AttemptHandle {
     pub cancel: CancellationToken,

@@ -1,10 +1,11 @@
-//! Telling a slow link of this worker's from a slow source, by the requests that are in flight.
+//! Measuring whether this worker's own link or one of its sources is slow, from the requests that are in
+//! flight.
 //!
 //! When one source is slow, every reader ends up waiting for it, and all of them receive equally little. So
-//! throughput alone says nothing about who is at fault. The order of the answers does. A source *lags* if it
-//! is the only one that is being waited for, or if a request to it has been overtaken by a much faster one.
-//! Time spent on lagging sources is held against them. Time spent on several sources of which none lags is
-//! held against this worker's own link.
+//! throughput alone does not show which machine is at fault, but the order of the responses does. A source
+//! *lags* if it is the only one that is being waited for, or if a request to it has been overtaken by a much
+//! faster one. Time spent on lagging sources is attributed to them. Time spent on several sources, none of
+//! which lags, is attributed to this worker's own link.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -36,7 +37,7 @@ struct MeterState {
 struct InFlightRequest {
     peer: WorkerId,
     started: Instant,
-    /// What the whole worker had received by then.
+    /// The bytes that the whole worker had received when the request started.
     received_before: u64,
     is_lagging: bool,
 }
@@ -60,7 +61,8 @@ pub(crate) struct InFlight<'a> {
 }
 
 impl LinkMeter {
-    /// `received` is the worker's total of bytes received, here and in [`InFlight::complete`].
+    /// Records the start of a request. Here and in [`InFlight::complete`], `received` is the total of bytes
+    /// that the worker has received.
     pub(crate) fn start_request(&self, peer: WorkerId, received: u64, now: Instant) -> InFlight<'_> {
         let mut state = self.0.lock();
         state.requests_started += 1;

@@ -9,7 +9,8 @@ use tidewater_types::{LoadMetric, ResourceProbe, WorkerId};
 use crate::ShuffleService;
 use crate::protocol::ShuffleRequest;
 
-/// Each peer's share is moved in this many rounds, so that little of it can hide in the kernel's buffers.
+/// Each peer's share is sent in this many round trips, so that the kernel's socket buffers can absorb little
+/// of it.
 const ROUNDS: u32 = 16;
 const FRAME_BYTES: usize = 32 << 10;
 static ZEROS: [u8; FRAME_BYTES] = [0; FRAME_BYTES];

@@ -1,23 +1,24 @@
-//! What a reader asks, and what a holder answers.
+//! The messages between a reader and the worker that holds the runs.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::{AttemptId, Coverage, JobId, RunSet, StageId, TaskError, WorkerId};
 
-/// On any message. The longest name some thousands of runs or buckets.
+/// The limit on the size of any message. The longest ones list some thousands of runs or buckets.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ShuffleRequest {
-    /// Answered by a `Result<SelectionStats, ServeError>`.
+    /// Requests the sizes and the coverage of a selection. The response is a `Result<SelectionStats,
+    /// ServeError>`.
     Describe(RunSelection),
-    /// Some of the selection's bytes, taken run by run and spill by spill.
+    /// Requests some of a selection's bytes, in the order of [`tidewater_run::Run::slices`].
     ///
-    /// Answered by a `Result<TransferHeader, ServeError>`, then the bytes without frames, and then a
-    /// `Result<(), ServeError>` that says whether they could all be read.
+    /// The response is a `Result<TransferHeader, ServeError>`, then the bytes without framing, and then a
+    /// `Result<(), ServeError>` that says whether all of them could be read.
     Transfer(RunSelection, TransferExtent),
-    /// Followed by frames of zeros, and answered by more of them.
+    /// Measures the link. Frames of zeros follow the request, and the response is more frames of zeros.
     Probe { upload_bytes: u32, download_bytes: u32 },
 }
 
@@ -25,7 +26,7 @@ pub enum ShuffleRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TransferExtent {
     Bytes(Range<u64>),
-    /// All of them, or none if there are more than this. The header then includes the runs' coverage.
+    /// All the bytes, or none if there are more than this many. The header then includes the runs' coverage.
     AllIfAtMost(u64),
 }
 
@@ -62,7 +63,7 @@ impl TransferHeader {
     }
 }
 
-/// Some buckets of some runs, which `stage` sealed.
+/// Some buckets of some runs that `stage` produced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunSelection {
     pub job: JobId,
@@ -75,9 +76,9 @@ pub struct RunSelection {
 pub struct SelectionStats {
     /// What each run covers.
     pub covers: Vec<Coverage>,
-    /// Of each bucket, over all the runs.
+    /// The size of each bucket, summed over the runs.
     pub sizes: Vec<u64>,
-    /// Estimates, from each run's figures for a byte.
+    /// These two are estimates, which assume that each run's rows are spread evenly over its bytes.
     pub rows: u64,
     pub packed_bytes: u64,
 }
@@ -89,7 +90,7 @@ pub struct RunSegment {
     pub bytes: u64,
 }
 
-/// Why a holder cannot give what it was asked for.
+/// The reason why a holder cannot serve a request.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ServeError {
     Run { run: AttemptId, detail: String },

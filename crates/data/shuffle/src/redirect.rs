@@ -1,4 +1,5 @@
-//! The leader's notices that some of an attempt's input is being recomputed, and where it then is.
+//! Redirects: the leader's notices that some of an attempt's input is being recomputed, and where the new
+//! runs are.
 
 use std::sync::Arc;
 
@@ -16,7 +17,8 @@ struct State {
 }
 
 impl RedirectLog {
-    /// An empty list suspends the attempt: some of its input is lost, and another redirect will follow.
+    /// Appends a redirect. An empty list suspends the attempt: some of its input is lost, and another
+    /// redirect will follow.
     pub fn add(&self, moves: Arc<[RunRedirect]>) {
         self.0.send_modify(|state| {
             state.is_suspended = moves.is_empty();
@@ -24,7 +26,7 @@ impl RedirectLog {
         });
     }
 
-    /// Those after the first `seen`.
+    /// Returns the redirects after the first `seen`.
     pub(crate) fn since(&self, seen: usize) -> Vec<Arc<[RunRedirect]>> {
         self.0.borrow().moves[seen..].to_vec()
     }
@@ -33,12 +35,12 @@ impl RedirectLog {
         self.0.borrow().moves.len()
     }
 
-    /// Ends when there are more than `seen`.
+    /// Waits until there are more than `seen` redirects.
     pub(crate) async fn changed(&self, seen: usize) {
         self.wait_for(|state| state.moves.len() > seen).await;
     }
 
-    /// Ends when the attempt is suspended, or has more than `seen` redirects.
+    /// Waits until the attempt is suspended, or has more than `seen` redirects.
     pub(crate) async fn loss_noticed(&self, seen: usize) {
         self.wait_for(|state| state.is_suspended || state.moves.len() > seen).await;
     }

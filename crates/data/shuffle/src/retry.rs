@@ -1,6 +1,6 @@
 //! What a reader does when a request to one of its sources fails.
 //!
-//! A broken connection says little, so the request is repeated once. If the source has really been lost, the
+//! One broken connection proves little, so the request is repeated once. If the source has really been lost, the
 //! leader has its runs recomputed, and the reader keeps its progress by waiting for them. So an error ends the
 //! attempt only after the leader has had time to notice a loss, and has not.
 
@@ -12,10 +12,10 @@ use tokio::time::{sleep, timeout};
 use crate::RedirectLog;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Longer than the leader takes to declare a silent worker dead.
+/// This is longer than the leader takes to declare a silent worker dead.
 pub(crate) const LOSS_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// The history of one request.
+/// The retry state of one request.
 pub(crate) struct RequestRetry {
     redirects: RedirectLog,
     has_failed: bool,

@@ -1,4 +1,4 @@
-//! Answering readers on other workers.
+//! Serving runs to readers on other workers.
 //!
 //! All readers share a few buffers, so one that stops reading must not keep its buffer. A transfer's bytes
 //! are sent without frames. When the reader stalls, the buffer is released, and the unsent bytes are read
@@ -14,7 +14,7 @@ use crate::probe::{receive_zeros, send_zeros};
 use crate::protocol::{TransferExtent, ServeError, MAX_MESSAGE_BYTES, ShuffleRequest, RunSelection};
 use crate::store::PendingSlices;
 
-/// How long a buffer is kept for a reader that takes nothing.
+/// How long a buffer is kept for a reader that accepts no bytes.
 const STALL_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl RunStore {
@@ -27,7 +27,7 @@ impl RunStore {
             };
             // Boxed, so that an idle connection does not carry the state of a transfer.
             if let Err(error) = Box::pin(self.answer(&mut connection, request)).await {
-                return tracing::debug!(job = job.map(tracing::field::display), %error, "gave up on a reader of runs");
+                return tracing::debug!(job = job.map(tracing::field::display), %error, "closed the connection of a shuffle reader");
             }
         }
     }
@@ -66,7 +66,7 @@ impl RunStore {
         connection.send_message(&outcome).await
     }
 
-    /// Stops early only if a run cannot be read.
+    /// Sends a transfer's bytes. It stops early only if a run cannot be read.
     async fn send_bytes(
         self: &Arc<Self>,
         connection: &mut Connection,
@@ -85,7 +85,8 @@ impl RunStore {
     }
 }
 
-/// Stands in for bytes that were announced and could not be read, so that the reader gets to the reason.
+/// Sends zeros in place of bytes that were announced but could not be read, so that the reader reaches the
+/// error that follows.
 async fn send_padding(connection: &mut Connection, mut bytes: u64) -> Result<(), NetError> {
     static ZEROS: [u8; 4096] = [0; 4096];
     while bytes > 0 {

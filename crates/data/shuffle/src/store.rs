@@ -1,4 +1,4 @@
-//! The runs that this worker has sealed, and reading them for others.
+//! The runs that this worker holds, and reading them on behalf of readers.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -15,7 +15,8 @@ use tokio::time::timeout;
 
 use crate::protocol::{SelectionStats, TransferExtent, TransferHeader, ServeError, MAX_MESSAGE_BYTES, RunSegment, RunSelection};
 
-/// A chunk is a disk read at most, so it is as large as leaves enough buffers to keep the disk busy.
+/// A chunk is the largest disk read. It is made as large as possible while there are still enough buffers to
+/// keep the disk busy.
 const MIN_CHUNK_BYTES: usize = 384 << 10;
 const MAX_CHUNK_BYTES: usize = 1 << 20;
 const TARGET_CHUNK_COUNT: usize = 32;
@@ -29,16 +30,16 @@ pub struct StoredRun {
 
 pub struct RunStore {
     runs: Mutex<BTreeMap<(JobId, AttemptId), Arc<StoredRun>>>,
-    /// However many readers ask at once, they take turns with these buffers.
+    /// Limits the buffers in use, however many readers ask at once.
     buffer_permits: Arc<Semaphore>,
     chunk_bytes: usize,
     free_buffers: Mutex<Vec<PageBuffer>>,
     slab: Slab,
-    /// For the bytes of requests that are still arriving.
+    /// Limits the bytes of requests that are still arriving.
     pub(crate) request_byte_permits: Semaphore,
 }
 
-/// What is left to read of a transfer.
+/// The slices of a transfer that have not been read yet.
 pub(crate) struct PendingSlices(VecDeque<(AttemptId, RunSlice)>);
 
 impl PendingSlices {
@@ -79,7 +80,7 @@ impl PendingSlices {
         segments
     }
 
-    /// Enough from the front to fill a buffer of this size.
+    /// Returns enough slices from the front to fill a buffer of this size.
     fn front(&self, buffer_bytes: usize) -> Self {
         let mut bytes = 0;
         let is_needed = |(_, slice): &&(AttemptId, RunSlice)| {
@@ -120,7 +121,7 @@ impl Drop for Chunk {
 }
 
 impl RunStore {
-    /// Serves in `memory` bytes.
+    /// Creates a store whose serving buffers take `memory` bytes.
     pub fn new(memory: usize) -> Arc<Self> {
         let chunk_bytes = (memory / TARGET_CHUNK_COUNT / ALIGN * ALIGN).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
         let buffer_permits = Arc::new(Semaphore::new((memory / chunk_bytes).max(2)));
@@ -138,11 +139,12 @@ impl RunStore {
         self.runs.lock().insert((job, attempt), Arc::new(run));
     }
 
-    /// Forgets those of a job's runs that `is_dropped` picks, and removes their files. It blocks.
+    /// Removes those of a job's runs that `is_dropped` selects, and deletes their files. This may block on
+    /// the disk.
     pub fn remove(&self, job: JobId, is_dropped: impl Fn(AttemptId) -> bool) {
         let dropped: Vec<_> =
             self.runs.lock().extract_if(.., |key, _| key.0 == job && is_dropped(key.1)).collect();
-        // Outside the lock, since removing a file may wait for the disk.
+        // The runs are dropped outside the lock, because removing a file may wait for the disk.
         drop(dropped);
     }
 
@@ -162,7 +164,7 @@ impl RunStore {
                 || wanted.start < has.start
                 || has.end < wanted.end
             {
-                return Err(ServeError::new(attempt, "it is of another stage or range"));
+                return Err(ServeError::new(attempt, "it belongs to another stage or range"));
             }
             Ok((attempt, stored.clone()))
         };
@@ -250,7 +252,7 @@ impl RunStore {
     }
 }
 
-/// Asks something of the runs' indexes, and names the run if one cannot be read.
+/// Queries the runs' indexes, and names the run if its index cannot be read.
 fn look_up<T>(
     runs: &[(AttemptId, Arc<StoredRun>)],
     lookup: impl FnOnce(&[&Run]) -> Result<T, (usize, io::Error)>,
@@ -264,13 +266,13 @@ async fn on_disk_thread<T: Send + 'static>(
 ) -> Result<T, ServeError> {
     match unless_disk_hangs(tokio::task::spawn_blocking(work)).await? {
         Ok(outcome) => outcome,
-        // A panic ends the process, so this is the runtime shutting down, and taking us with it.
+        // A panic ends the process, so this error means that the runtime is shutting down.
         Err(_) => std::future::pending().await,
     }
 }
 
-/// Waiting for a buffer or in the disk's queue is not a fault, however long it takes. The disk hangs only if it
-/// is busy and completes nothing at all.
+/// Waits for `work`, unless the disk is hung. Waiting for a buffer or in the disk's queue is not a fault,
+/// however long it takes. The disk is hung only if it is busy and completes nothing at all.
 async fn unless_disk_hangs<T>(work: impl Future<Output = T>) -> Result<T, ServeError> {
     let mut work = std::pin::pin!(work);
     loop {

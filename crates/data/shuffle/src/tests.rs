@@ -56,7 +56,7 @@ impl Cluster {
         Self { runtime, workers, sources: Vec::new(), contents: BTreeMap::new() }
     }
 
-    /// The shuffle does not look inside blocks, so any bytes will do.
+    /// Adds a run of arbitrary bytes, which works because the shuffle does not parse blocks.
     fn add_run(&mut self, holder: u64, split: u32, bucket_bytes: usize) -> AttemptId {
         self.add_run_covering(holder, Coverage::one(split), bucket_bytes)
     }
@@ -189,7 +189,7 @@ fn a_run_that_is_gone_is_named() {
     assert!(matches!(cluster.fetch(2, 4096, None), Err(TaskError::RunLost { run, .. }) if run == gone));
 }
 
-/// If each of them kept a buffer until its timeout, the healthy reader's request would time out first.
+/// If each stalled reader kept a buffer until its timeout, the healthy reader's request would time out first.
 #[test]
 fn readers_that_stall_do_not_starve_a_healthy_one() {
     let mut cluster = Cluster::start(2);

@@ -1,7 +1,7 @@
-//! What the tasks of a batch read, worked out once for all of them.
+//! A cache of the sources that the tasks of a batch read, which are computed once for the whole batch.
 //!
-//! Listing a batch's runs takes time in proportion to their number. Doing that for each task would make
-//! the leader's work the product of the runs and the ranges.
+//! Listing a batch's runs takes time in proportion to their number. Without the cache, the leader's work
+//! would grow with the product of the runs and the ranges.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ const MAX_CACHED_ENTRIES: usize = 24 << 10;
 
 #[derive(Debug)]
 pub struct BatchInputs {
-    /// In the order of their workers' indexes.
+    /// The sources, sorted by their workers' indexes.
     sources: Arc<[RunSource]>,
     pub holders: BitSet,
     pub covers: Coverage,
@@ -38,7 +38,8 @@ impl BatchInputs {
         Self { sources: by_holder().map(source).collect(), holders, covers }
     }
 
-    /// Each reader starts with the holder after itself.
+    /// Returns the sources rotated to start after `reader`, so that readers do not all ask the same source
+    /// first.
     pub fn sources_for(&self, reader: WorkerIdx) -> SourceList {
         SourceList::new(self.sources.clone(), self.holders.count_up_to(reader.into()))
     }
@@ -53,7 +54,7 @@ impl BatchInputs {
     }
 }
 
-/// By stage and batch, oldest first.
+/// A first-in, first-out cache, keyed by stage and batch.
 #[derive(Debug, Default)]
 pub struct BatchInputsCache {
     batches: VecDeque<((usize, u32), Arc<BatchInputs>)>,

@@ -52,7 +52,8 @@ impl Execution {
         self.wake_for_fragments(now);
     }
 
-    /// Any worker may run a fragment. Those that have received the least are asked first.
+    /// Wakes the idle workers, any of which may run a fragment. Those that have received the fewest bytes go
+    /// first.
     pub fn wake_for_fragments(&mut self, now: Duration) {
         if !self.graph.ready_fragments().is_empty() {
             let mut idle: Vec<WorkerIdx> =

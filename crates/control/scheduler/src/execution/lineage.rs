@@ -14,7 +14,7 @@ use crate::graph::{QueueKind, TaskId, TaskState};
 use crate::workers::WorkerIdx;
 
 impl Execution {
-    /// Makes this attempt the one that counts. `age` is how many terms old it is.
+    /// Records an attempt as the accepted one. `age` is how many terms ago it was started.
     pub fn mark_done(&mut self, task: TaskId, holder: WorkerIdx, serial: u32, age: u8) {
         self.workers[holder].runs += u32::from(!self.graph.writes_result(task));
         self.graph.set_attempt(task, holder, serial, age);
@@ -71,8 +71,8 @@ impl Execution {
         }
     }
 
-    /// A map or reduce task's run is read by its holder's row. A merged run follows the grid, wherever it
-    /// was made.
+    /// Returns the group that reads a task's run. The run of a map or reduce task is read by its holder's
+    /// row. A merged run goes to the group that the grid assigns, whichever worker produced it.
     fn reading_group(&self, task: TaskId) -> usize {
         let stage = &self.graph[task.stage];
         if stage.is_merge() {
@@ -82,7 +82,7 @@ impl Execution {
         self.nearest_group(stage.records[task.index as usize].holder, task.stage + 1, 0)
     }
 
-    /// A worker's own group for one part of the previous level, or else any group for that part.
+    /// Returns the worker's own group for one part of the previous level, or else any group for that part.
     pub fn nearest_group(&self, worker: WorkerIdx, stage: usize, part: u32) -> usize {
         let groups = &self.graph[stage].groups;
         let mut own = self.workers[worker].memberships_in(stage).map(|membership| membership.group as usize);
@@ -115,7 +115,8 @@ impl Execution {
             && !self.graph.keeps_batches_open(stage)
     }
 
-    /// A row also stops getting input when other workers take its members' last tasks.
+    /// Closes the batches that expect no more input. Accepting a run does not catch every case, because other
+    /// workers may take the last tasks of a row's members.
     pub fn close_idle_batches(&mut self, now: Duration) {
         for stage in 1..self.graph.stage_count() {
             for (row, set) in self.graph[stage].open_batches().collect::<Vec<_>>() {
@@ -166,8 +167,8 @@ impl Execution {
         (0..self.graph.stage_count()).rev().for_each(|stage| self.enqueue_stage(stage, now));
     }
 
-    /// Only a merge can be left out as unneeded, because the rows of every other task must be counted for
-    /// the receipt.
+    /// Queues a stage's tasks. Only a merge can be skipped as unneeded, because the rows of every other task
+    /// must be counted for the receipt.
     fn enqueue_stage(&mut self, stage: usize, now: Duration) {
         for index in self.graph[stage].tasks() {
             let task = TaskId::whole(stage, index);
@@ -185,7 +186,7 @@ impl Execution {
         (0..self.graph[stage].groups.len()).for_each(|group| self.wake_group(stage, group, now));
     }
 
-    /// The caller must wake the task's group.
+    /// Queues a task, or blocks it if an input is missing. The caller must wake the task's group.
     fn enqueue(&mut self, task: TaskId) {
         if !self.graph.has_inputs(task) {
             return self.graph.set_state(task, TaskState::Blocked);
@@ -256,7 +257,8 @@ impl Execution {
         }
     }
 
-    /// Of a split task, only the lost fragments are recomputed.
+    /// Schedules a lost task again, together with its lost inputs. A split task recomputes only its lost
+    /// fragments.
     fn recompute(&mut self, task: TaskId, now: Duration) {
         let is_split = self.graph.is_split(task);
         self.graph.set_state(task, if is_split { TaskState::Split } else { TaskState::Blocked });

@@ -4,7 +4,7 @@
 //!
 //! - A running attempt is listed by its worker, and is counted by its task's locality group.
 //! - A worker has at most one attempt at a task.
-//! - An attempt that the schedule ends by itself is cancelled with a [`SchedulerAction`].
+//! - An attempt that the scheduler itself ends is cancelled with a [`SchedulerAction`].
 
 mod attempt_ids;
 mod batch_inputs;
@@ -30,12 +30,13 @@ use crate::workers::{WorkerIdx, Workers};
 #[derive(Debug)]
 pub struct RunningAttempt {
     pub id: AttemptId,
-    /// Later attempts have greater numbers, which is not true of their ids.
+    /// The order in which attempts were started. Their ids do not show that order.
     pub sequence: u64,
     group: usize,
     /// In the last stage, the other workers that get a replica of its files.
     pub replicas: Vec<WorkerId>,
-    /// It waits behind another. Its clock starts again when one of its worker's attempts ends.
+    /// Whether it waits behind another attempt. If so, `started` is reset when one of its worker's attempts
+    /// ends.
     pub is_queued: bool,
     pub started: Duration,
     /// How many speculative attempts it has caused. Each doubles the wait for the next.
@@ -46,7 +47,7 @@ pub struct RunningAttempt {
 pub struct Execution {
     pub graph: TaskGraph,
     pub workers: Workers,
-    /// Until the schedule has started there are no locality groups, so no task can be queued.
+    /// Until the scheduler has started there are no locality groups, so no task can be queued.
     pub has_started: bool,
     attempts: BTreeMap<(TaskId, WorkerIdx), RunningAttempt>,
     attempts_started: u64,
@@ -79,7 +80,7 @@ impl Execution {
         self.attempts_started
     }
 
-    /// In the order of their tasks.
+    /// Returns the running attempts, sorted by task.
     pub fn attempts(&self) -> impl Iterator<Item = (TaskId, WorkerIdx, &RunningAttempt)> {
         self.attempts.iter().map(|(&(task, worker), attempt)| (task, worker, attempt))
     }
@@ -101,7 +102,7 @@ impl Execution {
         self.attempts.range((task, 0)..=(task, WorkerIdx::MAX)).map(|(&(_, worker), _)| worker)
     }
 
-    /// What a task reads. All its inputs must be done.
+    /// Returns the sources and the coverage that a task reads. All of its inputs must be done.
     pub fn inputs_of(&mut self, task: TaskId) -> Arc<BatchInputs> {
         let width = self.graph[task.stage].width;
         if let Some(cached) = self.cached_inputs(task) {
@@ -212,7 +213,7 @@ impl Execution {
         self.actions.push_back(SchedulerAction::DropRun(self.workers[holder].id, run));
     }
 
-    /// Tells the caller to offer an idle worker again.
+    /// Tells the caller to request a task for an idle worker again.
     pub fn wake(&mut self, worker: WorkerIdx, now: Duration) {
         let worker = &mut self.workers[worker];
         if worker.idle && worker.can_take_task(now) {

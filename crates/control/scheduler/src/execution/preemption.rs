@@ -1,9 +1,9 @@
-//! The one rule of preemption: a task that is ready, and finds no free slot, takes the slot of the youngest
-//! attempt that has less claim to it.
+//! Preemption. A ready task that finds no free slot takes the slot of the youngest attempt with a lower
+//! priority.
 //!
-//! An attempt that is only waiting for lost input has less claim than any ready task. An attempt that is working
-//! has less claim only than a task of a job that has no working attempt, and only if it is not its own job's last.
-//! So every job always has an attempt that is left to finish.
+//! An attempt that is only waiting for lost input has a lower priority than any ready task. An attempt that
+//! is working yields only to a job that has no working attempt, and only if its own job has another. Every
+//! job therefore always has an attempt that is allowed to finish.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::graph::TaskId;
 use crate::workers::WorkerIdx;
 
 impl Execution {
-    /// Applies the rule for this job's own ready tasks.
+    /// Preempts attempts that wait for lost input, in favour of this job's own ready tasks.
     pub fn preempt_waiting_readers(&mut self, now: Duration) {
         let mut waiting: Vec<_> = self.waiting_attempts().collect();
         if waiting.is_empty() {
@@ -31,7 +31,8 @@ impl Execution {
         }
     }
 
-    /// Applies the rule for a job that has no working attempt, and has a task for one of `workers`.
+    /// Preempts an attempt on one of `workers` in favour of another job that has no working attempt. Returns
+    /// whether it found one.
     pub fn yield_slot(&mut self, workers: &[WorkerId], now: Duration) -> bool {
         let has_spare_attempt = self.working_attempts().nth(1).is_some();
         let workers = workers.iter().filter_map(|&worker| self.workers.find(worker));
@@ -49,7 +50,7 @@ impl Execution {
         running.map(|(task, ..)| task).filter(|&task| self.graph.has_inputs(task))
     }
 
-    /// How many tasks are ready, with the sorted workers that could run them.
+    /// Returns sorted lists of workers, each with the number of ready tasks that those workers could run.
     fn demand(&self, now: Duration) -> Vec<(Vec<WorkerIdx>, usize)> {
         let timeout = self.absence_timeout();
         let groups =
@@ -75,7 +76,8 @@ impl Execution {
         if is_absent { 0 } else { (worker.slots as usize).saturating_sub(worker.attempts.len()) }
     }
 
-    /// The worker's queued attempts go too, or one of them would take the slot.
+    /// Cancels and requeues an attempt. The worker's queued attempts are cancelled too, or one of them would
+    /// take the slot.
     fn preempt(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) {
         let others = self.workers[worker].attempts.iter().map(|&(_, other)| other);
         let queued: Vec<_> = others.filter(|&other| self.attempt(other, worker).is_queued).collect();

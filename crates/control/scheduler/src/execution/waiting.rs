@@ -1,8 +1,8 @@
-//! Readers that keep their progress while a lost input is recomputed.
+//! Redirecting readers, so that they keep their progress while a lost input is recomputed.
 //!
-//! Any attempt at a task can stand in for any other, even for a reader that has already used part of the
-//! other. So when a run is lost, the running attempts that read it are left to *wait*. Once their batch has
-//! all its inputs again, each is redirected to the new runs.
+//! All attempts at a task produce the same rows, so a reader can take some buckets from one attempt's run and
+//! the rest from another's. When a run is lost, the running attempts that read it therefore *wait* instead of
+//! failing. Once their batch has all its inputs again, each of them is redirected to the new runs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use crate::workers::WorkerIdx;
 
 #[derive(Debug, Default)]
 pub struct WaitingReaders {
-    /// By stage and batch.
+    /// The batches that have waiting attempts, by stage and batch number.
     batches: BTreeMap<(usize, u32), WaitingBatch>,
 }
 

@@ -19,7 +19,7 @@ use super::{TaskGraph, TaskId, TaskRecord, TaskState};
 
 #[derive(Debug, Default)]
 pub struct SplitTasks {
-    /// By the id of the whole task.
+    /// The split tasks, by the id of the whole task.
     tasks: BTreeMap<TaskId, SplitTask>,
     ready: BTreeSet<TaskId>,
 }
@@ -30,15 +30,16 @@ pub type InputId = (u32, u16);
 /// How a task is to be split.
 #[derive(Debug)]
 pub struct SplitPlan {
-    /// All that the task reads. The split tasks of one batch share this list.
+    /// All the runs that the task reads. The split tasks of one batch share this list.
     pub inputs: Arc<[InputId]>,
     /// For each fragment of the first step: its positions in `inputs`, and about how many bytes it reads.
     pub first_step: Vec<(Range<u32>, u64)>,
-    /// Present in a reduce stage.
+    /// Only a reduce task has a second step.
     pub second_step: Option<SecondStep>,
 }
 
-/// Its fragments are made once the first step has shown how much data they have.
+/// The plan for a second step. Its fragments are created once the first step has shown how much data there
+/// is.
 #[derive(Clone, Copy, Debug)]
 pub struct SecondStep {
     pub partitioning: Partitioning,
@@ -50,21 +51,22 @@ pub struct SecondStep {
 struct SplitTask {
     inputs: Arc<[InputId]>,
     second_step: Option<SecondStep>,
-    /// The first step's, and then the second's. A fragment's number is its position plus one.
+    /// The fragments of the first step, followed by those of the second. A fragment's number is its position
+    /// plus one.
     fragments: Vec<FragmentRecord>,
     first_step_len: usize,
-    /// For each step, its fragments that are not done.
+    /// For each step, the number of its fragments that are not done.
     missing: [usize; 2],
 }
 
 #[derive(Debug)]
 pub struct FragmentRecord {
     pub record: TaskRecord,
-    /// Its positions in the task's inputs, or in the second step its buckets.
+    /// The positions in the task's inputs that the fragment reads. In the second step, these are buckets.
     span: Range<u32>,
     pub input_bytes: u64,
     pub was_started: bool,
-    /// Known from its first acceptance on.
+    /// The size of its run, which is known once it has first been accepted.
     run_bytes: Option<u64>,
 }
 
@@ -84,7 +86,7 @@ impl SplitTask {
         self.second_step.map_or(0, |_| self.first_step_len)..self.fragments.len()
     }
 
-    /// None unless all these fragments have been accepted.
+    /// Returns the total size of these fragments' runs, or `None` unless all of them have been accepted.
     fn run_bytes(&self, positions: Range<usize>) -> Option<u64> {
         self.fragments[positions].iter().try_fold(0, |sum: u64, it| Some(sum.saturating_add(it.run_bytes?)))
     }
@@ -122,14 +124,14 @@ impl TaskGraph {
         self.splits.tasks.keys().copied()
     }
 
-    /// The list of inputs that another split task of the same batch has.
+    /// Returns the list of inputs of another split task in the same batch, so that it can be shared.
     pub fn shared_inputs(&self, task: TaskId) -> Option<Arc<[InputId]>> {
         let batch = self[task.stage].tasks_of(self[task.stage].batch_number(task.index));
         let ids = TaskId::whole(task.stage, batch.start)..TaskId::whole(task.stage, batch.end);
         self.splits.tasks.range(ids).next().map(|(_, split)| split.inputs.clone())
     }
 
-    /// Those of the earliest stage come first.
+    /// Returns the fragments that are ready to run, those of the earliest stage first.
     pub fn ready_fragments(&self) -> &BTreeSet<TaskId> {
         &self.splits.ready
     }
@@ -139,24 +141,25 @@ impl TaskGraph {
         ids(task, 0..self.splits.tasks.get(&task).map_or(0, |split| split.fragments.len()))
     }
 
-    /// What reads the inputs of a whole task: the task itself, or its first step.
+    /// Returns the tasks that read a whole task's inputs: the task itself, or the fragments of its first
+    /// step.
     pub fn first_step(&self, task: TaskId) -> impl Iterator<Item = TaskId> + use<> {
         let split = self.splits.tasks.get(&task);
         ids(task, 0..split.map_or(0, |it| it.first_step_len)).chain(split.is_none().then_some(task))
     }
 
-    /// What makes a task's output: the task itself, or its output fragments.
+    /// Returns the tasks that produce a task's output: the task itself, or its output fragments.
     pub fn outputs(&self, task: TaskId) -> impl Iterator<Item = TaskId> + use<> {
         let split = self.splits.tasks.get(&task);
         ids(task, split.map_or(0..0, SplitTask::outputs)).chain(split.is_none().then_some(task))
     }
 
-    /// Whether it reads the first step's runs, and not those of the previous stage.
+    /// Returns whether a task reads the runs of its own first step, instead of those of the previous stage.
     pub fn is_second_step(&self, task: TaskId) -> bool {
         task.is_fragment() && self.split_of(task).is_second_step(task)
     }
 
-    /// Whether its run is only for the second step of its own task.
+    /// Returns whether a task is a fragment whose run is read only by the second step of the same task.
     pub fn is_repartition(&self, task: TaskId) -> bool {
         task.is_fragment() && !self[task.stage].is_merge() && !self.is_second_step(task)
     }
@@ -172,7 +175,7 @@ impl TaskGraph {
         (is_complete && !split.outputs().is_empty()).then(|| split.run_bytes(split.outputs()))?
     }
 
-    /// What a worker is told about a fragment.
+    /// Returns the description of a fragment that its worker receives, or `None` for a whole task.
     pub fn describe_fragment(&self, task: TaskId) -> Option<Fragment> {
         let split = task.is_fragment().then(|| self.split_of(task))?;
         Some(match split.second_step {
@@ -184,8 +187,9 @@ impl TaskGraph {
         })
     }
 
-    /// Notes the size of a fragment's run, and returns whether this is its first acceptance. The last fragment
-    /// of a step to be accepted makes the second step, or counts as the whole task's acceptance.
+    /// Records the size of a fragment's run, and returns whether this is its first acceptance. The last
+    /// repartitioning fragment to be accepted creates the second step. The last output fragment counts as the
+    /// acceptance of the whole task.
     pub fn count_fragment_acceptance(&mut self, task: TaskId, run_bytes: u64) -> bool {
         if self.fragment(task).run_bytes.is_some() {
             return false;
@@ -212,7 +216,7 @@ impl TaskGraph {
         &self.split_of(task).fragments[usize::from(task.fragment - 1)]
     }
 
-    /// Its state may change only by [`TaskGraph::set_state`].
+    /// The caller must not change the fragment's state, which only [`TaskGraph::set_state`] may do.
     pub fn fragment_mut(&mut self, task: TaskId) -> &mut FragmentRecord {
         &mut self.split_mut(task).fragments[usize::from(task.fragment - 1)]
     }
@@ -238,7 +242,7 @@ impl TaskGraph {
         inputs.iter().map(|&(index, fragment)| TaskId { stage: task.stage - 1, index, fragment }).collect()
     }
 
-    /// What a fragment of the first step reads.
+    /// Returns the coverage that a fragment of the first step reads.
     pub(super) fn first_step_covers(&self, task: TaskId) -> Coverage {
         let output_coverage = |input: TaskId| match self.describe_fragment(input) {
             Some(Fragment::Reduce(partitioning, buckets)) => {

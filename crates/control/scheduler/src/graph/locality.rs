@@ -32,7 +32,7 @@ pub struct LocalityGroup {
     pub running: u32,
     /// The task slots of its usable members.
     pub slots: u32,
-    /// The task slots of the workers outside it that have been assigned to help.
+    /// The task slots of the non-members that have been assigned to run its tasks remotely.
     pub remote_slots: u32,
 }
 
@@ -74,7 +74,7 @@ impl LocalityGroup {
         f64::from(self.ready) / f64::from(self.slots + self.remote_slots).max(0.5)
     }
 
-    /// The member with the longest queue, of those that `allowed` admits.
+    /// Returns the member with the longest queue, of those that satisfy `allowed`.
     pub fn busiest_member(&self, allowed: impl Fn(&MemberQueue) -> bool) -> Option<u32> {
         let members =
             (0..).zip(&self.members).filter(|(_, member)| member.queue.len() > 0 && allowed(member));
@@ -97,7 +97,7 @@ impl StageState {
         task
     }
 
-    /// A ready task from any of a group's queues.
+    /// Takes a ready task from any of a group's queues.
     pub fn pop_any(&mut self, group: usize) -> Option<u32> {
         let mut task = self.pop(group, QueueKind::Recovery).or_else(|| self.pop(group, QueueKind::Shared));
         while task.is_none() {

@@ -15,10 +15,11 @@ pub use self::locality::{LocalityGroup, MemberQueue, Membership, QueueKind};
 pub use self::stage::{StageState, TaskId, TaskRecord, TaskState};
 use crate::workers::WorkerIdx;
 
-/// Stages form a chain, so the tasks of stage `n` read runs of stage `n - 1`.
+/// The stages of a job and their tasks. Stages form a chain, so the tasks of stage `n` read runs of stage `n
+/// - 1`.
 #[derive(Debug)]
 pub struct TaskGraph {
-    /// Empty if the plan was refused.
+    /// This is empty if the plan was refused.
     stages: Vec<StageState>,
     splits: SplitTasks,
     /// The leader's term. A task's record gives the term of its attempt relative to this.
@@ -59,7 +60,7 @@ impl TaskGraph {
         }
     }
 
-    /// Notes which attempt at a task has been accepted. Its state changes separately.
+    /// Records which attempt at a task has been accepted. The caller changes the task's state separately.
     pub fn set_attempt(&mut self, task: TaskId, holder: WorkerIdx, serial: u32, age: u8) {
         let record = match task.is_fragment() {
             true => &mut self.fragment_mut(task).record,
@@ -92,7 +93,7 @@ impl TaskGraph {
         &self[usize::from(membership.stage)].groups[membership.group as usize]
     }
 
-    /// How many terms ago an attempt was handed out. None if that is too long ago to record.
+    /// Returns how many terms ago an attempt was started, or `None` if that does not fit in a task's record.
     pub fn age_of(&self, attempt: AttemptId) -> Option<u8> {
         self.term.checked_sub(attempt.term)?.try_into().ok()
     }
@@ -136,7 +137,7 @@ impl TaskGraph {
         inputs.into_iter().flat_map(|input| self.outputs(input))
     }
 
-    /// An estimate of what those runs hold for it.
+    /// Estimates how many bytes a task will read from its input runs.
     pub fn input_bytes(&self, task: TaskId) -> u64 {
         let stage = &self[task.stage];
         match task.is_fragment() {
@@ -145,7 +146,7 @@ impl TaskGraph {
         }
     }
 
-    /// Whether none of the runs that a task reads is lost. A task can be running without them.
+    /// Returns whether all the runs that a task reads exist. A running task may be waiting for a lost one.
     pub fn has_inputs(&self, task: TaskId) -> bool {
         match self.is_second_step(task) {
             true => self.is_first_step_done(task),
@@ -201,7 +202,8 @@ impl TaskGraph {
         TaskKey { stage: StageId(task.stage as u8), position }
     }
 
-    /// There is one such task, except in a merge stage. Elsewhere a task's index is its key's position.
+    /// Returns the tasks that have this key. Outside merge stages there is exactly one, and its index is the
+    /// key's position.
     pub fn tasks_with_key(&self, key: TaskKey) -> Vec<TaskId> {
         let number = usize::from(key.stage.0);
         let Some(stage) = self.stages.get(number) else { return Vec::new() };

@@ -1,12 +1,12 @@
-//! One stage's tasks, and the batches that tie them to the stage before.
+//! One stage's tasks, and the run batches that connect them to the previous stage.
 //!
-//! Merge and reduce stages have one shape. A *batch* is a list of tasks of the stage before, and has
-//! `width` tasks of its own, each of which reads one slice of the hash space from all of them. A merge
-//! level closes a batch whenever it is full. A reduce stage has one batch for each part of the level
-//! before, which closes when it covers every piece.
+//! Merge and reduce stages have the same structure. A *run batch* (here just "batch") is a list of tasks of
+//! the previous stage. It has `width` tasks of its own, each of which reads one slice of the hash space from
+//! all of those tasks' runs. A merge stage closes a batch whenever it is full. A reduce stage has one batch
+//! for each part of the previous level, which closes when it covers the whole input.
 //!
-//! A task joins one batch, when it is first accepted, and never leaves it. Batches are therefore
-//! disjoint, and anything lost is made again exactly as it was, so an exact cover is always reachable.
+//! A task joins one batch, when it is first accepted, and never leaves it. Batches are therefore disjoint. A
+//! lost run is recomputed from the same inputs, so the job can always reach an exact cover.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,10 +19,12 @@ use crate::containers::BitSet;
 use crate::metrics::StageMetrics;
 use crate::workers::WorkerIdx;
 
-/// More than any cluster needs. It keeps a malformed plan from using up the leader's memory.
+/// These limits are above what any cluster needs. They keep a malformed plan from exhausting the leader's
+/// memory.
 const MAX_RANGES: u32 = 1 << 20;
 const MAX_STAGES: usize = 32;
-/// A job may have a task for each so many bytes of the leader's cap. One takes about 28.
+/// A job may have one task for this many bytes of the leader's memory cap. A task's records take about 28
+/// bytes.
 const CAP_BYTES_PER_TASK: u64 = 128;
 const NO_BATCH: u32 = u32::MAX;
 
@@ -51,11 +53,11 @@ impl TaskId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TaskState {
-    /// Its run is lost, but everything that was to be made from it has been made.
+    /// Its run is lost, but every task that reads the run is already done.
     Unneeded,
-    /// Its batch is still open, or lacks a run.
+    /// Its batch is still open, or one of the batch's runs is lost.
     Blocked,
-    /// In one of its group's queues.
+    /// It waits in one of its locality group's queues.
     Ready,
     /// It is to be retried, and waits for its backoff to end or for the worker that it is pinned to.
     Held,
@@ -76,11 +78,11 @@ impl TaskState {
     }
 }
 
-/// What is kept for every task: eight bytes. All but `state` describe the accepted attempt.
+/// The eight bytes that are stored for every task. All fields but `state` describe the accepted attempt.
 #[derive(Clone, Copy, Debug)]
 pub struct TaskRecord {
     pub serial: u32,
-    /// How many terms before this leader's it was handed out.
+    /// How many terms before this leader's the attempt was started.
     pub age: u8,
     pub holder: WorkerIdx,
     pub state: TaskState,
@@ -100,9 +102,9 @@ pub struct RunBatch {
     pub inputs: Vec<u32>,
     pub pieces: u32,
     pub closed: bool,
-    /// Inputs that are not done.
+    /// The number of its inputs that are not done.
     pub missing: u32,
-    /// Its own tasks that are needed and not done.
+    /// The number of its own tasks that are needed and not done.
     pub wanted: u32,
     /// The size of its inputs' runs.
     pub bytes: u64,
@@ -231,7 +233,7 @@ impl StageState {
         self.records[task as usize].state
     }
 
-    /// The only way in which a state changes, so that the counts always agree with the records.
+    /// Changes a task's state. Nothing else does, so the counters always agree with the records.
     pub fn set_state(&mut self, task: u32, new: TaskState) {
         let old = std::mem::replace(&mut self.records[task as usize].state, new);
         let shift = |count: &mut u32, counts: fn(TaskState) -> bool| {
@@ -271,7 +273,7 @@ impl StageState {
         }
     }
 
-    /// None of the stage's tasks may have been queued yet.
+    /// Makes the parts unequal. This must happen before any of the stage's tasks is queued.
     pub(super) fn set_part_bounds(&mut self, bounds: Arc<[u32]>) {
         self.part_bounds = Some(bounds);
         for batch in 0..self.batches.len() {
@@ -338,7 +340,7 @@ impl StageState {
         HashRanges { start: first_range(part), end: first_range(part + 1) }
     }
 
-    /// The slice that these ranges are, if they are exactly one.
+    /// Returns the part that consists of exactly these ranges, if there is one.
     pub fn part_with_ranges(&self, ranges: HashRanges) -> Option<u32> {
         let part = match self.part_bounds.as_ref().filter(|_| self.is_merge()) {
             Some(bounds) => bounds.binary_search(&ranges.start).ok()? as u32,

@@ -12,7 +12,7 @@ pub fn member(id: u64, label: u64, slots: u32) -> Member {
     Member { id: WorkerId(id), address: String::new(), failure_domain: format!("rack {label}"), memory, cores: slots }
 }
 
-/// A table with three copies, placed as `table put` would.
+/// Returns a table with three replicas of each file, placed as `table put` would place them.
 pub fn table(members: &[Member], files: u64, splits_per_file: u64, split_size: ByteCount) -> JobInput {
     let placement = ReplicaPlacement::new(members);
     let file = |serial| InputFile {
@@ -31,7 +31,7 @@ pub fn table(members: &[Member], files: u64, splits_per_file: u64, split_size: B
     }
 }
 
-/// Each level is its parts, its fan-in and the pieces in a batch.
+/// Builds an exchange. Each level is given as its parts, its fan-in and the size of a batch.
 pub fn exchange(ranges: u32, levels: &[(u32, u32, u32)]) -> Exchange {
     let level = |&(parts, fan_in, batch_pieces)| MergeLevel { parts, fan_in, batch_pieces };
     Exchange {
@@ -57,8 +57,8 @@ pub fn plan(input: JobInput, exchanges: Vec<Exchange>) -> JobPlan {
     }
 }
 
-/// What a worker would report of a task that went well.
-#[allow(dead_code, reason = "the model of faults seals true contents instead")]
+/// Returns what a worker would report for a successful attempt.
+#[allow(dead_code, reason = "the fault simulation computes its own output instead")]
 pub fn seal(worker: WorkerId, task: TaskDescription, stats: TaskStats) -> TaskOutput {
     let holders = [worker].into_iter().chain(task.replica_targets.iter().copied()).collect();
     let file = StoredFile { id: FileId(task.attempt.serial.into()), size: ByteCount(1), rows: 1, holders };

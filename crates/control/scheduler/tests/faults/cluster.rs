@@ -1,4 +1,4 @@
-//! Workers that do what a schedule says, on virtual time, and suffer faults meanwhile.
+//! A simulated cluster on virtual time, whose workers follow the scheduler while faults are injected.
 //!
 //! The model keeps its own account of what is counted. Each piece has a random value, a merge adds up
 //! the values of the runs that it was told to read, and a reduce task hashes its sum into the value of
@@ -25,7 +25,7 @@ const NETWORK_TIMEOUT_MS: u64 = 15_000;
 
 #[derive(Clone, Debug)]
 pub enum Fault {
-    /// It goes silent, or its connections are refused at once.
+    /// The worker goes silent, or its connections are refused at once.
     Death {
         worker: usize,
         silent: bool,
@@ -34,12 +34,12 @@ pub enum Fault {
     Join(Member),
     Drain(usize),
     Degrade(usize, Health),
-    /// The first cannot reach the second. Both still reach the leader.
+    /// The first worker cannot reach the second. Both still reach the leader.
     CutLink(usize, usize),
     Heal,
     Corruption(usize),
     NewLeader,
-    /// It is suspected, and cleared after this many milliseconds if it is alive then.
+    /// The worker is suspected, and is cleared after this many milliseconds if it is alive then.
     Suspicion(usize, u64),
 }
 
@@ -69,7 +69,7 @@ struct Machine {
     is_draining: bool,
     refuses: bool,
     health: Health,
-    /// Those past its slots are queued.
+    /// Its attempts. Those beyond its number of slots are queued.
     tasks: Vec<TaskDescription>,
     runs: BTreeMap<AttemptId, (TaskOutput, u64)>,
 }
@@ -79,7 +79,7 @@ pub struct SimCluster {
     pub now_ms: u64,
     /// A hash of every task that was handed out.
     pub trace: u64,
-    /// Lets a test spoil what workers report.
+    /// Lets a test corrupt what workers report.
     pub tamper: fn(&mut TaskOutput),
     /// Multiplies the time that a task takes.
     pub task_length: u64,
@@ -314,7 +314,7 @@ impl SimCluster {
                     }
                 }
                 SchedulerAction::DropRun(worker, run) => {
-                    // The order can be lost with its leader, and the next one then finds the run.
+                    // The command can be lost with its leader, and the next one then finds the run.
                     if self.random.random_bool(0.5) {
                         self.machines[worker.0 as usize].runs.remove(&run);
                     }
@@ -323,7 +323,7 @@ impl SimCluster {
         }
     }
 
-    /// A worker asks only when the schedule says that it should, so a missed wake-up hangs the job.
+    /// A worker asks only when the scheduler says that it should, so a missed wake-up hangs the job.
     fn request_tasks(&mut self, worker: usize) {
         let slots = self.machines[worker].member.cores as usize;
         while self.machines[worker].tasks.len() <= slots {
@@ -428,7 +428,7 @@ impl SimCluster {
             }
         }
         let holders = [WorkerId(worker as u64)].into_iter().chain(task.replica_targets.iter().copied()).collect();
-        // A file's rows say which range it is of.
+        // The model stores the file's range in its row count.
         let file =
             StoredFile { id: FileId(value), size: ByteCount(1), rows: task.ranges.start.into(), holders };
         let files = if self.plan.is_last(stage) && !is_repartition { vec![file] } else { Vec::new() };

@@ -147,7 +147,7 @@ fn crash(worker: u64, id: u64, is_conclusive: bool) -> CrashRecord {
     CrashRecord { worker: WorkerId(worker), id, cause: Failure::internal("it aborted"), is_conclusive }
 }
 
-/// Each crash is its task's position, its worker, its id, and whether it is conclusive.
+/// Each crash is given as its task's position, its worker, its id, and whether it is conclusive.
 fn fails_the_job(workers: u64, crashes: &[(u32, u64, u64, bool)]) -> bool {
     let mut script = Script::new(workers);
     let (_, task) = script.next_task();

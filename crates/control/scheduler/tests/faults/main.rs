@@ -60,7 +60,7 @@ fn random_plan(random: &mut StdRng, members: &[Member]) -> JobPlan {
     plan(input, (0..random.random_range(1..=3)).map(|_| random_exchange(random, workers)).collect())
 }
 
-/// Lasting harm comes to a minority at most, and never to all but one failure domain.
+/// Plans faults. Permanent faults affect at most a minority, and always leave two failure domains.
 fn plan_random_faults(random: &mut StdRng, members: &[Member], cluster: &mut SimCluster) {
     let count = members.len();
     let mut victims: Vec<usize> = (0..count).collect();
@@ -140,7 +140,7 @@ fn suspicions_right_or_wrong_never_change_the_answer() {
     }
 }
 
-/// It is planned for a few more or fewer workers than there are.
+/// Returns a reduce-side merge that was planned for slightly more or fewer workers than there are.
 fn reduce_side_exchange(random: &mut StdRng, workers: u32) -> Exchange {
     let parts = (workers + random.random_range(0..=4)).saturating_sub(2).max(1);
     let level =
@@ -149,7 +149,7 @@ fn reduce_side_exchange(random: &mut StdRng, workers: u32) -> Exchange {
     Exchange { is_reduce_side_merge: true, ..exchange(parts * random.random_range(1..=4), &[level]) }
 }
 
-/// Most exchanges are reduce-side merges.
+/// Returns a simulation in which most exchanges are reduce-side merges.
 fn reduce_side_simulation(seed: u64, has_faults: bool) -> SimCluster {
     let mut random = StdRng::seed_from_u64(seed);
     let mut members = random_cluster(&mut random);
@@ -306,7 +306,8 @@ fn a_malformed_plan_is_refused() {
     }
 }
 
-/// It had been counted as help, so that no other guest was asked, and the job waited for its bound.
+/// A remote worker that never asks must not count as help, or no other would be assigned and the job would
+/// hang.
 #[test]
 fn a_remote_worker_that_never_asks_for_its_task_is_replaced() {
     let members: Vec<_> = (0..5).map(|id| member(id, id, 1)).collect();
@@ -323,7 +324,8 @@ fn a_remote_worker_that_never_asks_for_its_task_is_replaced() {
     assert!(scheduler.next_task(WorkerId(4), false, Duration::from_secs(10)).is_some());
 }
 
-/// The first reader's report once cancelled all the others, so each silence found only one of them.
+/// One reader's report must not cancel the other readers, or each timeout would find only one unreachable
+/// worker.
 #[test]
 fn many_unreachable_workers_are_found_together() {
     let members: Vec<_> = (0..60).map(|id| member(id, id, 1)).collect();

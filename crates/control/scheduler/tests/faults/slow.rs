@@ -13,7 +13,8 @@ use crate::common::{exchange, member, plan, table};
 const TASK_TIME: Duration = Duration::from_millis(100);
 const FIRST: WorkerId = WorkerId(0);
 
-/// Four workers, 40 map tasks whose input all can read, and 40 reduce tasks.
+/// A scripted job with 40 map tasks, whose input every worker can read, and 40 reduce tasks. It has four
+/// workers by default.
 pub struct Script {
     pub scheduler: JobScheduler,
     pub now: Duration,

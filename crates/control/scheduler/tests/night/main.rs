@@ -10,7 +10,7 @@ mod model;
 use model::{NightModel, NightResult};
 use tidewater_types::ByteCount;
 
-/// A clean night, and then three on which 1% of the workers are lost.
+/// Runs a clean night, and then three nights on which 1% of the workers are lost.
 fn nights(night: NightModel) -> (NightResult, [NightResult; 3]) {
     let clean = night.run(None);
     let lost = night.workers.div_ceil(100) as usize;
@@ -40,7 +40,7 @@ fn small_clusters_receive_evenly_although_machines_differ_fourfold() {
     }
 }
 
-/// A dead member's merges once waited behind its row's reduce tasks, and their column with them.
+/// A dead member's merges must not wait behind its row's reduce tasks, because a whole column waits for them.
 #[test]
 fn an_early_loss_does_not_hold_a_column_back() {
     for seed in 0..4 {
@@ -50,7 +50,7 @@ fn an_early_loss_does_not_hold_a_column_back() {
     }
 }
 
-/// The columns that recovered first once took all the guests that the pairs allowed.
+/// The columns that recover first must not take all the remote workers.
 #[test]
 fn a_column_that_recovers_late_still_gets_remote_workers() {
     let night = NightModel::new(800, 4).run(Some((8, 23.5)));
@@ -67,7 +67,8 @@ fn slow_owners_of_a_reduce_side_merge_get_smaller_parts() {
     assert_eq!(sized.report.stages[2].received_bytes, ByteCount(0), "no row is sent twice");
 }
 
-/// In this seed, two holders of some files are lost. The third once ran eleven merges before its last map tasks.
+/// With this seed, two holders of some files are lost. The third must run its last map tasks before its
+/// eleven merges.
 #[test]
 fn the_last_wave_does_not_wait_for_one_workers_merges() {
     let night = NightModel::as_planned(800, 0).run(Some((8, 12.8)));

@@ -1,8 +1,8 @@
-//! The time that the nightly rollup takes on one-core machines, as a model of their processors.
+//! A model of the processor time that the nightly rollup takes on one-core machines.
 //!
-//! Time moves in small steps. A task spends its own worker's core, and as it goes it puts the workers
-//! that it reads from in debt for the bytes that they send. A worker pays its debt before it runs its
-//! own task, and a reader waits for any source that is too deep in debt, or dead.
+//! Time moves in small steps. A task uses its own worker's core. As it proceeds, it adds the cost of sending
+//! its input to the *serving backlog* of each worker that it reads from. A worker works off its backlog
+//! before it runs its own task, and a reader waits for any source that is dead or whose backlog is too long.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -29,16 +29,16 @@ const REDUCTION: f64 = 0.1;
 /// A range that spreads its values leaves this share of its rows as pairs, and each row takes this much longer.
 const PAIRS_PER_ROW: f64 = 0.3;
 const SPREAD_ROW_S: f64 = 200e-9;
-/// Seconds of a core of middling speed. The wire costs this much at each end.
+/// Costs are in seconds of an average core. Each byte on the wire costs this much at each end.
 const WIRE_BYTE_S: f64 = 5e-9;
 const RUN_READ_S: f64 = 40e-6;
 const TASK_S: f64 = 3e-3;
 /// Task threads run at a lower priority, which leaves serving this much of a busy core.
 const SERVING_SHARE: f64 = 0.9;
-/// What sockets can hold: a reader goes on while its source owes less than this.
+/// A reader proceeds while its source's backlog is below this, which models the socket buffers.
 const MAX_BACKLOG_S: f64 = 0.05;
 
-/// Seconds of a core of middling speed. A request costs this much at each end.
+/// Costs in seconds of an average core. The cost of a request is paid at each end.
 #[derive(Clone, Copy, Debug)]
 pub struct Costs {
     map_row_s: f64,
@@ -90,7 +90,7 @@ struct Run {
 
 struct SimAttempt {
     task: TaskDescription,
-    /// Present if it is to be handed back.
+    /// The error that the attempt reports if its input is too large.
     oversize: Option<TaskError>,
     stats: TaskStats,
     own_s: f64,
@@ -356,7 +356,7 @@ impl Cluster {
         input
     }
 
-    /// One step of every core. Gives the attempts that ended in it.
+    /// Advances every core by one step, and returns the attempts that ended in it.
     fn work(&mut self) -> Vec<(usize, SimAttempt)> {
         let is_stuck: Vec<bool> = self
             .machines

@@ -1,4 +1,4 @@
-//! The logs that some runs with the same buckets share, and evicting them.
+//! The bucket logs that the runs of one stage share, and their eviction to disk.
 
 use std::cmp::Reverse;
 use std::io;
@@ -16,16 +16,17 @@ use super::IndexReservation;
 use super::log::BucketLog;
 use crate::slice::RunFile;
 
-/// Its memory and its files go with its last run. The bytes of a run that is dropped earlier are only skipped.
+/// Runs with the same buckets, which share one log for each bucket. The group's memory and files are freed
+/// with its last run. The bytes of a run that is dropped earlier stay in the logs, and are skipped.
 #[derive(Debug)]
 pub(crate) struct RunGroup {
-    /// With none, the group has only one run.
+    /// The stage whose runs may join. If this is `None`, the group has only one run.
     pub stage: Option<(JobId, StageId)>,
     pub buckets: Range<u32>,
     pub pool: Arc<PagePool>,
     logs: Box<[Mutex<BucketLog>]>,
     index_memory: Mutex<Vec<IndexReservation>>,
-    /// The eviction files are named after this.
+    /// The path from which the names of the eviction files are derived.
     path: PathBuf,
     runs: AtomicU32,
     files: AtomicU32,
@@ -71,7 +72,7 @@ impl RunGroup {
         }
     }
 
-    /// Gives a run the number by which the logs know it.
+    /// Returns the number that identifies a new run in the logs.
     pub fn add_run(&self) -> u32 {
         self.runs.fetch_add(1, Relaxed)
     }
@@ -84,12 +85,12 @@ impl RunGroup {
         self.logs[(bucket - self.buckets.start) as usize].lock()
     }
 
-    /// What has been written to the disk since the last call.
+    /// Returns the bytes that have been written to disk since the last call.
     pub fn take_evicted_bytes(&self) -> u64 {
         self.unreported_bytes.swap(0, Relaxed)
     }
 
-    /// What each log could evict, by the measure of `evictable`.
+    /// Returns the bytes that each log could evict, as `evictable` selects them.
     pub(super) fn victims(&self, evictable: fn(&BucketLog) -> Range<u64>) -> Vec<Victim> {
         let victims =
             self.buckets.clone().map(|bucket| Victim { bucket, bytes: evictable(&self.log(bucket)) });
@@ -153,7 +154,7 @@ impl RunGroup {
         file.write(written, last)
     }
 
-    /// Moves its pages to below the pool's limit, as far as there is room.
+    /// Moves the group's pages below the pool's limit, as far as there are free pages there.
     pub(super) fn compact(&self) {
         self.logs.iter().for_each(|log| self.pool.relocate(log.lock().pages_mut()));
     }

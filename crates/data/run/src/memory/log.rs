@@ -15,10 +15,10 @@ const PAGE: u64 = PAGE_BYTES as u64;
 
 #[derive(Debug, Default)]
 pub(crate) struct BucketLog {
-    /// Whose bytes the log holds, in order.
+    /// Which run each part of the log belongs to, in order.
     segments: Vec<LogSegment>,
     length: u64,
-    /// The start of the log, in order.
+    /// The evicted prefix of the log, in order.
     evicted: Vec<EvictedExtent>,
     /// The rest of the log. A page starts at a multiple of its size, so the first may be partly evicted.
     pages: VecDeque<Page>,
@@ -35,7 +35,7 @@ struct LogSegment {
 }
 
 impl LogSegment {
-    /// Marks a fragment that may start inside a block, which the run's fragment before it began.
+    /// Marks a segment that may start inside a block that the same run's previous segment began.
     const CONTINUES: u32 = 1 << 31;
 
     fn run(self) -> u32 {
@@ -46,7 +46,7 @@ impl LogSegment {
 // The rest of the allowance is for the extents, and for the vectors' spare room.
 const _: () = assert!(2 * size_of::<LogSegment>() <= RunBudget::INDEX_BYTES_PER_BLOCK);
 
-/// It starts in the log where the extent before it ends.
+/// A part of the log that is on disk. It starts where the previous extent ends.
 #[derive(Debug)]
 struct EvictedExtent {
     end: u64,
@@ -55,8 +55,9 @@ struct EvictedExtent {
 }
 
 impl BucketLog {
-    /// Appends as much as there are pages for, and says how much that was. With `continues`, the bytes are read
-    /// straight after those that this run last appended, whatever other runs have appended meanwhile.
+    /// Appends as many bytes as there are free pages for, and returns their number. With `continues`, readers
+    /// get the bytes directly after those that this run last appended, whatever other runs have appended
+    /// meanwhile.
     pub fn append(&mut self, pool: &PagePool, run: u32, bytes: &[u8], continues: bool) -> usize {
         let mut taken = 0;
         while taken < bytes.len() {
@@ -105,7 +106,7 @@ impl BucketLog {
         self.evicted.last().map_or(0, |extent| extent.end)..self.length
     }
 
-    /// The first of those, as far as they have been read already.
+    /// Returns the prefix of the resident bytes that readers have already been served.
     pub fn served(&self) -> Range<u64> {
         let start = self.resident().start;
         start..self.served.max(start)
@@ -115,7 +116,8 @@ impl BucketLog {
         self.served = self.served.max(end);
     }
 
-    /// Where the first of `bytes` are on disk, or `None` if all of `bytes` are in memory.
+    /// Returns the file and offsets of the first evicted part of `bytes`, or `None` if all of `bytes` are in
+    /// memory.
     pub fn on_disk(&self, bytes: &Range<u64>) -> Option<(Arc<RunFile>, Range<u64>)> {
         let at = self.evicted.partition_point(|extent| extent.end <= bytes.start);
         let extent = self.evicted.get(at)?;

@@ -9,7 +9,7 @@
 //! Memory stays nearly full, and every group of ranges has about the same share on disk. Bytes that have been served
 //! are evicted before any others, because only a recovery reads them again.
 //!
-//! The runs also give way to other uses. [`RunMemory::reclaim`] evicts until it can hand over the bytes.
+//! Other uses can take memory from the runs: [`RunMemory::reclaim`] evicts until the requested bytes are free.
 
 mod group;
 mod log;
@@ -31,7 +31,7 @@ pub(crate) use self::group::RunGroup;
 use self::group::total_size;
 use self::log::BucketLog;
 
-/// How long the background thread leaves a disk alone that has refused a write.
+/// How long the background thread waits after the disk has refused a write.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
 /// How often an empty pool is given back to the kernel. A job that comes sooner reuses its pages, which saves
 /// clearing them.
@@ -39,7 +39,7 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(20);
 
 const _: () = assert!(RunBudget::PAGE_BYTES == PAGE_BYTES);
 
-/// Clones share it.
+/// A handle to the memory that holds a worker's runs. Clones refer to the same memory.
 #[derive(Clone, Debug)]
 pub struct RunMemory(Arc<RunMemoryState>);
 
@@ -63,7 +63,8 @@ pub(crate) struct IndexReservation {
 }
 
 impl RunMemory {
-    /// A writer that finds it full evicts for itself.
+    /// Creates the memory without a background thread, so a writer that finds it full does the eviction
+    /// itself.
     pub fn new(bytes: usize) -> Self {
         let budget = RunBudget::new(bytes);
         Self(Arc::new(RunMemoryState {
@@ -77,7 +78,7 @@ impl RunMemory {
         }))
     }
 
-    /// Also starts a thread that evicts ahead of need, so that writers seldom wait for the disk.
+    /// Creates the memory with a thread that evicts in advance, so that writers seldom wait for the disk.
     pub fn with_background_eviction(bytes: usize) -> io::Result<Self> {
         let memory = Self::new(bytes);
         let (sender, wakeups) = mpsc::sync_channel(1);
@@ -89,8 +90,8 @@ impl RunMemory {
         Ok(memory)
     }
 
-    /// Takes memory from the runs until the result is dropped. It waits for what must be evicted first, and returns
-    /// `None` if the runs have too little or the disk refuses them.
+    /// Takes memory from the runs until the result is dropped. It waits for any eviction that this needs, and
+    /// returns `None` if the runs have too little memory or the eviction fails.
     pub fn reclaim(&self, bytes: usize) -> Option<PagePoolReservation> {
         let RunMemoryState { pool, evicting, .. } = &*self.0;
         let withheld = pool.reserve(bytes)?;
@@ -107,7 +108,7 @@ impl RunMemory {
         Some(withheld)
     }
 
-    /// What has been evicted of a job's runs since the last call.
+    /// Returns how many bytes of a job's runs have been evicted since the last call.
     pub fn take_evicted_bytes(&self, job: JobId) -> u64 {
         let is_of_job = |group: &&Arc<RunGroup>| group.stage.is_some_and(|(owner, _)| owner == job);
         self.groups().iter().filter(is_of_job).map(|group| group.take_evicted_bytes()).sum()
@@ -154,7 +155,7 @@ impl RunMemory {
         // Declared before the lock is taken, because dropping a group may wait for the disk.
         let live: Vec<_>;
         let mut groups = self.0.groups.lock();
-        // Another task of the stage may have been quicker.
+        // Another task of the stage may have created the group meanwhile.
         live = groups.iter().filter_map(Weak::upgrade).collect();
         Some(live.iter().find(matches).cloned().unwrap_or_else(|| {
             let group = RunGroup::new(stage, buckets.clone(), self.0.pool.clone(), path.into(), reservation);
@@ -193,7 +194,7 @@ impl RunMemory {
         }
     }
 
-    /// The latest spill's size sets how much memory is kept free for the next ones.
+    /// Records the size of the latest spill, which determines how much memory is kept free for the next ones.
     pub(crate) fn record_spill(&self, bytes: usize) {
         self.0.latest_spill_bytes.store(bytes, Relaxed);
     }
@@ -210,7 +211,8 @@ impl RunMemory {
         pool.free_bytes() < RunBudget::headroom(pool.limit(), latest_spill_bytes.load(Relaxed))
     }
 
-    /// Says whether there was anything to evict. The caller holds [`RunMemoryState::evicting`].
+    /// Evicts one batch, and returns whether there was anything to evict. The caller must hold
+    /// [`RunMemoryState::evicting`].
     fn evict_batch(&self) -> io::Result<bool> {
         let batch_bytes = self.0.budget.eviction_batch() as u64;
         let groups = self.groups();
@@ -225,7 +227,8 @@ impl RunMemory {
         group.evict(victims, batch_bytes, &mut PageBuffer::huge(self.0.budget.write_buffer())).map(|()| true)
     }
 
-    /// A failure here harms nothing: a writer meets it again, and reports it.
+    /// Evicts until there is enough free memory. A failure here is harmless, because a writer will meet the
+    /// same error and report it.
     fn restore_headroom(&self) -> io::Result<()> {
         loop {
             let evicting = self.0.evicting.lock();

@@ -25,8 +25,8 @@ pub fn in_proportion(buckets: u32, weights: &[f64]) -> Vec<u32> {
     [0].into_iter().chain(ends).collect()
 }
 
-/// Bounds for `parts` parts that include as many as possible of those in which an earlier leader's `runs` were
-/// merged. None if the remaining buckets cannot make the remaining parts.
+/// Returns bounds for `parts` parts that keep as many as possible of an earlier leader's parts, which are
+/// known from its merged `runs`. Returns `None` if the remaining buckets cannot form the remaining parts.
 pub fn including(buckets: u32, parts: u32, runs: impl Iterator<Item = Range<u32>>) -> Option<Vec<u32>> {
     let mut counts = BTreeMap::<(u32, u32), u32>::new();
     runs.for_each(|run| *counts.entry((run.start, run.end)).or_default() += 1);

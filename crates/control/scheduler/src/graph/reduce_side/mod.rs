@@ -37,7 +37,7 @@ pub struct ReduceSideMerge {
     running_by_source_set: Vec<u32>,
     /// The buckets of the runs that it reads. Each part is made of whole ones.
     buckets: u32,
-    /// What each worker has done in the stage before. None once the parts have their sizes.
+    /// Each worker's throughput in the previous stage. This is `None` once the parts have been sized.
     speeds: Option<BTreeMap<WorkerIdx, Throughput>>,
 }
 
@@ -63,7 +63,7 @@ impl ReduceSideMerge {
 }
 
 impl StageState {
-    /// Any other stage has one.
+    /// Returns the number of source sets, which is one unless this is a reduce-side merge.
     pub fn source_sets(&self) -> usize {
         self.reduce_side.as_ref().map_or(1, |it| it.running_by_source_set.len())
     }
@@ -72,7 +72,7 @@ impl StageState {
         usize::from(holder) % self.source_sets()
     }
 
-    /// Into how many rows a team of workers is cut.
+    /// Returns the number of rows into which a subgrid of this many workers is divided.
     pub fn rows_for(&self, subgrid: usize) -> usize {
         match self.reduce_side {
             Some(_) => 1,
@@ -147,7 +147,7 @@ impl TaskGraph {
             && producers.tasks().end - producers.done < self[stage].groups[0].slots
     }
 
-    /// Notes how fast a worker has made a run, if that may decide the size of its part.
+    /// Records how fast a worker produced a run, if that can still affect the size of its part.
     pub fn record_speed(&mut self, task: TaskId, worker: WorkerIdx, run_bytes: u64, elapsed: Duration) {
         let mean = self[task.stage].metrics.mean_run_bytes();
         let is_typical = run_bytes / MAX_RUN_OVER_MEAN <= mean && mean / MAX_RUN_OVER_MEAN <= run_bytes;
