@@ -1,157 +1,192 @@
 # The journal
 
-One file for each decision: the problem and how it showed, the options with their numbers, and the wrong guesses. A file
-says when an option was only reasoned about or modelled. The commit is where the choice was made or measured.
+Each entry records one design decision: the problem and its evidence, the options with their measurements, the choice,
+and the wrong guesses. An entry says when an option was only reasoned about or modelled. The commit in the last column
+is where the choice was made or measured.
 
-*The rollup* is the [nightly query](../tools/datagen/src/rollup.sql), and *the floor* is the time that it takes just to read
-and decode its input. A *target* or *must* was set before the work began, and an *aim* is a harder one.
+Entries are history, so they keep the names and figures of their time. [ARCHITECTURE.md](../ARCHITECTURE.md) describes
+the present design, and this index marks the entries that a later one has superseded.
 
-## Start here
+To understand the design, read these first: [routing rows](routing-distinct.md), [the row format](row-format.md),
+[writing each row to disk once](merged-spills.md), [the reduce-side merge](reduce-side-merge.md),
+[the task graph](task-graph.md) and [redirecting readers](redirecting-readers.md).
 
-| Question | Answer | Commit |
+Older entries use some words that the [glossary](../docs/glossary.md) has since replaced:
+
+| In older entries | Now |
+|---|---|
+| the floor | The scan-only time: the time just to read and decode the input of [the rollup](../tools/datagen/src/rollup.sql) |
+| must or target, aim | A required target and a stretch target, both set before the work began |
+| label, copy | Failure domain, replica |
+| lane, stream | Column vector, record kind |
+| seal a run, backup attempt, guest | Finish a task, speculative attempt, a worker that runs another group's tasks |
+| patience | Timeout |
+
+## The shuffle
+
+| Subject | Decision | Commit |
 |---|---|---|
-| [The baseline](baseline.md) | The first commit that ran the rollup, against which later ones are timed | `1f456c8` |
-| [Who sends what to whom](routing-distinct.md) | Each row once, by its distinct value, so the hub is hot nowhere | `5b20dbf` |
-| [What a run looks like](run-format.md) | Rows packed by the bit, in hash buckets | `5b20dbf` |
-| [Encoding each row once](row-format.md) | A row gets its final bytes as the map scatters it, and changes buckets by a new first word | `7e70ae3` |
-| [Sorted runs, columns and pushing](three-alternatives.md) | All three were built and timed, and none won | `f3c86ac` |
-| [Getting the disk's speed in 64 MiB](disk-io.md) | Direct I/O from huge pages, with reads issued together | `cadbefb` |
+| [Routing rows for a distinct count](routing-distinct.md) | Each row is sent once, by the hash of its distinct value, so the hub overloads no reducer | `5b20dbf` |
+| [Encoding each row once](row-format.md) | A row gets its final bytes when the map partitions it, and moves between buckets without being decoded | `7e70ae3` |
+| [Sorted runs, columnar blocks and a push shuffle](three-alternatives.md) | All three were built and timed, and none was faster | `f3c86ac` |
+| [Full disk speed in 64 MiB](disk-io.md) | Use direct I/O from huge pages, and submit reads together | `cadbefb` |
 | [Writing each row to disk once](merged-spills.md) | Append spills to one log for each bucket, and evict the longest logs | `0b079fe` |
-| [What a hundred machines taught](many-machines.md) | Requests cost as much as bytes; recompute, and go direct while you can | `40d117b` |
-| [One hop at any cluster size](reduce-side-merge.md) | Each worker fetches its part in waves during the map, and reduces it from its own disk | `28959b0` |
-| [Keeping the link busy during the map](prefetching.md) | Removed: prefetching lost every comparison on separate machines | `4052cca` |
-| [Two models of what a job costs](cost-model.md) | The planner's, fitted to VMs, and the projection to 40 TB | `c7915b2` |
-| [Scheduling the night](scheduling-the-night.md) | A grid, in which idle workers help the damaged columns | `9da6735` |
+| [Lessons from a hundred machines](many-machines.md) | Requests cost as much as bytes, so use a direct exchange for as long as possible, and recompute lost runs | `40d117b` |
+| [The reduce-side merge](reduce-side-merge.md) | Each worker fetches its part in waves during the map stage, and reduces it from its own disk | `28959b0` |
+| [Smaller parts for slower workers](unequal-parts.md) | Size the parts of a reduce-side merge by each owner's speed, and steal no work afterwards | `498cda3` |
+| [The first run format](run-format.md) | Rows were bit-packed in hash buckets. **Superseded** by [row-format.md](row-format.md) | `5b20dbf` |
+| [Compressing packed rows](compression.md) | Each block was sorted and its common keys were coded. **Superseded** by [row-format.md](row-format.md) | `3300562` |
+| [Width classes and ranks](width-classes.md) | Two bits chose the width of each number. **Superseded** by [row-format.md](row-format.md) | `eaf25c0` |
+| [Prefetching during the map stage](prefetching.md) | **Removed.** It lost every comparison on separate machines | `4052cca` |
 
-## Computing
+## Aggregation
 
-| Question | Answer | Commit |
+| Subject | Decision | Commit |
 |---|---|---|
-| [One form for every record](records-as-lanes.md) | Lanes of words, where a lane of zeros is free | `a53e599` |
-| [Exact sums of doubles in half the bytes](sums-of-doubles.md) | A scaled integer and its exact residual | `cef4383` |
+| [One representation for every record](records-as-lanes.md) | Records are column vectors (then called lanes) of 64-bit words, and a vector of zeros takes no space | `a53e599` |
+| [Counting and updating groups](updating-groups.md) | Keep vectors of sums and maxima in an exact hash table. Sorting and stamps were prototyped and dropped | `4d219b2` |
+| [One lookup for each value and key](duplicate-rows.md) | Find duplicates in a direct-mapped array, and look up one row of each class. **Partly superseded** by [updating-groups.md](updating-groups.md) | `c240844` |
+| [One file for each aggregate function](aggregate-functions.md) | A function declares its states, and computes only its final value itself | `e566a4d` |
+| [Exact sums of doubles in half the bytes](sums-of-doubles.md) | Store a scaled integer and its exact residual | `cef4383` |
 | [UUIDs and codes as integers](string-templates.md) | Learn a fixed pattern from the sample, and pack its digits | `329556d` |
-| [The minimum and maximum of strings](string-extremes.md) | Codes in the order of the strings, beside a lane for the rest | `2c9a634` |
+| [The minimum and maximum of strings](string-extremes.md) | Use order-preserving codes, with a separate vector for the other strings | `2c9a634` |
 | [Pivots](conditional-sums.md) | Compare each dictionary entry once, blend, and skip zeros | `b2c5479` |
-| [Ten million string groups](many-string-groups.md) | Pass the combiner by unless one key is hot | `87cf28f` |
-| [Compressing what is already packed](compression.md) | Sort each block and code its common keys. It pays where the disk is the limit | `3300562` |
-| [Width classes, ranks, and compressing partials](width-classes.md) | Two bits choose the width of each number, and the second exchange is compressed too | `eaf25c0` |
-| [Counting and updating groups](updating-groups.md) | Vectors of sums and maxima in an exact table; sorting and stamps were prototyped and left | `4d219b2` |
-| [One file for an aggregate function](aggregate-functions.md) | A function declares its states, and only finishes them | `e566a4d` |
-| [One lookup for each value and key](duplicate-rows.md) | Find duplicates in a direct-mapped array, and look up one row of each class | `c240844` |
-| [Planning from a sample](planning-from-a-sample.md) | Fix the routes first, so that a wrong guess costs only time | `01ac276` |
-| [Estimating groups and bytes](estimating-groups.md) | Fit a finite Zipf law, count pairs rather than rows, and measure compression | `9361bd1` |
-| [How much of DataFusion to use](sql-planning.md) | One expression at a time, planned in the client | `26ea282` |
-| [What an operator or a function means](scalar-semantics.md) | What Spark and DuckDB agree on, and a refusal where they do not | `06cae0e` |
-| [Following Spark's arithmetic, casts, coercions and comparisons](spark-semantics.md) | Our own tables of types, a nominal type beside the held one, and a random test against Spark | |
-| [Counting the code of a query's functions](program-text.md) | 2 MiB for each doubling of the different operations, taken from the task's limit | |
-| [Expressions that make more than they read](growing-expressions.md) | Bound each operation just before it runs | `8bc16ee` |
-| [Queries that are extreme in one way](hostile-queries.md) | Count what grows with the query, and refuse early what cannot fit | `2343512` |
-| [ORDER BY and LIMIT](ordering.md) | One sorter of bytes, with a total order | `1ff07c9` |
-| [Looking for cliffs](cliffs.md) | Memory for large dictionaries, a sort in many tasks, and a staggered sample | `42c1ff0` |
-| [Keys chosen to collide](hash-flooding.md) | Random seeds, and a hash in which no keys collide under every seed | `e068e58` |
-| [Thirty-two tasks in one process](many-slots.md) | Reuse finished tasks' pages | `c671a7a` |
-| [Keeping a task's pages for the next task](spare-pages.md) | A free list inside the executor's limit, which never raises its peak | `486f1fa` |
-| [The size of a query's own cluster](default-size.md) | One worker, with all the cores and most of the free memory | `4daa450` |
+| [Ten million string groups](many-string-groups.md) | Bypass the combiner unless one key is hot | `87cf28f` |
+| [Keys chosen to collide](hash-flooding.md) | Use random seeds, and a hash in which no keys collide under every seed | `e068e58` |
+| [ORDER BY and LIMIT](ordering.md) | One external sort of byte strings gives a total order. **Partly superseded** by [cliffs.md](cliffs.md) | `1ff07c9` |
+| [Performance cliffs](cliffs.md) | Give large dictionaries memory, sort in many tasks, and stagger the sample | `42c1ff0` |
 
-## Reading and writing
+## SQL and planning
 
-| Question | Answer | Commit |
+| Subject | Decision | Commit |
 |---|---|---|
-| [Streaming Parquet pages](streaming-parquet-pages.md) | A decoder of our own, since one page can outgrow the cap | `7a74232` |
-| [How far to trust a Parquet file](trusting-parquet-files.md) | Statistics only from listed writers, and no value is cut to fit | `6529ba9` |
-| [Large compressed pages](large-compressed-pages.md) | Stream LZ4, and start a row group again when a window does not fit | `f228ba3` |
-| [Cutting one huge CSV file](cutting-csv.md) | Follow its quotes from the start, in the client | `7a74232` |
-| [Inferring CSV types without changing values](lossless-csv-types.md) | One lossless parser for each type, used for inference and for the scan | `3e759d5` |
-| [Input that cannot be read correctly](refusing-input.md) | Refuse table formats, other file formats and unknown files before the job | `ec88c97` |
-| [Reading S3 in 64 MiB](reading-s3.md) | Large pieces, through the disk | `5074da3` |
-| [Pruning, Hive's folders and Spark's timestamps](pruning.md) | Run the filter's own code on the bounds | `f85f17f` |
-| [A narrow filter that statistics cannot prune](late-materialization.md) | Decode the filter's columns first, and skip the others' pages | `dd297ae` |
-| [Decoding Spark's files](decoding-spark-files.md) | One zstd call a page, loops for the usual case, and less for each file | `8470aa4` |
+| [How much of DataFusion to use](sql-planning.md) | Plan in the client, and evaluate one expression at a time | `26ea282` |
+| [Spark's arithmetic, casts and comparisons](spark-semantics.md) | Use our own type tables, and test them against Spark with random expressions | |
+| [The meaning of operators and functions](scalar-semantics.md) | Follow what Spark and DuckDB agree on, and refuse the rest. **Partly superseded** by [spark-semantics.md](spark-semantics.md) | `06cae0e` |
+| [Planning from a sample](planning-from-a-sample.md) | Fix the routing first, so that a wrong estimate costs only time. **Partly superseded** by [estimating-groups.md](estimating-groups.md) | `01ac276` |
+| [Estimating groups and bytes](estimating-groups.md) | Fit a finite Zipf law, count pairs instead of rows, and measure compression | `9361bd1` |
+| [Two models of a job's cost](cost-model.md) | One is the planner's, fitted to VMs, and the other projects to 40 TB | `c7915b2` |
+| [The default size of a local cluster](default-size.md) | Use one worker, with all the cores and most of the free memory | `4daa450` |
+
+## Memory
+
+| Subject | Decision | Commit |
+|---|---|---|
+| [Queries that are extreme in one way](hostile-queries.md) | Count the memory that grows with the query, and refuse early what cannot fit | `2343512` |
+| [Expressions that produce more than they read](growing-expressions.md) | Bound each operation's output just before it runs | `8bc16ee` |
+| [Counting the code of a query's functions](program-text.md) | Deduct 2 MiB from the task's limit for each doubling of the distinct operations | |
+| [Keeping a task's pages for the next task](spare-pages.md) | Keep a free list within the executor's limit | `486f1fa` |
+| [Thirty-two tasks in one process](many-slots.md) | Reuse the pages of finished tasks. **Partly superseded** by [executor-processes.md](executor-processes.md) | `c671a7a` |
+| [One binary, linked at a fixed address](fixed-address-binary.md) | It saves each worker 5 MiB | `a1a7109` |
+
+## Reading input
+
+| Subject | Decision | Commit |
+|---|---|---|
+| [Streaming Parquet pages](streaming-parquet-pages.md) | We wrote our own decoder, because one page can exceed the memory cap | `7a74232` |
+| [Large compressed pages](large-compressed-pages.md) | Stream LZ4, and restart a row group when a window does not fit | `f228ba3` |
+| [How far to trust a Parquet file](trusting-parquet-files.md) | Use statistics only from listed writers, and never truncate a value | `6529ba9` |
+| [Decoding Spark's files](decoding-spark-files.md) | Make one zstd call for each page, specialise the common loops, and do less for each file | `8470aa4` |
 | [Decoding Snappy with AVX2](snappy.md) | Decode every byte as a tag, and follow two elements with each load | `1fcd4cf` |
+| [Pruning, Hive partitions and Spark's timestamps](pruning.md) | Run the filter's own code on the statistics' bounds | `f85f17f` |
+| [Selective filters that statistics cannot prune](late-materialization.md) | Decode the filter's columns first, and skip the other columns' pages | `dd297ae` |
+| [The map stage's waits for the disk](waiting-for-the-disk.md) | Keep four reads in flight for each scan, and read the next footer early | `6b87802` |
 | [Many small files](small-files.md) | The client's planning took as long as the job | `b04cc13` |
-| [The map's waits for the disk](waiting-for-the-disk.md) | Four reads in flight for each scan, and the next file's footer early | `6b87802` |
-| [Saving a large result](saving-results.md) | Send its copies while it is written | `f328802` |
-| [Whole output with no rename](output-to-s3.md) | One owner for the folder, and `_SUCCESS` last | `f85f17f` |
+| [Reading S3 in 64 MiB](reading-s3.md) | Download large ranges, and stage them on disk | `5074da3` |
+| [Splitting one huge CSV file](cutting-csv.md) | The client tracks its quotes from the start. **Partly superseded** by [lossless-csv-types.md](lossless-csv-types.md) | `7a74232` |
+| [Inferring CSV types without changing values](lossless-csv-types.md) | One lossless parser for each type serves both inference and the scan | `3e759d5` |
+| [Input that cannot be read correctly](refusing-input.md) | Refuse unsupported formats and unknown files before the job starts | `ec88c97` |
+
+## Writing output
+
+| Subject | Decision | Commit |
+|---|---|---|
+| [Saving a large result](saving-results.md) | Send its replicas while it is being written | `f328802` |
+| [Atomic output without a rename](output-to-s3.md) | The folder has one owner, and `_SUCCESS` is written last | `f85f17f` |
+| [Storing a table](table-put.md) | Copy Parquet files whole, and rewrite other formats | `d72160c` |
 
 ## Scheduling and recovery
 
-| Question | Answer | Commit |
+| Subject | Decision | Commit |
 |---|---|---|
-| [The task graph](task-graph.md) | One shape for every stage, and nothing in the log | `004f5c2` |
-| [Splitting the scheduler](scheduler-parts.md) | One shared core, and policies that each own their state | `e905172` |
-| [How the leader and its workers talk](sessions.md) | One numbered channel each way | `8d7be58` |
-| [Slow machines](slow-machines.md) | Compare work per busy second, do without the outlier, and probe it until it recovers | `c6f5016` |
-| [Telling a fault from a queue](overload.md) | Ping a silent peer, and probe a suspect together with two controls | `761a0d8` |
-| [One worker state](worker-states.md) | Five ordered states, one rule of preemption, and turns among jobs | `84c3d19` |
-| [Recovering before a death is certain](suspicion.md) | Redo after 1 s, and take the runs back if the worker wakes | `08c4e78` |
-| [What losing the leader costs](losing-the-leader.md) | Elect after 1 s while jobs are open, wait for no dead worker, and keep the result's files | |
+| [The task graph](task-graph.md) | Every stage has the same structure, and task state stays out of the replicated log | `004f5c2` |
+| [The structure of the scheduler](scheduler-parts.md) | There is one shared core, and each policy owns its state | `e905172` |
+| [Scheduling the nightly job](scheduling-the-night.md) | Workers form a grid, and idle ones help the columns that lost a member | `9da6735` |
+| [Splitting a task during the job](splitting-tasks.md) | Many workers repartition and reduce a task that is too large, or that would leave most slots idle | `c4758dc` |
 | [Letting readers keep their progress](redirecting-readers.md) | Redirect them to the recomputed runs, and preempt them when a ready task needs the slot | `55cfb5b` |
-| [Letting readers keep their progress](redirecting-readers.md) | Redirect them to the recomputed runs, and preempt them when waiting costs more | `55cfb5b` |
-| [Splitting a task during the job](splitting-tasks.md) | An oversize task hands itself back, and is repartitioned and reduced by many. So is one that would leave most slots idle | `c4758dc` |
-| [Giving slow owners smaller parts](unequal-parts.md) | Size a reduce-side merge's parts by each owner's speed, and steal nothing afterwards | `498cda3` |
-| [Whom to blame for a failed attempt](blame.md) | Both the task and the workers, until evidence decides | `004f5c2` |
+| [Recovering before a death is certain](suspicion.md) | Recompute after 1 s of silence, and take the runs back if the worker returns | `08c4e78` |
+| [The cost of losing the leader](losing-the-leader.md) | Elect after 1 s while jobs are open, wait for no dead worker, and keep the result's files | |
+| [One worker state](worker-states.md) | There are five ordered states and one rule of preemption, and jobs take turns | `84c3d19` |
+| [Distinguishing a fault from overload](overload.md) | Ping a silent peer, and probe a suspect together with two healthy workers | `761a0d8` |
+| [Slow machines](slow-machines.md) | Compare work per busy second, exclude the outlier, and probe it until it recovers. **Partly superseded** by [overload.md](overload.md) | `c6f5016` |
+| [Attributing a failed attempt](blame.md) | Count it against both the task and the workers until the evidence decides. **Partly superseded** by [worker-states.md](worker-states.md) | `004f5c2` |
 | [A task that crashes its workers](crashing-tasks.md) | Count only real crashes, by one rule, and let the launcher restart the worker | `29f5685` |
-| [The leader at a thousand workers](a-thousand-workers.md) | Small entries, and patience while it is behind | `bc223c1` |
-| [Long lists of files](long-lists.md) | Packed, and sent in paced instalments | `8412629` |
-| [Never running a job twice](running-once.md) | Remember by count, and refuse what may have been forgotten | `8d7be58` |
-| [A request id reused for another request](reused-request-ids.md) | Keep digests of what was asked, not of the plan | `d1022ef` |
-| [What SIGTERM should do](stopping.md) | Serve until no job needs the worker, within a grace | `4bf19e2` |
+
+## The leader
+
+| Subject | Decision | Commit |
+|---|---|---|
+| [How the leader and its workers communicate](sessions.md) | Each direction is one channel of numbered messages | `8d7be58` |
+| [The leader at a thousand workers](a-thousand-workers.md) | Keep log entries small, and lengthen timeouts while the leader is behind | `bc223c1` |
+| [Long lists of files](long-lists.md) | Pack them, and send them in paced chunks | `8412629` |
+| [Never running a job twice](running-once.md) | Remember a fixed number of request ids, and refuse what may have been forgotten | `8d7be58` |
+| [A request id that is reused for another request](reused-request-ids.md) | Keep digests of the request, and not of the plan | `d1022ef` |
+| [What SIGTERM should do](stopping.md) | Keep serving until no job needs the worker, within a grace period | `4bf19e2` |
 
 ## Consensus and storage
 
-| Question | Answer | Commit |
+| Subject | Decision | Commit |
 |---|---|---|
-| [The replicated log](consensus.md) | Every worker votes, with elections that stay quiet at 1,000 | `e358610` |
-| [Restarting from a disk that may be old](old-disks.md) | Survey the others before voting | `e358610` |
-| [Restarting a process in a bare majority](process-restarts.md) | A marker in tmpfs, and a majority that knows of no later incarnation | |
-| [A damaged or missing log](damaged-logs.md) | A watermark tells corruption from a torn tail, and files are quarantined | `235ddfd` |
-| [Recovering from the loss of a majority](lost-majority.md) | A barrier entry on two labels before "saved", and an export that adds up | `5b056f4` |
-| [Copies on disk, moved in one mebibyte](store.md) | Checksums between the pages, and no buffer held for a stalled peer | `553d6bd` |
-| [Copysets](copysets.md) | Four sets of three for each worker, stable as members change | `56d9d89` |
-| [Deleting files that nothing needs](collecting-files.md) | Only by a catalog that is known to be newer than the file | `8d7be58` |
-| [Storing a table](table-put.md) | Copy whole Parquet files, and write the rest anew | `d72160c` |
+| [The replicated log](consensus.md) | Every worker votes, and elections stay cheap at 1,000 workers | `e358610` |
+| [Restarting from a disk that may be old](old-disks.md) | Compare logs with the other workers before voting | `e358610` |
+| [A damaged or missing log](damaged-logs.md) | A watermark distinguishes corruption from a torn write, and files are quarantined | `235ddfd` |
+| [Recovering from the loss of a majority](lost-majority.md) | A save is confirmed only once its log entry is in two failure domains, so an export can find it | `5b056f4` |
+| [Storing and copying replicas in one mebibyte](store.md) | Put checksums between the pages, and hold no buffer for a stalled peer | `553d6bd` |
+| [Copysets](copysets.md) | Each worker is in four sets of three, which change little when members do | `56d9d89` |
+| [Deleting files that nothing needs](collecting-files.md) | Delete a file only by a catalog that is known to be newer than it | `8d7be58` |
 
-## Processes, the network and the door
+## Processes, the network and security
 
-| Question | Answer | Commit |
+| Subject | Decision | Commit |
 |---|---|---|
-| [The worker's process](worker-process.md) | A control thread that waits for nothing | `3f5a1e5` |
-| [Running tasks in child processes](executor-processes.md) | A process for each slot under `RLIMIT_DATA`, while the worker keeps the network and the runs | `b90be49` |
-| [Planning in a child process](planner-process.md) | One process for each query, killed on a timeout or a cancellation | `72bd581` |
-| [One binary, at a fixed address](fixed-address-binary.md) | It gives each worker back 5 MiB | `a1a7109` |
-| [One port and plain frames](network.md) | No buffers, and deadlines on progress | `9ce7f7b` |
-| [Encryption in little memory](encryption.md) | rustls shakes hands, and only its ciphers are kept | `19aed7e` |
-| [Who is trusted with what](trust.md) | A key for each role, and nothing from a client on trust | `40a11b4` |
-| [Finding the leader among frozen workers](finding-the-leader.md) | Probe a few at a time, and wait for none | `d72160c` |
-| [Addresses of two clusters](cluster-identity.md) | Compare them all before the first request, and wait only for strangers | `f803f7e` |
-| [Knowing a local cluster's processes](local-cluster-processes.md) | A lock that each holds, in place of a pid file | `8a5ff81` |
-| [Flags, variables and the file](settings.md) | The file adds to the command line | `4ec83d0` |
+| [The worker's process](worker-process.md) | Its control thread never blocks | `3f5a1e5` |
+| [Running tasks in child processes](executor-processes.md) | Each slot has a process under `RLIMIT_DATA`, and the worker keeps the network and the runs | `b90be49` |
+| [Planning in a child process](planner-process.md) | Each query gets a process, which a timeout or a cancellation kills | `72bd581` |
+| [One port and plain frames](network.md) | Connections keep no buffers, and time out only on a lack of progress | `9ce7f7b` |
+| [Encryption in little memory](encryption.md) | rustls does the handshake, and only its ciphers are kept afterwards | `19aed7e` |
+| [Who is trusted with what](trust.md) | Each role has a key, and everything from a client is validated | `40a11b4` |
+| [Addresses of two clusters](cluster-identity.md) | Compare all the addresses before the first request | `f803f7e` |
+| [Identifying a local cluster's processes](local-cluster-processes.md) | Each process holds a lock, instead of writing a pid file | `8a5ff81` |
+| [Flags, variables and the settings file](settings.md) | The file adds to the command line | `4ec83d0` |
 
-## Clients
+## Clients and monitoring
 
-| Question | Answer | Commit |
+| Subject | Decision | Commit |
 |---|---|---|
-| [Flight SQL](flight-sql.md) | The job runs in the first call, and a ticket is good once | `1c1c2a9` |
-| [The hottest keys](hottest-keys.md) | From the sample, and exact at the end | `6abda3a` |
-| [Fitting the terminal](terminal.md) | Fold wide tables, and cut nothing | `2d4dca8` |
-| [Watching a thousand workers](watching.md) | One task asks the leader, and pages never do | `f838e7a` |
-| [The page](web-page.md) | A sentence first, and a scale model of the job | `f838e7a` |
+| [Finding the leader among frozen workers](finding-the-leader.md) | Probe a few at a time, and wait for none of them | `d72160c` |
+| [Flight SQL](flight-sql.md) | The job runs in the first call, and a ticket can be used once | `1c1c2a9` |
+| [Reporting the hottest keys](hottest-keys.md) | They come from the sample at first, and are exact at the end | `6abda3a` |
+| [Fitting the terminal](terminal.md) | Fold wide tables, and truncate nothing | `2d4dca8` |
+| [Monitoring a thousand workers](watching.md) | One background task polls the leader, and page requests never do | `f838e7a` |
+| [The web page](web-page.md) | It leads with one sentence, and draws the job to scale | `f838e7a` |
 
-## Measuring and checking
+## Measuring and testing
 
-| Question | Answer | Commit |
+| Subject | Decision | Commit |
 |---|---|---|
-| [A benchmark that is fair to the peers](benchmark.md) | Each in its best form, and every answer checked | `f35a2f7` |
-| [Workloads as teams have them](wide-workloads.md) | Seven queries over 40 columns that Spark writes, and two more peers | `0ce3dde` |
-| [A reference for billions of rows](reference-answer.md) | Work it out from the seed, and read no file | `1a1baeb` |
-| [The simulator](simulator.md) | The real control code, on virtual time | `aa590fe` |
-| [Checking the promises from outside](audit.md) | Real faults, and a history in which every write is unique | `dc27a19` |
-| [Fuzzing](fuzzing.md) | One set of targets, for the tests and for libFuzzer | `0abbeeb` |
+| [The baseline](baseline.md) | Later commits are timed against the first one that ran the rollup | `1f456c8` |
+| [A benchmark that is fair to other engines](benchmark.md) | Run each engine in its best configuration, and check every answer | `f35a2f7` |
+| [Realistic wide workloads](wide-workloads.md) | Add seven queries over 40 columns that Spark writes, and two more engines | `0ce3dde` |
+| [A reference answer for billions of rows](reference-answer.md) | Compute it from the seed, without reading any file | `1a1baeb` |
+| [The simulator](simulator.md) | Run the real control code on virtual time | `aa590fe` |
+| [Checking the promises from outside](audit.md) | Inject real faults, and check a history in which every write is unique | `dc27a19` |
+| [Long runs of the audit](audit-runs.md) | The seeds, faults and results of each run | |
+| [Fuzzing](fuzzing.md) | One set of targets serves both the tests and libFuzzer | `0abbeeb` |
 
 ## Bugs, each with its test
 
-- By what found them: [the differential test](bugs-answers.md), [the simulators](bugs-simulator.md),
+- By the tool that found them: [the differential test](bugs-answers.md), [the simulators](bugs-simulator.md) and
   [the audit](bugs-audit.md).
-- By where they were: [reading input](bugs-input.md), [the schedule](bugs-schedule.md),
-  [the control plane](bugs-control.md), [the worker, the network and the store](bugs-worker.md),
-  [the door](bugs-security.md), [the terminal](bugs-terminal.md).
+- By area: [reading input](bugs-input.md), [the scheduler](bugs-schedule.md), [the control plane](bugs-control.md),
+  [the worker, the network and storage](bugs-worker.md), [security](bugs-security.md) and
+  [the terminal](bugs-terminal.md).

@@ -117,7 +117,7 @@ used to end its worker and be reported, but was now retried without a trace.
 
 **The result.** Five soaks with new seeds made 13,148 calls in 74 episodes, and 6,371 answers were exact. 587 executors were
 killed, and no promise was broken. The highest peak was 57.9 MiB, with hostile queries, and 39.8 MiB without.
-[promises.md](../docs/promises.md#with-tasks-in-child-processes) has each seed and its commit.
+[audit-runs.md](audit-runs.md#with-tasks-in-child-processes) has each seed and its commit.
 
 **The earlier failures, tried again** through the command line on `77c9849`, with variants of each: extreme integers in eleven
 functions, wide queries and long strings (at most 53 MiB), a cancelled `levenshtein` (its slots were free in 0.03 s), table
@@ -161,7 +161,7 @@ for prefetching, summed no double, and could not see a redirect.
 
 **The result.** On the engine of `4417d37`, five soaks with new seeds made 15,291 calls in 82 episodes, and 7,357 answers were exact.
 No promise that the checker judges was broken. The soaks met only 4 redirects, so 49 jobs with a killed worker were run by hand,
-which met 21 and were exact. [promises.md](../docs/promises.md#with-prefetching-redirects-and-slow-workers) has each seed.
+which met 21 and were exact. [audit-runs.md](audit-runs.md#with-prefetching-redirects-and-slow-workers) has each seed.
 
 **One stated bound was untrue.** A slow worker was said to be found in about 2 s. In seed 403, two of five workers were lost, the
 leader among them, and a third had a link of 20 Mbit/s. It was called slow only after 130 s, and three jobs that usually take a few

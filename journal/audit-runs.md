@@ -1,0 +1,104 @@
+# Long runs of the audit
+
+These are the results of running [the audit](audit.md) for minutes at a time, newest first.
+[The promises](../docs/promises.md#what-the-audit-has-covered) say what it leaves out.
+
+## With prefetching, redirects and slow workers
+
+Five soaks ran on one shared machine of 32 cores, with overflow checks on. Seeds 404 and 405 ran `4417d37`. The others ran
+`bc5f0bd` with the changes of `4beddb9` and `e063d5a`, which is the same engine. All had `--prefetch` and `--strings-and-doubles`.
+
+| Seed | 401 | 402 | 403 | 404 | 405 |
+|---|---|---|---|---|---|
+| Workers of 64 MiB | 5, in cgroups | 7 | 5, in cgroups | 7, in cgroups | 5, with TLS, a gateway and S3 |
+| `--hostile` and `--merge-on-reducers` | Yes | No | No | Yes | No |
+| Millions of rows in a job | 2 | 2 | 6 | 2 | 1 |
+| Episodes of faults | 16 | 20 | 7 | 22 | 17 |
+| Calls by clients | 3,023 | 3,280 | 2,041 | 3,889 | 3,058 |
+| Jobs that succeeded | 138 | 227 | 48 | 273 | 394 |
+| Answers compared with the reference, all exact | 1,573 | 1,605 | 844 | 1,774 | 1,561 |
+| Transfers that read prefetched data | 2,537 | 4,895 | 2,245 | 7,086 | 6,169 |
+| Redirects that a task followed | 0 | 2 | 0 | 2 | 0 |
+| Links or processors slowed | 0 | 18 | 7 | 18 | 0 |
+| Times that a worker was called slow | 0 | 13 | 5 | 13 | 0 |
+| Peak of a worker with its executors, MiB | 58.9 | 49.3 | 53.2 | 58.0 | 43.6 |
+| Longest call, seconds | 32 | 24 | 134 | 29 | 24 |
+| **Violations** | **0** | **0** | **0** | **0** | **0** |
+
+The soaks' tasks are too short to meet many redirects. So 49 more jobs ran by hand on five workers with links of 10 MB/s, and in
+each a worker was killed after the map. They had string keys, distinct strings and sums of doubles, on 9 million rows. Tasks
+followed 21 redirects, and every answer equalled DuckDB's. This version has not been audited on separate machines.
+
+After a change to the planner, two more soaks of five minutes ran `a3f7a59` with `--hostile`, `--prefetch`, `--strings-and-doubles` and
+`--slow-workers`: seed 406 on five workers in cgroups with `--merge-on-reducers`, and seed 407 on seven. In 43 episodes and 8,581 calls,
+714 jobs succeeded, all 3,937 answers were exact, the highest peak was 58.6 MiB and there was **no violation**, but neither cluster was
+large enough to reach the planner's new limit of 16 workers for prefetching.
+
+After fixes to the reduce-side merge and to the planner's use of disk speeds, two soaks of four minutes ran `3f454c2` with `--hostile`,
+`--strings-and-doubles` and `--slow-workers`: seed 408 on five workers in cgroups with `--merge-on-reducers`, and seed 409 on seven with
+`--prefetch`. In 36 episodes and 7,458 calls, 617 jobs succeeded, all 3,396 answers were exact, the highest peak was 59.0 MiB and there
+was **no violation**.
+
+## With tasks in child processes
+
+Five soaks ran on one machine of 32 cores, at a load average of up to 140, with overflow checks on. Seeds 301 to 303 ran
+`c0c020a` with the changes of `742eef9` and `86738e7`, and seeds 304 and 305 ran `ddf8a7b`. The 20 tests of the audit passed on
+`ddf8a7b`, with no fault left out.
+
+| Seed | 301 | 302 | 303 | 304 | 305 |
+|---|---|---|---|---|---|
+| Workers of 64 MiB | 5, in cgroups | 7, with TLS, a gateway and S3 | 7 | 5, in cgroups | 9, with TLS |
+| Reduce-side merge forced | Yes | No | Yes | No | Yes |
+| Minutes, and episodes of faults | 4, 21 | 4, 20 | 4, 15 | 3, 5 | 3, 13 |
+| Calls by clients | 4,023 | 2,565 | 3,249 | 2,120 | 1,191 |
+| Rollups that succeeded | 200 | 248 | 102 | 47 | 55 |
+| Answers compared with the reference, all exact | 1,892 | 1,269 | 1,586 | 1,035 | 589 |
+| Queries that crashed their tasks and failed | 143 | 0 | 99 | 31 | 0 |
+| Endless queries that were cancelled | 55 | 0 | 35 | 13 | 0 |
+| Executors killed | 199 | 0 | 203 | 185 | 0 |
+| Peak of a worker with its executors, MiB | 57.5 | 39.8 | 57.9 | 57.3 | 36.8 |
+| Longest call, seconds | 10 | 26 | 18 | 61 | 22 |
+| **Violations** | **0** | **0** | **0** | **0** | **0** |
+
+The peaks are samples, so only the runs in cgroups would show a peak shorter than 20 ms. This version has not been audited on
+separate machines.
+
+## Before that
+
+Both audits are of `74383c9`. The clusters were encrypted, and clients came by the command line and by Flight SQL. Jobs
+read a table, shared files or S3, wrote to tables, folders or S3, and had compressed runs and plain ones by turns.
+
+| | On 21 separate machines | On one machine |
+|---|---|---|
+| Workers, of 64 MiB and one core | 21, on a VM each | 5 (in cgroups), 7, 9 and 21, with a namespace and a file system each |
+| Time | 10 minutes | 4 soaks of 7 or 8 minutes, side by side on 32 cores |
+| Calls by clients | 1,818 | 21,398 |
+| Of those, queries by Flight SQL, and exports to S3 | 93, 90 | 678, 655 |
+| Jobs that succeeded, not counting Flight SQL's | 309 | 2,510 |
+| Jobs cancelled, or failed for a cause that the faults explain | 15 | 216 |
+| Answers compared with the reference | 639, all exact | 10,737, all exact |
+| Episodes of faults | 16 | 125 |
+| Workers killed, paused, sent SIGTERM, powered off | 10, 13, 32, 43 | 20, 67, 97, 53 |
+| Workers partitioned, cut off one way, from one peer, from everyone | 10, 20, 0, 0 | 8, 12, 10, 10 |
+| Disks full, old, empty | 2, 2, 1 | 59, 11, 12 |
+| Disks slow, hung, with flipped bits, with a corrupt log | None | 14, 9, 12, 9 |
+| Workers joined, drained, removed | 0, 1, 0 | 10, 17, 5 |
+| Highest `VmHWM` | 54.2 MiB | 42.9 MiB |
+| Longest call | 25 s | 44 s |
+| **Violations** | **None** | **None by the system.** One was reported, for a partition that the audit had failed to make |
+
+**On the separate machines,** the audit's own jobs had a million rows each, since its clients shared one core. So another
+client kept the workers busy throughout, with 99 rollups of 40 million rows. All succeeded, and 97 were read back, exact;
+the other two reads met the loss of all three holders. All 21 machines lost power twice, each time within 2 s of a
+confirmed save, and the second time one came back with an old disk. Afterwards, three rollups of 300 million rows ran at
+once, through one more power cut of one machine, and were exact. `VmHWM` was read from `/proc` ten times a second. Faults
+there were held for set times, of 10 to 29 s.
+
+**On one machine,** the seeds were 103 and 201 to 203, and the 19 tests of the audit passed beside them, with no fault left
+out. The one report, from seed 202, is [explained in the journal](audit.md#where-the-audit-itself-was-wrong). With
+the audit corrected, that seed broke no promise in 32 episodes, but ran out of time just before the one at fault. An episode
+of that kind was then played alone, and passed. Neither is in the table.
+
+**Before that commit,** the same workload found three bugs: a late retry that was told of zero rows and copies, a slow
+scrub of a damaged disk, and a gateway that gave up releasing a result. They are fixed, and are in
+[bugs-audit.md](bugs-audit.md) with the four that earlier audits found.
