@@ -1,8 +1,9 @@
-//! The paths that a job may read.
+//! Restricts the files that a job may read (`--allow-path`).
 //!
-//! A plan names its input, and comes from a client. So each worker decides for itself, each time that it
-//! opens a file, and by where the file really is: the path is resolved first, with no side effect, and
-//! what was found there is judged and then read. No link or `..` leads out, even one that is changed meanwhile.
+//! A plan names its input files, and it comes from a client that the worker may not trust. So the worker checks each
+//! file when it opens it. It first opens the path with `O_PATH`, which has no side effects, then checks where that
+//! descriptor really points, and finally reads through the same descriptor. A symbolic link or `..` therefore cannot
+//! escape, even if it is changed between the check and the read.
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
@@ -20,7 +21,7 @@ const S3_SCHEME: &str = "s3://";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AllowedPaths {
-    /// With none, anything goes that is not `denied`.
+    /// `None` allows every path that is not in `denied`.
     prefixes: Option<Vec<Prefix>>,
     denied: Vec<PathBuf>,
 }
@@ -51,18 +52,19 @@ impl AllowedPaths {
         Ok(Self { prefixes: Some(prefixes.iter().map(parse).collect::<Result<_, _>>()?), denied: Vec::new() })
     }
 
-    /// Bars a folder, whatever prefix it is under.
+    /// Denies a folder, even if it is under an allowed prefix.
     pub fn deny(mut self, folder: &Path) -> Self {
         self.denied.push(resolve(folder));
         self
     }
 
-    /// Opens paths itself, and leaves to `inner` the rest of what is allowed.
+    /// Returns an opener that enforces these rules. It opens local paths itself, and passes other allowed files to
+    /// `inner`.
     pub fn wrap(self, inner: Arc<dyn FileOpener>) -> Arc<dyn FileOpener> {
         Arc::new(RestrictedOpener { allowed: self, inner })
     }
 
-    /// For a path, gives a handle on the file that was judged.
+    /// Checks that the file is allowed. For a local path, returns the descriptor that was checked.
     fn authorize(&self, file: &InputFile) -> Result<Option<File>, TaskError> {
         match &file.location {
             FileLocation::Stored { .. } => Ok(None),
@@ -80,15 +82,15 @@ impl AllowedPaths {
         match resolved {
             Ok((_, real, _)) if !self.allows_file(&real) => Err(access_denied(path)),
             Ok((handle, _, true)) => Ok(handle),
-            // Opening a pipe would wait for ever.
+            // Opening a pipe would block forever.
             Ok(_) => Err(TaskError::UnsuitableWorker(Failure::data(format!("{path} is not a file")))),
-            // Whether something exists elsewhere is not given away.
+            // An error must not reveal whether a path outside the allowed prefixes exists.
             Err(error) if self.may_reveal_error(Path::new(path)) => Err(unreadable(path, &error)),
             Err(_) => Err(access_denied(path)),
         }
     }
 
-    /// Whether the search for a file ended at a place that is allowed, or on the way to one.
+    /// Whether the failed lookup stopped inside an allowed folder, or at an allowed folder that is not mounted.
     fn may_reveal_error(&self, path: &Path) -> bool {
         let Some(prefixes) = &self.prefixes else { return true };
         let reached = path.ancestors().find_map(|part| Some((part, part.canonicalize().ok()?)));
@@ -110,7 +112,7 @@ impl AllowedPaths {
         let key = url.strip_prefix(S3_SCHEME).unwrap_or_default();
         let contains =
             |prefix: &Prefix| matches!(prefix, Prefix::Objects(start) if Path::new(key).starts_with(start));
-        // A server may take any of these for a step up, or for none, and `Path` passes over some of them.
+        // A server may resolve these segments as `..` or ignore them, and `Path` drops some of them.
         key.split(['/', '\\']).all(|segment| !matches!(segment, "" | "." | ".."))
             && prefixes.iter().any(contains)
     }
@@ -130,12 +132,12 @@ impl FileOpener for RestrictedOpener {
     }
 }
 
-/// A path to the very file that the handle is on.
+/// Returns a path that reopens exactly the file that `handle` refers to.
 fn proc_fd_path(handle: &File) -> PathBuf {
     format!("/proc/self/fd/{}", handle.as_raw_fd()).into()
 }
 
-/// Where a folder really is. It may not have been made or mounted yet.
+/// Returns a folder's canonical path, or its absolute path if it has not been created or mounted yet.
 fn resolve(folder: &Path) -> PathBuf {
     folder.canonicalize().or_else(|_| path::absolute(folder)).unwrap_or_else(|_| folder.into())
 }

@@ -1,4 +1,4 @@
-//! Keeping a scan within its [`ScanBudget`].
+//! Memory accounting for one scan. [`ScanBudget`] has the policy, and this module enforces it.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -8,32 +8,33 @@ use tidewater_types::{ByteCount, ScanBudget};
 
 use crate::error::{Result, ScanError};
 
-/// The rows of a batch, unless they are wide. Its columns then stay in the second-level cache.
+/// The number of rows in a batch, unless they are wide. A batch's columns then fit in the L2 cache.
 pub(crate) const BATCH_ROWS: usize = 4096;
-/// Clearing huge pages for less than this costs more than they save.
+/// For a smaller slice, zeroing huge pages costs more time than they save.
 const MIN_SLAB_SLICE_BYTES: u64 = 4 << 20;
 
 /// One scan's memory. Clones share it.
 #[derive(Clone)]
 pub(crate) struct ScanMemory {
-    /// What all lanes together should ask for.
+    /// The total size of the read-ahead buffers of all range readers.
     pub read_ahead: usize,
-    /// What a batch should stay within. It is set aside from the start.
+    /// The target size of a batch. This memory is set aside when the scan starts.
     pub batch: usize,
-    /// What each column may decode beyond its batch, if its dictionary is on disk. It too is set aside.
+    /// The bytes that each column may decode beyond its batch when its dictionary has spilled. These are set aside
+    /// too.
     pub decode_ahead: usize,
     limits: ScanBudget,
-    /// The part of `all` that is never given to things that could be on disk instead.
+    /// The part of `all` that is kept for allocations that cannot spill.
     headroom: usize,
     all: MemoryPool,
-    /// The part of `all` that may go to things that could be on disk instead.
+    /// The part of `all` that spillable allocations may take.
     spillable: MemoryPool,
-    /// The part of `spillable` that stashes may take. On disk they cost far less than a dictionary does,
-    /// since most are read in order.
+    /// The part of `spillable` that page buffers may take. Spilling a page costs far less than spilling a dictionary,
+    /// because most pages are read in order.
     spillable_pages: MemoryPool,
     pub spill_dir: Arc<Path>,
     slab: Option<(Slab, Arc<MemoryReservation>)>,
-    /// Whether a slice that is begun will be read to its end.
+    /// Whether the scan reads each slice to its end. A sample stops early, so it reads less ahead.
     pub reads_to_end: bool,
 }
 
@@ -56,7 +57,7 @@ impl ScanMemory {
         }
     }
 
-    /// Adds memory for the dictionaries of so many columns. Nothing may have been reserved yet.
+    /// Adds memory for the dictionaries of `columns` columns. It must be called before anything is reserved.
     pub fn add_dictionary_memory(&mut self, bytes: usize, columns: usize) {
         self.decode_ahead = ScanBudget::decode_ahead(bytes, columns);
         let bytes = bytes - self.decode_ahead * columns;
@@ -64,7 +65,7 @@ impl ScanMemory {
         self.spillable = MemoryPool::new(self.limits.spillable() + bytes);
     }
 
-    /// For the client, which looks at a little of many files.
+    /// Returns the limits for the client, which reads a small part of each of many files.
     pub fn for_sampling() -> Self {
         Self {
             read_ahead: 1 << 20,
@@ -74,13 +75,13 @@ impl ScanMemory {
         }
     }
 
-    /// Whether the machine can spare some page cache, for bytes that need then never reach its disk.
+    /// Whether temporary files may use the page cache, which can save writing them to disk.
     pub fn may_use_page_cache(&self) -> bool {
         self.limits.may_use_page_cache()
     }
 
-    /// For a slice of this size whose decoding needs little memory: about twice the read-ahead, on
-    /// huge pages. The disk then moves it a third faster.
+    /// Returns limits with about twice the read-ahead, on huge pages, which makes disk reads about a third faster. It
+    /// is for slices whose decoding needs little memory.
     pub fn with_read_slab(&self, slice_bytes: u64) -> Self {
         let useful =
             if !self.reads_to_end || slice_bytes < MIN_SLAB_SLICE_BYTES { 0 } else { 1 << slice_bytes.ilog2() };
@@ -95,15 +96,15 @@ impl ScanMemory {
         }
     }
 
-    /// The same memory, with more of it kept free for a reservation of `bytes` that was refused. Less is
-    /// read ahead and more goes to disk, so a scan is slower. Returns `None` if that cannot help.
+    /// Returns the same memory with more headroom, after a reservation of `bytes` was refused. The scan then reads
+    /// less ahead and spills more, so it is slower. Returns `None` if more headroom cannot help.
     pub fn with_headroom_for(&self, bytes: usize) -> Option<Self> {
         let steps = self.limits.headroom_and_read_ahead();
         let (headroom, read_ahead) = steps.into_iter().find(|&(step, _)| step > self.headroom.max(bytes))?;
         Some(Self { headroom, read_ahead, ..self.clone() })
     }
 
-    /// A buffer for reading the input into.
+    /// Allocates a read buffer, from the slab if there is one.
     pub fn buffer(&self, bytes: usize) -> Result<(PageBuffer, Option<MemoryReservation>)> {
         match self.slab.as_ref().and_then(|(slab, _)| slab.allocate(bytes)) {
             Some(pages) => Ok((pages, None)),
@@ -121,14 +122,14 @@ impl ScanMemory {
         ScanError::TooLarge { what, size: ByteCount(bytes as u64), limit: ByteCount(self.limits.total as u64) }
     }
 
-    /// For something that can be put on disk if the answer is no. The headroom, at first a quarter of the
-    /// memory, is never given this way, but kept for what cannot: a decompressor's window, or one long value.
+    /// Reserves memory for something that the caller will spill if this fails. It never takes the headroom, initially
+    /// a quarter of the memory, which is kept for a decompressor's window or one long value.
     pub fn try_reserve_spillable(&self, bytes: usize) -> Option<SpillableReservation> {
         let _kept = self.all.try_reserve(self.headroom)?;
         Some([self.spillable.try_reserve(bytes)?, self.all.try_reserve(bytes)?])
     }
 
-    /// As [`ScanMemory::try_reserve_spillable`], but leaving room for dictionaries.
+    /// Like [`ScanMemory::try_reserve_spillable`], but with a lower limit that leaves memory for dictionaries.
     pub fn try_reserve_page(&self, bytes: usize) -> Option<(SpillableReservation, MemoryReservation)> {
         self.try_reserve_spillable(bytes).zip(self.spillable_pages.try_reserve(bytes))
     }

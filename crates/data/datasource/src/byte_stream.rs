@@ -1,15 +1,15 @@
-//! Bytes that arrive a block at a time, and are decoded where they lie.
+//! The buffered input that all decoders read. Like `BufRead`, it lets them decode bytes in place.
 
 use crate::error::{Result, ScanError, corrupt};
 
-/// The most bytes that [`ByteStream::fill`] can be asked to keep together.
+/// The most contiguous bytes that a caller may request from [`ByteStream::fill`].
 pub(crate) const MAX_LOOKAHEAD: usize = 512;
 
 pub(crate) trait ByteStream {
-    /// The next bytes: at least `at_least` of them, unless the stream ends first, and usually many more.
+    /// Returns at least `at_least` of the next bytes, unless the stream ends first, and usually many more.
     fn fill(&mut self, at_least: usize) -> Result<&[u8]>;
 
-    /// Passes some of the bytes that `fill` gave.
+    /// Advances past some of the bytes that `fill` returned.
     fn consume(&mut self, count: usize);
 
     #[inline]
@@ -19,7 +19,7 @@ pub(crate) trait ByteStream {
         Ok(bytes)
     }
 
-    /// A number of seven bits a byte, low bits first.
+    /// Reads an unsigned LEB128 integer.
     #[inline]
     fn varint(&mut self) -> Result<u64> {
         let mut number = 0;
@@ -37,7 +37,7 @@ pub(crate) trait ByteStream {
         self.varint().map(|number| (number >> 1) as i64 ^ -((number & 1) as i64))
     }
 
-    /// Hands over exactly `count` bytes, in pieces.
+    /// Consumes exactly `count` bytes, and passes them to `visit` in chunks.
     #[inline]
     fn for_each_chunk(&mut self, mut count: usize, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
         while count > 0 {

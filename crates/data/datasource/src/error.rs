@@ -1,4 +1,4 @@
-//! What goes wrong inside a file, before the file's name is put to it.
+//! Errors in reading a file. [`ScanError::in_file`] adds the file's name and converts them to task errors.
 
 use tidewater_types::{ByteCount, Failure, FailureKind, TaskError};
 
@@ -15,7 +15,7 @@ pub(crate) enum ScanError {
          give each worker more memory"
     )]
     TooLarge { what: &'static str, size: ByteCount, limit: ByteCount },
-    /// Sound bytes that the job cannot take.
+    /// The file is well formed, but the job cannot use its data.
     #[error("{0}")]
     InvalidData(String),
     /// The file is of a kind that cannot be read as a table, so the user has named the wrong input.
@@ -25,7 +25,7 @@ pub(crate) enum ScanError {
     InColumn(String, Box<ScanError>),
     #[error("line {0}: {1}")]
     OnLine(u64, Box<ScanError>),
-    /// Not the file's fault: the disk's or the network's.
+    /// The disk or the network failed, and the file may be fine.
     #[error(transparent)]
     Task(#[from] TaskError),
 }
@@ -68,7 +68,7 @@ impl ScanError {
     }
 }
 
-/// For work in the client, where there is no other attempt to leave an error to.
+/// Converts an error in the client, where no scheduler can retry the work.
 pub(crate) fn into_client_failure(error: TaskError) -> Failure {
     match error {
         TaskError::Fatal(failure) | TaskError::UnsuitableWorker(failure) => failure,
@@ -76,7 +76,7 @@ pub(crate) fn into_client_failure(error: TaskError) -> Failure {
     }
 }
 
-/// The client has no scheduler to retry for it, so it repeats once what its own disk has failed.
+/// Retries once after a failure of the client's own disk.
 pub(crate) fn retry_local<T>(mut attempt: impl FnMut() -> Result<T, TaskError>) -> Result<T, TaskError> {
     match attempt() {
         Err(TaskError::Local(_)) => attempt(),

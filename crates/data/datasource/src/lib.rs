@@ -1,16 +1,16 @@
-//! Input and output files: Parquet and CSV, read and written within a cap.
+//! Reads Parquet and CSV input, and writes Parquet results, within a memory limit.
 //!
-//! The client [`resolve_table`]s a path to a list of files with one schema, takes a [`sample`] for the planner,
-//! and [`build_input`]s the files into a job's input. Workers [`scan`] its splits, and write the result with
-//! a [`ResultWriter`]. Bytes come through [`ReadAt`], so a file may be on another machine or in S3.
-//! A [`PruningFn`] lets both ends pass over what a filter rules out: whole files, and row groups.
+//! The client calls [`resolve_table`] to turn a path into a list of files with one schema, takes a [`sample`] of the
+//! rows for the planner, and calls [`build_input`] to make a job's input. Workers [`scan`] the input's splits, and
+//! write the result with a [`ResultWriter`]. All bytes come through [`ReadAt`], so a file may be on another machine
+//! or in S3. A [`PruningFn`] lets the client skip files, and workers skip row groups, that cannot match the filter.
 //!
 //! Invariants:
 //!
-//! - Every row of a file is in exactly one of the slices that tile it, wherever they are cut.
-//! - A scan's memory does not grow with a file, a row group, a page or a footer. What is too large
-//!   goes to disk, or is refused before it is allocated.
-//! - No bytes can cause a panic. Bad ones give an error that names the file, and the column or line.
+//! - Every row of a file belongs to exactly one of the slices that cover the file, wherever their boundaries are.
+//! - A scan's memory does not grow with the size of a file, a row group, a page or a footer. Anything too large is
+//!   spilled to disk, or is refused before it is allocated.
+//! - No input can cause a panic. Invalid input gives an error that names the file, and the column or line.
 
 mod allowed_paths;
 mod budget;

@@ -1,4 +1,4 @@
-//! Where a file's bytes come from.
+//! The interface through which scans read files, and its implementation for local paths and S3 objects.
 
 use std::fs::Metadata;
 use std::io;
@@ -13,8 +13,8 @@ use tidewater_types::{Failure, InputFile, FileLocation, TaskError};
 
 /// An open file, on this machine or another.
 pub trait ReadAt: Send + Sync {
-    /// As [`DirectFile::read`]: `buffer` is aligned and at least [`DirectFile::room_for`] long, and
-    /// the answer says where in it the bytes are.
+    /// Reads like [`DirectFile::read`]. `buffer` is aligned and at least [`DirectFile::room_for`] bytes long, and the
+    /// result says where in it the bytes are.
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError>;
 
     /// Whether these bytes are known to be in this machine's memory, so that reading them does not wait.
@@ -22,7 +22,7 @@ pub trait ReadAt: Send + Sync {
         false
     }
 
-    /// What it reads, if that is in S3.
+    /// Returns the S3 object that this reads, if it is one.
     fn object(&self) -> Option<&S3Object> {
         None
     }
@@ -32,7 +32,7 @@ pub trait FileOpener: Send + Sync {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError>;
 }
 
-/// Opens files that were pinned by their path or `s3://` location, and refuses one that has changed since.
+/// Opens local paths and `s3://` locations, and refuses a file that has changed since it was listed.
 #[derive(Clone, Copy, Debug)]
 pub struct PathOpener;
 
@@ -59,7 +59,7 @@ impl ReadAt for S3Object {
     }
 }
 
-/// Opens the file by way of `actual_path`, which need not be the path that it was pinned by.
+/// Opens the file through `actual_path`, which may differ from the path under which it was listed.
 pub(crate) fn open_unchanged(file: &InputFile, actual_path: &Path) -> Result<Arc<dyn ReadAt>, TaskError> {
     let FileLocation::Path { path, modified_ns } = &file.location else {
         return Err(Failure::internal(format!("{} has no path", file.name())).into());
@@ -74,7 +74,7 @@ pub(crate) fn open_unchanged(file: &InputFile, actual_path: &Path) -> Result<Arc
 
 struct LocalFile {
     direct: DirectFile,
-    /// Input never fills the page cache, but what someone else has put there saves a read of the disk.
+    /// Scans never fill the page cache, but they use pages that another process has put there.
     cached: DirectFile,
     path: String,
     size: u64,
@@ -98,7 +98,7 @@ impl ReadAt for LocalFile {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
         let file = if self.cached.is_cached(&bytes) { &self.cached } else { &self.direct };
         let read = file.read(bytes, buffer);
-        // Checked after each read, because a file may be rewritten in place while it is open.
+        // The check follows each read, because a file may be rewritten in place while it is open.
         self.check_unchanged()?;
         read.map_err(|error| unreadable(&self.path, &error))
     }

@@ -1,11 +1,11 @@
-//! The client's few threads.
+//! A parallel map for the client's listing, footer reads and sampling.
 
 use std::thread;
 
 /// The client mostly waits for small reads, so this does not depend on its cores.
 pub(crate) const THREADS: usize = 16;
 
-/// Works on each item on a thread of its own. The answers, and the error if any, are in their order.
+/// Runs `work` for each item on its own thread. Returns the results in order, or the earliest error.
 pub(crate) fn parallel_map<I: Send, T: Send, E: Send>(
     items: impl Iterator<Item = I>,
     work: impl Fn(I) -> Result<T, E> + Sync,

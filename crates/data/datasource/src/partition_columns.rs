@@ -1,7 +1,7 @@
-//! Columns that are written in the names of folders, as Hive does: `day=2027-01-01/city=Oslo/`.
+//! Hive-style partition columns, whose values are in folder names such as `day=2027-01-01/city=Oslo/`.
 //!
-//! The client finds their names and types. A worker reads each value from its file's own path, so a
-//! plan is no larger for them. A file that lies under no folder of a column has NULL there.
+//! The client infers their names and types. A worker parses each value from the file's own path, so partition values
+//! do not make a plan larger. A file that is under no folder of a column has NULL in that column.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,19 +16,19 @@ use crate::error::{Result, ScanError};
 
 const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 
-/// The names and values in a file's path, from the outermost folder in.
+/// Returns the partition names and values in a file's path, starting with the outermost folder.
 fn partition_values(path: &str) -> impl Iterator<Item = (String, Option<String>)> {
     let folders = path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
     let partition_values = folders.filter_map(|folder| folder.split_once('=')).filter(|(name, _)| !name.is_empty());
     partition_values.map(|(name, value)| (unescape(name), (value != HIVE_NULL).then(|| unescape(value))))
 }
 
-/// What would not be text once unescaped was never escaped.
+/// Decodes percent escapes. Text that would not decode to UTF-8 was never escaped, and is kept as it is.
 fn unescape(text: &str) -> String {
     percent_encoding::percent_decode_str(text).decode_utf8().map_or_else(|_| text.into(), String::from)
 }
 
-/// The columns that these paths name.
+/// Infers the partition columns of these paths.
 pub(crate) fn columns<'a>(paths: impl Iterator<Item = &'a str>) -> Vec<Field> {
     let mut columns: Vec<(String, TypeEvidence, bool)> = Vec::new();
     for (name, value) in paths.flat_map(partition_values) {
@@ -63,22 +63,22 @@ pub(crate) fn check_names(columns: &[Field]) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Whether a value may be other than text. This is stricter than for CSV, since a folder's name is
-/// mostly a label: `version=1.10` is not `version=1.1`.
+/// Whether a value may have a type other than text. The rule is stricter than for CSV, because a folder's name is
+/// usually a label: `version=1.10` is not `version=1.1`.
 fn may_be_typed(value: &str) -> bool {
     let starts_with_a_date = matches!(value.as_bytes(), [_, _, _, _, b'-', _, _, b'-', ..]);
     let is_integer = value.parse::<i64>().is_ok_and(|number| number.to_string() == value);
     starts_with_a_date || is_integer || matches!(value, "true" | "false")
 }
 
-/// For each wanted column that is among `names`, its value in this file, as an array of one row.
+/// Returns, for each wanted column that is in `names`, its value for this file as an array of one row.
 pub(crate) fn values(file: &InputFile, wanted: &Schema, names: &[String]) -> Result<Vec<Option<ArrayRef>>> {
     let path = file.name();
     let fields = wanted.fields().iter();
     fields.map(|field| names.contains(field.name()).then(|| value(&path, field)).transpose()).collect()
 }
 
-/// The innermost folder decides.
+/// Parses one partition value. If several folders name the column, the innermost one applies.
 fn value(path: &str, column: &Field) -> Result<ArrayRef> {
     let text = partition_values(path).filter(|(name, _)| name == column.name()).last().and_then(|(_, value)| value);
     parse(BinaryArray::from_iter([text]), column.data_type()).map_err(|_| {
@@ -86,7 +86,7 @@ fn value(path: &str, column: &Field) -> Result<ArrayRef> {
     })
 }
 
-/// The same value in each of so many rows.
+/// Returns an array that repeats `value` for `rows` rows.
 pub(crate) fn repeat(value: &ArrayRef, rows: usize) -> ArrayRef {
     let first = if value.is_null(0) { Int32Array::new_null(rows) } else { Int32Array::from_value(0, rows) };
     match value.data_type() {

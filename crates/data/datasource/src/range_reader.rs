@@ -1,8 +1,8 @@
-//! Reading ahead.
+//! Double-buffered read-ahead over byte ranges of a file.
 //!
-//! A *lane* is one sequence of a file's bytes, such as a column's chunks. It owns two blocks: while
-//! one is decoded, one of the scan's reading threads fills the other. So memory is fixed, requests are
-//! large, and no byte is copied between the disk and the decoder.
+//! A [`RangeReader`] reads one ascending sequence of ranges, such as the chunks of one column. It owns two blocks.
+//! While the caller decodes one, a thread of the scan's [`ReadPool`] fills the other. Its memory is therefore fixed,
+//! its requests are large, and no byte is copied between the disk and the decoder.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -20,19 +20,19 @@ use crate::read_pool::ReadPool;
 use crate::byte_stream::{MAX_LOOKAHEAD, ByteStream, unexpected_eof};
 use crate::error::{Result, corrupt};
 
-/// Past this, larger requests are no faster.
+/// Larger requests than this are no faster.
 const MAX_BLOCK_BYTES: usize = 1 << 20;
-/// Reading this much that is not needed costs less than another request.
+/// Reading a gap of this size between two ranges costs less than another request.
 const MAX_COALESCE_GAP: u64 = 32 << 10;
 /// Copying this much from the page cache costs less than waking a reading thread and being woken by it.
 const MAX_INLINE_READ: u64 = 256 << 10;
-/// Long enough for a read to fail over from one holder of a file to the others.
+/// This is long enough for a read to fail over from one replica of a file to the others.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
-/// Enough for most footers, and for the whole of a tiny file.
+/// This covers most Parquet footers, and the whole of a tiny file.
 const TAIL_BYTES: u64 = 64 << 10;
 /// In the page cache a second read costs little, and copying bytes that are not needed costs more.
 const CACHED_TAIL_BYTES: u64 = 16 << 10;
-/// Room before a block's bytes, for those of the block before that were not yet consumed.
+/// Space before a block's bytes, into which the unconsumed end of the previous block is copied.
 const HEADROOM: usize = ALIGN;
 const _: () = assert!(MAX_LOOKAHEAD <= HEADROOM);
 
@@ -40,7 +40,7 @@ struct Block {
     buffer: PageBuffer,
     /// The bytes of `buffer` that are not yet consumed.
     unread: Range<usize>,
-    /// Where in the file the first of them is.
+    /// The file offset of the first unconsumed byte.
     position: u64,
 }
 
@@ -64,11 +64,11 @@ impl OpenFile {
         Ok(Self { size: file.size.0, file: open.open(file)?, pool: pool.clone(), tail: Arc::default() })
     }
 
-    /// Keeps the file's last bytes at hand for all lanes. A tiny file is then read just once.
+    /// Reads the file's last bytes and caches them for all its readers, so that a tiny file is read only once.
     pub fn load_tail(&mut self, budget: &ScanMemory) -> Result<&[u8]> {
         if self.tail.is_empty() {
             *self = match self.file.object() {
-                // Its reads have deadlines of their own, and can so be made side by side.
+                // S3 requests have their own timeouts, so they need not go through the pool and can run concurrently.
                 Some(object) => {
                     let mut tail = vec![0; self.size.min(TAIL_BYTES) as usize];
                     object.read(self.size - tail.len() as u64, &mut tail).map_err(TaskError::from)?;
@@ -89,7 +89,8 @@ impl OpenFile {
         Ok(PendingTail { reader: self.range_reader([bytes.clone()], 4 * TAIL_BYTES as usize, budget)?, bytes })
     }
 
-    /// The same file, for lanes that will be over these ranges. In S3, those are fetched well ahead.
+    /// Returns the same file, prepared for readers over these ranges. For an S3 object, the ranges are staged on the
+    /// local disk ahead of the readers.
     pub fn stage_ranges(
         &self,
         readers: impl IntoIterator<Item = impl IntoIterator<Item = Range<u64>>>,
@@ -105,14 +106,14 @@ impl OpenFile {
         Ok(Self { file: Arc::new(StagedObject::new(object.clone(), wanted, budget)?), ..self.clone() })
     }
 
-    /// A lane that has entered its one range.
+    /// Returns a reader that is positioned at the start of this one range.
     pub fn reader_at(&self, bytes: Range<u64>, memory: usize, budget: &ScanMemory) -> Result<RangeReader> {
         let mut reader = self.range_reader([bytes.clone()], memory, budget)?;
         reader.seek(bytes)?;
         Ok(reader)
     }
 
-    /// A lane over ranges that are in order and within the file. It starts reading at once.
+    /// Returns a reader over ranges that are ascending and within the file. It issues its first read at once.
     pub fn range_reader(
         &self,
         ranges: impl IntoIterator<Item = Range<u64>>,
@@ -122,7 +123,7 @@ impl OpenFile {
         let unrequested = coalesced(ranges)?;
         let longest = unrequested.iter().map(DirectFile::buffer_len_for).max().unwrap_or(ALIGN);
         let block_size = (align_down(memory as u64 / 2) as usize).clamp(2 * ALIGN, MAX_BLOCK_BYTES);
-        // A round size, so that the next file's lane can reuse the buffers.
+        // A power of two lets the next file's reader reuse the buffers.
         let block_size = block_size.min(longest.next_power_of_two());
         let (sender, receiver) = sync_channel(1);
         let ((first, one), (second, other)) =
@@ -162,7 +163,7 @@ impl PendingTail {
     }
 }
 
-/// Without the small gaps between them.
+/// Merges ranges that are separated by small gaps.
 fn coalesced(ranges: impl IntoIterator<Item = Range<u64>>) -> Result<VecDeque<Range<u64>>> {
     let mut coalesced: VecDeque<Range<u64>> = VecDeque::new();
     for range in ranges.into_iter().filter(|range| !range.is_empty()) {
@@ -184,9 +185,9 @@ pub(crate) struct RangeReader {
     has_pending_read: bool,
     block: Option<Block>,
     position: u64,
-    /// As a stream, the lane ends here for now.
+    /// The end of the current range. The stream ends here until the next `seek`.
     end: u64,
-    /// While set, it takes in all that is consumed.
+    /// While this is set, every consumed byte is added to it.
     pub checksum: Option<crc32fast::Hasher>,
     /// The second buffer, until the first is in use.
     second: Option<PageBuffer>,
@@ -194,15 +195,15 @@ pub(crate) struct RangeReader {
 }
 
 impl RangeReader {
-    /// The bytes that were entered and are not yet consumed.
+    /// The part of the current range that has not been consumed.
     pub fn remaining(&self) -> Range<u64> {
         self.position..self.end
     }
 
-    /// Moves forward to these bytes, which lie within one of the lane's ranges.
+    /// Moves forward to these bytes, which must lie within one of the reader's ranges.
     pub fn seek(&mut self, bytes: Range<u64>) -> Result<()> {
         (self.position, self.end) = (bytes.start, bytes.end);
-        // What lies before them and has not been requested yet is never read.
+        // Earlier bytes that have not been requested yet are never read.
         while self.unrequested.pop_front_if(|range| range.end <= bytes.start).is_some() {}
         if let Some(range) = self.unrequested.front_mut() {
             range.start = range.start.max(bytes.start);
@@ -223,7 +224,7 @@ impl RangeReader {
 
     fn request(&mut self, mut buffer: PageBuffer) {
         let Some(range) = self.unrequested.front_mut() else { return };
-        // Even requests, because a short last one would be consumed before the next could arrive.
+        // Requests have equal sizes, because a short last one would be consumed before the next could arrive.
         let room = DirectFile::buffer_len_for(range);
         let size = align_up(room.div_ceil(room.div_ceil(self.block_size)) as u64);
         let bytes = range.start..range.end.min(align_down(range.start) + size);
@@ -241,7 +242,7 @@ impl RangeReader {
         } else if bytes.end - bytes.start <= MAX_INLINE_READ && file.is_cached(&bytes) {
             let _ = self.sender.send(Block::read(&**file, bytes, buffer));
         } else {
-            // The file is gone if the scan has ended meanwhile, and no one listens if the lane was dropped.
+            // The file is closed if the scan has ended meanwhile, and the send fails if the reader was dropped.
             let file = Arc::downgrade(file);
             let sender = self.sender.clone();
             let read = move || {

@@ -1,8 +1,8 @@
-//! The threads that read for a scan.
+//! The thread pool that performs one scan's reads.
 //!
 //! A disk reaches its full speed only with many requests in flight, and a scan that waits for one column usually
-//! waits for the others too. So requests are served side by side. Threads start when they are needed, which is
-//! never for input that is in the page cache.
+//! waits for the others too. So the pool serves requests concurrently. It starts threads on demand, and starts none
+//! for input that is in the page cache.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ const MAX_THREADS: usize = 4;
 
 type Read = Box<dyn FnOnce() + Send>;
 
-/// Clones share the threads, which end with the last of them.
+/// Clones share the threads, which exit when the last clone is dropped.
 #[derive(Clone, Default)]
 pub(crate) struct ReadPool(Arc<Owner>);
 
@@ -31,7 +31,7 @@ struct Queue {
 
 #[derive(Default)]
 struct State {
-    /// A lane has one request out at most, which bounds this.
+    /// Each range reader has at most one request outstanding, which bounds this queue.
     waiting: VecDeque<Read>,
     threads: usize,
     idle_threads: usize,

@@ -1,4 +1,7 @@
-//! A few rows from all over the input, for the planner.
+//! A stratified sample of the input's rows, from which the planner estimates cardinalities and skew.
+//!
+//! The files are laid end to end and divided into equal byte ranges, the *strata*. Each stratum contributes an equal
+//! share of consecutive rows.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,29 +19,30 @@ use crate::error::{into_client_failure, retry_local};
 
 /// A sample stops at about this size, however few rows it has.
 const MAX_SAMPLE_BYTES: usize = 48 << 20;
-/// Each column of each place has buffers of its own, so a wide sample has fewer places.
+/// Each column of each stratum has its own buffers, so a sample of many columns has fewer strata.
 const MAX_OPEN_COLUMNS: usize = 320;
-/// Of tiny files, no more than this many are opened at each place.
+/// The most files that one stratum opens, which matters when files are tiny.
 const MAX_FILES_PER_STRATUM: usize = 32;
-/// Each place is this much further into a file than the last, or even files would all be entered at their
-/// starts: every day at midnight. It is the golden section, which keeps step with no number of files.
+/// Each stratum starts this fraction further into a file than the previous one. Otherwise files of equal size would
+/// all be sampled at their starts, such as every day at midnight. The golden section does not resonate with any
+/// number of files.
 const STAGGER: f64 = 0.381_966;
 
 #[derive(Clone, Debug)]
 pub struct InputSample {
-    /// Stretch by stretch, and in the forms that a scan gives.
+    /// The rows of each stratum in turn, with the physical types that a scan returns.
     pub batches: Vec<RecordBatch>,
     pub estimated_rows: u64,
-    /// About how much of the whole input a scan of these columns reads.
+    /// The estimated number of bytes that a scan of these columns reads from the whole input.
     pub column_bytes: ByteCount,
-    /// What a scan of these columns would take to hold the largest dictionaries that were seen.
+    /// The memory that a scan needs to hold the largest dictionaries that the sample saw.
     pub dictionary_bytes: ByteCount,
-    /// The size of a row group, in the file that was seen to have the smallest. It is zero for CSV.
+    /// The mean row group size of the sampled file whose row groups are smallest. It is zero for CSV.
     pub row_group_bytes: ByteCount,
 }
 
-/// About `rows` rows, from up to 16 even stretches of the input: the same ones every time.
-/// A Parquet file can be entered only at a row group, and a CSV file only at its start.
+/// Samples about `rows` rows from up to 16 strata, deterministically. Reading can start only at a row group of a
+/// Parquet file, and only at the start of a CSV file.
 pub fn sample(table: &InputTable, columns: &SchemaRef, rows: usize, open: &dyn FileOpener) -> Result<InputSample, Failure> {
     retry_local(|| take_sample(table, columns, rows, open)).map_err(into_client_failure)
 }
@@ -63,7 +67,7 @@ fn take_sample(
         Stratum { slices, batches: Vec::new(), rows: 0, bytes: 0, has_more: true }
     };
     let mut strata: Vec<Stratum> = (0..count).map(stratum).collect();
-    // What a place lacks is made up by the others. Each round ends a place, or else the sample.
+    // The other strata make up for one that runs out. Each round exhausts a stratum or completes the sample.
     for _ in 0..count {
         let unfinished = strata.iter().filter(|stratum| stratum.has_more).count();
         let rows_left = rows.max(1).saturating_sub(strata.iter().map(|stratum| stratum.rows).sum());
@@ -87,7 +91,7 @@ fn take_sample(
     })
 }
 
-/// Whether a scan with this much memory has room for all of these columns, at the start of the input.
+/// Whether a scan with this much memory can read the first batch of these columns.
 pub fn columns_fit_in_memory(table: &InputTable, columns: &SchemaRef, memory: usize, open: &dyn FileOpener) -> bool {
     let first = slices_within(table, 0..u64::MAX);
     let mut slices = SliceSequence::new(table.format, first, columns.clone(), &table.folders, ScanMemory::new(memory));
@@ -112,7 +116,7 @@ impl Stratum {
                     self.bytes += new_bytes(&batch, self.batches.last());
                     self.batches.push(batch);
                 }
-                // What is too large is for the workers to say, who may have more memory.
+                // Workers may have more memory than the client, so only they report that a value is too large.
                 Err(error) if !error.is_too_large() => return Err(error.in_file(&self.slices.name)),
                 _ => self.has_more = false,
             }
@@ -121,7 +125,7 @@ impl Stratum {
     }
 }
 
-/// The memory of a batch, but for the dictionaries that it shares with the one before.
+/// Returns a batch's memory, without the dictionaries that it shares with the previous batch.
 fn new_bytes(batch: &RecordBatch, before: Option<&RecordBatch>) -> usize {
     let shared = batch.columns().iter().zip(before.map_or(&[][..], RecordBatch::columns)).filter_map(
         |(now, before)| {
@@ -133,7 +137,7 @@ fn new_bytes(batch: &RecordBatch, before: Option<&RecordBatch>) -> usize {
     batch.get_array_memory_size().saturating_sub(shared.sum())
 }
 
-/// The first slices of a stretch of the input, with its files laid end to end.
+/// Returns the first slices in a byte range of the input, with its files laid end to end.
 fn slices_within(table: &InputTable, range: Range<u64>) -> Vec<(InputFile, Range<u64>)> {
     let mut end = 0;
     let slice = |file: &InputFile| {

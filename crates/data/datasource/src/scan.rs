@@ -1,4 +1,4 @@
-//! Reading a split as batches.
+//! Reads a split as Arrow batches, one file slice after another.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -19,13 +19,13 @@ use crate::parquet::ParquetSlice;
 use crate::read_pool::ReadPool;
 use crate::error::Result;
 
-/// A small object takes one request to read, so this many are asked for together.
+/// A small S3 object takes one request to read, so this many are requested concurrently.
 const CONCURRENT_OBJECT_OPENS: usize = 6;
 
-/// Says whether any row could be wanted of a file or a row group, from the *extent* of each wanted column.
+/// Decides whether a file or a row group may contain a matching row, from the bounds of each wanted column.
 ///
-/// An extent has a value no greater than any of the column's, one no less, and a NULL if the column may
-/// have any. An extent of one row is the column's only value. None says that nothing is known.
+/// A column's bounds are an array with a lower bound, an upper bound, and a NULL if the column may have any. An array
+/// of one row is the column's only value. `None` means that nothing is known.
 pub type PruningFn<'a> = dyn Fn(&[Option<ArrayRef>]) -> bool + Send + 'a;
 
 /// Lets a scan decode the columns of a filter first, and skip the others where it rejects a whole batch
@@ -34,7 +34,7 @@ pub type PruningFn<'a> = dyn Fn(&[Option<ArrayRef>]) -> bool + Send + 'a;
 pub struct RowFilter<'a> {
     /// For each wanted column, whether the filter reads it.
     pub reads: &'a [bool],
-    /// Takes a count of rows and at least the columns that it reads. It may always say yes.
+    /// Receives a row count and at least the columns that the filter reads. Returning true is always safe.
     pub may_keep_any: &'a MayKeepAny<'a>,
 }
 
@@ -43,15 +43,15 @@ type MayKeepAny<'a> = dyn Fn(usize, &[Option<ArrayRef>]) -> bool + 'a;
 /// Some consecutive rows of a scan.
 pub enum ScanOutput<T = RecordBatch> {
     Rows(T),
-    /// This many were all rejected by the [`RowFilter`].
+    /// The [`RowFilter`] rejected this many rows.
     Skipped(usize),
 }
 
 /// Reads these columns of a split, within `memory` or 6 MiB, whichever is more.
 ///
-/// Batches have up to 4,096 rows, and fewer when rows are wide. Where it is cheaper, a column comes
-/// as `Dictionary(Int32, _)`, with the same values from batch to batch, or as `Decimal32` or
-/// `Decimal64`. The form can change from one batch to the next. After an error there is nothing.
+/// Batches have up to 4,096 rows, and fewer when rows are wide. Where it is cheaper, a column is returned as
+/// `Dictionary(Int32, _)`, whose values are shared between batches, or as `Decimal32` or `Decimal64`. This physical
+/// type can change from one batch to the next. The scan ends after its first error.
 pub fn scan(input: &JobInput, split: Split, columns: SchemaRef, memory: usize, open: Arc<dyn FileOpener>) -> SplitScan {
     let slices = split.into_iter().map(|slice| (input.files.get(slice.file), slice.bytes));
     let slices = SliceSequence::new(input.format, slices.collect(), columns, &input.partition_columns, ScanMemory::new(memory));
@@ -64,31 +64,31 @@ pub struct SplitScan {
 }
 
 impl SplitScan {
-    /// Where a page or dictionary that is too large for memory goes, as a file with no name.
-    /// By default, that is the system's folder for temporary files.
+    /// Sets the folder for the anonymous files to which large pages and dictionaries spill. The default is the
+    /// system's temporary folder.
     pub fn with_spill_dir(mut self, folder: &Path) -> Self {
         self.slices.budget.spill_dir = folder.into();
         self
     }
 
-    /// Gives it more memory, for dictionaries. Without that, they are sure of about a fifth of it.
+    /// Adds memory for dictionaries. Without it, they are guaranteed about a fifth of the scan's memory.
     pub fn with_dictionary_memory(mut self, bytes: usize) -> Self {
         self.slices.budget.add_dictionary_memory(bytes, self.slices.logical.fields().len());
         self
     }
 
-    /// Passes over the row groups that the sieve rules out. Its extents are of the scan's columns.
+    /// Skips the row groups that `pruning` rules out. It receives the bounds of the scan's columns.
     pub fn with_pruning(mut self, pruning: Box<PruningFn<'static>>) -> Self {
         self.slices.pruning = Some(pruning);
         self
     }
 
-    /// How many it has passed over so far.
+    /// The number of row groups that have been pruned so far.
     pub fn pruned_row_groups(&self) -> u64 {
         self.slices.pruned_row_groups
     }
 
-    /// As [`Iterator::next`], but rows that the filter rejects may be skipped. Others of them are still returned.
+    /// Like [`Iterator::next`], but may skip rows that the filter rejects. Some rejected rows are still returned.
     pub fn next_filtered(&mut self, filter: Option<RowFilter>) -> Option<Result<ScanOutput, TaskError>> {
         let next = self.slices.next_filtered(&*self.open, filter);
         let next = next.map_err(|error| error.in_file(&self.slices.name));
@@ -122,15 +122,15 @@ pub(crate) struct DecodedColumns {
     pub arrays: Vec<ArrayRef>,
 }
 
-/// So many bytes of input were seen to hold so many rows, and so many bytes of the wanted columns.
+/// What the files that a scan has opened show about the input: their size, their rows and their wanted bytes.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ScanStats {
     pub file_bytes: u64,
     pub rows: u64,
     pub wanted_bytes: u64,
-    /// The most that those columns' dictionaries took together.
+    /// The largest total size of the wanted columns' dictionaries.
     pub dictionary_bytes: usize,
-    /// The least size of a file divided by its number of row groups.
+    /// The smallest mean row group size of any file.
     pub row_group_bytes: Option<u64>,
 }
 
@@ -146,7 +146,7 @@ impl ScanStats {
     }
 }
 
-/// One slice of a file, in its format.
+/// The reader for one slice of a file. Each format implements it.
 pub(crate) trait SliceReader: Send {
     /// The filter is for the columns that are read from the file. A reader is free to ignore it.
     fn next(&mut self, filter: Option<RowFilter>) -> Result<Option<ScanOutput<DecodedColumns>>>;
@@ -154,25 +154,25 @@ pub(crate) trait SliceReader: Send {
     fn stats(&self) -> ScanStats;
 }
 
-/// Slices, read one after another.
+/// Reads a list of slices one after another.
 pub(crate) struct SliceSequence {
     format: InputFormat,
     pending: std::vec::IntoIter<(InputFile, Range<u64>)>,
     current: Option<Box<dyn SliceReader>>,
-    /// Of the file that was opened last.
+    /// The name of the file that was opened last.
     pub name: String,
     read_pool: ReadPool,
-    /// The next files, where they were opened before their turn.
+    /// The next S3 objects, which were opened ahead of time.
     opened: VecDeque<OpenFile>,
     /// The next file on a disk, whose footer is read while the current one is decoded.
     next_footer: Option<PendingTail>,
     logical: SchemaRef,
     partition_names: Vec<String>,
-    /// For each column that is in the names of folders, its value in the current file.
+    /// For each partition column, its value for the current file.
     partition_values: Vec<Option<ArrayRef>>,
     pruning: Option<Box<PruningFn<'static>>>,
     pruned_row_groups: u64,
-    /// The forms of the last batch.
+    /// The physical types of the last batch.
     physical: SchemaRef,
     budget: ScanMemory,
     finished_stats: ScanStats,
@@ -226,7 +226,7 @@ impl SliceSequence {
         }
     }
 
-    /// Of all that has been opened so far.
+    /// The statistics of all the slices that have been opened so far.
     pub fn stats(&self) -> ScanStats {
         self.current.as_ref().map_or(self.finished_stats, |reader| self.finished_stats.merge(reader.stats()))
     }
@@ -256,7 +256,7 @@ impl SliceSequence {
         Ok(Box::new(slice))
     }
 
-    /// A failure is met again, and reported, when it is that file's turn.
+    /// Errors are ignored here. They recur, and are reported, when the scan reaches that file.
     fn request_next_footer(&self, open: &dyn FileOpener) -> Option<PendingTail> {
         /// A scan of more columns may need all of its memory for them.
         const MAX_COLUMNS: usize = 32;
@@ -299,7 +299,7 @@ impl SliceSequence {
     }
 }
 
-/// Gives the reader the filter in terms of its own columns, without those that come from folders.
+/// Calls the reader with the filter restated over the file's own columns, without the partition columns.
 fn next_in_slice(
     reader: &mut dyn SliceReader,
     partition_values: &[Option<ArrayRef>],
@@ -315,7 +315,7 @@ fn next_in_slice(
     reader.next(Some(RowFilter { reads: &reads, may_keep_any: &may_keep_any }))
 }
 
-/// Something for each wanted column: made from its folder's value, or else the next of the file's own.
+/// Returns one item for each wanted column: `make` of its partition value, or else the next item of `own`.
 fn interleave<T>(partition_values: &[Option<ArrayRef>], own: Vec<T>, make: impl Fn(&ArrayRef) -> T) -> Vec<T> {
     let mut own = own.into_iter();
     partition_values.iter().filter_map(|value| value.as_ref().map(&make).or_else(|| own.next())).collect()

@@ -1,4 +1,4 @@
-//! A column's type in its three forms: logical, as stored in Parquet, and as a scan delivers it.
+//! Conversions between a column's logical type, its type in Parquet files, and the physical type that a scan returns.
 
 use std::sync::Arc;
 
@@ -23,7 +23,7 @@ pub fn decode_schema(bytes: &[u8]) -> Result<SchemaRef, Failure> {
     try_fb_to_schema(encoded).map(Arc::new).map_err(|error| unsound(error.to_string()))
 }
 
-/// Gives a batch exactly these types: a scan's dictionaries and narrow decimals become logical ones.
+/// Casts a scan's dictionaries and narrow decimals to the schema's logical types.
 pub fn cast_to_schema(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, Failure> {
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
@@ -46,7 +46,7 @@ pub fn max_value_len(array: &dyn Array) -> usize {
     offsets.lengths().max().unwrap_or(0)
 }
 
-/// The type to write for a logical one. Parquet has no unit of seconds and one kind of date.
+/// Returns the type that Parquet stores for a logical type. Parquet has no unit of seconds, and only one date type.
 pub(crate) fn stored_type(logical: &DataType) -> DataType {
     match logical {
         DataType::Timestamp(TimeUnit::Second, zone) => {

@@ -1,4 +1,4 @@
-//! Bytes that are written once and then read at random: in memory if they fit, or else in a file.
+//! A buffer that is written once and then read at random. It is in memory if it fits, and otherwise in a file.
 
 use std::io::{self, Write};
 use std::ops::Range;
@@ -13,7 +13,7 @@ use crate::error::{Result, ScanError, corrupt};
 const MAX_GATHER_GAP: usize = 8 << 10;
 const MAX_GATHER_BYTES: usize = 64 << 10;
 
-/// Some bytes of a stash, and where in the output they belong.
+/// A range of a buffer, and its offset in the output of [`SpillableBuffer::gather`].
 pub(crate) struct GatherRange {
     pub from: Range<usize>,
     pub to: usize,
@@ -26,13 +26,13 @@ pub(crate) enum SpillableBuffer {
 
 pub(crate) struct Spill {
     file: ScratchFile,
-    /// The blocks around the last small read, since the next tends to follow it.
+    /// Caches the blocks around the last small read, because the next read tends to follow it.
     cache: Vec<u8>,
     cache_offset: usize,
 }
 
 impl SpillableBuffer {
-    /// For no more than `size` bytes.
+    /// Creates a buffer for at most `size` bytes.
     pub fn new(size: usize, budget: &ScanMemory) -> Result<Self> {
         if let Some(reservation) = budget.try_reserve_page(size) {
             return Ok(Self::Memory { bytes: Vec::with_capacity(size), _reservation: reservation });
@@ -62,8 +62,8 @@ impl SpillableBuffer {
         }
     }
 
-    /// Reads many pieces, and those that are near each other at once. Their ends must be in order, as
-    /// well as their starts.
+    /// Reads many ranges, with one read for those that are close together. Both their starts and their ends must
+    /// ascend.
     pub fn gather(&mut self, mut ranges: &[GatherRange], out: &mut [u8]) -> Result<()> {
         let mut scratch = Vec::new();
         while let [first, ..] = ranges {

@@ -1,12 +1,12 @@
-//! Reading an object in S3 at the network's speed, whatever the memory.
+//! Reads an S3 object at the network's speed with little memory, by staging it on the local disk.
 //!
-//! Each request to S3 waits tens of milliseconds, so requests must be large and many at once. A lane can
-//! afford neither. So the bytes that a slice's lanes will want are cut into large *pieces*, a few threads
-//! pour the next pieces into a file on this machine, and lanes read that. A piece's place in the file is
-//! used again once all of it has been read. Each page of the file is verified against a checksum that stays in
-//! memory, and a mismatch fails the attempt, so that the task is retried.
+//! Each S3 request has a latency of tens of milliseconds, so requests must be large and concurrent. A range reader
+//! has too little memory for either. So the ranges that a slice will read are divided into large *segments*, a few
+//! threads download the next segments into a temporary file, and the readers read that file. A segment's slot in the
+//! file is reused once the whole segment has been read. Each page of the file is verified against a checksum in
+//! memory. A mismatch fails the attempt, and the task is retried.
 //!
-//! Bytes that are in no piece come straight from the object, so none of this can change what is read.
+//! Bytes that are in no segment are read directly from the object, so staging never changes what is read.
 
 use std::collections::VecDeque;
 use std::io;
@@ -22,10 +22,10 @@ use tidewater_types::TaskError;
 use crate::budget::ScanMemory;
 use crate::open::ReadAt;
 
-/// Each has a connection and a buffer, which the planner leaves room for.
+/// Each thread has a connection and a buffer, for which the planner leaves memory.
 const THREADS: usize = 6;
 const BUFFER_BYTES: usize = 256 << 10;
-/// Fetching this much that is not wanted takes less time than another request.
+/// Downloading a gap of this size takes less time than another request.
 const MAX_COALESCE_GAP: u64 = 512 << 10;
 const MIN_SEGMENT_BYTES: u64 = 1 << 20;
 
@@ -33,13 +33,13 @@ const MIN_SEGMENT_BYTES: u64 = 1 << 20;
 struct FetchPolicy {
     /// The most that one request fetches.
     segment_bytes: u64,
-    /// How many pieces are fetched after one that is asked for.
+    /// The number of segments to download ahead of the one that is being read.
     ahead: usize,
 }
 
 impl FetchPolicy {
     const FULL_SCAN: Self = Self { segment_bytes: 4 << 20, ahead: THREADS };
-    /// For a reader that will stop after the first rows.
+    /// The policy for a reader that stops after the first rows.
     const SAMPLING: Self = Self { segment_bytes: MIN_SEGMENT_BYTES, ahead: 0 };
 }
 
@@ -52,25 +52,25 @@ struct Shared {
     policy: FetchPolicy,
     state: Mutex<State>,
     segment_fetched: Condvar,
-    /// Readers take turns, so that no piece gives up its place while it is being read.
+    /// Serializes reads, so that a segment's slot is never reused while it is being read.
     reading: Mutex<()>,
 }
 
 #[derive(Default)]
 struct State {
-    /// In order. Each starts on a page, and ends on one or with the object.
+    /// The segments in file order. Each starts at a page boundary, and ends at one or at the end of the object.
     segments: Vec<Segment>,
     queue: VecDeque<usize>,
     free_slots: Vec<u64>,
     file_size: u64,
     threads: usize,
-    /// The first failure ends every later read.
+    /// The first failure, which every later read returns.
     failure: Option<TaskError>,
 }
 
 struct Segment {
     bytes: Range<u64>,
-    /// What the lanes have yet to read of it.
+    /// The bytes of it that the readers have yet to read.
     unread: u64,
     state: SegmentState,
 }
@@ -79,7 +79,7 @@ struct Segment {
 enum SegmentState {
     Remote,
     Fetching,
-    /// At this place in the file, with the checksum of each page.
+    /// The segment is at this offset of the temporary file, and its pages have these checksums.
     Staged(u64, Arc<[u64]>),
     Consumed,
 }
@@ -90,7 +90,7 @@ impl StagedObject {
         let file = tempfile::tempfile_in(&budget.spill_dir);
         let file = file.and_then(|file| DirectFile::reopen(file, budget.may_use_page_cache())).map_err(disk_error)?;
         let policy = if budget.reads_to_end { FetchPolicy::FULL_SCAN } else { FetchPolicy::SAMPLING };
-        // One connection is slower than several, so a small slice is shared out too.
+        // One connection is slower than several, so even a small slice is divided among the threads.
         let share = wanted.iter().map(|range| range.end - range.start).sum::<u64>() / THREADS as u64;
         let segments = plan_segments(wanted, object.size, align_up(share).clamp(MIN_SEGMENT_BYTES, policy.segment_bytes));
         let state = Mutex::new(State { segments, ..State::default() });
@@ -106,8 +106,8 @@ impl StagedObject {
         })))
     }
 
-    /// Reads the first of these bytes, as far as one piece has them, and says where that was. `buffer`
-    /// starts with their first page.
+    /// Reads as many of these bytes as one segment holds, and returns the offset at which it stopped. `buffer` starts
+    /// with the page of the first byte.
     fn read_some(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<u64, TaskError> {
         let mut state = self.0.state.lock();
         let index = state.segments.partition_point(|segment| segment.bytes.end <= bytes.start);
@@ -118,7 +118,7 @@ impl StagedObject {
             return ReadAt::read(&self.0.object, bytes.clone(), buffer).map(|_| bytes.end);
         };
         self.request(index, &mut state)?;
-        // A fetch ends within its deadline, and this piece is the next to start.
+        // This wait is bounded, because every download has a timeout and this segment is the next to start.
         let (slot_offset, checksums) = loop {
             match (&state.failure, &state.segments[index].state) {
                 (Some(failure), _) => return Err(failure.clone()),
@@ -140,7 +140,7 @@ impl StagedObject {
         Ok(end)
     }
 
-    /// Puts a piece first in the queue, and those after it last.
+    /// Moves a segment to the front of the queue, and appends the segments that follow it.
     fn request(&self, index: usize, state: &mut State) -> Result<(), TaskError> {
         for next in index..state.segments.len().min(index + 1 + self.0.policy.ahead) {
             if state.segments[next].state == SegmentState::Remote {
@@ -198,7 +198,7 @@ impl Shared {
         state.threads -= 1;
     }
 
-    /// Reads whole pages of the piece at `slot_offset`. Their range is relative to the piece's start.
+    /// Reads whole pages of the segment at `slot_offset`. `pages` is relative to the segment's start.
     fn read_verified(
         &self,
         slot_offset: u64,
@@ -213,7 +213,7 @@ impl Shared {
         Ok(())
     }
 
-    /// Copies a piece to its place in the file, and returns the checksums of its pages.
+    /// Downloads a segment into its slot, and returns the checksums of its pages.
     fn fetch(&self, bytes: Range<u64>, mut slot_offset: u64, buffer: &mut [u8]) -> Result<Arc<[u64]>, TaskError> {
         let mut checksums = Vec::new();
         let mut write = |pages: &[u8]| {

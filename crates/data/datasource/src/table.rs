@@ -1,4 +1,4 @@
-//! From a path to a job's input: which files, with what columns, cut where. This runs in the client.
+//! Resolves a path to a table: its files, its schema and its split points. This runs in the client.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -28,13 +28,13 @@ const FILES_PER_BATCH: usize = 256;
 pub struct InputTable {
     pub format: InputFormat,
     pub files: Vec<InputFile>,
-    /// Those that are in the names of folders come last.
+    /// The partition columns come last.
     pub schema: SchemaRef,
     pub folders: PartitionColumns,
 }
 
-/// Lists a file, a folder with all below it, or a glob, on this machine or in S3, and makes sure that
-/// the files agree on their columns.
+/// Lists a file, a folder with everything below it, or a glob, on this machine or in S3, and checks that the files
+/// have the same columns.
 pub fn resolve_table(path: &str) -> Result<InputTable, Failure> {
     resolve_table_with(path, &PathOpener, |table| Ok(((), table.schema.clone()))).map(|(table, ())| table)
 }
@@ -115,7 +115,7 @@ impl InputTable {
         Ok(())
     }
 
-    /// Leaves out the files whose folders the sieve rules out. Its extents are of the `wanted` columns.
+    /// Removes the files whose partition values `pruning` rules out. It receives the bounds of the `wanted` columns.
     pub fn prune(&mut self, wanted: &Schema, pruning: &PruningFn) {
         let PartitionColumns { names: columns, pruned_files, pruned_bytes } = &mut self.folders;
         if columns.is_empty() {
@@ -183,7 +183,7 @@ fn csv_evidence(
     })
 }
 
-/// The columns that all the files have, in any order. `merge` names the two types if they clash.
+/// Returns the columns that all the files have, in any order. `merge` names the two types if they conflict.
 fn merge_schemas<T: Send>(
     files: &[InputFile],
     open: &dyn FileOpener,
@@ -220,7 +220,7 @@ fn merge_schemas<T: Send>(
     Ok(known)
 }
 
-/// Opens and reads each file, several at once. The answers, and the error if any, are in their order.
+/// Opens and reads the files concurrently. Returns the results in order, or the earliest error.
 fn map_files<T: Send>(
     files: &[InputFile],
     open: &dyn FileOpener,

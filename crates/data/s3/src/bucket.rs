@@ -1,4 +1,4 @@
-//! Connections to a bucket, the threads that drive them, and every deadline.
+//! The connections to a bucket, the runtime that drives them, and all timeouts.
 
 use std::collections::VecDeque;
 use std::sync::LazyLock;
@@ -11,18 +11,18 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::{S3Error, S3ErrorKind, Result, S3Url};
 
-/// Each holds its own connections and its own copy of the trusted certificates.
+/// Each client holds its own connections and its own copy of the trusted certificates.
 const MAX_CLIENTS: usize = 2;
-/// One thread decrypts about as much as this many tasks can use.
+/// One thread can decrypt the input of about this many tasks.
 const CORES_PER_THREAD: usize = 4;
 const MAX_THREADS: usize = 8;
 const MAX_RETRIES: usize = 10;
 const BACKOFF: BackoffConfig =
     BackoffConfig { init_backoff: Duration::from_millis(50), max_backoff: Duration::from_secs(2), base: 3.0 };
-/// An idle connection keeps its buffers, which the stages after the map would rather have.
+/// An idle connection keeps its buffers, and the stages after the map stage need that memory.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Which way the bytes go.
+/// Uploads and downloads have different timeouts.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Direction {
     Download,
@@ -30,13 +30,12 @@ pub(crate) enum Direction {
 }
 
 impl Direction {
-    /// How long the store may say nothing before the request is made again. It is silent for the whole
-    /// of an upload.
+    /// How long the store may send nothing before the request is retried. It sends nothing during an upload.
     fn read_timeout(self) -> Duration {
         Duration::from_secs(if self == Self::Download { 5 } else { 60 })
     }
 
-    /// For a call with all its retries. A read ends before the scan that waits for it gives up.
+    /// The timeout for a call with all its retries. It is shorter than the timeout of the scan that waits for a read.
     fn deadline(self) -> Duration {
         Duration::from_secs(if self == Self::Download { 45 } else { 180 })
     }
@@ -52,7 +51,7 @@ static RUNTIME: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
 static CLIENTS: Mutex<VecDeque<(String, Direction, AmazonS3)>> = Mutex::new(VecDeque::new());
 
 impl S3Url {
-    /// Makes one call to this bucket, and waits for it until the deadline.
+    /// Makes one call to this bucket, and blocks until it returns or times out.
     pub(crate) fn call<T>(
         &self,
         direction: Direction,

@@ -1,4 +1,4 @@
-//! What the store said, cut down to what is safe to show.
+//! S3 errors, classified by whether a retry can help, and stripped of anything secret.
 
 use tidewater_types::{Failure, FailureKind, TaskError};
 
@@ -15,13 +15,13 @@ pub struct S3Error {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum S3ErrorKind {
-    /// No such object, or no such bucket.
+    /// The object or the bucket does not exist.
     NotFound,
     /// The credentials or the settings are wrong, so trying again cannot help.
     Rejected,
-    /// The object is not the one that was listed, or it exists and was to be new.
+    /// The object differs from the version that was listed, or it already exists and was to be created.
     Changed,
-    /// No sound answer came in time. One may come later, or to another machine.
+    /// No valid response arrived in time. A later attempt, or one from another machine, may succeed.
     Unavailable,
 }
 
@@ -39,12 +39,12 @@ impl S3Error {
         Self { kind, message }
     }
 
-    /// A refusal quotes the request that it refuses, session token and all. So of the store's own words,
-    /// only the status and the code are kept.
+    /// An S3 error response quotes the request, including its session token. So only the HTTP status and the error
+    /// code are kept.
     pub(crate) fn from_store(error: &object_store::Error, url: &S3Url) -> Self {
         use object_store::Error::{AlreadyExists, NotFound, NotImplemented, Precondition};
         let text = error.to_string();
-        // For a listing, the library tells the status only in its text.
+        // For a listing, the library gives the status only in the error's text.
         let status = text.split_once("status code: ").and_then(|(_, rest)| rest.split(':').next());
         let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
         let kind = match (error, status.and_then(|status| status.get(..3)?.parse::<u16>().ok())) {
@@ -74,7 +74,7 @@ impl S3Error {
         Self::new(kind, url, &detail)
     }
 
-    /// For the client, before anything has run.
+    /// Converts an error that the client meets before a job has been submitted.
     pub fn into_client_failure(self) -> Failure {
         let is_transient = self.kind == S3ErrorKind::Unavailable;
         Failure::new(if is_transient { FailureKind::Faults } else { FailureKind::Invalid }, self.message)

@@ -1,13 +1,13 @@
-//! Objects in S3, or in any store that speaks its protocol.
+//! A blocking client for S3, or for any store that speaks its protocol.
 //!
-//! A [`S3Url`] names an object or a prefix, and has the calls that read and write it. The endpoint and
-//! the credentials come from this process's `AWS_*` environment and nowhere else, so a plan cannot
-//! carry a secret, nor point a worker at another server. `object_store` signs and retries.
+//! An [`S3Url`] names an object or a prefix, and has the methods that read and write it. The endpoint and the
+//! credentials come only from this process's `AWS_*` environment, so a plan can neither carry a secret nor point a
+//! worker at another server. The `object_store` crate signs and retries the requests.
 //!
-//! - Every call blocks, so none may be made on an asynchronous runtime's own threads.
-//! - Every call ends: with its answer, or with an [`S3Error`] once its retries have run out.
-//! - A read gives bytes of the version that was listed, or fails.
-//! - A process that names no object starts no thread, and touches none of this code's pages.
+//! - Every call blocks, so none may be made on a thread of an asynchronous runtime.
+//! - Every call has a timeout. It returns its result, or an [`S3Error`] once its retries have run out.
+//! - A read returns bytes of the version that was listed, or fails.
+//! - A process that never uses S3 starts no thread, and loads none of this code's pages.
 
 mod bucket;
 mod error;

@@ -9,7 +9,7 @@ use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 use crate::bucket::Direction;
 use crate::{S3Error, S3ErrorKind, Result, S3Url};
 
-/// A longer listing would not fit a job's plan many times over.
+/// The limit on one listing, which bounds the client's memory.
 const MAX_LISTED_OBJECTS: usize = 2_000_000;
 /// The library retries a request, but not a listing whose body is cut short.
 const LIST_PAGE_ATTEMPTS: usize = 2;
@@ -18,7 +18,7 @@ const LIST_PAGE_ATTEMPTS: usize = 2;
 pub struct ListedObject {
     pub url: S3Url,
     pub size: u64,
-    /// Some stores leave it out of a listing. [`S3Url::head`] then gives it.
+    /// Some stores omit the ETag from a listing. [`S3Url::head`] then returns it.
     pub etag: Option<String>,
 }
 
@@ -80,7 +80,7 @@ impl S3Url {
         Ok(FolderListing { names: names.map(String::from).collect(), is_complete: page.page_token.is_none() })
     }
 
-    /// The object as it is now.
+    /// Returns the object's current version.
     pub fn head(&self) -> Result<S3Object> {
         let found = self.call(Direction::Download, async |store| store.head(&self.key).await)?;
         let etag = found.e_tag.ok_or_else(|| S3Error::new(S3ErrorKind::Rejected, self, "it has no ETag"))?;
@@ -112,7 +112,8 @@ impl S3Object {
         })
     }
 
-    /// Hands over exactly these bytes, as they arrive. One request does it, unless that is cut short.
+    /// Passes exactly these bytes to `consume` as they arrive. It takes one request, unless the response is
+    /// interrupted.
     pub fn read_streaming<E: From<S3Error>>(
         &self,
         bytes: Range<u64>,
@@ -130,7 +131,7 @@ impl S3Object {
         let fail = |kind, detail| Ok(Err(S3Error::new(kind, &self.url, detail).into()));
         self.url.call(Direction::Download, async |store| {
             let response = store.get_opts(&self.url.key, options).await?;
-            // Not every store heeds If-Match.
+            // Not every store honours `If-Match`.
             let etag = response.meta.e_tag.as_deref().map(|etag| etag.trim_matches('"'));
             if (response.meta.size, etag) != (self.size, Some(self.etag.trim_matches('"'))) {
                 return fail(S3ErrorKind::Changed, "it has another size or ETag");
@@ -150,7 +151,7 @@ impl S3Object {
     }
 }
 
-/// Calls again while the store is unavailable, up to this many times in all.
+/// Retries while the store is unavailable, for at most `attempts` attempts in total.
 pub(crate) fn retry_unavailable<T>(attempts: usize, mut call: impl FnMut() -> Result<T>) -> Result<T> {
     for _ in 1..attempts {
         match call() {

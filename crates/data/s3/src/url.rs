@@ -1,4 +1,4 @@
-//! `s3://bucket/key`.
+//! Parses and validates `s3://bucket/key` locations.
 
 use std::fmt;
 
@@ -7,16 +7,16 @@ use tidewater_types::Failure;
 
 const SCHEME: &str = "s3://";
 
-/// An object, or the folder of those below it. Its key is taken as written, with no unescaping.
+/// The location of an object or a folder. The key is used as written, with no unescaping.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct S3Url {
     pub(crate) bucket: String,
-    /// It has no empty, `.` or `..` part, so a prefix of its text is a prefix of what is asked for.
+    /// The key has no empty, `.` or `..` segment, so a prefix check on its text is also valid for the request.
     pub(crate) key: Path,
 }
 
 impl S3Url {
-    /// None for what is not meant as one, such as a local path.
+    /// Returns `None` for text that is not a URL, such as a local path.
     pub fn parse(text: &str) -> Result<Option<Self>, Failure> {
         let refuse = |why: String| Failure::invalid(format!("{text} is not like s3://bucket/key: {why}"));
         let Some(rest) = text.strip_prefix(SCHEME) else {
@@ -37,7 +37,7 @@ impl S3Url {
         Ok(Some(Self { bucket: bucket.into(), key }))
     }
 
-    /// With no slash at either end.
+    /// Returns the key, with no slash at either end.
     pub fn key(&self) -> &str {
         self.key.as_ref()
     }
@@ -47,7 +47,7 @@ impl S3Url {
         self.key.filename().unwrap_or_default()
     }
 
-    /// The object of this name in this folder.
+    /// Returns the location of the object `name` in this folder.
     pub fn join(&self, name: &str) -> Self {
         self.at(self.key.clone().join(name))
     }

@@ -6,14 +6,15 @@ use crate::bucket::Direction;
 use crate::read::retry_unavailable;
 use crate::{S3Error, S3ErrorKind, Result, S3Url};
 
-/// What an upload holds in memory, unless that would take more than the most parts that S3 allows.
+/// The size of a multipart upload's parts, which are held in memory. Parts are larger if there would be more than S3
+/// allows.
 const PART_BYTES: u64 = 8 << 20;
 const MAX_PARTS: u64 = 10_000;
 /// The library does not repeat a request to create an object, if it may have arrived.
 const CREATE_ATTEMPTS: usize = 3;
 
 impl S3Url {
-    /// Makes a small object unless there is one already, and gives the one that is there now.
+    /// Creates a small object unless it exists, and returns the content that the object now has.
     pub fn create(&self, text: &str) -> Result<String> {
         let put = || {
             let body = text.to_owned().into();
@@ -21,13 +22,13 @@ impl S3Url {
         };
         match retry_unavailable(CREATE_ATTEMPTS, put) {
             Ok(_) => Ok(text.into()),
-            // That may also be this very call's, if its first answer was lost.
+            // This call may have created the object itself, if the response to its first attempt was lost.
             Err(error) if error.kind == S3ErrorKind::Changed => self.read_text(),
             Err(error) => Err(error),
         }
     }
 
-    /// A small object, or the start of a large one.
+    /// Reads a small object, or the start of a large one, as text.
     pub fn read_text(&self) -> Result<String> {
         let object = self.head()?;
         let mut bytes = vec![0; object.size.min(PART_BYTES) as usize];
@@ -35,7 +36,7 @@ impl S3Url {
         Ok(String::from_utf8_lossy(&bytes).into_owned())
     }
 
-    /// Writes an object of `size` bytes. `source` gives those from an offset on, as many as it is asked for.
+    /// Writes an object of `size` bytes. `source` is called with an offset and a length, and returns those bytes.
     pub fn upload<E: From<S3Error>>(
         &self,
         size: u64,
@@ -55,7 +56,7 @@ impl S3Url {
         let result =
             sent.and_then(|()| Ok(self.call(Direction::Upload, async |_| upload.complete().await).map(drop)?));
         if result.is_err() {
-            // No listing shows the parts, but they are paid for.
+            // The parts of an unfinished upload appear in no listing, but they are billed.
             let _ = self.call(Direction::Upload, async |_| upload.abort().await);
         }
         result

@@ -25,10 +25,10 @@ use crate::range_reader::OpenFile;
 use crate::scan::{DecodedColumns, ScanStats, RowFilter, ScanOutput, SliceReader};
 use crate::error::{Result, ScanError};
 
-/// For a lane that reads only a file's first lines.
+/// The read buffer for a file's first lines.
 const HEADER_READ_BYTES: usize = 128 << 10;
 
-/// A file's column names, and what its first `rows` show of their types.
+/// Returns a file's column names, and what its first `rows` rows show about their types.
 pub(crate) fn infer_columns(file: &OpenFile, rows: usize, budget: &ScanMemory) -> Result<Vec<(String, TypeEvidence)>> {
     let mut records = RecordReader::open(file, 0..file.size, HEADER_READ_BYTES, budget)?;
     let remaining_bytes = file.size - records.position();
@@ -48,8 +48,8 @@ pub(crate) fn infer_columns(file: &OpenFile, rows: usize, budget: &ScanMemory) -
     Ok(names.into_iter().zip(evidence).collect())
 }
 
-/// Evidence of the types of columns whose first rows are all NULL. It reads on until each has shown this many
-/// values, which may be to the end of the file.
+/// Infers the types of columns whose first rows are all NULL. It reads until it has seen `values` values of each,
+/// which may take it to the end of the file.
 pub(crate) fn find_values(
     file: &OpenFile,
     columns: &[String],
@@ -74,8 +74,7 @@ pub(crate) fn find_values(
     Ok(found.into_iter().map(|(position, evidence)| (names[position].clone(), evidence)).collect())
 }
 
-/// A line that is too long ends the sample. Whether it fails the job is for the workers to say, who may have
-/// more memory.
+/// A line that is too long ends the sample. Only the workers, which may have more memory, can fail the job for it.
 fn next_sampled_row(records: &mut RecordReader, columns: usize) -> Result<bool> {
     match next_row(records, columns) {
         Err(error) if error.is_too_large() => Ok(false),
@@ -83,7 +82,7 @@ fn next_sampled_row(records: &mut RecordReader, columns: usize) -> Result<bool> 
     }
 }
 
-/// The column names, and the records after them.
+/// Returns the column names, and a reader at the first row.
 fn read_header(file: &OpenFile, budget: &ScanMemory) -> Result<(Vec<String>, RecordReader)> {
     let mut records = RecordReader::open(file, 0..file.size, HEADER_READ_BYTES, budget)?;
     Ok((names(&mut records)?, records))
@@ -132,7 +131,7 @@ pub(crate) struct CsvSlice {
     records: RecordReader,
     columns: usize,
     wanted: SchemaRef,
-    /// Of the wanted columns, among the file's.
+    /// The position of each wanted column among the file's columns.
     positions: Vec<usize>,
     batch_bytes: usize,
     stats: ScanStats,

@@ -1,4 +1,4 @@
-//! Splitting CSV into records, and finding where records start without doing so.
+//! Splits CSV into records, and finds the offsets at which a file can be divided among tasks.
 
 use std::ops::Range;
 
@@ -13,7 +13,7 @@ use crate::error::{Result, ScanError};
 
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 
-/// The records of some bytes of a file, which start at the start of one.
+/// Reads the records in a byte range that starts at a record boundary.
 pub(super) struct RecordReader {
     reader: RangeReader,
     parser: Box<Reader>,
@@ -21,7 +21,7 @@ pub(super) struct RecordReader {
     pub keeps_empty_lines: bool,
     /// The last line ended in a carriage return, so a line feed now is part of that ending.
     after_return: bool,
-    /// The current record: where in the file it starts, its fields end to end, and where each ends.
+    /// The current record's file offset. Its fields are concatenated in `bytes`, and `ends` has their end offsets.
     pub start: u64,
     bytes: Vec<u8>,
     ends: Vec<usize>,
@@ -110,7 +110,7 @@ impl RecordReader {
     fn grow(&mut self, bytes: usize, fields: usize) -> Result<()> {
         let size = self.bytes.len() + bytes + size_of::<usize>() * (self.ends.len() + fields);
         self.reserved = None;
-        // Twice, because the record is copied into a batch.
+        // The record is reserved twice, because it is copied into a batch.
         let reserved = self.budget.reserve(2 * size, "");
         let too_large =
             |_| self.budget.too_large(self.bytes.len(), "a line (or an unclosed quote) with a start");
@@ -121,8 +121,8 @@ impl RecordReader {
         Ok(())
     }
 
-    /// Names the line of the record that starts at `offset`. Only an error is worth the count, which
-    /// has to read the file from its start.
+    /// Adds the line number of the record at `offset` to an error. Counting lines reads the file from its start, so
+    /// it is done only for errors.
     pub fn with_line_number(&self, offset: u64, error: ScanError) -> ScanError {
         let count_lines = || {
             let mut lines = 1;
@@ -147,10 +147,10 @@ fn open_text(file: &OpenFile, bytes: Range<u64>, memory: usize, budget: &ScanMem
     Ok(reader)
 }
 
-/// The starts of records about `spacing` apart, after the header.
+/// Returns the offsets of records that are about `spacing` bytes apart, after the header.
 ///
-/// Whether a line feed ends a record depends on every quote before it, so a guess from nearby bytes
-/// could be wrong, and all are looked at. As in the parser, a quote opens only at a field's start.
+/// Whether a line feed ends a record depends on every quote before it, so a guess from nearby bytes could be wrong,
+/// and the whole file is read. As in the parser, a quote opens a quoted field only at the field's start.
 pub(crate) fn find_split_points(file: &OpenFile, spacing: u64, budget: &ScanMemory) -> Result<Vec<u64>> {
     let header_end = super::read_header(file, budget)?.1.position();
     let (all, mut budget) = (0..file.size, budget.clone());

@@ -1,4 +1,4 @@
-//! The types of CSV columns: which one a column has, and its text as values of it.
+//! The types of CSV columns: which one a column has, and how its fields are parsed.
 //!
 //! A column gets the first candidate type that preserves every sampled value, and is otherwise text.
 //! A column of numerals is never text, because it would then compare and sort wrongly with no error. If no
@@ -32,7 +32,7 @@ enum Candidate {
     Instant(TimeUnit),
 }
 
-/// In the order of preference.
+/// The candidates in order of preference.
 const CANDIDATES: [Candidate; 13] = [
     Candidate::Boolean,
     Candidate::Integer,
@@ -87,7 +87,7 @@ impl Candidate {
     }
 }
 
-/// What a column's values have shown of its type.
+/// What the values that have been observed show about a column's type.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct TypeEvidence {
     values: usize,
@@ -155,7 +155,7 @@ pub(super) fn has_lossless_type(field: &[u8]) -> bool {
     parse(BinaryArray::from_iter_values([field]), &evidence.data_type()).is_ok()
 }
 
-/// A column's fields as values of its type, or the first row whose field is not one.
+/// Parses a column's fields as its type. The error is the first row whose field does not parse.
 pub(crate) fn parse(fields: BinaryArray, data_type: &DataType) -> Result<ArrayRef, usize> {
     fn each<'a, T>(
         text: &'a StringArray,

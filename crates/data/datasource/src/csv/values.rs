@@ -151,7 +151,7 @@ pub(super) fn double(text: &str) -> Option<f64> {
     (is_short || round_trips(text, &numeral, value)).then_some(value)
 }
 
-/// The tests are in the order of their cost.
+/// Tries the cheapest tests first.
 fn round_trips(text: &str, numeral: &Numeral, value: f64) -> bool {
     let precision = numeral.precision();
     if precision == 0 || (precision <= f64::DIGITS as usize && value.is_normal()) {

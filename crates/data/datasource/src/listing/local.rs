@@ -12,7 +12,7 @@ use super::{ListedFile, WILDCARDS, check_skippable, format_of, is_hidden, wildca
 use crate::open::modified_ns;
 use crate::parquet::MAGIC;
 
-/// Folders within folders. A loop of links ends here.
+/// The limit on nested folders, which ends a loop of symbolic links.
 const MAX_FOLDER_DEPTH: u32 = 32;
 
 pub(super) fn list(given: &str) -> Result<Vec<ListedFile>, Failure> {
@@ -63,7 +63,7 @@ impl Walker {
         let has_entry = |marker: &Marker| names.iter().any(|name| name.eq_ignore_ascii_case(marker.folder));
         self.check_not_table_format(canonical_path, has_entry)?;
         entries.retain(|entry| !is_hidden(&entry.file_name().to_string_lossy()));
-        // The same folder then always gives the same error.
+        // Sorting makes the same folder always give the same error.
         entries.sort_by_cached_key(fs::DirEntry::file_name);
         for entry in entries {
             let child = entry.path();

@@ -1,9 +1,10 @@
-//! From a path or an `s3://` location to its data files, each as it is now. This runs in the client.
+//! Lists the data files of a path or an `s3://` location, with their current sizes and versions. This runs in the
+//! client.
 //!
-//! Either may name a file, a folder with all below it, or a glob. Below what was named, only hidden
-//! names, empty files and documentation such as `README.md` are skipped. Any other file that is neither
-//! Parquet nor CSV is refused, because it may hold rows. So is a file that is reached by two paths, and
-//! a folder that belongs to a table format such as Delta Lake.
+//! The path may name a file, a folder with everything below it, or a glob. Only hidden names, empty files and
+//! documentation such as `README.md` are skipped. Any other file that is neither Parquet nor CSV is refused, because
+//! it may hold rows. So are a file that is reached by two paths, and a folder that belongs to a table format such as
+//! Delta Lake.
 
 mod local;
 mod objects;
@@ -16,7 +17,7 @@ use tidewater_types::{Failure, InputFormat, InputFile};
 
 use crate::parquet::MAGIC;
 
-/// In S3, an export writes this before its files, and [`SUCCESS_MARKER`] after them.
+/// In S3, an export writes this marker before its files, and [`SUCCESS_MARKER`] after them.
 pub const STARTED_MARKER: &str = "_STARTED";
 pub const SUCCESS_MARKER: &str = "_SUCCESS";
 
@@ -29,11 +30,11 @@ const SHELL_MATCH_OPTIONS: MatchOptions =
 pub(crate) struct ListedFile {
     pub format: InputFormat,
     pub file: InputFile,
-    /// Its path as it was given or found, without the working folder.
+    /// The path as it was given or found, without the working folder.
     pub path: String,
 }
 
-/// In the order of their names.
+/// Returns the files in the order of their names.
 pub(crate) fn list(given: &str) -> Result<Vec<ListedFile>, Failure> {
     let mut found = match S3Url::parse(given)? {
         Some(url) => objects::list(&url)?,
@@ -62,7 +63,7 @@ fn lowercase_name(path: &str) -> String {
     path.rsplit('/').next().unwrap_or(path).to_lowercase()
 }
 
-/// A file's format, by its name or else by its first bytes.
+/// Detects a file's format from its name, or else from its first bytes.
 fn format_of(
     path: &str,
     start: impl FnOnce() -> Result<Vec<u8>, Failure>,

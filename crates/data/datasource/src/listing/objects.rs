@@ -22,7 +22,7 @@ pub(super) fn list(url: &S3Url) -> Result<Vec<ListedFile>, Failure> {
         None => format!("{key}/"),
     };
     let listed = url.list_prefix(&prefix);
-    // An object's own name lists nothing, and some may read an object who may not list its bucket.
+    // The key of a single object lists nothing, and some credentials may read an object but not list its bucket.
     let may_be_an_object = match &listed {
         Ok(listed) => listed.is_empty(),
         Err(error) => error.kind == S3ErrorKind::Rejected,
@@ -48,7 +48,7 @@ pub(super) fn list(url: &S3Url) -> Result<Vec<ListedFile>, Failure> {
     Ok(found)
 }
 
-/// The objects that a folder or a glob stands for, unless one is part of an export that has not ended.
+/// Selects the objects that a folder or a glob matches. It fails if one belongs to an unfinished export.
 fn matching(url: &S3Url, mut listed: Vec<ListedObject>) -> Result<Vec<ListedObject>, Failure> {
     fn folder(listed: &ListedObject) -> &str {
         listed.url.key().strip_suffix(listed.url.name()).unwrap_or_default()
@@ -64,7 +64,7 @@ fn matching(url: &S3Url, mut listed: Vec<ListedObject>) -> Result<Vec<ListedObje
     listed.retain(|ListedObject { url: object, size, .. }| {
         let key = object.key();
         let mut ends = key.match_indices('/').map(|(slash, _)| slash).chain([0, key.len()]);
-        // Tools stand an empty object in for a folder. An empty Parquet file is a truncated one.
+        // Some tools represent a folder by an empty object. Any other empty Parquet file is a truncated one.
         let is_truncated = || format_by_suffix(key) == Some(InputFormat::Parquet) && !parents.contains(key);
         (*size > 0 || is_truncated())
             && ends.any(|end| pattern.matches_with(&key[..end], SHELL_MATCH_OPTIONS))
@@ -79,7 +79,7 @@ fn matching(url: &S3Url, mut listed: Vec<ListedObject>) -> Result<Vec<ListedObje
     }
 }
 
-/// `otherwise` is the format of an object that shows none.
+/// `otherwise` is the format to assume if neither the name nor the content shows one.
 fn listed_object(listed: ListedObject, otherwise: Option<InputFormat>) -> Result<Option<ListedFile>, Failure> {
     let object = listed.into_object().map_err(tidewater_s3::S3Error::into_client_failure)?;
     let path = object.url.to_string();

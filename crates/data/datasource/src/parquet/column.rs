@@ -1,4 +1,4 @@
-//! One column of a slice: from chunk to chunk, and from page to page.
+//! Reads one column of a slice, through its column chunks and their pages.
 
 use std::sync::Arc;
 
@@ -36,13 +36,13 @@ pub(super) struct ColumnReader {
     definition_levels: Option<DefinitionLevels>,
     encoding_state: ValueEncoding,
     values: Box<dyn ValueDecoder>,
-    /// Rows whose presence has been read, and whose values have not.
+    /// The rows whose definition levels have been read, but not their values.
     with_levels: PageRows,
-    /// The page's rows after those.
+    /// The number of the page's rows whose definition levels have not been read.
     without_levels: usize,
     /// Values that were decoded ahead, or for a batch that a wider column then cut short.
     excess: Option<ArrayRef>,
-    /// Rows to pass over before the next that is read.
+    /// The number of rows to skip before the next read.
     rows_to_skip: u64,
     /// The bytes of the largest dictionary so far.
     pub largest_dictionary: usize,
@@ -58,7 +58,7 @@ impl ColumnReader {
         max_batch_bytes: usize,
         budget: &ScanMemory,
     ) -> Result<Self> {
-        // The window is taken now, before any column's dictionary can have the memory.
+        // The window is reserved now, before any column's dictionary can take the memory.
         let mut page = PageStream::new(reader, budget.clone());
         page.ensure_capacity(chunks.clone().map(|chunk| chunk.uncompressed_size).max().unwrap_or(0))?;
         Ok(Self {
@@ -80,12 +80,12 @@ impl ColumnReader {
         })
     }
 
-    /// Passes over some rows. Nothing is done until a row is wanted, so whole pages and chunks are never read.
+    /// Skips rows lazily, so that whole pages and chunks are never read if none of their rows is wanted.
     pub fn skip(&mut self, rows: u64) {
         self.rows_to_skip += rows;
     }
 
-    /// Takes a step towards the next row that is wanted.
+    /// Skips some of the rows that are to be skipped.
     fn skip_some(&mut self) -> Result<()> {
         let in_page = (self.with_levels.count + self.without_levels) as u64;
         if self.excess.is_some() || in_page > self.rows_to_skip {
@@ -104,7 +104,7 @@ impl ColumnReader {
         self.end_page()
     }
 
-    /// How many rows it can give without starting another page. It must have rows left.
+    /// Returns how many rows it can read without starting another page. The column must have rows left.
     pub fn available_rows(&mut self) -> Result<usize> {
         while self.rows_to_skip > 0 {
             self.skip_some()?;
@@ -118,7 +118,7 @@ impl ColumnReader {
         Ok(if self.with_levels.count > 0 { self.with_levels.count } else { self.without_levels })
     }
 
-    /// At least one row, and usually `count`, which is no more than is [`ColumnReader::available_rows`].
+    /// Reads at least one row, and usually `count`, which must not exceed [`ColumnReader::available_rows`].
     pub fn read(&mut self, mut count: usize) -> Result<ArrayRef> {
         if let Some(excess) = self.excess.take() {
             return Ok(excess);
@@ -145,7 +145,7 @@ impl ColumnReader {
         }
     }
 
-    /// Cuts what was just read to `count` rows, and keeps the rest for the next batch.
+    /// Truncates the array that was just read to `count` rows, and keeps the rest for the next batch.
     pub fn push_back_excess(&mut self, array: &mut ArrayRef, count: usize) {
         if array.len() > count {
             self.excess = Some(array.slice(count, array.len() - count));
@@ -244,7 +244,8 @@ impl ColumnReader {
         Ok(())
     }
 
-    /// Earlier rows of the page have been handed out by now, but a task that fails keeps nothing.
+    /// Verifies the page's checksum. Its earlier rows have been returned by now, but a failed task's output is
+    /// discarded.
     fn end_page(&mut self) -> Result<()> {
         (self.definition_levels, self.encoding_state) = (None, ValueEncoding::Plain);
         let reader = &mut self.page.reader;
@@ -298,7 +299,8 @@ struct DataPageHeader {
     levels: LevelLayout,
 }
 
-/// Where a page marks its NULLs: the first version compresses the marks, and the second does not.
+/// Where a data page has its levels. Version 1 compresses them with the values, and version 2 stores them before the
+/// values, uncompressed.
 enum LevelLayout {
     V1 { encoding: u64 },
     V2 { repetition: usize, definition: usize, is_compressed: bool },
@@ -318,7 +320,7 @@ impl PageHeader {
             (8, FieldType::STRUCT) => reader.numbers().map(|numbers| data_v2 = numbers),
             _ => reader.skip_value(kind),
         })?;
-        // Each of these is an `i32` in a sound file.
+        // Each of these is an `i32` in a valid file.
         let size =
             |number: Option<i64>| required(number.filter(|&n| n <= i32::MAX.into())).map(|n| n as usize);
         let [_, page_type, uncompressed, compressed, checksum] = common;

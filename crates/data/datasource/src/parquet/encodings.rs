@@ -1,7 +1,8 @@
-//! The encodings that are decoded a value at a time.
+//! The encodings that are decoded one value at a time: the delta encodings, `BYTE_STREAM_SPLIT` and booleans.
 //!
-//! Plain numbers and dictionaries, which nearly all files use, are decoded in bulk in `values`. Each
-//! of the others only has to give its next value's plain bytes.
+//! Nearly all files use `PLAIN` and dictionary encoding, which `values` decodes in bulk. Each decoder here only
+//! converts its next value to the bytes that `PLAIN` would store. See the specification's
+//! [Encodings](https://parquet.apache.org/docs/file-format/data-pages/encodings/).
 
 use parquet::basic::Type;
 use tidewater_sys::MemoryReservation;
@@ -14,7 +15,7 @@ use crate::spillable::{GatherRange, SpillableBuffer};
 use crate::byte_stream::{ByteStream, unexpected_eof};
 use crate::error::{Result, ScanError, corrupt};
 
-/// How the values of the current page are to be read.
+/// The encoding of the current page's values, with its decoder's state.
 pub(super) enum ValueEncoding {
     Plain,
     DictionaryIndices(RleDecoder),
@@ -31,7 +32,7 @@ const RLE_DICTIONARY: u64 = 8;
 const BYTE_STREAM_SPLIT: u64 = 9;
 
 impl ValueEncoding {
-    /// Reads whatever comes before the first value of a page of so many rows.
+    /// Reads the encoding's header, for a page of `rows` rows.
     pub fn start(encoding: u64, leaf: &LeafColumn, rows: usize, page: &mut PageStream) -> Result<Self> {
         let other = |decoder: Box<dyn Decoder>| Ok(Self::Other(decoder));
         match (encoding, leaf.physical, leaf.width) {
@@ -62,7 +63,7 @@ pub(super) trait Decoder: Send {
     fn next(&mut self, page: &mut PageStream, out: &mut ValueBuffer) -> Result<()>;
 }
 
-/// Values' bytes. A value longer than `max_batch_bytes` has to be reserved before it is added.
+/// A buffer for decoded values. A value longer than `max_batch_bytes` needs its own memory reservation.
 pub(super) struct ValueBuffer {
     pub bytes: Vec<u8>,
     pub max_batch_bytes: usize,
@@ -75,7 +76,7 @@ impl ValueBuffer {
         Self { bytes: Vec::new(), max_batch_bytes, reserved: None, budget: budget.clone() }
     }
 
-    /// Starts afresh. Whoever took the bytes before has let go of them.
+    /// Empties the buffer and releases its reservation. The previous batch must have been dropped.
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.reserved = None;
@@ -92,7 +93,7 @@ impl ValueBuffer {
     }
 }
 
-/// A plain byte array's length: its own, unless all have one width.
+/// Returns the fixed `width` if there is one, and otherwise reads the length of a `PLAIN` byte array.
 #[inline]
 pub(super) fn plain_length(page: &mut PageStream, width: Option<usize>) -> Result<usize> {
     let length = width.map_or_else(|| page.array().map(|bytes| u32::from_le_bytes(bytes) as usize), Ok)?;
@@ -108,14 +109,14 @@ impl Decoder for BooleanDecoder {
     }
 }
 
-/// Integers as differences. A block has a least difference, and parts that each have their own width.
+/// `DELTA_BINARY_PACKED`. Each block has a minimum delta, and miniblocks that each have their own bit width.
 struct DeltaBinaryPackedDecoder {
     width: usize,
     count: usize,
     miniblocks_per_block: usize,
     groups_per_miniblock: usize,
     min_delta: i64,
-    /// Of the block's parts that are not yet begun, the last first.
+    /// The bit widths of the block's remaining miniblocks, in reverse order.
     bit_widths: Vec<u8>,
     bits: usize,
     groups_left: usize,
@@ -127,7 +128,7 @@ impl DeltaBinaryPackedDecoder {
     fn start(page: &mut PageStream, width: usize) -> Result<Self> {
         let [block, miniblocks, count] = [page.varint()?, page.varint()?, page.varint()?].map(|n| n as usize);
         if !(1..=1024).contains(&miniblocks) || block == 0 || block % (8 * miniblocks) != 0 {
-            return Err(corrupt("a page of differences has a bad header"));
+            return Err(corrupt("a DELTA_BINARY_PACKED page has a bad header"));
         }
         Ok(Self {
             width,
@@ -161,10 +162,10 @@ impl DeltaBinaryPackedDecoder {
                 self.bit_widths.reverse();
             }
             let bits = self.bit_widths.pop().filter(|&bits| bits <= 64);
-            self.bits = bits.ok_or_else(|| corrupt("differences are too wide"))?.into();
+            self.bits = bits.ok_or_else(|| corrupt("a miniblock's bit width is over 64"))?.into();
             self.groups_left = self.groups_per_miniblock;
         }
-        // Some writers cut the last part short, after the last value.
+        // Some writers truncate the last miniblock after its last value.
         let mut packed = [0; 64 + 16];
         let needed = ((self.count.min(7) + 1) * self.bits).div_ceil(8);
         let length = self.bits.min(page.remaining_len()).max(needed);
@@ -192,7 +193,7 @@ impl Decoder for DeltaBinaryPackedDecoder {
     }
 }
 
-/// Byte arrays whose lengths all come first.
+/// `DELTA_LENGTH_BYTE_ARRAY`: the lengths of all values, followed by their bytes.
 struct DeltaLengthByteArrayDecoder {
     buffer: SpillableBuffer,
     taken: usize,
@@ -228,7 +229,7 @@ impl Decoder for DeltaLengthByteArrayDecoder {
     }
 }
 
-/// Byte arrays that each start with some of the one before.
+/// `DELTA_BYTE_ARRAY`: each value is a prefix of the previous value, followed by a suffix.
 struct DeltaByteArrayDecoder {
     prefixes: DeltaLengthByteArrayDecoder,
     suffixes: DeltaLengthByteArrayDecoder,
@@ -248,10 +249,10 @@ impl Decoder for DeltaByteArrayDecoder {
     }
 }
 
-/// A stash may be on disk, so transposed values are gathered this many at a time.
+/// The page may have spilled to disk, so this many values are gathered from the byte streams at a time.
 const GATHER_VALUES: usize = 256;
 
-/// The first byte of every value, then the second of every value, and so on.
+/// `BYTE_STREAM_SPLIT`: the first byte of every value, then the second byte of every value, and so on.
 struct ByteStreamSplitDecoder {
     buffer: SpillableBuffer,
     width: usize,
@@ -284,7 +285,7 @@ impl Decoder for ByteStreamSplitDecoder {
     }
 }
 
-/// A dictionary that was refused memory. It costs up to two system calls a value, but any size works.
+/// A dictionary that did not fit in memory. A lookup costs up to two system calls, but any size works.
 pub(super) struct SpilledDictionary {
     values: SpillableBuffer,
     /// Where each value starts and where the last one ends, unless all have one width.
@@ -311,8 +312,8 @@ impl SpilledDictionary {
         Ok(Self { values, offsets, width, count, max_value_len })
     }
 
-    /// Makes `out` these values, end to end, and gives their lengths. They are read in the dictionary's
-    /// order, so that many share each call to the system.
+    /// Replaces `out` with the values at `indices`, concatenated, and returns their lengths. It reads them in the
+    /// dictionary's order, so that many share each system call.
     pub fn gather(&mut self, indices: &[u32], out: &mut ValueBuffer) -> Result<Vec<usize>> {
         let mut sorted: Vec<u64> =
             (0..).zip(indices).map(|(row, &index)| u64::from(index) << 32 | row).collect();

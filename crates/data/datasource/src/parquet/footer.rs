@@ -1,7 +1,7 @@
-//! A file's footer: its schema, and where the wanted column chunks lie.
+//! Parses a file's footer (`FileMetaData`): its schema, and the locations of the wanted column chunks.
 //!
-//! The footer is read as a stream, and only what one slice needs is kept. Decoded whole, that of a
-//! wide file with many row groups would be larger than a worker.
+//! The footer is read as a stream, and only what one slice needs is kept. The fully decoded footer of a wide file
+//! with many row groups would be larger than a small worker's memory.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -48,16 +48,16 @@ thread_local! {
 pub(crate) struct FileColumn {
     pub name: String,
     pub logical: DataType,
-    /// Absent for lists, maps and structures.
+    /// `None` for lists, maps and structs.
     pub(super) leaf: Option<LeafColumn>,
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct LeafColumn {
-    /// Its place among a row group's chunks.
+    /// The position of its column chunk in each row group.
     pub index: usize,
     pub physical: Type,
-    /// The bytes of a value, where all are alike.
+    /// The size of a value in bytes, for fixed-width types.
     pub width: Option<usize>,
     pub is_optional: bool,
     pub is_half_float: bool,
@@ -72,12 +72,12 @@ pub(super) struct ColumnChunk {
     pub bytes: Range<u64>,
     pub codec: Codec,
     pub uncompressed_size: usize,
-    /// As it is stored, where the footer tells.
+    /// The compressed size of the dictionary page, or zero if the footer does not give its offset.
     pub dictionary_size: u64,
     pub rows: u64,
 }
 
-/// The row groups of one slice.
+/// The row groups that one slice reads.
 #[derive(Default)]
 pub(super) struct RowGroupSelection {
     /// For each wanted leaf, its chunks in the footer's order of row groups.
@@ -100,7 +100,7 @@ type IsNeeded<'a> = &'a dyn Fn(&[Statistics], u64) -> bool;
 pub(crate) struct Footer {
     pub columns: Arc<[FileColumn]>,
     leaves: usize,
-    /// Just past the schema.
+    /// A reader that is positioned just after the schema.
     reader: RangeReader,
     data: Range<u64>,
     _reserved: MemoryReservation,
@@ -140,7 +140,7 @@ impl Footer {
         Ok(Self { columns, leaves, reader, data: MAGIC.len() as u64..start, _reserved: reserved })
     }
 
-    /// Finds the row groups whose middle lies in `slice`, so that each belongs to exactly one.
+    /// Selects the row groups whose midpoint lies in `slice`, so that each row group belongs to exactly one slice.
     pub(super) fn select_row_groups(
         mut self,
         wanted: &[LeafColumn],
@@ -199,8 +199,8 @@ impl Footer {
         Ok(selection)
     }
 
-    /// Reads a row group's chunks, and the statistics that there is a place for. Gives its rows and its
-    /// middle, unless it is empty.
+    /// Reads a row group's column chunks, and their statistics unless `statistics` is empty. Returns its row count
+    /// and its midpoint, or `None` if it has no rows.
     fn row_group(
         &mut self,
         chunks: &mut Vec<ColumnChunkMetadata>,
@@ -306,7 +306,8 @@ fn column_chunk(reader: &mut RangeReader, mut statistics: Option<&mut Statistics
     Ok(metadata)
 }
 
-/// Passes the schema's elements and counts them, making sure that the library can bear them.
+/// Skips the schema's elements and counts them. It refuses a schema so deep that the library would overflow its
+/// stack.
 fn skip_schema(reader: &mut RangeReader) -> Result<usize> {
     let elements = reader.list()?.0;
     let mut children_left: Vec<i64> = Vec::new();
@@ -370,8 +371,8 @@ fn decode_schema(encoded: &[u8]) -> Result<DecodedSchema> {
 
 fn logical_type(arrow: &DataType, leaf: &ColumnDescriptor, root: &str) -> DataType {
     match *arrow {
-        // Spark's timestamps. Nanoseconds would not reach its years 1 and 9999. The file does not say that
-        // they are instants, as Spark's are, and Spark would take a result with no zone for local time.
+        // INT96 is Spark's default timestamp. Nanoseconds would not reach its years 1 and 9999. The file does not say
+        // that the values are instants, as Spark's are, and Spark would read a result with no zone as local time.
         DataType::Timestamp(..) if leaf.physical_type() == Type::INT96 => {
             DataType::Timestamp(TimeUnit::Microsecond, (root == SPARK_SCHEMA_ROOT).then(|| "UTC".into()))
         }

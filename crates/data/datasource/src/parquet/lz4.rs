@@ -13,10 +13,10 @@ use crate::error::{Result, ScanError, corrupt};
 
 const MAX_OFFSET: usize = u16::MAX as usize;
 const MIN_MATCH: usize = 4;
-/// The window is emptied into the stash, but for its last `MAX_OFFSET` bytes, when it reaches this size.
+/// The window is emptied into the output buffer, but for its last `MAX_OFFSET` bytes, when it reaches this size.
 const WINDOW_BYTES: usize = 256 << 10;
 
-/// Decompresses the rest of the lane's stream to `size` bytes. Some writers use Hadoop's codec number
+/// Decompresses the rest of the reader's current range to `size` bytes. Some writers use Hadoop's codec number
 /// and leave out its frames, so a page that `may_be_framed` is tried both ways.
 pub(super) fn decompress(reader: &mut RangeReader, may_be_framed: bool, size: usize, budget: &ScanMemory) -> Result<SpillableBuffer> {
     let page = reader.remaining();
@@ -44,7 +44,7 @@ pub(super) fn decompress(reader: &mut RangeReader, may_be_framed: bool, size: us
     }
 }
 
-/// Each frame has its inflated size, and then blocks that each have their length before them.
+/// Each frame has its uncompressed size, and then blocks that each have their length before them.
 fn decompress_frames_in_memory(mut compressed: &[u8], mut out: &mut [u8]) -> Option<()> {
     while !out.is_empty() {
         let mut frame = out.split_off_mut(..frame_number(&mut compressed).ok()?)?;
@@ -144,7 +144,7 @@ impl<S: ByteStream> Block<'_, S> {
     }
 }
 
-/// The latest output. What is too old for a match to reach has moved to the stash.
+/// The latest output. What is too old for a match to reach has moved to the output buffer.
 struct Window {
     recent: Vec<u8>,
     output: SpillableBuffer,

@@ -1,12 +1,13 @@
-//! Reading Parquet in memory that depends on neither the size of a row group nor that of a page.
+//! A streaming Parquet reader whose memory depends on neither the size of a row group nor that of a page.
 //!
-//! Each column is a pipeline of its own: a lane reads its chunks ahead, `decompress` passes each page
-//! through a small window, and `values` decodes a batch from the window. The `parquet` crate turns
-//! schemas into Arrow's types, and is what the tests compare with. Its own reader holds whole pages,
-//! which a worker cannot afford: see `journal/streaming-parquet-pages.md`.
+//! Each column has its own pipeline. A range reader reads its chunks ahead, `page` decompresses each page through a
+//! small window, and `values` decodes a batch from that window. The `parquet` crate converts schemas to Arrow's
+//! types, and the tests compare with its reader. That reader holds whole pages in memory, which a small worker cannot
+//! afford: see `journal/streaming-parquet-pages.md`. Names follow the [Parquet
+//! specification](https://parquet.apache.org/docs/file-format/).
 //!
-//! Left out: lists, maps and structures (a file may have them, if the query does not), intervals,
-//! decimals of over 38 digits, encryption and LZO.
+//! It does not read lists, maps and structs (a file may have them if the query does not use them), intervals,
+//! decimals of over 38 digits, encrypted columns or LZO.
 
 mod calendar;
 mod column;
@@ -39,19 +40,19 @@ use crate::scan::{DecodedColumns, ScanStats, RowFilter, ScanOutput, SliceReader}
 use crate::schema::stored_type;
 use crate::error::{Result, ScanError, corrupt};
 
-/// The row groups of one slice of a file.
+/// Reads the row groups of one slice of a file.
 ///
-/// Every column reads them in the footer's order, which keeps the values of a row together. A lane only
-/// moves forward, so where a column's next chunk lies earlier in the file, all columns are opened again
-/// for another *pass*. Nearly every file takes one pass.
+/// Every column reads them in the footer's order, which keeps the values of a row together. A range reader only moves
+/// forward, so if a column's next chunk lies earlier in the file, all columns are reopened for another *pass*. Nearly
+/// every file takes one pass.
 ///
-/// Only a page itself says how large a window its decompressor needs. If dictionaries and other pages
-/// have taken that memory by then, a new pass with more headroom starts at the current row group.
+/// Only a page itself says how large a window its decompressor needs. If dictionaries and other pages have taken that
+/// memory by then, a new pass with more headroom starts at the current row group.
 pub(crate) struct ParquetSlice {
     file: OpenFile,
     budget: ScanMemory,
     wanted: SchemaRef,
-    /// Absent where this file's column is of the type that holds only NULLs.
+    /// `None` where the file's column has the NULL type.
     leaves: Vec<Option<LeafColumn>>,
     /// For each leaf that is present, its chunk in each row group.
     chunks: Vec<Arc<[ColumnChunk]>>,
@@ -68,7 +69,7 @@ pub(crate) struct ParquetSlice {
     pub pruned_row_groups: u64,
 }
 
-/// As [`PruningFn`](crate::Sieve), for the columns that are read from the file.
+/// Like [`PruningFn`](crate::PruningFn), for the columns that are read from the file.
 type FilePruningFn<'a> = &'a dyn Fn(Vec<Option<ArrayRef>>) -> bool;
 
 impl ParquetSlice {
@@ -130,7 +131,7 @@ impl ParquetSlice {
             "a pass has some of the slice's rows"
         );
 
-        // Lanes are as large as their columns, so that all of them look equally many rows ahead.
+        // Read buffers are proportional to their columns' sizes, so that all columns read equally many rows ahead.
         let size =
             |chunks: &[ColumnChunk]| chunks.iter().map(|chunk| chunk.bytes.end - chunk.bytes.start).sum::<u64>();
         let total = pass.iter().map(|chunks| size(chunks)).sum::<u64>().max(1);
@@ -163,7 +164,7 @@ impl ParquetSlice {
         }
         let mut rows = self.rows_left_in_pass.min(self.batch_rows as u64) as usize;
         let mut arrays = vec![None; self.columns.len()];
-        // It takes a column's pages to keep a batch within its row group.
+        // A batch stays within its row group only if at least one column's pages limit it.
         let reads_pages = |filter: &RowFilter| {
             self.columns.iter().zip(filter.reads).any(|(column, &reads)| reads && column.is_some())
         };
@@ -205,7 +206,7 @@ impl ParquetSlice {
         Ok(rows)
     }
 
-    /// Leaves every column just after these rows, and returns the arrays that were decoded, cut to them.
+    /// Positions every column just after these rows, and returns the decoded arrays, truncated to them.
     fn finish_batch(&mut self, rows: usize, mut arrays: Vec<Option<ArrayRef>>) -> Vec<ArrayRef> {
         for (column, array) in self.columns.iter_mut().zip(&mut arrays) {
             match (column, array) {
@@ -242,7 +243,7 @@ fn check_disjoint(chunks: &[ColumnChunk]) -> Result<()> {
     Ok(())
 }
 
-/// Where each wanted column is in the file, and which of its chunks are to be read.
+/// Finds each wanted column in the file, and selects the column chunks to read.
 fn locate(
     file: &mut OpenFile,
     slice: &Range<u64>,
@@ -275,7 +276,7 @@ fn locate(
         }
     }
     let is_rebased = leaves.iter().flatten().any(|leaf| leaf.rebase.is_some());
-    // Only the footer's end tells whether its statistics can be believed.
+    // The writer's name comes last in the footer, so only now is it known whether the statistics are reliable.
     if selection.pruned_row_groups > 0 && (is_rebased || !selection.unreliable_leaves.is_empty()) {
         selection = prune(Footer::read(file, budget)?, &leaves, &selection.unreliable_leaves)?;
     }
@@ -321,7 +322,7 @@ fn find_leaf(columns: &[FileColumn], wanted: &Field) -> Result<Option<LeafColumn
     match (&column.logical, &stored_type(wanted.data_type())) {
         (DataType::Null, _) => return Ok(None),
         (found, stored) if found == stored => {}
-        // A table's schema says more than Parquet's can.
+        // A table's schema can express types that Parquet's schema cannot.
         (DataType::Int64, DataType::Duration(_)) => {}
         (DataType::Timestamp(found, Some(_)), DataType::Timestamp(stored, Some(_))) if found == stored => {}
         (found, _) => {

@@ -1,9 +1,9 @@
-//! A page's contents as a stream, through a window of 64 KiB.
+//! Decompresses a page as a stream, through a window of 64 KiB.
 //!
-//! DuckDB writes pages of up to 100 MB, so no page is assumed to fit in memory. Snappy and plain
-//! pages flow straight through the window. The other codecs need a large window of their own, which
-//! a scan cannot afford for every column, so each such page is first inflated into a [`SpillableBuffer`]. The
-//! exception is a zstd page for which there is room: it is decompressed in one call, into a larger window.
+//! DuckDB writes pages of up to 100 MB, so no page is assumed to fit in memory. Snappy and uncompressed pages flow
+//! straight through the window. The other codecs need a large window of their own, which a scan cannot afford for
+//! every column, so each such page is first decompressed into a [`SpillableBuffer`]. The exception is a zstd page
+//! that fits in memory: it is decompressed in one call, into a larger window.
 
 use std::cell::RefCell;
 use std::io::{self, BufRead, Read};
@@ -20,7 +20,7 @@ use crate::spillable::SpillableBuffer;
 use crate::byte_stream::{MAX_LOOKAHEAD, ByteStream};
 use crate::error::{Result, ScanError, corrupt};
 
-/// What a decompressor's history is called where it is reserved, and in the error if it cannot be.
+/// The label of the reservation for a decompressor's window. It appears in the error if the reservation fails.
 pub(super) const WINDOW_MEMORY: &str = "a compressed page's window";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,7 +57,7 @@ thread_local! {
 
 enum PageSource {
     Plain,
-    /// With the page's place in the file, in case it must be read again.
+    /// The range is the page's location in the file, in case it must be read again.
     Snappy(Range<u64>),
     Buffered(SpillableBuffer),
 }
@@ -69,7 +69,7 @@ pub(super) struct PageStream {
     size: usize,
     /// How much of the page has entered the window.
     decompressed_len: usize,
-    /// Room for bytes left from the block before, and then a block.
+    /// Space for the unconsumed end of the previous block, followed by one block.
     window: Vec<u8>,
     unread: Range<usize>,
     reserved: Option<MemoryReservation>,
@@ -103,7 +103,7 @@ impl PageStream {
         Ok(())
     }
 
-    /// Starts on the page that is the rest of the lane's stream.
+    /// Starts to decompress the page that occupies the rest of the reader's current range.
     pub fn start(&mut self, codec: Codec, size: usize) -> Result<()> {
         (self.source, self.size, self.decompressed_len, self.unread) = (PageSource::Plain, size, 0, 0..0);
         // The next page of a column is usually much like the last, and can then use its window.
@@ -138,7 +138,7 @@ impl PageStream {
         self.size - self.decompressed_len + self.unread.len()
     }
 
-    /// Moves the rest of the page to where it can be read at random.
+    /// Copies the rest of the page to a buffer that can be read at random.
     pub fn buffer_remaining(&mut self) -> Result<SpillableBuffer> {
         let mut buffer = SpillableBuffer::new(self.remaining_len(), &self.budget)?;
         self.for_each_chunk(self.remaining_len(), |piece| buffer.append(piece))?;
@@ -209,7 +209,7 @@ impl PageStream {
             _ => Box::new(zstd::Decoder::with_buffer(&mut input).map_err(corrupt)?),
         };
         let mut left = self.size;
-        // It reads on to the end, where the codec checks its own sum.
+        // Reading to the end of the stream makes the codec verify its own checksum.
         let ended = loop {
             match decoder.read(&mut self.window) {
                 Ok(0) if left == 0 => break Ok(()),
@@ -250,7 +250,7 @@ fn history_bytes(codec: Codec, start: &[u8]) -> usize {
     }
 }
 
-/// For a codec that needs all of its output in memory. `fill` says whether it made sense of the page.
+/// Decompresses a page whose codec needs all of its output in memory. `fill` returns false if the page is invalid.
 pub(super) fn decompress_whole(
     size: usize,
     budget: &ScanMemory,
@@ -269,7 +269,8 @@ fn wrong_size() -> ScanError {
     corrupt("a page is not of the size that it says")
 }
 
-/// A lane for the codecs' libraries. It keeps the lane's own errors, which are not corruption.
+/// Adapts a range reader to `io::Read` for the codec libraries. It keeps the reader's own errors, which are not
+/// corruption.
 struct IoAdapter<'a> {
     reader: &'a mut RangeReader,
     error: Option<ScanError>,

@@ -1,4 +1,4 @@
-//! Parquet's mix of repeats and packed bits, which holds dictionary indices and the marks of NULLs.
+//! The RLE/bit-packing hybrid encoding, which stores dictionary indices, booleans and definition levels.
 
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::NullBuffer;
@@ -8,18 +8,18 @@ use crate::budget::ScanMemory;
 use crate::byte_stream::{ByteStream, unexpected_eof};
 use crate::error::{Result, corrupt};
 
-/// Numbers are packed eight at a time, so a group is as many bytes as a number is bits.
+/// Values are bit-packed in groups of eight, so a group's size in bytes equals the bit width.
 const GROUP: usize = 8;
-/// The widest group, and room to load a word from its last byte.
+/// The size of the widest group, plus enough to load a word at its last byte.
 const MAX_GROUP_READ: usize = 40;
 
-/// Numbers of up to 32 bits.
+/// Decodes values of up to 32 bits.
 pub(super) struct RleDecoder {
     bit_width: usize,
     rle_left: usize,
     rle_value: u32,
     groups_left: usize,
-    /// A group that was only partly taken, and how many at its end are left.
+    /// A partly consumed group, and the number of values that remain at its end.
     spare: ([u32; GROUP], usize),
 }
 
@@ -31,7 +31,7 @@ impl RleDecoder {
         Ok(Self { bit_width: bit_width.into(), rle_left: 0, rle_value: 0, groups_left: 0, spare: ([0; GROUP], 0) })
     }
 
-    /// Single bits with no headers, as plain booleans are.
+    /// Returns a decoder for `PLAIN` booleans, which are bit-packed with no run headers.
     pub fn plain_booleans() -> Self {
         Self { bit_width: 1, rle_left: 0, rle_value: 0, groups_left: usize::MAX, spare: ([0; GROUP], 0) }
     }
@@ -73,7 +73,8 @@ impl RleDecoder {
         Ok(())
     }
 
-    /// Unpacks whole groups into `out` and counts their numbers, or failing that, one into `spare`.
+    /// Unpacks whole groups into `out` and returns the number of values. If no whole group fits, it unpacks one into
+    /// `spare` and returns zero.
     fn read_groups(&mut self, input: &mut impl ByteStream, out: &mut [u32]) -> Result<usize> {
         let (bytes, bit_width) = (input.fill(MAX_GROUP_READ)?, self.bit_width);
         let groups = out.as_chunks_mut().0;
@@ -101,7 +102,7 @@ impl RleDecoder {
     }
 }
 
-/// Fills groups for as long as `bytes` has their reach, and returns how many.
+/// Unpacks groups for as long as `bytes` has `MAX_GROUP_READ` bytes left, and returns how many.
 fn unpack_groups(bytes: &[u8], bit_width: usize, out: &mut [[u32; GROUP]]) -> usize {
     #[inline(always)]
     fn of_width(bytes: &[u8], bit_width: usize, out: &mut [[u32; GROUP]]) -> usize {
@@ -131,7 +132,8 @@ fn unpack(packed: &[u8; MAX_GROUP_READ], bit_width: usize) -> [u32; GROUP] {
     })
 }
 
-/// Which rows of a page have a value. They come before the values, so they are kept, still encoded.
+/// A page's definition levels, which say which rows are NULL. They precede the values, so they are kept in memory,
+/// still encoded.
 pub(super) struct DefinitionLevels {
     bytes: Vec<u8>,
     next_header: usize,
@@ -142,7 +144,7 @@ pub(super) struct DefinitionLevels {
 
 enum Run {
     Rle(bool),
-    /// With the position of its next bit in `bytes`.
+    /// A bit-packed run, with the position of its next bit in `bytes`.
     BitPacked(usize),
 }
 
@@ -154,7 +156,7 @@ impl DefinitionLevels {
         Ok(Self { bytes, next_header: 0, run: Run::Rle(true), run_left: 0, _reserved: reserved })
     }
 
-    /// Nothing, if none of the next rows is NULL.
+    /// Reads the levels of the next rows. Returns `None` if none of them is NULL.
     pub fn read(&mut self, rows: usize) -> Result<Option<NullBuffer>> {
         let mut present = BooleanBufferBuilder::new(0);
         while present.len() < rows {

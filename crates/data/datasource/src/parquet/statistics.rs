@@ -1,7 +1,7 @@
 //! What a column chunk's statistics prove about its values.
 //!
-//! A row group that is passed over by mistake gives a wrong answer and no error, so whatever is in
-//! doubt is taken for unknown:
+//! A row group that is pruned by mistake gives a wrong answer and no error, so whatever is in
+//! doubt is treated as unknown:
 //!
 //! - Statistics count only if their writer is known to get them right: see [`CreatedBy`].
 //! - The old `min` and `max` are never read. Writers compared them as signed bytes, whatever the type.
@@ -10,7 +10,7 @@
 //! - Bounds are not used for types with no defined sort order, nor for decimals of varying length, which
 //!   even current writers compare as unsigned bytes.
 //! - Bounds leave NaN out, and NaN is the greatest float here. It is assumed, unless it was counted.
-//! - A bound may have been cut short, so it is never taken for a value, unless the two are equal and
+//! - A bound may have been truncated, so it is never taken for a value, unless the two are equal and
 //!   neither is marked as inexact.
 
 use std::sync::Arc;
@@ -33,7 +33,7 @@ use crate::schema::stored_type;
 use crate::byte_stream::ByteStream;
 use crate::error::Result;
 
-/// A longer bound is passed over, so that a footer cannot make a scan grow.
+/// A longer bound is ignored, so that a footer cannot increase a scan's memory.
 const MAX_BOUND_BYTES: usize = 128;
 // The fields of Thrift's `ColumnOrder`.
 const TYPE_DEFINED_ORDER: i64 = 1;
@@ -65,7 +65,7 @@ impl Statistics {
         Ok(read)
     }
 
-    /// The chunk's extent, as [`PruningFn`](crate::Sieve) takes it.
+    /// Returns the chunk's bounds in the form that [`PruningFn`](crate::PruningFn) takes.
     pub fn bounds_array(&self, leaf: &LeafColumn, logical: &DataType, rows: u64) -> Option<ArrayRef> {
         let null = new_null_array(logical, 1);
         let (min_value, max_value) = match (&self.min_value, &self.max_value) {
@@ -122,7 +122,7 @@ impl Statistics {
     }
 }
 
-/// An integer, a decimal's digits, or a time in its unit. None if the column's type cannot hold it.
+/// Decodes an integer, a decimal's unscaled value or a time. Returns `None` if the column's type cannot hold it.
 fn decode_integer(bound: &[u8], leaf: &LeafColumn, kind: &DataType) -> Option<i128> {
     let is_unsigned = kind.is_unsigned_integer();
     let number: i128 = match (leaf.physical, kind) {
@@ -139,7 +139,7 @@ fn decode_integer(bound: &[u8], leaf: &LeafColumn, kind: &DataType) -> Option<i1
     matches!(number >> bits, 0 | -1).then_some(number)
 }
 
-/// A string or a bound, unless it is long.
+/// Reads a Thrift binary value, or skips it and returns `None` if it is long.
 pub(super) fn short_bytes(reader: &mut RangeReader) -> Result<Option<Vec<u8>>> {
     let (length, mut bytes) = (reader.varint()? as usize, Vec::new());
     if length > MAX_BOUND_BYTES {

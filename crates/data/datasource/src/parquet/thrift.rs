@@ -25,7 +25,7 @@ impl FieldType {
 const MAX_DEPTH: u32 = 16;
 
 pub(super) trait ThriftReader: ByteStream + Sized {
-    /// The id and kind of a structure's next field, or nothing at its end. `last` is the id before.
+    /// Returns the id and type of a struct's next field, or `None` at its end. `last` is the previous field's id.
     fn field(&mut self, last: i64) -> Result<Option<(i64, FieldType)>> {
         let [byte] = self.array()?;
         let id = match byte >> 4 {
@@ -36,7 +36,7 @@ pub(super) trait ThriftReader: ByteStream + Sized {
         Ok(Some((id, FieldType(byte & 15))))
     }
 
-    /// Reads a structure. `visit` must read or pass each field's value.
+    /// Reads a struct. `visit` must read or skip each field's value.
     fn fields(&mut self, mut visit: impl FnMut(&mut Self, i64, FieldType) -> Result<()>) -> Result<()> {
         let mut last = 0;
         while let Some((id, kind)) = self.field(last)? {
@@ -46,12 +46,12 @@ pub(super) trait ThriftReader: ByteStream + Sized {
         Ok(())
     }
 
-    /// Reads a structure for its whole numbers and flags, each put at its field's id.
+    /// Reads a struct's integer and boolean fields into an array that is indexed by field id.
     fn numbers<const N: usize>(&mut self) -> Result<[Option<i64>; N]> {
         self.numbers_and(|input, _, kind| input.skip_value(kind))
     }
 
-    /// As [`ThriftReader::numbers`]. `visit` must read or pass the value of every other field.
+    /// Like [`ThriftReader::numbers`], but `visit` must read or skip the value of every other field.
     fn numbers_and<const N: usize>(
         &mut self,
         mut visit: impl FnMut(&mut Self, i64, FieldType) -> Result<()>,
@@ -68,7 +68,7 @@ pub(super) trait ThriftReader: ByteStream + Sized {
         Ok(numbers)
     }
 
-    /// A list's length, and the kind of the elements that follow.
+    /// Reads a list's length and the type of its elements.
     fn list(&mut self) -> Result<(u64, FieldType)> {
         let [byte] = self.array()?;
         let length = if byte >> 4 == 15 { self.varint()? } else { (byte >> 4).into() };
@@ -99,7 +99,7 @@ fn skip_value<S: ByteStream>(input: &mut S, kind: FieldType, depth: u32) -> Resu
     }
 }
 
-/// A field that must be there, and cannot be negative.
+/// Unwraps a required field that cannot be negative.
 pub(super) fn required(number: Option<i64>) -> Result<u64> {
     number
         .and_then(|number| number.try_into().ok())

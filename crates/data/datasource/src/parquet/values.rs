@@ -1,4 +1,4 @@
-//! A page's values as Arrow arrays, in the cheapest form that the engine takes.
+//! Decodes a page's values into Arrow arrays, with the cheapest physical type that the engine accepts.
 
 use std::sync::Arc;
 
@@ -30,7 +30,7 @@ impl PageRows {
         self.count - self.nulls.as_ref().map_or(0, NullBuffer::null_count)
     }
 
-    /// Moves the values that are present to their rows.
+    /// Expands the non-NULL values to one for each row, with a default value for each NULL.
     fn insert_null_slots<T: Copy + Default>(&self, present: Vec<T>) -> Vec<T> {
         let Some(nulls) = &self.nulls else { return present };
         let (mut all, mut rest) = (Vec::with_capacity(self.count), &present[..]);
@@ -46,7 +46,7 @@ impl PageRows {
 pub(super) trait ValueDecoder: Send {
     fn forget_dictionary(&mut self);
 
-    /// The page is known to be long enough for `count` values, had they no bytes of their own.
+    /// Loads a dictionary page. The caller has checked `count` against the page's size.
     fn load_dictionary(&mut self, page: &mut PageStream, count: usize) -> Result<()>;
 
     /// Whether it is much cheaper to read many rows at once, and their size is known.
@@ -54,11 +54,11 @@ pub(super) trait ValueDecoder: Send {
         false
     }
 
-    /// Gives all the rows, or if they are wide, the first few.
+    /// Decodes all the rows, or only the first few if they are wide.
     fn read(&mut self, page: &mut PageStream, encoded: &mut ValueEncoding, rows: &PageRows) -> Result<ArrayRef>;
 }
 
-/// The decoder for a leaf whose values have this type, and whose batches may take `max_batch_bytes` bytes.
+/// Returns the decoder for a leaf column of this type, whose batches may take `max_batch_bytes`.
 pub(super) fn value_decoder(
     leaf: &LeafColumn,
     data_type: &DataType,
@@ -166,10 +166,10 @@ fn check_indices(indices: &[u32], entries: usize) -> Result<()> {
     if indices.is_empty() || (max_index as usize) < entries { Ok(()) } else { Err(invalid_dictionary_index()) }
 }
 
-/// Turns whole plain values of the given width into Arrow's.
+/// Converts `PLAIN` values of the given width to Arrow's native values.
 type Convert<T> = fn(&[u8], usize, &mut Vec<T>) -> Result<()>;
 
-/// Numbers, times and booleans.
+/// Decodes numbers, times and booleans.
 struct FixedWidthDecoder<T> {
     data_type: DataType,
     width: usize,
@@ -260,12 +260,12 @@ impl<T: ArrowNativeType> ValueDecoder for FixedWidthDecoder<T> {
     }
 }
 
-/// Strings and bytes.
+/// Decodes strings and binary values.
 struct ByteArrayDecoder {
     is_text: bool,
     width: Option<usize>,
     dictionary: Dictionary<ArrayRef>,
-    /// Of the dictionary's values.
+    /// The length of the dictionary's longest value.
     max_value_len: usize,
     scratch: ValueBuffer,
 }
@@ -280,7 +280,7 @@ impl ByteArrayDecoder {
         Ok(Arc::new(BinaryArray::try_new(offsets, bytes, nulls).map_err(corrupt)?))
     }
 
-    /// Reads plain values for as long as they are short and at hand, and returns whether it read any rows.
+    /// Reads `PLAIN` values for as long as they are short and already buffered, and returns whether it read any rows.
     fn read_short_plain(&mut self, page: &mut PageStream, rows: &PageRows, ends: &mut Vec<i32>) -> Result<bool> {
         /// Copying this many bytes and then dropping some is faster than copying a varying number.
         const SHORT: usize = 64;
@@ -362,7 +362,7 @@ impl ValueDecoder for ByteArrayDecoder {
             (ValueEncoding::DictionaryIndices(indices), Dictionary::Spilled(_)) => indices,
             _ => return self.read_each(page, encoded, rows),
         };
-        // Whoever takes the batch may expand it, so it is cut as if that had been done.
+        // The caller may expand the dictionary array, so the batch is limited by its expanded size.
         let count = rows.count.min((self.scratch.max_batch_bytes / self.max_value_len).max(1));
         let rows = PageRows { count, nulls: rows.nulls.as_ref().map(|nulls| nulls.slice(0, count)) };
         let mut keys = vec![0; rows.present()];

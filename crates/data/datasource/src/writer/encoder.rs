@@ -84,7 +84,7 @@ impl Encoders {
         ColumnPath::from(self.schema.field(column).name().as_str())
     }
 
-    /// For encoders that are all at work together.
+    /// Returns the properties for the encoders of these columns, which share the memory.
     fn properties(&self, columns: Range<usize>) -> WriterPropertiesBuilder {
         let page_bytes = (self.memory / 8 / columns.len().max(1)).clamp(PAGE_BYTES.start, PAGE_BYTES.end);
         let common = WriterProperties::builder()
@@ -148,7 +148,7 @@ fn is_delta_encoded(data_type: &DataType) -> bool {
     matches!(data_type, Int32 | Int64 | Date32 | Timestamp(..) | Decimal128(..=18, _))
 }
 
-/// What an encoder for this type takes, however few values it has.
+/// The fixed memory of an encoder for this type, however few values it has.
 pub fn idle_bytes(data_type: &DataType) -> usize {
     const ENCODER_BYTES: usize = 12 << 10;
     const SNAPPY_TABLE_BYTES: usize = 34 << 10;

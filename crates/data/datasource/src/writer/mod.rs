@@ -89,7 +89,7 @@ impl<W: Write + Send> ResultWriter<W> {
         Ok(Self { file, stored, encoders, memory, row_group, rows: 0, metadata_bytes })
     }
 
-    /// Takes the schema's types, or a scan's forms of them.
+    /// Writes a batch that has the schema's types, or the physical types that a scan returns for them.
     pub fn write(&mut self, batch: &RecordBatch) -> Result<(), TaskError> {
         self.write_stored(&cast_to_schema(batch, &self.stored)?).map_err(failed)
     }
@@ -165,7 +165,7 @@ impl<W: Write + Send> ResultWriter<W> {
         row_groups.saturating_sub(1) * self.metadata_bytes > (self.memory / 4).max(MIN_FOOTER_BYTES)
     }
 
-    /// Ends the file, and gives back what it was written to.
+    /// Writes the footer, and returns the underlying writer.
     pub fn finish(mut self) -> Result<W, TaskError> {
         self.end_row_group().map_err(failed)?;
         self.file.into_inner().map_err(failed)
@@ -181,7 +181,7 @@ fn value_bytes(array: &ArrayRef) -> usize {
     array.to_data().get_slice_memory_size().unwrap_or(0)
 }
 
-/// Trouble with the output is this machine's own. Anything else would happen on every machine.
+/// An I/O error is local to this machine. Any other error would recur on every machine.
 fn failed(error: ParquetError) -> TaskError {
     match error {
         ParquetError::External(cause) => TaskError::Local(format!("cannot write the result: {cause}")),

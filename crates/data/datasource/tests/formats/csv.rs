@@ -1,4 +1,4 @@
-//! CSV: types, quirks, bad lines and cuts.
+//! Tests of CSV type inference, quirks, invalid lines and split points.
 
 use std::fs;
 
@@ -10,7 +10,7 @@ use proptest::prelude::*;
 
 use crate::{check_refused, read};
 
-/// Each column as `name type: values`.
+/// Reads the text as CSV, and compares each column with `name type: values`.
 #[track_caller]
 pub fn check(text: &str, expected: &[&str]) {
     let folder = tempfile::tempdir().unwrap();
@@ -83,7 +83,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(100))]
 
     #[test]
-    fn cuts_fall_only_between_records(
+    fn split_points_fall_only_between_records(
         fields in prop::collection::vec(["[x\",\n\r]{0,9}", "x[x\"]{0,4}"], 1..60),
         ending in "\n|\r\n",
         split_size in 1u64..200,

@@ -1,4 +1,4 @@
-//! Whole inputs, read through the public interface.
+//! Tests that read whole inputs through the crate's public interface.
 
 mod csv;
 mod csv_content;

@@ -117,7 +117,7 @@ fn random_file(path: &Path, max_rows: usize, random: &mut StdRng) -> RecordBatch
 }
 
 #[test]
-fn gives_back_what_was_written_in_any_layout_and_however_it_is_cut() {
+fn random_files_round_trip_with_any_split_size() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("a.parquet");
     for seed in 0..400 {
@@ -178,7 +178,7 @@ fn columns_stay_aligned_whichever_batches_a_filter_rejects() {
     assert!(skipped_rows > 1_000_000);
 }
 
-/// A file's bytes, whichever file is asked for.
+/// An opener that returns the same bytes for every file.
 #[derive(Clone)]
 struct InMemory(Vec<u8>);
 

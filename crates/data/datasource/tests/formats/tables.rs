@@ -1,4 +1,4 @@
-//! Finding files, holding them to one schema, and sampling them.
+//! Tests of listing files, merging their schemas and sampling them.
 
 use std::fs::{self, File};
 use std::path::Path;

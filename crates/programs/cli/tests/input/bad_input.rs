@@ -11,8 +11,8 @@ use crate::common::{Cluster, duckdb, eventually, python, scratch, tidewater};
 const FAILED: i32 = 1;
 const INVALID: i32 = 2;
 
-/// A cluster, and a folder `in` with a sound file whose groups are too many to stay in memory. A job
-/// that meets bad input in a later file therefore has runs on disk by then.
+/// A cluster, and a folder `in` with a valid file that has too many groups for memory. A job that meets bad input in
+/// a later file therefore has runs on disk by then.
 struct Fixture {
     cluster: Cluster,
 }
@@ -66,7 +66,7 @@ fn holds_files(path: &Path) -> bool {
 const EACH_KEY: &str = "SELECT k, max(text) FROM t GROUP BY k";
 
 #[test]
-fn sql_that_cannot_run_and_paths_that_lead_nowhere() {
+fn sql_that_cannot_run_and_paths_that_do_not_exist() {
     let fixture = Fixture::start();
     fixture.check("SELECT count(*) FROM t JOIN t AS u USING (k)", "in", INVALID, &["oin", "not supported"]);
     fixture.check("SELECT sum(k) OVER () FROM t", "in", INVALID, &["indow", "not supported"]);

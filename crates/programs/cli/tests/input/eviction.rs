@@ -1,4 +1,4 @@
-//! Workers that merge their spills in memory and evict the rest, on sound and on failing disks.
+//! Workers that merge their spills in memory and evict the rest, on healthy and on failing disks.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;

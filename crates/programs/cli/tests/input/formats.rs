@@ -1,4 +1,4 @@
-//! Files from DuckDB and pyarrow go in, and what comes out is compared with DuckDB's own answer.
+//! Reads files that DuckDB and pyarrow wrote, and compares the results with DuckDB's.
 
 use std::fs;
 
@@ -42,7 +42,7 @@ def rows(n): return duckdb.sql(every_type(n)).to_arrow_table()
     python(&format!("{prelude}\n{script}"), &[&cluster.path(folder)]);
 }
 
-/// Every value of every row has to survive, and so does the count of its copies.
+/// This query checks that every value of every row survives, and so does the number of its duplicates.
 const EVERY_VALUE: &str = "SELECT flag, tiny, small, huge, big, single, wide, cents, money, vast, word, name, raw, \
     day, clock, moment, count(*) AS copies FROM t \
     GROUP BY flag, tiny, small, huge, big, single, wide, cents, money, vast, word, name, raw, day, clock, moment";
@@ -163,7 +163,7 @@ for n in range(3000):
 }
 
 #[test]
-fn one_huge_csv_is_cut_between_records_though_its_quotes_hold_lines_that_look_like_them() {
+fn one_huge_csv_is_split_between_records_though_its_quotes_hold_lines_that_look_like_them() {
     let cluster = Cluster::start(3);
     let script = r#"
 duckdb.sql("""COPY (SELECT i % 100 AS k, repeat(chr(10) || '7,"x",1,2027-01-01,true', (i % 5)::INT) || i AS note,

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, RandomState};
 use crate::check_workers;
 use crate::common::{Cluster, duckdb, eventually, scratch};
 
-/// Each makes 20 kB or more of a row, which is 80 MB of a batch.
+/// Each expression makes 20 kB or more for a row, which is 80 MB for a batch.
 const GROWING: [&str; 7] = [
     "repeat(s, 5000 + n % 7)",
     "lpad(s, 20000 + n::INT, 'ab')",
@@ -37,8 +37,8 @@ fn strings_that_grow_stay_within_the_cap() {
     check_workers(&cluster);
 }
 
-/// Sums `columns` doubles, each `value` of its row `i` and its column `j`, beside the `other` aggregates. Each `key`
-/// has two rows.
+/// Sums `columns` columns of doubles beside the `other` aggregates. `value` is an expression over the row `i` and the
+/// column `j`, and each `key` has two rows.
 fn check_sums(rows: usize, columns: usize, key: &str, value: &str, other: &str) {
     let cluster = Cluster::start(1);
     let (path, output) = (cluster.path("t.parquet"), cluster.path("output"));
@@ -114,7 +114,7 @@ fn many_sums_succeed_beside_jobs_with_long_file_lists() {
     assert_eq!(duckdb(&format!("CREATE VIEW t AS FROM '{path}'; {missing}")), ["0"]);
 }
 
-/// Each batch brings values for sums that had none, so each needs a new layout, of 4,700 lanes.
+/// Each batch brings values for sums that had none, so each needs a new layout, of 4,700 state words.
 #[test]
 fn a_pivot_of_a_year_stays_within_the_cap_and_a_far_wider_one_is_refused() {
     let cluster = Cluster::start(1);
@@ -171,7 +171,8 @@ fn the_largest_cube_ends_within_the_cap() {
     check_cube(1, 300, "count(*) AS c");
 }
 
-/// Hot values go as pairs, thousands for each row, and the other rows must not be spread as thinly.
+/// Each row with a hot value becomes thousands of (key, value) pairs. The other rows must not be expanded in that
+/// way.
 #[test]
 fn the_largest_cube_counts_distinct_values_of_which_some_are_hot() {
     check_cube(2, 1000, "count(*) AS c, count(DISTINCT v) AS d");

@@ -1,4 +1,4 @@
-//! Input of every kind, sound and bad, through real workers of 64 MiB.
+//! Valid and invalid input of every kind, run through real workers of 64 MiB.
 
 #[path = "../common/mod.rs"]
 mod common;

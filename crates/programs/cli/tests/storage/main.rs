@@ -1,4 +1,4 @@
-//! Tidewater beside a team's storage: a real S3 server, Hive's folders, pruning, and Spark.
+//! Tests against a real S3 server, Hive-style partitions, pruning and Spark's files.
 
 #[path = "../common/mod.rs"]
 mod common;
@@ -15,7 +15,7 @@ mod spark;
 use common::{Cluster, duckdb, read_json};
 use serde_json::Value;
 
-/// Runs a query that gives no text with a comma in it. Gives its rows, sorted, and its report.
+/// Runs a query whose values contain no comma. Returns its sorted rows and its report.
 #[track_caller]
 fn answer(cluster: &Cluster, sql: &str, flags: &[&str]) -> (Vec<String>, Value) {
     let report = cluster.path("report.json");
@@ -25,7 +25,7 @@ fn answer(cluster: &Cluster, sql: &str, flags: &[&str]) -> (Vec<String>, Value) 
     (rows, read_json(&report))
 }
 
-/// DuckDB's rows for a query, with `t` standing for `source`, as [`answer`] gives them.
+/// Returns DuckDB's rows for a query in which `t` is `source`, formatted as [`answer`] formats them.
 #[track_caller]
 fn reference(source: &str, sql: &str) -> Vec<String> {
     let as_text = "SELECT coalesce(COLUMNS(*)::VARCHAR, '')";

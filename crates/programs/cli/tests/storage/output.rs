@@ -1,4 +1,4 @@
-//! Output to S3: whole or not at all, to a reader who waits for `_SUCCESS`.
+//! Output to S3 is atomic for a reader that waits for `_SUCCESS`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -10,7 +10,7 @@ use crate::server::Server;
 
 const ROWS: &str = "SELECT n, word, count(*) AS copies FROM t GROUP BY n, word";
 
-/// Its 600,000 rows are all different, and as one file they take an upload of several parts.
+/// The input has 600,000 distinct rows, which as one file need a multipart upload.
 fn server_with_input() -> (Server, String) {
     let server = Server::start();
     server.python("duckdb.sql(\"COPY (SELECT i AS n, md5(i::VARCHAR) AS word FROM range(600000) t(i)) TO 'in.parquet'\")");
@@ -97,7 +97,7 @@ fn a_client_that_was_killed_is_finished_by_its_retry_and_by_nobody_else() {
     assert_eq!(cluster.run_json(&["job", "list"]).as_array().unwrap().len(), 1);
 }
 
-/// With no cluster to remember it, the job runs again, and its files are others.
+/// A new cluster does not know the first job, so the job runs again and its files have other names.
 #[test]
 fn a_retry_on_a_new_cluster_leaves_nothing_of_the_first_result() {
     let (server, table) = server_with_input();
@@ -113,7 +113,7 @@ fn a_retry_on_a_new_cluster_leaves_nothing_of_the_first_result() {
     assert!(first.len() > 1 && !server.names("out").contains(&first[1]));
 }
 
-/// With no cluster to remember the request, the folder's marker tells.
+/// A new cluster does not know the request id, so the folder's marker must detect the reuse.
 #[test]
 fn a_request_id_reused_on_a_new_cluster_does_not_pass_off_the_earlier_output() {
     let (server, table) = server_with_input();

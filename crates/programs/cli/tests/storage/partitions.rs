@@ -1,4 +1,4 @@
-//! Hive's folders as columns, and what a filter prunes.
+//! Hive-style partition columns, and the pruning of files and row groups.
 
 use std::fs;
 use std::sync::Arc;

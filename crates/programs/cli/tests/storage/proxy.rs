@@ -1,4 +1,4 @@
-//! What stands between Tidewater and the S3 server: it speaks HTTPS, as S3 does, and breaks on demand.
+//! An HTTPS proxy in front of the S3 server, which injects faults on demand.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -33,12 +33,12 @@ impl Fault {
     }
 }
 
-/// Given the head of a request. It runs on that request's own thread, so it may wait.
+/// Chooses a fault from a request's header. It runs on that request's own thread, so it may block.
 type Rule = Arc<dyn Fn(&str) -> Fault + Send + Sync>;
 
 pub struct Proxy {
     pub port: u16,
-    /// In PEM.
+    /// The proxy's certificate, in PEM format.
     pub certificate: String,
     rule: Arc<Mutex<Rule>>,
 }
@@ -111,7 +111,7 @@ fn serve_connection(
     }
 }
 
-/// Up to the empty line, and without it.
+/// Reads an HTTP header, without the empty line that ends it.
 fn read_head(from: &mut impl BufRead) -> io::Result<String> {
     let mut head = String::new();
     while !head.ends_with("\r\n\r\n") {

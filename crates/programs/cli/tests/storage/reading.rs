@@ -1,4 +1,4 @@
-//! Input from S3, when all is well and when it is not.
+//! Input from S3, with and without faults.
 
 use std::fs;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use crate::{answer, reference};
 
 const TOTALS: &str = "SELECT k, count(*), sum(n), count(DISTINCT word) FROM t GROUP BY k";
 
-/// Three files of 100,000 rows in `in/`, here and in the bucket.
+/// Writes three files of 100,000 rows to `in/`, both locally and in the bucket.
 fn server_with_input() -> Server {
     let server = Server::start();
     server.python(
@@ -32,7 +32,7 @@ fn totals(server: &Server, files: &str) -> Vec<String> {
     reference(&format!("'{}'", server.path(files)), TOTALS)
 }
 
-/// The client signs with no session token, which tells its requests from the workers'.
+/// The client signs with no session token, so that the proxy can tell its requests from the workers'.
 fn spawn_as_client(cluster: &Cluster, arguments: &[&str]) -> Running {
     Running::start(cluster.command(arguments).env_remove("AWS_SESSION_TOKEN"))
 }

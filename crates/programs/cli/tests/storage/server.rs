@@ -12,7 +12,7 @@ const KEY: &str = "larkspur";
 pub const SECRET: &str = "not-to-be-seen-secret";
 pub const TOKEN: &str = "not-to-be-seen-token";
 
-/// It has one bucket, `lake`.
+/// A running server with one bucket, `lake`.
 pub struct Server {
     _process: Running,
     port: u16,
@@ -45,7 +45,7 @@ impl Server {
         Self { _process: process, port, folder, proxy }
     }
 
-    /// What leads through the proxy, and nowhere else.
+    /// Returns the environment that sends all S3 requests through the proxy.
     pub fn environment(&self) -> Vec<(&'static str, String)> {
         let endpoint = format!("https://127.0.0.1:{}", self.proxy.port);
         vec![

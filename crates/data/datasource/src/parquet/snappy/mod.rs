@@ -1,10 +1,10 @@
-//! Snappy, a block at a time.
+//! A streaming Snappy decompressor, which works on one block of 64 KiB at a time.
 //!
-//! The usual compressors work on 64 KiB of input at a time and never refer back past its start. So
-//! a page of any size can be inflated through one small window, which the libraries cannot do.
-//! Columns of numbers come out as millions of elements of a few bytes, literals and copies in no
-//! order, so the main loop treats both alike and has no branch on which it meets. `avx2` has a faster main
-//! loop. The portable one here serves other processors, and the ends of the buffers.
+//! The usual compressors work on 64 KiB of input at a time and never refer back past its start. So a page of any size
+//! can be decompressed through one small window, which the libraries cannot do. A numeric column compresses to
+//! millions of elements of a few bytes, with literals and copies in unpredictable order, so the main loop handles
+//! both without a branch. `avx2` has a faster main loop. The portable one here serves other processors, and the ends
+//! of the buffers. The format is described in Snappy's `format_description.txt`.
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
@@ -18,8 +18,8 @@ pub(super) const BLOCK: usize = 64 << 10;
 /// The main loop always moves this many bytes, whatever an element's length.
 const MOVE: usize = 16;
 
-/// Fills `out` from `input`. Gives false, with `input` in no known place, if the elements reach
-/// outside `out`: either their compressor did not work in blocks, or they are corrupt.
+/// Fills `out` from `input`. Returns false, leaving `input` at an unspecified position, if an element reaches outside
+/// `out`. Then either the compressor did not work in blocks, or the data is corrupt.
 pub(super) fn decompress(input: &mut impl ByteStream, out: &mut [u8]) -> Result<bool> {
     decompress_with(vectorized_elements, input, out)
 }
@@ -54,7 +54,7 @@ fn decompress_with(kernel: Kernel, input: &mut impl ByteStream, out: &mut [u8]) 
     Ok(true)
 }
 
-/// What each tag says.
+/// The decoded form of a tag byte.
 #[derive(Clone, Copy)]
 struct Tag {
     length: u8,
