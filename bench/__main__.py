@@ -1,12 +1,12 @@
-"""Times Tidewater against the floor, DuckDB, Spark, ClickHouse and DataFusion, and checks every answer.
+"""Times Tidewater against a bare scan, DuckDB, Spark, ClickHouse and DataFusion, and checks every answer.
 
-  cargo xtask bench                           every case, with the present commit
-  cargo xtask bench --binary baseline=OLD --binary now=NEW --only main
-  cargo xtask bench report --chart docs/benchmarks.svg     the results as Markdown, and a chart
-  cargo xtask bench pages --page 1            the results in a few short pages, which `report` also reads
+    cargo xtask bench                           every case, with the current commit
+    cargo xtask bench --binary baseline=OLD --binary now=NEW --only main
+    cargo xtask bench report --chart docs/benchmarks.svg     the results as Markdown, and a chart
+    cargo xtask bench pages --page 1            the results in a few short pages, which `report` also reads
 
-Every run starts with its input out of the page cache, and ends with its result on disk. Spark needs Java 17.
-The exit code is 1 if an answer was wrong, or Tidewater failed or broke its cap: a missed target is only reported.
+Every run starts with its input out of the page cache, and ends with its result on disk. Spark needs Java 17. The exit
+code is 1 if an answer was wrong, or Tidewater failed or exceeded its memory cap. A missed target is only reported.
 """
 
 import argparse

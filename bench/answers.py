@@ -20,7 +20,9 @@ def same(expected, actual, scratch):
 
 
 def columns(db, rows):
-    """Names, and whether each is a float: an exact sum must not pass as a float that is close to it."""
+    """Returns each column's name, and whether it is a float. An exact sum must not match a float that is close to
+    it.
+    """
     return [(name, kind in FLOATS) for name, kind, *_ in db.execute(f"DESCRIBE {rows}").fetchall()]
 
 

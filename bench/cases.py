@@ -70,7 +70,7 @@ WIDE = [
     wide_workload("small-partitions", "A thousand small Hive partitions", queries.SMALL_PARTITIONS, partitions=1000),
 ]
 
-# In the order in which they run. Neighbours with the same input share one copy of it.
+# The cases run in this order. Adjacent cases with the same input share one copy of it.
 CASES = {
     case.name: case for case in [NO_HUB, ROLLUP, TWO_WORKERS, *LARGE, CLEAN_NIGHT, *BAD_NIGHTS, *WORKLOADS, *WIDE]
 }
@@ -84,7 +84,7 @@ GROUPS = {
 
 
 def select(names):
-    """The cases that these names of cases and groups stand for. A bad night brings its clean night along."""
+    """Returns the cases that these names of cases and groups select. A bad night also selects its clean night."""
     chosen = {case for name in names for case in GROUPS.get(name) or [CASES[name]]}
     if chosen.intersection(BAD_NIGHTS):
         chosen.add(CLEAN_NIGHT)

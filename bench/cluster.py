@@ -63,7 +63,7 @@ class Cluster:
         return json.loads(self.call("cluster", "status", "--json"))["workers"]
 
     def cpu_seconds(self):
-        """Includes this process's children, of which the client is one."""
+        """The total includes this process's children, of which the client is one."""
         own = os.times()
         workers = sum(machine.cpu_seconds(worker["pid"]) for worker in self.workers)
         return workers + own.children_user + own.children_system
@@ -78,13 +78,13 @@ class Cluster:
         return random.Random(loss.seed).choice([w for w in self.status() if w["leader"] == loss.leader])
 
     def lose(self, victim):
-        """A dead machine sends no resets and keeps no disk: freeze the worker and its tasks, and remove its data."""
+        """Emulates a dead machine, which sends no resets and keeps no disk: pauses the worker and removes its data."""
         self.lost = victim
         machine.signal_process_tree(victim["pid"], signal.SIGSTOP)
         shutil.rmtree(victim["data_dir"], ignore_errors=True)
 
     def run(self, query, data, output, loss=None):
-        """Gives the run's measurements, and leaves a copy of the saved result in `output`."""
+        """Returns the run's measurements, and leaves a copy of the saved result in `output`."""
         report = self.folder / "report.json"
         words = ["run", query.sql, "--table", f"{query.table}={data}", "--save", "result", "--report", report]
         victim = loss and self.choose_victim(loss)
@@ -125,7 +125,7 @@ class Cluster:
 
 
 def traffic(report):
-    """What crossed the network, by the job's own report. A hop is a stage that received anything."""
+    """Summarizes network traffic from the job's own report. A hop is a stage that received anything."""
     received = [worker["received_bytes"] for worker in report["workers"]]
     median, source = statistics.median(received), report["input"]
     return {

@@ -1,7 +1,7 @@
-"""The targets, and the figures that are held against them.
+"""The targets, and the figures that are compared with them.
 
-A figure takes Tidewater's worst run and the median run of whatever it is compared with, so a slow run of a peer
-never flatters it. One failed run of Tidewater's is a miss.
+A figure takes Tidewater's worst run and the median run of whatever it is compared with, so a slow run of a peer never
+favors Tidewater. One failed run of Tidewater counts as a miss.
 """
 
 from dataclasses import dataclass
@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import cases
 from results import median_seconds
 
-# Below this, who receives most is a matter of chance and costs nothing.
+# Below this size, an imbalance in received bytes is random and costs nothing.
 MIN_BALANCE_MIB = 16
 
 
@@ -40,7 +40,7 @@ class Figure:
 
 
 def binaries(results):
-    """Their names, ending with the one that is judged."""
+    """Returns the binaries' names. The last is the one that is compared with the targets."""
     names = dict.fromkeys(run.engine for run in results.runs if run.engine not in cases.PEERS)
     return sorted(names, key=lambda name: name != "baseline")
 
@@ -50,7 +50,7 @@ def ratio(a, b):
 
 
 class Scores:
-    """One binary's figures. Of a case that was run on several inputs, only the last input counts."""
+    """One binary's figures. If a case was run on several inputs, only the last input counts."""
 
     def __init__(self, results, binary):
         self.series, self.binary = results.series(), binary

@@ -1,4 +1,4 @@
-"""What the kernel says about a process, and the conditions that every engine starts from."""
+"""Measures processes through /proc, and sets up the same starting conditions for every engine."""
 
 import contextlib
 import itertools
@@ -41,7 +41,7 @@ def drop_page_cache(folder):
 
 
 def process_tree(pid):
-    """A process and its descendants. A worker runs its tasks in child processes."""
+    """Lists a process and its descendants. A worker runs its tasks in child processes."""
     children = []
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         for listing in Path(f"/proc/{pid}/task").glob("*/children"):
@@ -60,7 +60,7 @@ def signal_process_tree(pid, number):
 
 
 def memory_mib(pid, file, *fields):
-    """The sum of some fields of one of the process's files in /proc, or None once it has ended."""
+    """Sums some fields of one of the process's files in /proc. Returns None once the process has ended."""
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         lines = [line.split() for line in Path(f"/proc/{pid}/{file}").read_text().splitlines()]
         if found := [int(line[1]) for line in lines if line[0].removesuffix(":") in fields]:
@@ -74,7 +74,7 @@ def peak_mib(pid):
 
 
 def process_tree_mib(pid):
-    """What a process and its descendants hold now. Shared pages and the program's text count once."""
+    """Returns the current memory of a process and its descendants. Shared pages and program text count once."""
     processes = process_tree(pid)
     if len(processes) == 1:
         return memory_mib(pid, "status", "VmRSS") or 0
@@ -83,7 +83,7 @@ def process_tree_mib(pid):
 
 
 class MemorySampler:
-    """Samples the families of some processes in turn until the block ends. The kernel keeps no peak for a family."""
+    """Samples some process trees in turn until the block ends. The kernel keeps no peak for a whole tree."""
 
     def __init__(self, pids):
         self.peak_mib = 0
@@ -106,7 +106,7 @@ class MemorySampler:
 
 
 def started_at(pid):
-    """When a process started, in ticks since boot, or None once it has ended."""
+    """Returns the start time of a process in ticks since boot, or None once it has ended."""
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
         return int(fields[19]) if fields[0] != "Z" else None
@@ -133,7 +133,7 @@ def cpu_seconds(pid):
 
 
 def add_to_cgroup(pid, limit_mib):
-    """Puts a process and its descendants in a new cgroup, so that page cache counts too. None if not allowed."""
+    """Puts a process tree in a new cgroup, so that its page cache counts too. Returns None if that is not allowed."""
     v1 = Path("/sys/fs/cgroup/memory")
     base, limit = (v1, "memory.limit_in_bytes") if v1.is_dir() else (v1.parent, "memory.max")
     group = base / f"tidewater-bench-{pid}"

@@ -1,26 +1,28 @@
 #!/usr/bin/env python3
-"""The pieces of a timed night on many machines. Each is run on the machine that it concerns.
+"""Commands for timing a night on many machines. Run each on the machine that it concerns.
 
-Nothing here reaches another machine, other than through Tidewater's own client, and only Python's
-standard library is needed. Each piece prints one line of JSON. Times of day are Unix seconds.
+Nothing here reaches another machine, except through Tidewater's own client, and only Python's standard library is
+needed. Each command prints one line of JSON. Times of day are Unix seconds.
 
-  on every machine   night.py start DATA --listen 10.0.0.7:7440 --peers A,B,C
-                     night.py pin DATA
-  on a client        night.py wait --cluster A,B,C --workers 800
-                     night.py table --cluster A,B,C --rows 38400000000
-                     night.py run clean --cluster A,B,C
-                     night.py victims --cluster A,B,C --count 8
-  on every machine   night.py lose DATA --among VICTIMS --at T+24 &
-  on a client        night.py run bad --cluster A,B,C --at T
-                     night.py check clean bad --cluster A,B,C --rows 38400000000
-  on every machine   night.py revive DATA
-  on a client        night.py table --name small --cluster A,B,C --rows 100000
-                     night.py small beside --cluster A,B,C --rate 5
+    on every machine   night.py start DATA --listen 10.0.0.7:7440 --peers A,B,C
+                       night.py pin DATA
+    on a client        night.py wait --cluster A,B,C --workers 800
+                       night.py table --cluster A,B,C --rows 38400000000
+                       night.py run clean --cluster A,B,C
+                       night.py victims --cluster A,B,C --count 8
+    on every machine   night.py lose DATA --among VICTIMS --at T+24 &
+    on a client        night.py run bad --cluster A,B,C --at T
+                       night.py check clean bad --cluster A,B,C --rows 38400000000
+    on every machine   night.py revive DATA
+    on a client        night.py table --name small --cluster A,B,C --rows 100000
+                       night.py small beside --cluster A,B,C --rate 5
 
-Every piece passes its environment on. Beyond loopback, export one of these on every machine:
+Every command passes its environment on. Beyond loopback, export one of these on every machine:
 
-  TIDEWATER_CREDENTIALS=DIR   with a copy of the folder from `tidewater credentials new`, to encrypt
-  TIDEWATER_OPEN=true         to do without
+    TIDEWATER_CREDENTIALS=DIR   with a copy of the folder from `tidewater credentials new`, to encrypt
+    TIDEWATER_OPEN=true         to run without encryption
+
+The script uses only flags that old versions of Tidewater accept too, so that it can time them.
 """
 
 import argparse
@@ -48,7 +50,7 @@ SMALL_SQL = "SELECT depot, count(*), sum(charge) FROM small GROUP BY depot"
 
 
 def tidewater(args, *words):
-    """Gives what the command printed. Its failure ends this script, with the same exit code."""
+    """Returns the command's output. If the command fails, this script exits with the same code."""
     command, environment = list(map(str, [args.binary, *words])), os.environ | {"TIDEWATER_CLUSTER": args.cluster}
     done = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
     if done.returncode != 0:
@@ -58,12 +60,12 @@ def tidewater(args, *words):
 
 
 def sleep_until(moment):
-    """Gives how late it is by then."""
+    """Sleeps, and returns how many seconds late it woke."""
     time.sleep(max(0, (moment or 0) - time.time()))
     return round(time.time() - moment, 3) if moment else 0
 
 
-# ---- on a worker's machine. What is known of a worker is kept beside its folder, which a loss removes.
+# ---- On a worker's machine. Its records are kept next to its data folder, because a loss removes that folder.
 
 
 def beside(args, suffix):
@@ -71,7 +73,7 @@ def beside(args, suffix):
 
 
 def recorded(args, kind="worker"):
-    """The record of a process, with no pid if that has ended. A pid may be reused, so its start is compared."""
+    """Reads a process's record, whose pid is None if it has ended. Pids are reused, so start times are compared."""
     path = beside(args, kind)
     record = json.loads(path.read_text()) if path.exists() else {"pid": None}
     is_running = record["pid"] and machine.started_at(record["pid"]) == record["started"]
@@ -107,7 +109,7 @@ def start(args):
 
 
 def lose(args):
-    """Go silent and lose the disk, as a dead machine does: it sends no resets."""
+    """Go silent and lose the disk, like a dead machine, which sends no TCP resets."""
     worker = recorded(args)
     if not worker["pid"] or (args.among is not None and worker["listen"] not in args.among.split(",")):
         return None
@@ -118,7 +120,7 @@ def lose(args):
 
 
 def revive(args):
-    """Bring back a worker that was lost or has ended. One that is well is left alone."""
+    """Restart a worker that was lost or has ended. A healthy worker is left alone."""
     worker = recorded(args)
     if "command" not in worker or (worker["pid"] and args.data.exists()):
         return None
@@ -127,13 +129,13 @@ def revive(args):
 
 
 def stop(args):
-    """End the worker, and let go of pinned memory. The data stays."""
+    """Kill the worker, and release pinned memory. The data stays."""
     end(args, "worker")
     end(args, "pin")
 
 
 def usage(args):
-    """The peak memory and CPU time of the worker and its tasks. The tasks' memory is sampled for --sample-s."""
+    """Print the peak memory and CPU time of the worker and its tasks. Tasks are sampled for --sample-s."""
     pid = recorded(args)["pid"] or sys.exit(f"no worker is running in {args.data}")
     with machine.MemorySampler([pid]) as sampled:
         time.sleep(args.sample_s)
@@ -164,7 +166,7 @@ def pin(args):
     return {"pinned_mib": mib, "locked": answer == b"y"}
 
 
-# ---- on a client's machine
+# ---- On a client's machine
 
 
 def workers_up(args):
@@ -173,7 +175,7 @@ def workers_up(args):
 
 
 def wait(args):
-    """Wait until enough workers are up, and every table has its three copies. Give a death 3 s to be declared."""
+    """Wait until enough workers are up, and every table has three replicas. A death takes 3 s to be declared."""
     since, give_up = args.since or time.time(), time.time() + args.limit_s
 
     def until(is_done, what):
@@ -195,7 +197,7 @@ def dataset_arguments(args):
 
 
 def table(args):
-    """Have the workers make the table of scans."""
+    """Generate the table of scans on the workers."""
     started = time.monotonic()
     tidewater(args, "scans", "save", args.name, *dataset_arguments(args), *args.further)
     seconds = round(time.monotonic() - started, 2)
@@ -250,7 +252,7 @@ def small(args):
         return sorted(tidewater(args, "run", "--format", "csv", "--", SMALL_SQL).splitlines())
 
     def seconds_from(due):
-        """From when it was due, so that a job which is held up also counts against those behind it."""
+        """Times a job from when it was due, so that a delayed job also counts against those behind it."""
         if answer() != expected:
             sys.exit("a small job gave another answer than it does alone")
         return time.time() - due
@@ -272,7 +274,7 @@ def small(args):
 
 
 def check(args):
-    """Compare saved rollups with the reference, which is worked out here unless it is given."""
+    """Compare saved rollups with the reference, which is computed here unless it is given."""
     expected = args.expected or tidewater(args, "scans", "expect", *dataset_arguments(args))
     wrong = {name: found for name in args.names if (found := tidewater(args, "scans", "digest", name)) != expected}
     print(json.dumps({"exact": not wrong, "expected": expected, "wrong": wrong}))
@@ -284,7 +286,7 @@ def parser():
     commands = whole.add_subparsers(required=True)
 
     def add_command(action, *places, **options):
-        """An option is given as its default, or as its type if it has none. One in a list is required."""
+        """Each option is given as its default, or as its type if it has none. A type in a list is required."""
         sub = commands.add_parser(action.__name__, help=action.__doc__, description=action.__doc__, allow_abbrev=False)
         sub.set_defaults(action=action)
         for place in places:

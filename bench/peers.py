@@ -1,7 +1,7 @@
-"""What Tidewater is measured against: the floor, DuckDB, Spark, ClickHouse and DataFusion.
+"""What Tidewater is measured against: a bare scan, DuckDB, Spark, ClickHouse and DataFusion.
 
-Each run is a process of its own, so that its memory and CPU time are its own and nothing is cached from the
-run before. As with Tidewater's cluster, starting the engine is not timed, and making the result durable is.
+Each run is a separate process, so that its memory and CPU time are its own and nothing is cached from the previous run.
+As with Tidewater's cluster, starting the engine is not timed, and making the result durable is.
 """
 
 import contextlib
@@ -20,9 +20,9 @@ import machine
 import queries
 from results import RunFailed
 
-# For its heap, and as much again outside it.
+# Spark gets this much for its heap, and as much again off the heap.
 SPARK_MEMORY_MIB = min(32 << 10, machine.MEMORY_MIB // 4)
-# journal/benchmark.md has what else was tried.
+# journal/benchmark.md lists the other settings that were tried.
 SPARK_SETTINGS = {
     "spark.driver.memory": f"{SPARK_MEMORY_MIB}m",
     "spark.driver.extraJavaOptions": f"-XX:+UseParallelGC -XX:+UseTransparentHugePages -Xms{SPARK_MEMORY_MIB}m",
@@ -37,14 +37,14 @@ SPARK_SETTINGS = {
     "spark.ui.enabled": "false",
     "spark.ui.showConsoleProgress": "false",
 }
-# A peer has all the memory it wants up to this, past which it is stopped before the kernel kills something else.
+# A peer may use any memory up to this. Beyond it, the peer is stopped before the kernel kills something else.
 MAX_PEER_MIB = machine.MEMORY_MIB // 2
 MEMORY_POLL_S = 0.1
 CLICKHOUSE_SETTINGS = {
     # As in standard SQL, `sum(charge) AS charge` does not hide the column.
     "prefer_column_name_to_alias": 1,
     "session_timezone": "UTC",
-    # Like the other peers, it has all the memory that it wants.
+    # Like the other peers, ClickHouse has no memory limit.
     "max_bytes_ratio_before_external_group_by": 0,
     "output_format_parquet_compression_method": "snappy",
 }
@@ -55,7 +55,7 @@ DATAFUSION_SETTINGS = {
 
 
 def run(peer, **job):
-    """Calls one of the functions in PEERS in a new process, and gives its measurements."""
+    """Calls one of the functions in PEERS in a new process, and returns its measurements."""
     words = [sys.executable, __file__, peer, json.dumps(job, default=str)]
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
     with subprocess.Popen(words, start_new_session=True, **pipes) as process:

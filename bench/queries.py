@@ -1,4 +1,4 @@
-"""The benchmark's queries, each in the form that suits each engine best."""
+"""The benchmark's queries, each in the form that is fastest on each engine."""
 
 from dataclasses import dataclass
 
@@ -10,7 +10,7 @@ MEASURES_OF_PARTIALS = """sum(scans) AS scans, sum(weight_g) AS weight_g, sum(ch
     min(first_scan) AS first_scan, max(last_scan) AS last_scan"""
 # The rollup's keys with their types. Each is a grouping set.
 ROLLUP_KEYS = {"route_id": "INT", "depot": "STRING", "customer_id": "BIGINT"}
-# Reads and decodes every column once: no engine that reads the input can be much faster.
+# This reads and decodes every column once. No engine that reads the input can be much faster.
 SCAN_ONLY = """SELECT sum(shipment_id % 7), sum(epoch_us(scanned_at) % 7), sum(strlen(depot)),
     sum(route_id), sum(customer_id), sum(weight_g), sum(charge) FROM scans"""
 
@@ -36,7 +36,7 @@ def rollup(counted="shipment_id", key_types=ROLLUP_KEYS):
     sets = ", ".join(f"({key})" for key in key_types)
 
     def key_columns(key):
-        """They make one set's rows look like a part of the whole."""
+        """These columns give one grouping set's rows the schema of the whole result."""
         columns = [other if other == key else f"CAST(NULL AS {kind}) AS {other}" for other, kind in key_types.items()]
         level = int("".join("0" if other == key else "1" for other in key_types), 2)
         return f"{', '.join(columns)}, {level} AS level"
@@ -72,7 +72,7 @@ NEAR_UNIQUE = Query("""SELECT shipment_id, charge,
     count(*) AS scans, sum(weight_g) AS weight_g, max(scanned_at) AS last_scan
 FROM scans GROUP BY shipment_id, charge""")
 
-# It reads every column, so that the floor is a fair yardstick.
+# This reads every column, so that the scan-only time is a fair comparison.
 FEW_GROUPS = Query(f"""SELECT depot, {MEASURES},
     max(shipment_id) AS last_shipment, count(route_id) AS routed, min(customer_id) AS first_customer
 FROM scans GROUP BY depot""")
@@ -89,7 +89,7 @@ GROUP BY l_returnflag, l_linestatus ORDER BY l_returnflag, l_linestatus""",
     table="lineitem",
 )
 
-# ---- over the wide scans that Spark writes
+# ---- Queries over the wide scans that Spark writes
 
 UUID_ROLLUP = rollup(key_types=dict.fromkeys(ROLLUP_KEYS, "STRING"))
 

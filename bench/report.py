@@ -1,4 +1,4 @@
-"""Results as text: a few lines to end a sitting with, and Markdown for docs/benchmarks.md."""
+"""Formats results as a short summary, and as Markdown for docs/benchmarks.md."""
 
 import cases
 from figures import MIN_BALANCE_MIB, Scores, binaries
@@ -23,7 +23,7 @@ SECTIONS = [
 
 
 def summary(results, chosen):
-    """A line for each case: every run's seconds, engine by engine."""
+    """Returns a line for each case, with the seconds of every run of each engine."""
     scores, lines = Scores(results, None), []
     for case in chosen:
         series = {engine: scores.runs(case, engine) for engine in [*binaries(results), *case.peers]}

@@ -1,7 +1,7 @@
-"""The record of every run: a file of JSON lines, and the same in short pages of text.
+"""The record of every run: a file of JSON lines, or the same data in short pages of text.
 
-Pages are for machines from which only a little console output comes back. They lose nothing, since a run is
-rounded when it is recorded, and each carries a checksum, so that one copied wrongly is refused.
+Pages are for machines that return only a little console output. They lose nothing, because a run is rounded when it is
+recorded. Each has a checksum, so that a page that was copied wrongly is refused.
 """
 
 import json
@@ -27,7 +27,7 @@ class Run:
     engine: str
     rows: int
     seed: int
-    # "exact", "exact-unconfined" where no cgroup could be made, or what went wrong. The floor's is "read".
+    # "exact", "exact-unconfined" if no cgroup could be made, "read" for a bare scan, or what went wrong.
     outcome: str = "exact"
     seconds: float | None = None
     cpu_seconds: float | None = None
@@ -99,7 +99,7 @@ def median_seconds(runs):
     return statistics.median(seconds) if seconds else None
 
 
-# ---- pages: a line for each series, and in it a word for each run
+# ---- Pages, which have a line for each series, and in it a word for each run
 
 
 def pages(results):
@@ -133,7 +133,7 @@ def from_word(key, word):
 
 
 def read_pages(text):
-    """Takes the pages in any order, each any number of times."""
+    """Accepts the pages in any order, and with duplicates."""
     bodies, totals = {}, set()
     _, *parts = PAGE_HEADER.split(text)
     for number, total, expected, body in zip(*[iter(parts)] * 4):

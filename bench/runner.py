@@ -1,4 +1,4 @@
-"""Runs cases. Within a case the engines take turns, so that a slow spell of the machine falls on all of them."""
+"""Runs cases. Within a case the engines take turns, so that a slow period of the machine affects all of them."""
 
 import contextlib
 import itertools
@@ -28,7 +28,7 @@ class Runner:
         self.deadline = time.monotonic() + 60 * options.minutes
 
     def run(self, chosen):
-        """Whether every run was made in the time given."""
+        """Returns whether every run was made within the time limit."""
         for case in chosen:
             if case.cores > len(machine.CORES):
                 self.results.note(f"{case.name} was left out: it needs {case.cores} cores")
@@ -44,7 +44,7 @@ class Runner:
         return True
 
     def is_due(self, case, engine, repeat):
-        """Only a run that ended before its worker was lost is made again: it was no bad night."""
+        """A run is repeated only if it ended before its worker was lost, because it then was not a bad night."""
         runs = self.made(case, engine)
         early = sum(run.outcome == ENDED_BEFORE_LOSS for run in runs)
         return len(runs) - early <= repeat and early < MAX_EARLY_ENDS

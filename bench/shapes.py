@@ -1,4 +1,4 @@
-"""What every SVG chart is made of."""
+"""Helpers for drawing SVG charts."""
 
 from html import escape
 

@@ -16,7 +16,7 @@ COPY --from=build /source/target/release/tidewater /usr/local/bin/
 RUN install --directory --owner 7440 --group 7440 /var/lib/tidewater
 USER 7440:7440
 ENV TIDEWATER_DATA=/var/lib/tidewater
-# Workers, Flight SQL, the web page, and a worker's probes.
+# The ports of a worker, Flight SQL, the web page, and a worker's probes.
 EXPOSE 7440 7441 7442 7443
 # With no shell in between, SIGTERM reaches the worker. Give it time: docker stop --timeout 35
 # A worker that crashes must be restarted: docker run --restart on-failure

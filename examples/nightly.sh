@@ -14,8 +14,8 @@ scans=${ROLLUP_SCANS:-/data/scans}/day=$day
 totals_root=${ROLLUP_TOTALS:-/data/totals}
 totals=$totals_root/day=$day
 
-# A request id names one request for good, even a failed one. So the tries are numbered, and the cluster
-# itself remembers how far they have come.
+# A request id names one request permanently, even a failed one. The tries are therefore numbered, and the cluster
+# itself records how many there have been.
 request_id() {
     echo "rollup-$day-try-$1"
 }

@@ -24,7 +24,7 @@ data:
     flight = "0.0.0.0:7441"
     http = "0.0.0.0:7442"
 ---
-# Gives each worker a name that outlasts its pod.
+# This gives each worker a host name that outlasts its pod.
 apiVersion: v1
 kind: Service
 metadata:
@@ -43,7 +43,7 @@ metadata:
   name: tidewater
 spec:
   serviceName: tidewater
-  # Five survive the replacement of one pod while another is down. Three do not.
+  # Five workers survive the replacement of one pod while another is down. Three do not.
   replicas: 5
   # No founder is ready until all of them run. Updates still go one pod at a time.
   podManagementPolicy: Parallel
@@ -55,7 +55,7 @@ spec:
     spec:
       # A worker that crashes must be restarted, to report which tasks it was running.
       restartPolicy: Always
-      # Longer than `grace`.
+      # This must be longer than `grace`.
       terminationGracePeriodSeconds: 60
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -77,7 +77,7 @@ spec:
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            # Two copies of a file never share a machine.
+            # Two replicas of a file never share a machine.
             - name: TIDEWATER_FAILURE_DOMAIN
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             # A worker keeps within its cap, so the limit needs no margin.
@@ -85,7 +85,7 @@ spec:
               valueFrom: {resourceFieldRef: {resource: limits.memory}}
             - name: TIDEWATER_CORES
               valueFrom: {resourceFieldRef: {resource: requests.cpu}}
-          # For S3's AWS_* variables.
+          # This holds S3's AWS_* variables.
           envFrom:
             - secretRef: {name: tidewater-s3, optional: true}
           # A limit on the processor would throttle heartbeats along with tasks.
@@ -95,7 +95,7 @@ spec:
           ports:
             - {name: worker, containerPort: 7440}
             - {name: health, containerPort: 7443}
-          # Ready means that it votes again, so the next pod may go.
+          # A worker is ready once it votes again, so the next pod may then be replaced.
           readinessProbe:
             httpGet: {path: /readyz, port: health}
             periodSeconds: 2
@@ -118,7 +118,7 @@ spec:
             - {name: settings, mountPath: /etc/tidewater/settings, readOnly: true}
             - {name: keys, mountPath: /etc/tidewater/keys, readOnly: true}
       volumes:
-        # For the restart marker. It outlives a container, but not its pod.
+        # This holds the restart marker. It outlives a container, but not its pod.
         - name: runtime
           emptyDir: {medium: Memory, sizeLimit: 1Mi}
         - name: settings
@@ -138,7 +138,7 @@ spec:
         resources:
           requests: {storage: 500Gi}
 ---
-# A file has three copies, so one worker at a time always leaves two.
+# A file has three replicas, so evicting one worker at a time always leaves two.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
@@ -179,7 +179,7 @@ spec:
           ports:
             - {name: flight, containerPort: 7441}
             - {name: web, containerPort: 7442}
-          # Not /readyz, which fails while there is no leader: that is when the page and metrics are needed most.
+          # This is not /readyz, which fails while there is no leader. The page and the metrics are needed most then.
           readinessProbe:
             httpGet: {path: /healthz, port: web, scheme: HTTPS}
           livenessProbe:

@@ -1,5 +1,5 @@
-# Example alerts. `page` is for what loses the night or loses data. `ticket` can wait for the morning:
-# the cluster is made to lose workers, so a few dead ones wake nobody.
+# Example alerts. `page` is for a lost nightly job or lost data. `ticket` can wait for the morning: the cluster
+# tolerates lost workers, so a few dead ones should wake nobody.
 
 groups:
   - name: tidewater
@@ -36,7 +36,8 @@ groups:
         annotations:
           summary: "Job {{ $labels.job_id }} is set to miss its deadline by {{ $value | humanizeDuration }}."
 
-      # Not `data` or `cancelled`, which an analyst's query can cause. The next rule catches those of the night.
+      # This leaves out `data` and `cancelled`, which an analyst's query can cause. The next rule covers the nightly
+      # job.
       - alert: TidewaterJobFailed
         expr: increase(tidewater_jobs_ended_total{outcome=~"faults|internal|refused"}[15m]) > 0
         labels: {severity: page}
@@ -55,7 +56,7 @@ groups:
         for: 15m
         labels: {severity: page}
         annotations:
-          summary: "Part of table {{ $labels.table }} has {{ $value }} live copies."
+          summary: "Part of table {{ $labels.table }} has {{ $value }} live replicas."
 
       - alert: TidewaterWorkerDown
         expr: tidewater_worker_up == 0
@@ -76,7 +77,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} workers are alive, but jobs do without them. `cluster status` names them and says why."
+          summary: "{{ $value }} workers are alive, but jobs have excluded them. `cluster status` names them and says why."
 
       - alert: TidewaterDiskNearlyFull
         expr: tidewater_worker_disk_free_bytes / tidewater_worker_disk_size_bytes < 0.1

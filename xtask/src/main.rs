@@ -1,11 +1,11 @@
-//! The project's chores, as `cargo xtask CHORE`.
+//! The project's development tasks, run as `cargo xtask TASK`.
 
 use std::path::Path;
 use std::process::{Command, ExitCode};
 use std::{env, fs};
 
 const USAGE: &str = "\
-Usage: cargo xtask CHORE
+Usage: cargo xtask TASK
 
   test [ARGS]   Install what the tests need, and run them all. ARGS go to `cargo test`
   bench [ARGS]  Time Tidewater against DuckDB, Spark and other peers. See `cargo xtask bench --help`
@@ -54,7 +54,7 @@ fn bench(root: &Path, started_in: &Path, arguments: &[&str]) -> TaskResult {
     run(&python, &[&[program.as_str()], arguments].concat())
 }
 
-/// AddressSanitizer comes with the stable compiler, which has to be talked into using it.
+/// The stable compiler includes AddressSanitizer, but enables it only with `RUSTC_BOOTSTRAP`.
 fn fuzz(target: &str, arguments: &[&str]) -> TaskResult {
     if !succeeds("cargo", &["fuzz", "--version"]) {
         run("cargo", &["install", "--locked", "cargo-fuzz"])?;
@@ -63,7 +63,7 @@ fn fuzz(target: &str, arguments: &[&str]) -> TaskResult {
     fs::create_dir_all(&corpus)
         .and_then(|()| fs::copy("Cargo.lock", "fuzz/Cargo.lock"))
         .map_err(|error| format!("{corpus}: {error}"))?;
-    // The decoder of requests measures its stack, which must therefore be the real one.
+    // The decoder of requests measures its own stack, so the sanitizer must not substitute a fake one.
     let real_stack = "ASAN_OPTIONS=detect_stack_use_after_return=0:detect_leaks=0";
     let settings =
         ["RUSTC_BOOTSTRAP=1", real_stack, &format!("TARGET={target}"), &format!("CORPUS={corpus}")];
@@ -90,7 +90,7 @@ fn setup() -> TaskResult {
     install_for_monitoring()
 }
 
-/// Spark's Java, and an S3 server. The server's later versions need a newer Rust.
+/// Installs Java for Spark, and an S3 server. Later versions of the server need a newer Rust.
 fn install_for_storage() -> TaskResult {
     if !succeeds("java", &["-version"]) {
         apt_install(&["default-jre-headless"])?;
@@ -133,7 +133,7 @@ fn apt_install(packages: &[&str]) -> TaskResult {
         .map_err(|error| format!("{error}\nPlease install {}.", packages.join(" and ")))
 }
 
-/// Needs no network once the requirements are met.
+/// Creates a virtual environment. It needs no network once the requirements are installed.
 fn install(venv: &str, requirements: &str) -> TaskResult {
     let python = format!("{venv}/bin/python");
     if !succeeds(&python, &["-m", "pip", "--version"]) {

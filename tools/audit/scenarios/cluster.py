@@ -1,4 +1,4 @@
-"""A cluster on loopback, with a history of what its clients saw, and a watch on each worker's memory."""
+"""A cluster on loopback that records what its clients saw, and samples each worker's memory."""
 
 import collections
 import contextlib
@@ -89,7 +89,7 @@ def kib(text, name):
 
 
 def process_tree_mib(pid, record_mib):
-    """The memory of a worker and its executors, measured as in `src/process_tree.rs`."""
+    """Returns the memory of a worker and its executors, measured as in `src/process_tree.rs`."""
     command = read_proc(f"/proc/{pid}/cmdline")
     processes = [pid] + [it for it in children(pid) if read_proc(f"/proc/{it}/cmdline") not in ("", command)]
     statuses = [read_proc(f"/proc/{it}/status") for it in processes]
@@ -108,7 +108,7 @@ class Client:
         self.cluster = cluster
 
     def call(self, *words):
-        """The exit code is None if the call did not end."""
+        """Runs a command. The exit code is None if it timed out."""
         began = time.time()
         command = [self.program, *map(str, words), "--cluster", self.cluster]
         try:
@@ -137,7 +137,7 @@ class Cluster(Client):
         self.folder = options.folder / name
         self.labels = labels
         self.founders = founders or len(labels)
-        # The scenario's seed must not choose the addresses, or two runs of one seed would meet.
+        # The scenario's seed must not choose the addresses, or two runs with one seed would collide.
         network = ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(2))
         self.addresses = [f"127.{network}.{worker + 1}:7440" for worker in range(len(labels))]
         super().__init__(options.program, history, ",".join(self.addresses[: self.founders]))
@@ -214,7 +214,7 @@ class Cluster(Client):
         shutil.rmtree(self.data(worker), ignore_errors=True)
 
     def fill(self, worker):
-        """Shrinks the disk to what it holds."""
+        """Fills a worker's disk by shrinking it to its current contents."""
         used = shutil.disk_usage(self.disk(worker)).used
         subprocess.run(["mount", f"-oremount,size={used + 4096}", self.disk(worker)], capture_output=True)
 

@@ -13,7 +13,7 @@ def connect():
 
 
 def fingerprint(relation):
-    """Does not depend on the order of the rows, or on the width of their integers."""
+    """Hashes a relation, regardless of the order of its rows and the width of its integers."""
     texts = f"SELECT COLUMNS(*)::VARCHAR FROM ({relation})"
     return connect().sql(f"SELECT count(*), sum(hash(concat_ws('|', *COLUMNS(*))))::VARCHAR FROM "
                          f"(SELECT coalesce(COLUMNS(*), '<null>') FROM ({texts}))").fetchall()

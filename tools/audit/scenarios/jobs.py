@@ -1,4 +1,4 @@
-"""Jobs that meet a fault at a chosen point: while runs are evicted, while a task is split, or at random."""
+"""Injects faults into jobs at chosen points: while runs are evicted, while a task is split, or at random."""
 
 import json
 import os
@@ -89,7 +89,7 @@ def run_and_check(client, table, sql, flags, output):
 
 
 def run_with_faults(cluster, table, sql, flags, faults, is_due, random):
-    """Each fault strikes once `is_due` holds for the job's report, and lasts until the job has ended."""
+    """Injects each fault once `is_due` is true of the job's report. The faults last until the job has ended."""
     with ThreadPoolExecutor() as pool:
         job = pool.submit(run_and_check, cluster, table, sql, flags, cluster.options.folder / "output")
 
@@ -137,7 +137,7 @@ def splits(options, history, random, rounds):
     table, queries = inputs.hot_values(options.folder / "input", options.seed)
     with Cluster(options, history, "abcdef") as cluster:
         for _ in rounds:
-            # A late loss has the redone tasks split among idle slots.
+            # After a late loss, the recomputed tasks are split among idle slots.
             progress = random.choice([0, 0, 0.7, 0.85])
 
             def is_split(report):

@@ -1,4 +1,4 @@
-"""Aims faults at one mechanism, on real workers, and checks what clients get. Exits with 1 if a promise is broken."""
+"""Injects faults into one mechanism of real workers, and checks the results. Exits with 1 if a promise is broken."""
 
 import argparse
 import itertools

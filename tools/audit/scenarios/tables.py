@@ -23,7 +23,7 @@ COPIES = 3
 
 
 class VersionedTable:
-    """A table that one writer replaces with rising versions. No read may go back, or mix two versions."""
+    """A table that one writer replaces with increasing versions. No read may be stale, or mix two versions."""
 
     def __init__(self, cluster, name):
         self.cluster = cluster
@@ -89,7 +89,7 @@ def replace_folder(source, target):
 
 
 def restarts(options, history, random, rounds):
-    """Three of five save alone. One of them then returns with an old disk, beside the two that missed those saves."""
+    """Three of five workers save tables. One then returns with an old disk, and meets the two that missed the saves."""
     with Cluster(options, history, "abcde") as cluster:
         tables = [VersionedTable(cluster, name) for name in ["first", "second"]]
         old_disk = cluster.folder / "old-disk"
@@ -134,7 +134,7 @@ def restarts(options, history, random, rounds):
 
 @contextlib.contextmanager
 def lagging(cluster, workers, random):
-    """The workers run for only a moment at a time, so that their logs fall behind. They are left paused."""
+    """Lets the workers run only briefly at a time, so that their logs fall behind. They are left paused."""
 
     def step():
         for number in [signal.SIGCONT, signal.SIGSTOP]:
@@ -147,7 +147,7 @@ def lagging(cluster, workers, random):
 
 
 def recover(options, history, random, rounds):
-    """Every worker is killed the moment that a save is confirmed, and then each machine in turn is taken to be lost."""
+    """Kills every worker as soon as a save is confirmed, and then recovers without each machine in turn."""
     for number in rounds:
         labels = random.choice(["ab", "aab", "aaab", "aabb", "abc", "abc", "abcde", "aabbc"])
         with Cluster(options, history, labels, name=f"cluster-{number}") as cluster:
@@ -171,12 +171,12 @@ def recover(options, history, random, rounds):
                             table.check(output / "tables" / table.name, oldest)
                         else:
                             history.violation("Saved", f"{output} of {labels} lacks {table.name}: {result.stderr}")
-                # This lets the writes that were under way end.
+                # This lets the writes that were in progress finish.
                 jobs.heal(cluster)
 
 
 def rebalancing(options, history, random, rounds):
-    """A second fault strikes while replicas move to a worker that is new, empty or back from repair."""
+    """Injects a second fault while replicas move to a worker that is new, empty or back after a repair."""
     sql = "SELECT route_id, count(*), sum(weight_g), count(DISTINCT shipment_id) FROM t GROUP BY route_id"
     scans = ["--rows", "1500000", "--rows-per-file", "25000", "--seed", str(options.seed)]
     subprocess.run([options.program, "scans", "write", options.folder / "input", *scans], check=True, capture_output=True)
@@ -252,7 +252,7 @@ def rebalancing(options, history, random, rounds):
 
 
 def supervisor(options, history, random, rounds):
-    """Workers of a local cluster crash under jobs, and must come back. `cluster down` must leave no process."""
+    """Crashes a local cluster's workers during jobs. They must restart, and `cluster down` must leave no process."""
     columns = {"k": inputs.number(options.seed, 3000), "v": inputs.number(options.seed + 1, 500_000), "i": "i"}
     table = inputs.Input(options.folder / "input", columns, 20, 250_000)
     sql = "SELECT k, count(*), sum(i), count(DISTINCT v) FROM t GROUP BY k"
@@ -271,7 +271,7 @@ def supervisor(options, history, random, rounds):
                 before = wait_until(RECOVERY_TIMEOUT_S, lambda: len(found := pids()) == 5 and found) or pids()
                 job = pool.submit(query)
                 time.sleep(random.random())
-                # One crash to a job, since a task that crashes two workers rightly fails it.
+                # Each job gets only one crash, because a task that crashes two workers correctly fails its job.
                 victim = random.choice(sorted(before))
                 number = random.choice([signal.SIGABRT, signal.SIGSEGV, signal.SIGBUS, signal.SIGKILL])
                 os.kill(before[victim], number)

@@ -1,4 +1,5 @@
-//! What clients sent and got back, and what was done to the cluster meanwhile: a line of JSON each.
+//! The history: what clients sent and received, and which faults were injected. Each event is one line of
+//! JSON.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -8,7 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
-/// Milliseconds of Unix time. One machine's clock times a whole history.
+/// Milliseconds of Unix time. All the times in a history come from one machine's clock.
 pub type Millis = u64;
 
 pub fn now() -> Millis {
@@ -19,7 +20,7 @@ pub fn now() -> Millis {
 #[serde(rename_all = "snake_case")]
 pub enum HistoryEvent {
     Call(Box<RecordedCall>),
-    /// These workers, named by their addresses, have just been struck.
+    /// A fault has just been injected into the workers with these addresses.
     Fault {
         at: Millis,
         fault: Fault,
@@ -44,71 +45,72 @@ pub enum HistoryEvent {
 pub enum Fault {
     Kill,
     Pause,
-    /// Killed, with the loss of whatever was not fsynced.
+    /// The worker is killed, and loses whatever was not fsynced.
     PowerLoss,
-    /// Killed, to come back at the same address with nothing.
+    /// The worker is killed, and returns at the same address with an empty disk.
     EmptyDisk,
-    /// Killed, to come back with an earlier copy of its disk.
+    /// The worker is killed, and returns with an earlier copy of its disk.
     OldDisk,
-    /// Killed, to come back with a bit flipped in its part of the replicated log.
+    /// The worker is killed, and returns with a bit flipped in its copy of the replicated log.
     CorruptLog,
-    /// Killed and removed from the cluster, to come back all the same.
+    /// The worker is killed and removed from the cluster, and then returns anyway.
     Remove,
-    /// Cut off from the workers that were not cut off too, but not from clients.
+    /// The worker is cut off from the workers outside its partition, but not from clients.
     Partition,
-    /// Cut off from everyone.
+    /// The worker is cut off from all workers and clients.
     Isolate,
-    /// Its packets to other workers are lost.
+    /// The worker's packets to other workers are dropped.
     DropOutbound,
-    /// Other workers' packets to it are lost.
+    /// Other workers' packets to the worker are dropped.
     DropInbound,
-    /// Cut off from one other worker.
+    /// The worker is cut off from one other worker.
     BrokenLink,
     FullDisk,
     HungDisk,
     SlowDisk,
-    /// In its runs and its copies of tables.
+    /// Bits are flipped in the worker's runs and replicas.
     FlipBits,
     Drain,
-    /// A new worker joins, to be drained later.
+    /// A new worker joins, and is drained later.
     Join,
-    /// Sent SIGTERM. It is recorded once the worker has gone, so nothing is excused while it winds down.
+    /// The worker gets SIGTERM. This is recorded once it has exited, so no failure is excused while it shuts
+    /// down.
     Stop,
-    /// The processes that run its tasks are killed, again and again. Each kill is recorded, and excuses nothing.
+    /// The worker's executors are killed repeatedly. Each kill is recorded, and excuses no failure.
     KillExecutors,
     /// The worker and its executors are paused for nine tenths of the time.
     SlowProcessor,
-    /// Its link is limited in both directions.
+    /// The worker's link is limited in both directions.
     SlowLink,
 }
 
-/// What only somebody on the workers' machines can see.
+/// Something that can be seen only on the workers' machines.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Observation {
-    /// The most that a worker and its executors were seen to hold together.
+    /// The largest sample of the memory of a worker and its executors together.
     PeakMemory { worker: String, bytes: u64, cap: u64 },
-    /// A worker's process ended, though nobody had ended it.
+    /// A worker's process exited, although the audit had not stopped it.
     Crashed { worker: String, how: String },
     /// The kernel has killed this many of a worker's processes so far, at their cgroup's limit.
     OomKills { worker: String, count: u64 },
     /// A worker logged that a task's process crashed. A retry elsewhere can hide that from every client.
     TaskCrashed { worker: String, job: String, how: String },
-    /// A worker was still there when its grace after SIGTERM had run out.
+    /// A worker was still running when its grace period after SIGTERM had passed.
     IgnoredSigterm { worker: String },
-    /// These workers were not all up in good time after their faults were undone.
+    /// These workers were not up in time after their faults were undone.
     NotRecovered { workers: Vec<String> },
-    /// These files still had a missing or corrupt copy when the time for repair was up.
+    /// These files still had a missing or corrupt replica when the time for repair had passed.
     Unrepaired { files: Vec<String> },
-    /// These files were still there when the time for their removal was up.
+    /// These files still existed when the time for their removal had passed.
     Leftovers { files: Vec<String> },
 }
 
-/// Goes into every row of what is written, so that a reader can tell whose rows it has.
+/// Identifies a write. It is stored in every row, so that a reader can tell which write it sees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WriteId {
     pub request: u32,
-    /// Counts the times that the request was sent. A job that ran twice would show two of these.
+    /// Counts the times that the request was submitted. A job that ran twice would show two different values.
     pub submission: u32,
 }
 
@@ -136,20 +138,20 @@ pub enum Operation {
     Cancel {
         request: u32,
     },
-    /// A job that must fail with this cause. With none, it is the sending or cancelling of a job that never ends.
+    /// A job that must fail with this cause. Without a cause, it submits or cancels a job that never ends.
     Hostile {
         cause: Option<String>,
     },
     Status,
 }
 
-/// One sending of the rollup.
+/// One submission of the rollup.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RollupRequest {
     pub write_id: WriteId,
-    /// Whether it reads files that every worker can reach, and not a table whose copies can be lost.
+    /// Whether it reads files that every worker can reach, instead of a table whose replicas can be lost.
     pub reads_shared: bool,
-    /// The table to replace. With none, the result is exported.
+    /// The table to replace. Without one, the result is exported.
     pub save: Option<String>,
     pub detach: bool,
     /// Whether the query reaches the rollup's answer through string keys and sums of doubles.
@@ -159,15 +161,15 @@ pub struct RollupRequest {
     pub expected: String,
 }
 
-/// How a call reaches the cluster, or its result the caller.
+/// The interface through which a call reaches the cluster, or its result reaches the caller.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Interface {
     #[default]
     Command,
-    /// Flight SQL, whose errors are taken for the exit codes that mean the same. It tells of no job.
+    /// Flight SQL. Its errors are mapped to the equivalent exit codes, and it reveals no job id.
     Gateway,
-    /// The command line, with its output in S3, in one folder for all the sendings of a request.
+    /// The command line, with output to S3. All the submissions of a request use one folder.
     S3,
 }
 
@@ -180,10 +182,10 @@ pub struct RecordedCall {
     pub interface: Interface,
     pub operation: Operation,
     pub exit: Exit,
-    /// Its standard error.
+    /// The call's standard error.
     pub message: String,
     pub job: Option<ObservedJob>,
-    /// What it left in the folder that it was to write, if anything.
+    /// The rows that the call left in its output folder, if any.
     pub content: Option<ObservedRows>,
     pub workers: Vec<WorkerEntry>,
 }
@@ -192,21 +194,21 @@ pub struct RecordedCall {
 #[serde(rename_all = "snake_case")]
 pub enum Exit {
     Code(i32),
-    /// On purpose, by the workload.
+    /// The workload killed the call deliberately.
     Killed,
-    /// It outlasted the bound on every call.
+    /// The call exceeded the timeout that applies to every call.
     Hung,
-    /// By a signal that nobody sent.
+    /// The call ended by a signal that the audit did not send.
     Crashed,
 }
 
-/// What a call said of a job.
+/// What a call reported about a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ObservedJob {
     pub id: String,
-    /// None if the call does not show that the cluster ever accepted it.
+    /// This is `None` if the call does not show that the cluster ever accepted the job.
     pub state: Option<ObservedState>,
-    /// The kind of its failure.
+    /// The kind of the job's failure.
     pub cause: Option<String>,
     pub copies: u64,
 }
@@ -238,7 +240,7 @@ pub struct WorkerEntry {
 }
 
 impl Fault {
-    /// Whether the other workers hear nothing more from one that it strikes.
+    /// Returns whether the other workers hear nothing more from a worker with this fault.
     pub fn makes_unreachable(self) -> bool {
         use Fault::*;
         matches!(
@@ -268,7 +270,7 @@ impl WorkerEntry {
 }
 
 impl Operation {
-    /// The request that it sends, or asks about.
+    /// Returns the request that the operation submits or asks about.
     pub fn request(&self) -> Option<u32> {
         match self {
             Self::Run(RollupRequest { write_id, .. }) | Self::Put { write_id, .. } => Some(write_id.request),

@@ -1,15 +1,16 @@
-//! Faults under load on real processes, and a check of what clients saw against each promise.
+//! Injects faults into real processes under load, and checks what clients saw against each promise. The
+//! design follows Jepsen.
 //!
-//! The system is seen only from outside: through the `tidewater` command, a Flight SQL client, `/proc`,
-//! and the names of the files on its disks. No crate of the engine is linked. There are three parts,
-//! which share nothing but the [`history`]:
+//! The audit sees the system only from outside: through the `tidewater` command, a Flight SQL client,
+//! `/proc`, and the names of the files on its disks. It links no crate of the engine. Its three parts share
+//! only the [`history`]:
 //!
-//! - the [`workload`] is a set of clients, which need only a cluster's addresses;
-//! - the [`nemesis`] does seeded harm to a [`rig`] of machines made on this one;
-//! - [`check`] reads a history, from wherever it came, and lists the promises that were broken.
+//! - The [`workload`] is a set of clients, which need only a cluster's addresses.
+//! - The [`nemesis`] injects seeded faults into a [`testbed`] of machines that are emulated on this one.
+//! - [`check`] reads a history from any source, and lists the promises that were broken.
 //!
-//! A [`trial`] puts the three together. A seed fixes the choices but not the timing, so it does not
-//! replay: that is the simulator's part.
+//! A [`trial`] combines the three. A seed fixes the choices but not the timing, so a trial cannot be
+//! replayed. The simulator provides deterministic replay.
 
 pub mod check;
 pub mod process_tree;
@@ -21,7 +22,7 @@ pub mod workload;
 
 use std::time::{Duration, Instant};
 
-/// Waits until `condition`, and says whether that came within `bound`.
+/// Waits until `condition` is true, and returns whether that happened within `bound`.
 pub(crate) fn wait_until(bound: Duration, mut condition: impl FnMut() -> bool) -> bool {
     let began = Instant::now();
     while !condition() {

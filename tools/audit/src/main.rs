@@ -1,4 +1,5 @@
-//! The audit by hand: long soaks on this machine, and the workload against machines elsewhere.
+//! The audit's command line, for long soak tests on this machine and for running the workload against other
+//! machines.
 
 use std::fs;
 use std::io;
@@ -34,11 +35,11 @@ enum Command {
         #[command(flatten)]
         load: WorkloadOptions,
     },
-    /// Run the clients against a cluster until the file HISTORY.stop appears, and check the history.
-    /// Whoever causes faults meanwhile says so with `injected` and `healing`
+    /// Run the clients against a cluster until the file HISTORY.stop appears, and check the history. Record
+    /// any faults that you cause with `injected` and `healing`
     Clients {
         history: PathBuf,
-        /// The addresses of all its workers
+        /// The addresses of all the cluster's workers
         #[arg(long, required = true, value_delimiter = ',')]
         cluster: Vec<String>,
         /// A folder for input that every worker has at the same path. See `share`
@@ -46,7 +47,7 @@ enum Command {
         shared: PathBuf,
         #[arg(long, default_value = "target/release/tidewater")]
         program: PathBuf,
-        /// This machine, as the workers reach it for S3
+        /// The address at which the workers reach this machine's S3 server
         #[arg(long, default_value = "127.0.0.1")]
         host: String,
         #[command(flatten)]
@@ -54,22 +55,22 @@ enum Command {
         #[command(flatten)]
         load: WorkloadOptions,
     },
-    /// Make the shared input on a machine that does not share the clients' file system
+    /// Generate the shared input on a machine that does not share the clients' file system
     Share {
         folder: PathBuf,
         #[command(flatten)]
         load: WorkloadOptions,
     },
-    /// Note in a history that these workers have just been struck
+    /// Record in a history that a fault has just been injected into these workers
     Injected {
         history: PathBuf,
         fault: Fault,
         #[arg(required = true, value_delimiter = ',')]
         addresses: Vec<String>,
     },
-    /// Note in a history that every fault is about to be undone
+    /// Record in a history that every fault is about to be undone
     Healing { history: PathBuf },
-    /// Note in a history that every worker is up again
+    /// Record in a history that every worker is up again
     Recovered { history: PathBuf },
     /// Check a history
     Check { history: PathBuf },
@@ -104,7 +105,7 @@ fn soak(folder: &Path, seconds: u64, slow_workers: bool, layout: &TestbedOptions
     let episodes = std::iter::repeat_with(|| Episode::draw(&mut random, layout.workers));
     let episodes = episodes
         .map(|episode| if load.hostile { episode.with_killed_executors(layout.workers) } else { episode });
-    // It has a stream of its own, so that a seed draws the same other faults with or without it.
+    // This generator is separate, so that a seed draws the same other faults with or without slow workers.
     let mut slow_random = StdRng::seed_from_u64(!load.seed);
     let episodes = episodes.map(|episode| {
         if slow_workers { episode.with_slow_worker(&mut slow_random, layout.workers) } else { episode }

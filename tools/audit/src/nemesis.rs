@@ -1,7 +1,8 @@
-//! Seeded harm to a rig, one *episode* at a time: strike, hold, heal, and wait until all is whole.
+//! Injects seeded faults into a testbed, one *episode* at a time. An episode injects its faults, holds them,
+//! undoes them, and waits until the cluster has recovered.
 //!
-//! A fault that leaves a majority is usually held until every call that it interrupted has ended,
-//! and a new job has too. So a wait with no deadline is not rescued by the healing.
+//! A fault that leaves a majority is usually held until every call that it interrupted has ended, and a new
+//! job has too. A wait that lacks a timeout is therefore not rescued by the healing.
 
 use std::io;
 use std::thread::sleep;
@@ -17,27 +18,28 @@ use crate::testbed::{BitFlip, Testbed, Signal};
 use crate::wait_until;
 use crate::workload::{CALL_TIMEOUT, CallRecorder, DEFAULT_COPIES, LEADER_TIMEOUT, Workload};
 
-/// For workers to be up again, for copies to be repaired, and for files to be removed.
+/// How long workers may take to come up again, replicas to be repaired, and files to be removed.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
-/// Long enough to see that a death was not declared in time.
+/// This is long enough to detect a death that was not declared in time.
 const MIN_FAULT_DURATION: Duration = Duration::from_secs(8);
-/// A worker's grace after SIGTERM, and the second that it may take beyond that.
+/// A worker's grace period after SIGTERM, plus the second that it may take beyond that.
 const STOP_TIMEOUT: Duration = Duration::from_secs(26);
-/// A slow disk stands still for this long, again and again.
+/// A slow disk is repeatedly frozen for this long.
 const DISK_STALL: Duration = Duration::from_millis(400);
-/// Kills a worker's executors about twice a second.
+/// With this chance in each round, a worker's executors are killed about twice a second.
 const EXECUTOR_KILL_CHANCE: f64 = 0.1;
-/// A slow processor is paused for this long, and then runs until the next round of [`Nemesis::maintain_faults`].
+/// A slow processor is paused for this long, and then runs until the next round of
+/// [`Nemesis::maintain_faults`].
 const PROCESSOR_PAUSE: Duration = Duration::from_millis(450);
 const SLOW_LINK_MBIT_PER_SECOND: u32 = 20;
 
 #[derive(Clone, Debug)]
 pub struct Episode {
-    /// Each strikes a worker of its own.
+    /// Each fault is injected into a different worker.
     pub faults: Vec<Fault>,
-    /// Whether the first strikes the leader. No other does.
+    /// Whether the first fault hits the leader. The others never do.
     pub leader: bool,
-    /// Whether to heal after a few seconds at most, in the middle of the recovery.
+    /// Whether to undo the faults after a few seconds at most, in the middle of the recovery.
     pub brief: bool,
 }
 
@@ -90,7 +92,8 @@ impl Episode {
         self
     }
 
-    /// Within what is promised: one disk is destroyed at most, and a majority only stops or fills up.
+    /// Draws an episode that the promises cover: at most one disk is destroyed, and a majority only stops or
+    /// fills its disks.
     pub fn draw(random: &mut impl Rng, workers: usize) -> Self {
         let minority = (workers - 1) / 2;
         let mut faults = Vec::new();
@@ -132,7 +135,7 @@ impl<'a> Nemesis<'a> {
         Ok(Self { testbed, workload, random: StdRng::seed_from_u64(seed), injected: Vec::new(), flips: Vec::new() })
     }
 
-    /// Says whether the cluster was whole again afterwards.
+    /// Runs an episode, and returns whether the cluster recovered from it.
     pub fn run_episode(&mut self, episode: &Episode) -> io::Result<bool> {
         sleep(Duration::from_millis(self.random.random_range(500..2000)));
         let workers = self.workload.caller.status()?;
@@ -146,8 +149,9 @@ impl<'a> Nemesis<'a> {
         self.workload.caller.history.record(&HistoryEvent::Healing { at: now() })?;
         self.heal()?;
         if episode.brief {
-            // Until then, a worker may be shown as up only because it has not been missed yet.
-            // Silence begins with the strike, but other faults may stop a worker at any time while they last.
+            // Until then, a worker may be shown as up only because its silence has not been detected. An
+            // unreachable worker is silent from the injection on, but other faults may stop a worker at any
+            // time while they last.
             let mut missed = now() + DEATH_BOUND_MS;
             if episode.faults.iter().all(|fault| fault.makes_unreachable()) {
                 missed = missed.min(injected_at + DEATH_BOUND_MS + DEATH_SLACK_MS);
@@ -225,14 +229,14 @@ impl<'a> Nemesis<'a> {
     }
 
     fn cut(&mut self, fault: Fault, machine: usize) -> io::Result<()> {
-        // A worker with some other fault may still lead, and so must be on the far side.
+        // A worker with another fault may still be the leader, so it must be on the far side of the cut.
         let near = self.machines_with(&[Fault::Partition, Fault::Isolate, Fault::DropOutbound, Fault::DropInbound]);
         let is_far = |host: &usize| *host != machine && !near.contains(host);
         let mut others: Vec<usize> = (0..self.testbed.founders()).filter(is_far).collect();
         match fault {
             Fault::Isolate => others = (0..=self.testbed.client_host()).collect(),
             Fault::BrokenLink => {
-                // A link to a worker that is dead or frozen carries nothing to break.
+                // Breaking a link to a dead or paused worker would have no effect.
                 others.retain(|host| self.injected.iter().all(|(_, injected)| injected != host));
                 others = others.choose(&mut self.random).into_iter().copied().collect();
             }
@@ -243,7 +247,8 @@ impl<'a> Nemesis<'a> {
         self.testbed.require_sandbox()?.cut(outward.chain(inward))
     }
 
-    /// Gives an operator's order, again if need be: a worker can be removed only once it is known dead.
+    /// Runs an operator's command, with retries, because a worker can be removed only once it is declared
+    /// dead.
     fn run_admin_command(&self, verb: &str, machine: usize, workers: &[WorkerEntry]) -> io::Result<()> {
         let Some(worker) = workers.iter().find(|one| one.address == self.testbed.address(machine)) else {
             return Ok(());
@@ -274,7 +279,7 @@ impl<'a> Nemesis<'a> {
         }
     }
 
-    /// Some faults take constant work.
+    /// Does the continuous work that some faults need.
     fn maintain_faults(&mut self) -> io::Result<()> {
         for machine in self.machines_with(&[Fault::FullDisk]) {
             self.testbed.disk(machine)?.fill()?;
@@ -320,7 +325,7 @@ impl<'a> Nemesis<'a> {
             }
         }
         (0..self.testbed.founders()).try_for_each(|machine| self.testbed.start(machine))?;
-        // First, or the wait below would be for a worker that has rightly left.
+        // This comes first, or the wait below would be for a worker that has correctly left.
         self.await_departure(Drain)?;
         for machine in self.machines_with(&[Join]) {
             await_up(self.testbed, &self.workload.caller)?;
@@ -329,7 +334,7 @@ impl<'a> Nemesis<'a> {
         self.await_departure(Join)
     }
 
-    /// Waits for the workers with this fault to be drained, and starts the founders among them afresh.
+    /// Waits for the workers with this fault to be drained, and restarts the founders among them.
     fn await_departure(&mut self, fault: Fault) -> io::Result<()> {
         for machine in self.machines_with(&[fault]) {
             if !wait_until(RECOVERY_TIMEOUT, || self.testbed.has_ended(machine).unwrap_or(true)) {
@@ -340,9 +345,10 @@ impl<'a> Nemesis<'a> {
         (0..self.testbed.founders()).try_for_each(|machine| self.testbed.start(machine))
     }
 
-    /// Until this is so, the loss of another disk would be a second loss.
+    /// Waits for all replicas to be repaired. Until then, the loss of another disk would be a second loss.
     fn await_repair(&mut self) -> io::Result<bool> {
-        // The cluster may not know that a copy is missing, and a disk may hold one that it does not count.
+        // The cluster may not know that a replica is missing, and a disk may hold one that the cluster does
+        // not count.
         let short_now = || {
             self.workload
                 .caller
@@ -370,7 +376,7 @@ impl<'a> Nemesis<'a> {
     }
 }
 
-/// Waits until exactly the running workers are members, and are up. Gives those that are not.
+/// Waits until exactly the running workers are members, and are up. Returns those that are not.
 fn await_up(testbed: &mut Testbed, caller: &CallRecorder) -> io::Result<Vec<String>> {
     let (mut absent, mut outcome) = (Vec::new(), Ok(()));
     wait_until(RECOVERY_TIMEOUT, || {
@@ -385,7 +391,7 @@ fn await_up(testbed: &mut Testbed, caller: &CallRecorder) -> io::Result<Vec<Stri
     outcome.map(|()| absent)
 }
 
-/// Waits until every running worker is up, and records whether that came.
+/// Waits until every running worker is up, and records whether that happened.
 pub fn await_recovery(testbed: &mut Testbed, caller: &CallRecorder) -> io::Result<bool> {
     let workers = await_up(testbed, caller)?;
     let has_recovered = workers.is_empty();

@@ -1,7 +1,8 @@
-//! A worker's *family*: its process and all its descendants, as `/proc` shows them.
+//! Measures a worker's *process tree*: its process and all its descendants, as `/proc` shows them.
 //!
-//! The memory cap covers the family, and the kernel keeps a high-water mark only for single processes. So the
-//! family's memory is sampled. Sampling can miss a peak that is shorter than its interval, which a cgroup cannot.
+//! The memory cap covers the whole tree, but the kernel keeps a high-water mark only for single processes.
+//! The tree's memory is therefore sampled. Unlike a cgroup, sampling can miss a peak that is shorter than its
+//! interval.
 
 use std::fs;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Children come before their own children.
+/// Lists the descendants of a process. Each comes before its own children.
 pub fn descendants(pid: u32) -> Vec<u32> {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     let lists = threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
@@ -20,13 +21,14 @@ pub fn descendants(pid: u32) -> Vec<u32> {
     children.flat_map(|child| std::iter::once(child).chain(descendants(child))).collect()
 }
 
-/// Whether any thread of the process is left. The first shows as a zombie while the others still hold its files.
+/// Returns whether any thread of the process is left. The main thread shows as a zombie while others still
+/// hold its files.
 pub fn is_alive(pid: u32) -> bool {
     let has_ended = |status: &str| status.contains("State:\tZ") && status.contains("Threads:\t1\n");
     fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| !has_ended(&status))
 }
 
-/// Samples a family's memory until this is dropped, or its first process ends.
+/// Samples the memory of a process tree until this is dropped, or the root process ends.
 pub struct MemoryWatch {
     pid: u32,
     peak_bytes: Arc<AtomicU64>,
@@ -50,7 +52,7 @@ impl MemoryWatch {
         self.sampler.is_finished()
     }
 
-    /// The most that the family has been seen to hold. It is never below the first process's `VmHWM`.
+    /// Returns the largest sample, which is never below the root process's `VmHWM`.
     pub fn peak_bytes(&self) -> u64 {
         if !self.has_ended() {
             sample(self.pid, &self.peak_bytes);
@@ -59,7 +61,7 @@ impl MemoryWatch {
     }
 }
 
-/// Raises `peak_bytes` to what the family holds now. Shared pages and program text count once.
+/// Raises `peak_bytes` to the tree's current memory. Shared pages and program text count once.
 fn sample(pid: u32, peak_bytes: &AtomicU64) {
     // Until a new child has executed its program, it shows its parent's command line and all its parent's pages.
     let command_line = read(pid, "cmdline");
@@ -75,7 +77,7 @@ fn sample(pid: u32, peak_bytes: &AtomicU64) {
     peak_bytes.fetch_max(each("VmHWM:").max().unwrap_or(0), Ordering::Relaxed);
     let text = each("RssFile:").max().unwrap_or(0);
     let upper_bound = text + each("RssAnon:").chain(each("RssShmem:")).sum::<u64>();
-    // Proportional sizes take a walk of the page tables, so they are read only if they could set a record.
+    // Reading proportional sizes walks the page tables, so it is done only if they could raise the peak.
     if upper_bound > peak_bytes.load(Ordering::Relaxed) {
         let maps = process_tree.iter().map(|&member| read(member, "smaps_rollup"));
         let data: u64 = maps.map(|map| bytes_in(&map, "Pss_Anon:") + bytes_in(&map, "Pss_Shmem:")).sum();
@@ -83,7 +85,7 @@ fn sample(pid: u32, peak_bytes: &AtomicU64) {
     }
 }
 
-/// Empty if the process has ended.
+/// Returns an empty string if the process has ended.
 fn read(pid: u32, file: &str) -> String {
     String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/{file}")).unwrap_or_default()).into_owned()
 }

@@ -1,4 +1,4 @@
-//! A whole trial on this machine: a rig, the workload, some episodes, and the check.
+//! A whole trial on this machine: a testbed, the workload, some episodes and the check.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -33,8 +33,8 @@ impl Trial {
         })
     }
 
-    /// Plays the episodes under load, but for those that this host does not allow. Stops early if
-    /// the cluster does not recover from one.
+    /// Runs the episodes under load, except those that this host does not allow. It stops early if the
+    /// cluster does not recover from one.
     pub fn run_episodes(mut self, episodes: impl IntoIterator<Item = Episode>) -> io::Result<CheckReport> {
         let sandboxed = self.testbed.sandbox.is_some();
         let is_possible =
@@ -59,7 +59,7 @@ impl Trial {
         Ok(check(&history::read(&self.history)?))
     }
 
-    /// With every table dropped, no file may stay but the results of exports.
+    /// Drops every table, and checks that only the results of exports remain on the disks.
     fn await_removal(&self) -> io::Result<()> {
         let (kept, testbed, mut files) = (self.workload.clear()?, &self.testbed, Vec::new());
         let is_left_over = |path: &PathBuf| !kept.iter().any(|job| path.to_string_lossy().contains(job));

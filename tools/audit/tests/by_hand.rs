@@ -1,4 +1,4 @@
-//! The commands by which somebody who causes faults elsewhere adds them to a history.
+//! Tests the commands that add externally caused faults to a history.
 
 use std::fs;
 use std::process::Command;

@@ -1,4 +1,4 @@
-//! How a command ends when it does not succeed. Scripts rely on the exit codes.
+//! The errors of a command, and their exit codes. Scripts rely on those codes.
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -11,10 +11,10 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error(transparent)]
     Failed(#[from] Failure),
-    /// A change that was asked for may or may not have been made.
+    /// A requested change may or may not have been made.
     #[error("{0}")]
     Unknown(String),
-    /// Trouble with standard output, or with the operating system at large.
+    /// An error on standard output, or another error of the operating system.
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -29,23 +29,23 @@ impl From<tidewater_client::Error> for Error {
 }
 
 impl Error {
-    /// Tells the user, and gives the exit code.
+    /// Prints the error, and returns the exit code.
     pub fn report(&self) -> ExitCode {
         let code = match self {
-            // Whoever reads the output, such as `head`, has had enough.
+            // The reader of the output, such as `head`, has exited.
             Self::Io(error) if error.kind() == io::ErrorKind::BrokenPipe => return ExitCode::SUCCESS,
             Self::Failed(Failure { kind: FailureKind::Invalid, .. }) => 2,
             Self::Failed(Failure { kind: FailureKind::Refused, .. }) => 3,
             Self::Unknown(_) => 4,
             Self::Failed(_) | Self::Io(_) => 1,
         };
-        // Its lines are left whole, because they may hold a command to copy.
+        // The message is not wrapped, because it may contain a command to copy.
         let _ = writeln!(io::stderr(), "{} {self}", console::style("error:").for_stderr().red().bold());
         ExitCode::from(code)
     }
 }
 
-/// For `map_err`, on a path that the user gave: it cannot be used, so nothing runs.
+/// Returns a function for `map_err` that turns an error on a path from the user into a bad argument.
 pub fn invalid_path(path: &std::path::Path) -> impl Fn(io::Error) -> Failure {
     move |error| Failure::invalid(format!("{}: {error}", path.display()))
 }

@@ -1,4 +1,4 @@
-//! Ctrl-C. The first asks for a tidy stop, and the second gives up on that.
+//! Handles Ctrl-C. The first press asks for a clean stop, and the second exits immediately.
 
 use tidewater_types::{Failure, FailureKind};
 use tokio::signal::unix::{SignalKind, signal};
@@ -6,7 +6,7 @@ use tokio::sync::watch;
 
 use crate::error::{Error, Result};
 
-/// Counts the presses. While none of these has been made, Ctrl-C simply ends the process.
+/// Counts presses of Ctrl-C. Until one of these is created, Ctrl-C simply ends the process.
 pub struct Interrupts(watch::Receiver<u32>);
 
 impl Interrupts {
@@ -21,12 +21,12 @@ impl Interrupts {
         Ok(Self(counted))
     }
 
-    /// Ends once there have been this many in all.
+    /// Waits until Ctrl-C has been pressed this many times in total.
     pub async fn wait_for(&self, presses: u32) {
         let _ = self.0.clone().wait_for(|&count| count >= presses).await;
     }
 
-    /// Drops the work at the first Ctrl-C.
+    /// Runs work, and drops it at the first Ctrl-C.
     pub async fn guard<T, E: Into<Error>>(&self, work: impl Future<Output = Result<T, E>>) -> Result<T> {
         tokio::select! {
             biased;

@@ -1,8 +1,8 @@
 //! The `tidewater` command.
 //!
-//! One binary is both the worker (`tidewater node`) and its client (everything else). The commands
-//! are thin: `tidewater-client` talks to the cluster, `local` starts and stops processes on this
-//! machine, and `terminal` decides how things look.
+//! One binary is both the worker (`tidewater node`) and its client (every other command). The commands are
+//! thin: `tidewater-client` talks to the cluster, `local` starts and stops processes on this machine, and
+//! `terminal` formats the output.
 
 mod args;
 mod commands;
@@ -19,9 +19,10 @@ use clap::CommandFactory;
 use crate::args::Command;
 use crate::error::Result;
 
-/// Enough to keep a few downloads and their checksums going.
+/// This is enough to keep several downloads and their checksums going.
 const CLIENT_THREADS: usize = 4;
-/// A client reads every input file's footer on many threads, and unmapping a buffer interrupts them all.
+/// A client reads input footers on many threads, and unmapping a buffer interrupts them all, so it caches
+/// pages.
 const CLIENT_SPARE_PAGES: usize = 8 << 20;
 
 #[global_allocator]
@@ -75,7 +76,7 @@ fn as_client(command: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(CLIENT_THREADS).enable_all().build()?;
     let outcome = runtime.block_on(command);
-    // Threads still at work were interrupted, and are neither waited for nor left without a runtime.
+    // Dropping the runtime would wait for the threads of interrupted work, and they still need it to exist.
     std::mem::forget(runtime);
     outcome
 }

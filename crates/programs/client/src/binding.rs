@@ -1,9 +1,9 @@
-//! Which cluster a client belongs to.
+//! Binds a client to one cluster.
 //!
-//! Every worker names its cluster in its handshake. A client is bound to one cluster for its whole life:
-//! the one that the user pinned, or else the first one that answers. It never sends a request to a worker
-//! of any other. Before its first request, an unpinned client also checks that its addresses agree, so
-//! that it does not matter which of them answered first.
+//! Every worker names its cluster in its handshake. A client uses one cluster for its whole life: the one
+//! that the user pinned, or else the first one that answers. It never sends a request to a worker of another
+//! cluster. Before its first request, an unpinned client also checks that all its seed addresses belong to
+//! the same cluster, so that the outcome does not depend on which of them answered first.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use tidewater_rpc::ClusterId;
 use tidewater_types::Failure;
 
 pub(crate) struct ClusterBinding {
-    /// None until some worker has answered, unless it was pinned.
+    /// This is `None` until a worker has answered, unless the user pinned an id.
     id: Option<ClusterId>,
     is_pinned: bool,
     /// The addresses that the user gave, each with the cluster that last answered there.
@@ -29,12 +29,12 @@ impl ClusterBinding {
         self.id
     }
 
-    /// The addresses to compare before the first request. A pin makes that unnecessary.
+    /// Returns the addresses to compare before the first request. A pinned client compares none.
     pub fn addresses_to_compare(&self) -> Vec<String> {
         self.given.keys().filter(|_| !self.is_pinned).cloned().collect()
     }
 
-    /// Records a handshake, and returns whether the worker is of this client's cluster.
+    /// Records a handshake, and returns whether the worker belongs to this client's cluster.
     pub fn observe(&mut self, address: &str, cluster: ClusterId) -> bool {
         if let Some(answered) = self.given.get_mut(address) {
             *answered = Some(cluster);
@@ -44,7 +44,7 @@ impl ClusterBinding {
         is_ours
     }
 
-    /// The error, if the answers so far prove that the addresses are wrong.
+    /// Returns an error if the answers so far prove that the addresses are wrong.
     pub fn mismatch(&self) -> Option<Failure> {
         if self.is_pinned {
             return self.pin_not_found().filter(|_| self.given.values().all(Option::is_some));
@@ -57,7 +57,7 @@ impl ClusterBinding {
         )))
     }
 
-    /// The error, if only workers of other clusters than the pinned one have ever answered.
+    /// Returns an error if every worker that has answered belongs to a cluster other than the pinned one.
     pub fn pin_not_found(&self) -> Option<Failure> {
         let pinned = self.id.filter(|_| !self.has_reached_cluster)?;
         let (address, other) = self.answers().next()?;

@@ -1,4 +1,4 @@
-//! Why a call gave no result.
+//! The client's errors, which distinguish a known failure from an unknown outcome.
 
 use std::io;
 use std::path::Path;
@@ -10,16 +10,16 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    /// The outcome is known.
+    /// The call failed, and changed nothing.
     #[error(transparent)]
     Failed(#[from] Failure),
-    /// If the call asked for a change, that change may or may not have been made.
+    /// No leader answered. If the call asked for a change, that change may or may not have been made.
     #[error("no majority of the workers could be reached in {leader_timeout:.0?} ({detail})")]
     NoMajority { leader_timeout: Duration, detail: String },
-    /// A table is published, but might not outlast the loss of a machine.
+    /// A table was published, but it is not confirmed to survive the loss of a machine.
     #[error(
         "the table was published, but is not confirmed as saved: for {leader_timeout:.0?}, no majority with workers \
-         of two labels could be reached. Until the others are back, the loss of one machine could undo it"
+         in two failure domains could be reached. Until the others are back, the loss of one machine could undo it"
     )]
     SaveUnconfirmed { leader_timeout: Duration },
 }
@@ -30,7 +30,7 @@ impl From<TaskError> for Error {
     }
 }
 
-/// What a failed read means to a client, which has nowhere else to try it.
+/// Converts a task's error to a final failure, because a client has no other worker to retry it on.
 pub(crate) fn to_failure(error: TaskError) -> Failure {
     match error {
         TaskError::Fatal(failure) | TaskError::UnsuitableWorker(failure) => failure,
@@ -40,7 +40,7 @@ pub(crate) fn to_failure(error: TaskError) -> Failure {
 }
 
 impl Error {
-    /// Trouble with a file on the client's own machine.
+    /// Wraps an I/O error on a file of the client's own machine.
     pub fn local(path: &Path, error: io::Error) -> Self {
         Failure::new(FailureKind::Faults, format!("{}: {error}", path.display())).into()
     }

@@ -1,4 +1,4 @@
-//! Reading a table or a job's result.
+//! Reads a cluster table or a job's result from the workers that store it.
 
 use std::sync::Arc;
 
@@ -16,8 +16,8 @@ use crate::{Client, Planner, Result, no_table, unexpected_reply};
 
 const READER_MEMORY: usize = 64 << 20;
 
-/// One version of a table, or a job's result. Its files stay until this is closed or dropped, even
-/// if the table is replaced.
+/// One version of a table, or a job's result. A lease keeps its files until the snapshot is closed or
+/// dropped, even if the table is replaced.
 pub struct TableSnapshot {
     pub(crate) client: Client,
     pub(crate) version: CatalogVersion,
@@ -45,7 +45,7 @@ impl Client {
             _ => return Err(unexpected_reply()),
         };
         let lease = Lease::start(self, ClientRequest::Renew { version, reader }, ClientRequest::Close { version, reader });
-        // Asked second, so that every holder's address is known.
+        // The members are fetched after the manifest, so that the address of every replica is known.
         self.cluster().await?;
         let schema = decode_schema(&manifest.schema)?;
         Ok(Some(TableSnapshot { client: self.clone(), version, manifest, schema, lease }))
@@ -65,12 +65,12 @@ impl TableSnapshot {
         self.lease.release().await;
     }
 
-    /// The rows, in order. The iterator blocks, so drive it outside the runtime's own threads.
+    /// Returns the rows in order. The iterator blocks, so do not drive it on the runtime's own threads.
     pub fn batches(&self) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
         read(self.source(), None, self.client.remote.clone()).map(|batch| Ok(batch?))
     }
 
-    /// Makes the snapshot a query's input.
+    /// Makes the snapshot the input of the planner's query.
     pub(crate) async fn open_in(&self, planner: &Planner) -> Result<()> {
         planner.open_table(self.source(), self.client.remote.clone()).await
     }
@@ -90,7 +90,7 @@ impl TableSnapshot {
     }
 }
 
-/// The files one after another, in the logical types of the source's columns.
+/// Reads the files in order, and casts their columns to the table's logical types.
 pub(crate) fn read(
     source: InputTable,
     sieve: Option<PruningPredicate>,

@@ -1,7 +1,7 @@
-//! Fingerprinting a request, so that the cluster can tell a retry from a reused request id.
+//! Fingerprints a request, so that the cluster can tell a retry from a reused request id.
 //!
-//! A fingerprint covers what the job computes and saves. It leaves out how the client delivers the
-//! result (`--output`, `--format`), since each try delivers the job's result itself.
+//! A fingerprint covers what the job computes and saves. It leaves out how the client delivers the result
+//! (`--output`, `--format`), because each attempt delivers the job's result itself.
 
 use std::io::ErrorKind;
 use std::path::{self, PathBuf};
@@ -18,7 +18,7 @@ use crate::{Client, JobOptions, Planner, CheckedQuery, Result, run_blocking, une
 const WILDCARDS: [char; 3] = ['*', '?', '['];
 
 impl Client {
-    /// Whether the cluster has accepted this request before. It fails if another request has the id.
+    /// Returns whether the cluster has accepted this request before. It fails if another request has the id.
     pub async fn recognize(&self, id: JobId, fingerprint: RequestFingerprint) -> Result<bool> {
         match self.leader.call(&ClientRequest::CheckRetry { id, fingerprint }).await? {
             ClientReply::Done => Ok(true),
@@ -27,8 +27,8 @@ impl Client {
         }
     }
 
-    /// The fingerprint of a request that could not be planned. It may still be a retry: its input may
-    /// have been removed, or replaced by the job's own result.
+    /// Fingerprints a request that could not be planned. The request may still be a retry, because its input
+    /// may have been removed, or replaced by the job's own result.
     pub async fn fingerprint_unplanned(
         &self,
         sql: &str,
@@ -72,8 +72,8 @@ pub(crate) fn fingerprint(
     }
 }
 
-/// Two words for the marker of an export. Tries of one request agree on at least one of them, by the
-/// same rule that the cluster applies to files.
+/// Returns two digests for the marker of an export. Attempts of one request agree on at least one of them, by
+/// the same rule that the cluster applies to input files.
 pub(crate) fn request_digests(fingerprint: RequestFingerprint) -> [String; 2] {
     let inputs = match fingerprint.input {
         InputFingerprint::Files { listed, read } => {
@@ -87,7 +87,7 @@ pub(crate) fn request_digests(fingerprint: RequestFingerprint) -> [String; 2] {
     })
 }
 
-/// A digest of each file's name, size, and modification time or ETag.
+/// Hashes each file's name, size, and modification time or ETag.
 pub(crate) fn digest_files(files: &[InputFile]) -> u64 {
     let mut hasher = Xxh3::new();
     for file in files {
@@ -96,14 +96,14 @@ pub(crate) fn digest_files(files: &[InputFile]) -> u64 {
     hasher.digest()
 }
 
-/// Gives `day`, `./day/` and the absolute path of that folder one spelling.
+/// Normalizes a path, so that `day`, `./day/` and the folder's absolute path are equal.
 fn normalized(path: &str) -> PathBuf {
     let absolute = if path.contains("://") { None } else { path::absolute(path).ok() };
     absolute.unwrap_or_else(|| path.into()).components().collect()
 }
 
-/// Whether it is certain that nothing is at a path. For a glob, nothing may be in the folder before its
-/// first wildcard. It blocks.
+/// Returns whether a path certainly has no files. For a glob, the folder before its first wildcard must be
+/// empty. This blocks.
 fn is_known_empty(path: &str) -> bool {
     let folder = match path.find(WILDCARDS) {
         Some(wildcard) => path[..wildcard].rsplit_once('/').map_or(".", |(folder, _)| folder),

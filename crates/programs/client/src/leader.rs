@@ -1,10 +1,11 @@
-//! Getting a request to the leader, whoever that is by now.
+//! Finds the current leader and sends it requests.
 //!
-//! A frozen worker accepts connections and then says nothing, so silence cannot be told from slowness.
-//! No step here therefore waits on one worker. A search asks several at once, and a request that is
-//! slow to be answered has a search run beside it: it moves only if another leader turns up.
+//! A paused worker accepts connections and then sends nothing, so a client cannot tell it from a slow one.
+//! The client therefore never waits on a single worker. A search for the leader probes several workers at
+//! once. When the leader is slow to answer, a search runs concurrently, and the request is sent again only if
+//! that search finds a different leader.
 //!
-//! Every request may be repeated, so nothing has to be known about the fate of an earlier try.
+//! Every request is idempotent, so a retry needs no knowledge of what happened to an earlier attempt.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -21,18 +22,19 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use crate::binding::ClusterBinding;
 use crate::{Error, Result};
 
-/// How many workers each round of a search asks.
+/// The number of workers that each round of a search probes.
 const PROBES_PER_ROUND: usize = 4;
-/// How many silent workers a search waits on at most.
+/// The maximum number of unanswered probes in one search.
 const MAX_PENDING_PROBES: usize = 128;
-/// The gap between rounds doubles from the first of these to the second.
+/// The delay between rounds starts at the first value, and doubles up to the second.
 const SEARCH_BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
-/// After this much silence from the leader, the others are asked whether it still leads.
+/// When the leader has been silent for this long, the client asks the other workers whether it still leads.
 const LEADER_RECHECK_DELAY: Duration = WATCH_TIMEOUT.saturating_mul(3);
 const MAX_IDLE_CONNECTIONS: usize = 8;
-/// How long a silent address is given to name its cluster, if the cluster that did answer does not list it.
+/// How long to wait for the handshake of a seed address that is not a member of the cluster that answered.
 const UNKNOWN_ADDRESS_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same if it does list it. The worker is then most likely dead or frozen, and delays every command.
+/// How long to wait for a seed address that is a member. A silent member is probably dead or paused, and this
+/// wait delays every command.
 const MEMBER_ADDRESS_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_HANDSHAKES: usize = 64;
 
@@ -42,24 +44,25 @@ pub(crate) struct LeaderClient {
     state: Mutex<LeaderState>,
     binding: watch::Sender<ClusterBinding>,
     address_check: OnceCell<Result<(), Failure>>,
-    /// Told why, whenever the first workers asked have all refused this client for what it is.
+    /// Receives the reason when all the first workers probed have rejected this client's version or
+    /// credentials.
     rejection: watch::Sender<Failure>,
 }
 
 #[derive(Default)]
 struct LeaderState {
-    /// Those that the user gave, and every member heard of since.
+    /// The seed addresses, followed by every member that the client has learned of.
     addresses: Vec<String>,
-    /// Searches go round the addresses from here.
+    /// The position in `addresses` of the next worker to probe.
     next: usize,
     leader: Option<String>,
     idle: Vec<(String, Connection)>,
-    /// What went wrong most recently, for the message if patience runs out.
+    /// The most recent error, which is reported if the request times out.
     last_error: Option<String>,
-    /// Until some worker has let this client in, no request can have had an effect.
+    /// Whether any worker has accepted a connection. Until then, no request can have had an effect.
     has_connected: bool,
     refused_by: HashSet<String>,
-    /// A worker whose last word was that it has restarted and may not vote yet.
+    /// A worker that last answered that it has restarted and may not vote yet.
     is_recovering: Option<String>,
 }
 
@@ -104,7 +107,8 @@ impl LeaderClient {
         self.binding.borrow().id()
     }
 
-    /// The outcome stands for the client's life. Later, a worker of another cluster is only passed over.
+    /// Checks once that the seed addresses belong to one cluster. A foreign worker that appears later is
+    /// ignored.
     pub async fn check_addresses(&self) -> Result<(), Failure> {
         let check = || async {
             let mut binding = self.binding.subscribe();
@@ -117,7 +121,7 @@ impl LeaderClient {
         self.address_check.get_or_init(check).await.clone()
     }
 
-    /// Ends when a leader has been found, and each given address has answered or has had its time.
+    /// Returns when a leader has been found, and each seed address has answered or timed out.
     async fn probe_addresses(&self) {
         let member_deadline = Instant::now() + MEMBER_ADDRESS_TIMEOUT;
         let addresses = self.binding.borrow().addresses_to_compare();
@@ -144,7 +148,7 @@ impl LeaderClient {
         }
     }
 
-    /// Gives the leader's reply. A refusal is an error.
+    /// Returns the leader's reply. A refusal becomes an error.
     pub async fn call(&self, request: &ClientRequest) -> Result<ClientReply> {
         let size = postcard::experimental::serialized_size(request).unwrap_or_default();
         if size > MAX_MESSAGE_BYTES {
@@ -166,7 +170,7 @@ impl LeaderClient {
         }
     }
 
-    /// Sends a request that only spares the cluster a wait, and so is not worth an election's delay.
+    /// Sends a request that only saves the cluster a timeout, and so is not worth waiting for an election.
     pub async fn send_best_effort(&self, request: &ClientRequest) {
         let _ = timeout(LEADER_RECHECK_DELAY, self.retry_until_answered(request)).await;
     }
@@ -201,7 +205,7 @@ impl LeaderClient {
         }
     }
 
-    /// Ends when some other worker is found to lead.
+    /// Returns when a worker other than the one at `address` is found to be the leader.
     async fn wait_for_new_leader(&self, address: &str) {
         loop {
             sleep(LEADER_RECHECK_DELAY).await;
@@ -211,7 +215,7 @@ impl LeaderClient {
         }
     }
 
-    /// Asks around until a worker answers as the leader. The caller bounds the wait.
+    /// Probes workers until one answers as the leader. The caller must apply a timeout.
     async fn find_leader(&self) -> (String, ClusterStatus) {
         let probe =
             |address: String| async move { (self.exchange(&address, &ClientRequest::Cluster).await, address) };
@@ -220,7 +224,8 @@ impl LeaderClient {
         let mut backoff = SEARCH_BACKOFF[0];
         loop {
             let mut wanted = self.next_addresses();
-            // A worker is asked once a round, or two that name each other would keep this spinning.
+            // Each worker is probed once a round. Otherwise two workers that name each other as leader would
+            // cause a busy loop.
             let mut asked = HashSet::new();
             let round_ends = Instant::now() + backoff;
             backoff = (backoff * 2).min(SEARCH_BACKOFF[1]);
@@ -258,7 +263,7 @@ impl LeaderClient {
         state.addresses.iter().cycle().skip(start).take(PROBES_PER_ROUND).cloned().collect()
     }
 
-    /// One request to one worker, noting whatever its answer teaches.
+    /// Sends one request to one worker, and records what the answer says about the cluster.
     async fn exchange(&self, address: &str, request: &ClientRequest) -> Result<ClientReply, NetError> {
         let answer = self.send(address, request).await;
         self.state.lock().is_recovering.take_if(|is_recovering| is_recovering == address);
@@ -293,8 +298,9 @@ impl LeaderClient {
         Ok(reply)
     }
 
-    /// Another version or other credentials will not pass with time, so that is said at once. One worker's
-    /// word is not enough, since another program may have taken its address.
+    /// Opens a connection. A mismatch of version or credentials is permanent, so it fails the request without
+    /// waiting for the timeout. Several workers must report it, because another program may have taken one
+    /// worker's address.
     async fn connect(&self, address: &str) -> Result<Connection, NetError> {
         let outcome = self.dialer.connect_to_any_cluster(address).await;
         let mut state = self.state.lock();
@@ -314,7 +320,8 @@ impl LeaderClient {
         Ok(connection)
     }
 
-    /// A worker that has no cluster yet is refused too, because it may join any while its connection is idle.
+    /// Rejects a worker of another cluster. It also rejects one that has not joined a cluster, because that
+    /// worker may join any cluster while the connection is idle.
     fn check_cluster(&self, address: &str, cluster: ClusterId) -> Result<(), NetErrorKind> {
         if cluster == ClusterId::default() {
             return Err(NetErrorKind::NotJoined);
@@ -330,7 +337,7 @@ impl LeaderClient {
         if is_ours { Ok(()) } else { Err(NetErrorKind::WrongCluster) }
     }
 
-    /// Keeps the dialer's directory current, which also ends any transfer with a worker that has died.
+    /// Updates the dialer's list of members. Marking a worker as dead also aborts any transfer with it.
     fn update_members(&self, cluster: &ClusterStatus) {
         let mut state = self.state.lock();
         let old: HashSet<_> = state.addresses.iter().cloned().collect();

@@ -1,4 +1,4 @@
-//! Keeping a version or an upload alive while the client works on it.
+//! Leases, which keep the cluster from deleting a table version or an upload while the client uses it.
 
 use std::time::Duration;
 
@@ -12,11 +12,11 @@ use crate::{Client, Error, Result};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(LEASE_DURATION.as_secs() / 10);
 
-/// Renewed until it is ended or dropped. One that is dropped runs out by itself.
+/// A lease that is renewed in the background until it is released or dropped. A dropped lease expires.
 pub(crate) struct Lease {
     client: Client,
     renewal_task: JoinHandle<()>,
-    /// The outcome of the latest renewal: an error if it found no majority.
+    /// The outcome of the latest renewal, which is an error if no majority answered.
     renewals: watch::Receiver<Result<()>>,
     release: ClientRequest,
 }
@@ -30,8 +30,9 @@ impl Lease {
                 sleep(RENEWAL_INTERVAL).await;
                 let outcome = match leader.call(&renewal).await {
                     Err(unknown @ Error::NoMajority { .. }) => Err(unknown),
-                    // If the lease is lost, the work that relies on it fails with a better message.
-                    // It is held while files move, and news of a death ends any transfer stuck on it.
+                    // If the lease is lost, the work that relies on it fails with a better message. The
+                    // members are refreshed because news of a worker's death aborts any transfer that is
+                    // stuck on it.
                     _ => leader.call(&ClientRequest::Cluster).await.map(drop),
                 };
                 let _ = sender.send(outcome);
@@ -40,9 +41,10 @@ impl Lease {
         Self { client: client.clone(), renewal_task, renewals, release }
     }
 
-    /// Does work that moves files, and gives up on it once no majority has answered for the client's
-    /// patience. Transfers have longer deadlines of their own, and cannot tell one lost holder from
-    /// a lost cluster. So a fault is also held back until the next renewal has told which it was.
+    /// Runs work that transfers files, and abandons it once no majority has answered for the leader timeout.
+    ///
+    /// Transfers have longer timeouts of their own, and cannot tell one lost replica from a lost cluster. A
+    /// failed transfer is therefore reported only after the next renewal has shown which it was.
     pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let mut renewals = self.renewals.clone();
         let outcome = tokio::select! {

@@ -1,14 +1,14 @@
-//! Submitting, watching and fetching, from outside the cluster.
+//! The client library, which submits jobs, watches them and fetches their results.
 //!
-//! A [`Client`] starts from the addresses of a few workers, and follows the leader wherever it moves.
-//! SQL is planned here, in a child process ([`Planner`]), so that it never counts against a worker's cap.
-//! Rows go straight between the client and the workers that hold them, never through the leader.
+//! A [`Client`] starts from the addresses of a few workers, and follows the leader when it changes. SQL is
+//! planned here, in a child process ([`Planner`]), so that planning never counts against a worker's memory
+//! cap. Rows travel directly between the client and the workers that store them, never through the leader.
 //!
-//! - Every call ends. One that finds no leader within the client's patience gives
-//!   [`Error::NoMajority`]. Only that and [`Error::SaveUnconfirmed`] leave an outcome unknown.
-//! - A client talks to one cluster for its whole life, and refuses addresses that disagree about which.
-//! - Every request is safe to repeat, because the client names a job or an upload before it asks.
-//! - A reader sees one version of a table, whole: it holds a lease on that version while it reads.
+//! - Every call ends. One that finds no leader within the leader timeout returns [`Error::NoMajority`]. Only
+//!   that error and [`Error::SaveUnconfirmed`] leave an outcome unknown.
+//! - A client uses one cluster for its whole life, and refuses addresses that belong to different clusters.
+//! - Every request is idempotent, because the client chooses the id of a job or an upload before it sends it.
+//! - A reader sees exactly one version of a table, because it holds a lease on that version while it reads.
 //! - Memory does not grow with the size of a table or a result.
 
 mod binding;
@@ -48,7 +48,7 @@ pub use tidewater_sql::ExplainMode;
 
 use crate::leader::LeaderClient;
 
-/// Clones share their connections and what they know of the cluster.
+/// A handle to a cluster. Clones share their connections and their knowledge of the members.
 #[derive(Clone)]
 pub struct Client {
     leader: Arc<LeaderClient>,
@@ -56,10 +56,10 @@ pub struct Client {
 }
 
 impl Client {
-    /// Connects to nobody yet. Call it inside the multi-threaded runtime that will drive the client.
+    /// Creates a client without connecting. Call it inside the multi-threaded runtime that will drive it.
     ///
-    /// `patience` bounds each request, and should be several times as long as an election.
-    /// With credentials, it talks only to workers that prove themselves, and only over TLS.
+    /// `leader_timeout` limits each request, and should be several times as long as an election. With
+    /// credentials, the client uses TLS and accepts only authenticated workers.
     pub fn new(addresses: Vec<String>, leader_timeout: Duration, credentials: Option<Credentials>) -> Self {
         Self::pinned(addresses, None, leader_timeout, credentials)
     }
@@ -75,13 +75,13 @@ impl Client {
         Self { remote: Arc::new(ReplicaClient::new(leader.dialer.clone(), Handle::current())), leader }
     }
 
-    /// None until a worker has answered, unless the id was pinned.
+    /// Returns `None` until a worker has answered, unless the id was pinned.
     pub fn cluster_id(&self) -> Option<ClusterId> {
         self.leader.cluster_id()
     }
 
-    /// Waits for as long as the cluster is down. Fails if the addresses belong to different clusters, or
-    /// all to another than the pinned one. Every request makes this check first.
+    /// Fails if the addresses belong to different clusters, or all to a cluster other than the pinned one. It
+    /// waits for as long as the cluster is down. Every request makes this check first.
     pub async fn check_addresses(&self) -> Result<()> {
         Ok(self.leader.check_addresses().await?)
     }
@@ -93,17 +93,18 @@ impl Client {
         }
     }
 
-    /// Whether the worker at this address answers promptly, be it only to say that it does not lead.
+    /// Returns whether the worker at this address answers promptly, even if only to say that it is not the
+    /// leader.
     pub async fn is_answering(&self, address: &str) -> bool {
         self.leader.is_answering(address).await
     }
 
-    /// Begins moving a worker's copies away. It leaves the cluster when that is done.
+    /// Starts moving a worker's replicas to other workers. The worker leaves the cluster when that is done.
     pub async fn drain(&self, worker: WorkerId) -> Result<()> {
         self.change(ClientRequest::Drain(worker), || no_worker(worker)).await
     }
 
-    /// Removes a dead worker for good.
+    /// Removes a dead worker from the cluster permanently.
     pub async fn remove(&self, worker: WorkerId) -> Result<()> {
         self.change(ClientRequest::Remove(worker), || no_worker(worker)).await
     }
@@ -112,7 +113,8 @@ impl Client {
         self.list_jobs(ClientRequest::Jobs).await
     }
 
-    /// Like [`Client::jobs`], but cheap for the leader of a large cluster, and perhaps a moment out of date.
+    /// Like [`Client::jobs`], but cheaper for the leader of a large cluster, and possibly slightly out of
+    /// date.
     pub async fn cached_jobs(&self) -> Result<Vec<JobSummary>> {
         self.list_jobs(ClientRequest::JobsUnconfirmed).await
     }
@@ -124,7 +126,7 @@ impl Client {
         }
     }
 
-    /// None if the cluster never accepted the job, or has forgotten it.
+    /// Returns `None` if the cluster never accepted the job, or has forgotten it.
     pub async fn find_job(&self, id: JobId) -> Result<Option<JobReport>> {
         self.request_report(ClientRequest::Job(id)).await
     }
@@ -133,19 +135,19 @@ impl Client {
         self.find_job(id).await?.ok_or_else(|| no_job(id))
     }
 
-    /// Gives the report as soon as the job ends, or after a moment if it goes on. Call it in a loop.
-    /// None is as in [`Client::find_job`].
+    /// Long-polls a job. It returns the report as soon as the job ends, or after a short wait if it is still
+    /// running. `None` means the same as in [`Client::find_job`].
     pub async fn watch(&self, id: JobId) -> Result<Option<JobReport>> {
         self.request_report(ClientRequest::Watch(id)).await
     }
 
-    /// Gives the final report, which says that the job succeeded if it was too late to stop.
+    /// Cancels a job and returns its final report, which shows success if the job had already committed.
     pub async fn cancel(&self, id: JobId) -> Result<JobReport> {
         self.request_report(ClientRequest::Cancel(id)).await?.ok_or_else(|| no_job(id))
     }
 
-    /// Waits until the tables published so far would be recoverable after the loss of any one machine.
-    /// Call it when a job that saves a table has succeeded. It also says if such a loss would stop the cluster.
+    /// Waits until the tables published so far are recoverable after the loss of any one machine. Call it
+    /// after a job that saves a table has succeeded. It returns a risk if such a loss would stop the cluster.
     pub async fn confirm_save(&self) -> Result<Option<QuorumRisk>> {
         match self.leader.call(&ClientRequest::ConfirmSave).await {
             Ok(ClientReply::SaveConfirmed(risk)) => Ok(risk),
@@ -155,12 +157,12 @@ impl Client {
         }
     }
 
-    /// Lets go of a job's unnamed result, which would otherwise stay until it expires.
+    /// Deletes a job's unnamed result, which would otherwise stay until it expires. This is best effort.
     pub async fn release(&self, id: JobId) {
         self.leader.send_best_effort(&ClientRequest::Release(id)).await;
     }
 
-    /// As [`Client::release`], for a caller that has time to wait for a leader.
+    /// Like [`Client::release`], but waits for a leader.
     pub async fn release_and_wait(&self, id: JobId) -> Result<()> {
         self.change(ClientRequest::Release(id), || no_job(id)).await
     }
@@ -197,7 +199,8 @@ impl Client {
     }
 }
 
-/// Runs work that reads files or decodes rows, away from the threads that keep leases alive.
+/// Runs work that reads files or decodes rows on a blocking thread, so that it cannot delay the renewal of
+/// leases.
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(|error| Failure::internal(error.to_string()))?
 }

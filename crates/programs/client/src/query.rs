@@ -1,4 +1,4 @@
-//! From SQL to an accepted job.
+//! Checks SQL, plans it and submits the job.
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -17,35 +17,35 @@ use crate::fingerprint::fingerprint;
 use crate::table_names::{find, find_path};
 use crate::{Client, Planner, Result, TableSnapshot, unexpected_reply};
 
-/// A job's id, fixed before the cluster hears of the job.
+/// A job's id, which the client chooses before it submits the job.
 #[derive(Clone, Copy, Debug)]
 pub struct JobIdentity {
     pub id: JobId,
-    /// Whether somebody may ask for the same job again.
+    /// Whether the id comes from a request id, so that a client may submit the same job again.
     pub repeatable: bool,
 }
 
 impl JobIdentity {
-    /// The same request id always gives the same job. With none, the job is new.
+    /// Derives the id from a request id. Without one, the id is random.
     pub fn new(request_id: Option<&str>) -> Self {
         let id = request_id.map_or_else(rand::random, |request| xxh3_64(request.as_bytes()));
         Self { id: JobId(id), repeatable: request_id.is_some() }
     }
 }
 
-/// SQL that has been checked as far as it can be without a cluster.
+/// SQL that has been checked as far as is possible without a cluster.
 pub struct CheckedQuery {
     sql: String,
     table: String,
-    /// None if the table is to be found in the cluster.
+    /// This is `None` if the query reads a cluster table.
     bound: Option<BoundInput>,
     planner: Planner,
 }
 
-/// A statement that the planner has checked against its files, and holds.
+/// A statement that the planner process has checked against its files, and still holds.
 struct BoundInput {
     explain: ExplainMode,
-    /// None for a cluster table.
+    /// This is `None` for a cluster table.
     path: Option<String>,
     state: InputFingerprint,
 }
@@ -63,17 +63,18 @@ pub struct PreparedJob {
     planned: PlannedJob,
     label: JobMetadata,
     as_of: CatalogVersion,
-    /// Keeps a cluster table's files until the job has pinned them.
+    /// Holds a lease on the input table until the job has pinned its files.
     input: Option<TableSnapshot>,
 }
 
 impl CheckedQuery {
-    /// `paths` gives tables by name and path, and hides any cluster table of the same name.
+    /// Checks SQL. `paths` lists external tables by name and path, and they hide cluster tables of the same
+    /// name.
     pub async fn check(sql: String, paths: Vec<(String, String)>, planner: Planner) -> Result<Self> {
         Self::check_within(sql, paths, AllowedPaths::unrestricted(), planner).await
     }
 
-    /// As [`CheckedQuery::check`], on behalf of somebody who may read less than this process can.
+    /// Like [`CheckedQuery::check`], on behalf of a user who may read only the `allowed` paths.
     pub async fn check_within(
         sql: String,
         paths: Vec<(String, String)>,
@@ -91,22 +92,22 @@ impl CheckedQuery {
         Ok(Self { sql, table, bound, planner })
     }
 
-    /// The name of the table that it reads, unless that was given by its path.
+    /// Returns the name of the cluster table that the query reads, if it reads one.
     pub fn cluster_table(&self) -> Option<&str> {
         self.bound.is_none().then_some(&self.table)
     }
 
-    /// The files that it reads, if its table was given by a path.
+    /// Returns a digest of the external files that the query reads, if it reads any.
     pub(crate) fn files(&self) -> Option<InputFingerprint> {
         self.bound.as_ref().map(|bound| bound.state)
     }
 
-    /// Whether it is known to be an EXPLAIN that runs nothing and reads no cluster table.
+    /// Returns whether the query is an EXPLAIN that runs nothing and reads no cluster table.
     pub fn needs_no_cluster(&self) -> bool {
         self.bound.as_ref().is_some_and(|bound| matches!(bound.explain, ExplainMode::Plan))
     }
 
-    /// Plans for workers that need not exist.
+    /// Plans for a hypothetical set of workers.
     pub async fn plan_for(
         mut self,
         workers: Vec<Member>,
@@ -147,12 +148,12 @@ impl CheckedQuery {
 }
 
 impl PreparedJob {
-    /// Tells whoever watches the cluster what the job is called, and when it is due.
+    /// Sets the request id and the deadline that monitoring shows for the job.
     pub fn with_label(self, request_id: Option<String>, due: Option<SystemTime>) -> Self {
         Self { label: JobMetadata { request_id, due_ms: due.map(unix_ms), ..self.label }, ..self }
     }
 
-    /// The stages, ranges, levels and memory plan, with the reason for each choice.
+    /// Describes the stages, ranges, levels and memory budgets, with the reason for each choice.
     pub fn explanation(&self) -> &str {
         &self.planned.explanation
     }
@@ -173,10 +174,10 @@ impl Client {
                 (query.bind_to_table(&snapshot).await?, Some(snapshot))
             }
         };
-        // To a leader that was only just elected, workers that are well still look to be joining.
+        // A newly elected leader shows healthy workers as joining, so those count as usable.
         let usable = cluster.workers.into_iter().filter(|w| w.state != WorkerState::Down && !w.draining);
         let (slow, fast): (Vec<_>, Vec<_>) = usable.partition(|worker| worker.slowness.is_some());
-        // Slow workers get no tasks while there are others, so the plan has no part for them.
+        // Slow workers get no tasks while there are others, so the plan leaves them out.
         let mut usable = if fast.is_empty() { slow } else { fast };
         usable.sort_by_key(|worker| worker.member.id != cluster.leader);
         let speeds = IoLimits::median(&usable.iter().map(|worker| worker.speeds).collect::<Vec<_>>());
@@ -202,7 +203,7 @@ impl Client {
         })
     }
 
-    /// A job in which the workers make a table of sample scans.
+    /// Prepares a job in which the workers generate a table of sample scans.
     pub async fn prepare_scans(&self, night: DatasetSpec, destination: OutputDestination) -> Result<PreparedJob> {
         let planned = tidewater_plan::plan_scans(night, destination.clone())?;
         let options = JobOptions { destination, overrides: PlanOverrides::default() };
@@ -216,8 +217,8 @@ impl Client {
         })
     }
 
-    /// Returns once the job is accepted, now or earlier. From then on it does not need its client.
-    /// It fails if a different request has the same request id.
+    /// Returns once the job is accepted, by this call or an earlier one. From then on the job does not need
+    /// its client. It fails if a different request has the same request id.
     pub async fn submit(&self, name: JobIdentity, prepared: PreparedJob) -> Result<()> {
         let PreparedJob { mut planned, label, as_of, input, fingerprint, .. } = prepared;
         let fingerprint = name.repeatable.then(|| fingerprint.into());
@@ -244,7 +245,7 @@ impl Client {
     }
 }
 
-/// A moment as a [`JobLabel`] gives it.
+/// Converts a time to milliseconds since the Unix epoch, as in a [`JobLabel`].
 pub fn unix_ms(time: SystemTime) -> u64 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

@@ -1,4 +1,4 @@
-//! A table of either kind, to look at its columns or to pick its rows without a job.
+//! An open external table or cluster table, for reading its schema or selecting its rows without a job.
 
 use arrow::datatypes::SchemaRef;
 use tidewater_datasource::AllowedPaths;
@@ -8,7 +8,7 @@ use crate::table_names::find_path;
 use crate::{Client, Planner, Result, TableSnapshot};
 
 pub enum TableHandle {
-    /// The planner that opened it has its files.
+    /// The planner process that opened the table holds its list of files.
     External {
         schema: SchemaRef,
         size: ByteCount,
@@ -17,7 +17,7 @@ pub enum TableHandle {
 }
 
 impl Client {
-    /// Finds the table that SQL means by this name. `paths` is as in [`crate::CheckedQuery::check`].
+    /// Opens the table that SQL means by this name. `paths` is as in [`crate::CheckedQuery::check`].
     pub async fn table(
         &self,
         name: &str,
@@ -34,8 +34,8 @@ impl Client {
 }
 
 impl Planner {
-    /// Starts the selection that was described, over the table that it names. [`Planner::next_rows`] then gives
-    /// its rows.
+    /// Starts the selection that was described, over the table that it names. [`Planner::next_rows`] then
+    /// returns its rows.
     pub async fn select(&self, table: Option<&TableHandle>) -> Result<()> {
         let size = match table {
             None => ByteCount(0),

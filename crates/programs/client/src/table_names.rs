@@ -1,8 +1,8 @@
-//! Which table a name in SQL means.
+//! Resolves table names in SQL.
 
 use tidewater_types::Failure;
 
-/// Refuses tables given by path whose names SQL could confuse, because a query would read only one of them.
+/// Refuses external tables whose names differ at most in case, because a query would read only one of them.
 pub fn check_table_names(paths: &[(String, String)]) -> Result<(), Failure> {
     for (index, (name, path)) in paths.iter().enumerate() {
         let earlier = paths[..index].iter().find(|(other, _)| is_same_in_any_case(name, other));
@@ -16,7 +16,7 @@ pub fn check_table_names(paths: &[(String, String)]) -> Result<(), Failure> {
     Ok(())
 }
 
-/// The path of the table that SQL means by `name`, if it is among those given by path.
+/// Returns the path of the external table that SQL means by `name`, if there is one.
 pub(crate) fn find_path<'a>(paths: &'a [(String, String)], name: &str) -> Result<Option<&'a str>, Failure> {
     check_table_names(paths)?;
     Ok(find(paths, name, |(name, _)| name)?.map(|(_, path)| path.as_str()))

@@ -1,9 +1,9 @@
-//! Making a cluster table from files on the client's machine, or in S3.
+//! Creates a cluster table from files on the client's machine or in S3.
 //!
-//! The input is cut into splits, and each becomes one file of the table. Every row is decoded before
-//! anything is published, so a table that exists can be read. A split that is one whole Parquet file
-//! is stored byte for byte. Any other (CSV, part of a huge file, many tiny files) is written anew. So is
-//! a file that has columns in the names of its folders, to keep them, and one in S3, to read it only once.
+//! The input is divided into splits, and each becomes one file of the table. Every row is decoded before
+//! anything is published, so a table that exists is readable. A split that is one whole local Parquet file is
+//! stored byte for byte. Any other split (CSV, part of a huge file, many tiny files) is rewritten. So is a
+//! file with partition columns, to preserve them, and a file in S3, to download it only once.
 
 use std::env::temp_dir;
 use std::fs::File;
@@ -29,14 +29,15 @@ use tokio::time::sleep;
 use crate::lease::Lease;
 use crate::{Client, Error, Result, run_blocking, unexpected_reply};
 
-/// Small enough to spread over the workers and to repair quickly, and a terabyte still fits a manifest.
+/// Files of this size spread well and are quick to repair, and a terabyte of them still fits in a manifest.
 const FILE_SIZE: ByteCount = ByteCount::mib(128);
-/// Each holds a reader and a writer, so these two bound the client's memory.
+/// Each split holds a reader and a writer, so this and the next constant bound the client's memory.
 const MAX_CONCURRENT_SPLITS: usize = 6;
 const READER_OR_WRITER_MEMORY: usize = 12 << 20;
 /// An upload reads every column, and each needs buffers of its own.
 pub(crate) const READER_MEMORY_PER_COLUMN: usize = 128 << 10;
-/// Together these outlast the time in which a dead holder is declared so, and is offered no more.
+/// The attempts together last longer than it takes to declare a worker dead, after which it is not offered
+/// again.
 const MAX_ATTEMPTS: u32 = 12;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -49,7 +50,7 @@ struct Uploader {
     cancel: CancellationToken,
 }
 
-/// A Parquet file on this machine, whose every row has been read.
+/// A local Parquet file whose rows have all been decoded.
 struct ValidatedFile {
     rows: u64,
     contents: Arc<FileContents>,
@@ -76,7 +77,7 @@ impl FileContents {
     }
 }
 
-/// Stops the threads that decode when the upload fails or is dropped.
+/// Stops the decoding threads when the upload fails or is dropped.
 struct CancelOnDrop(CancellationToken);
 
 impl Drop for CancelOnDrop {
@@ -86,8 +87,8 @@ impl Drop for CancelOnDrop {
 }
 
 impl Client {
-    /// Stores the files at `path` as a table, replacing `name` atomically. As each part is stored,
-    /// `progress` is given its size and that of the whole input. It ends with [`Client::confirm_save`].
+    /// Stores the files at `path` as a table, replacing `name` atomically, and then calls
+    /// [`Client::confirm_save`]. After each split, `progress` receives its size and that of the whole input.
     pub async fn put(
         &self,
         name: &str,
@@ -174,8 +175,8 @@ impl Uploader {
         Ok(ValidatedFile { rows, contents: Arc::new(contents) })
     }
 
-    /// Each try has a copyset and a file id of its own. What a failed try left is in no manifest, so
-    /// the workers remove it.
+    /// Uploads one file. Each attempt has its own copyset and file id. The replicas of a failed attempt are
+    /// in no manifest, so the workers delete them.
     async fn store(&self, checked: &ValidatedFile) -> Result<StoredFile> {
         let size = checked.contents.size();
         let mut attempts = 1;
@@ -186,7 +187,8 @@ impl Uploader {
             match self.client.remote.upload(ReplicaMeta { id, owner: self.upload.id, size }, read_at, &holders).await {
                 Ok(()) => {
                     if let FileContents::Original(file, _) = &*checked.contents {
-                        // This fails if what was sent may differ from what was checked.
+                        // Reopening fails if the file has changed, in which case the bytes sent may not be
+                        // those validated.
                         PathOpener.open(file)?;
                     }
                     return Ok(StoredFile { id, size, rows: checked.rows, holders });

@@ -1,11 +1,11 @@
-//! Each request by itself: one job, one outcome, and the right answer.
+//! Checks each request by itself: it must have one job, one outcome and the right answer.
 
 use std::collections::BTreeMap;
 
 use super::{Promise, CheckReport};
 use crate::history::{Operation, RecordedCall, ObservedRows, Interface, Exit, Millis, RollupRequest, WriteId, ObservedState};
 
-/// Everything that was said about one job or one upload, in the order in which the calls began.
+/// All the calls about one job or one upload, in the order in which they began.
 #[derive(Default)]
 pub struct RequestHistory<'a> {
     pub calls: Vec<&'a RecordedCall>,
@@ -13,7 +13,7 @@ pub struct RequestHistory<'a> {
 
 pub struct RequestHistories<'a>(pub BTreeMap<u32, RequestHistory<'a>>);
 
-/// What a call asked to have written.
+/// One call that asked for rows to be written.
 pub struct Submission<'a> {
     pub call: &'a RecordedCall,
     pub write_id: WriteId,
@@ -34,7 +34,7 @@ impl<'a> RequestHistory<'a> {
         })
     }
 
-    /// When somebody had first been told that it succeeded.
+    /// Returns the time at which a client was first told that the request succeeded.
     pub fn confirmed(&self) -> Option<Millis> {
         let confirms = |call: &&&RecordedCall| match call.operation {
             Operation::Put { .. } => call.succeeded(),
@@ -51,7 +51,7 @@ impl<'a> RequestHistory<'a> {
         self.calls.iter().any(|call| call.state() == Some(ObservedState::Failed))
     }
 
-    /// One client makes all the calls about a request, so each begins after the last has ended.
+    /// One client makes all the calls about a request, so each begins after the previous one has ended.
     fn check(&self, report: &mut CheckReport) {
         let (mut id, mut known) = (None, None);
         for &call in &self.calls {
@@ -117,7 +117,7 @@ impl<'a> RequestHistories<'a> {
         }
     }
 
-    /// Says whose rows a call got, if it had a right to them.
+    /// Checks the rows that a call received, and returns the write that they came from.
     fn check_content(&self, call: &RecordedCall, content: &ObservedRows) -> Result<WriteId, (Promise, &'static str)> {
         let [&write_id] = Vec::from_iter(&content.write_ids)[..] else {
             return Err((Promise::Exact, "the rows are not those of one write"));
@@ -134,7 +134,7 @@ impl<'a> RequestHistories<'a> {
             .get(&write_id.request)
             .and_then(|request| Some((request, request.submissions().find(is_source)?)));
         let (request, submission) = source.ok_or((Promise::Exact, "nobody had written these rows there"))?;
-        // An export can fail after its job has succeeded, and then the job's rows may yet be fetched.
+        // An export can fail after its job has succeeded, and the job's rows may then still be fetched.
         let was_denied = matches!(submission.call.exit, Exit::Code(1..=3))
             && (submission.table.is_some() || submission.call.state() != Some(ObservedState::Succeeded));
         if submission.expected != content.fingerprint {

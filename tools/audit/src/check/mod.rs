@@ -1,4 +1,4 @@
-//! Judging a history against each promise. `docs/promises.md` gives them in words.
+//! Checks a history against each promise. `docs/promises.md` states the promises.
 
 mod jobs;
 mod outages;
@@ -17,21 +17,21 @@ use crate::history::{Operation, RecordedCall, HistoryEvent, Millis, Observation}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
-    /// Every answer is the reference's, whole and from one job.
+    /// Every answer equals the reference answer, is complete, and comes from one job.
     Exact,
-    /// Tables behave as if each change took place at one moment, and none that was confirmed is lost.
+    /// Tables are linearizable, and no confirmed change is lost.
     Saved,
-    /// Missing and corrupt copies are repaired.
+    /// Missing and corrupt replicas are repaired.
     Repaired,
-    /// No worker exceeds its cap.
+    /// No worker exceeds its memory cap.
     Bounded,
     /// Every call ends in bounded time.
     Ends,
-    /// With a majority, what is asked is done, unless faults leave it a cause that it names.
+    /// With a majority, every request succeeds, unless a fault causes a failure that the error names.
     Available,
     /// A request is one job, with one outcome.
     Once,
-    /// An exit code means what it is said to.
+    /// Each exit code has its documented meaning.
     ExitCodes,
     /// A silent worker is declared dead in time, and a busy one is not.
     Deaths,
@@ -49,9 +49,9 @@ pub struct Violation {
 #[derive(Debug, Default)]
 pub struct CheckReport {
     pub violations: Vec<Violation>,
-    /// How often each thing happened, which shows how much the verdict is worth.
+    /// How often each kind of event happened, which shows how much the check covered.
     pub counts: BTreeMap<String, u64>,
-    /// The worst that was seen of each measure.
+    /// The worst value of each measurement.
     pub worst: BTreeMap<&'static str, u64>,
 }
 
@@ -127,7 +127,7 @@ impl CheckReport {
     fn check_observation(&mut self, at: Millis, observation: &Observation) {
         let promise = match observation {
             Observation::PeakMemory { worker, bytes, cap } => return self.check_memory(at, worker, *bytes, *cap),
-            // Nothing else kills a worker but the kernel, at its cgroup's limit.
+            // A SIGKILL that the audit did not send comes from the kernel, at the cgroup's limit.
             Observation::Crashed { how, .. } if how.contains("SIGKILL") => Promise::Bounded,
             Observation::OomKills { .. } => Promise::Bounded,
             Observation::Crashed { .. } | Observation::TaskCrashed { .. } | Observation::NotRecovered { .. } => Promise::Available,

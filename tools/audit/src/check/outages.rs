@@ -1,10 +1,10 @@
-//! When the cluster was not whole, and how badly.
+//! Finds the periods of a history in which faults were in force, and how many workers they affected.
 
 use std::collections::BTreeSet;
 
 use crate::history::{RecordedCall, HistoryEvent, Fault, Millis};
 
-/// A fault is recorded once it has struck, which takes a while.
+/// A fault is recorded after it has been injected, which can take this long.
 const INJECTION_MS: Millis = 3_000;
 
 pub struct InjectedFault<'a> {
@@ -13,7 +13,7 @@ pub struct InjectedFault<'a> {
     pub worker: &'a str,
 }
 
-/// From the first fault of an episode until every worker is up again.
+/// The period from the first fault of an episode until every worker is up again.
 pub struct Outage<'a> {
     pub faults: Vec<InjectedFault<'a>>,
     pub healing: Millis,
@@ -22,12 +22,12 @@ pub struct Outage<'a> {
 
 pub struct Outages<'a> {
     pub all: Vec<Outage<'a>>,
-    /// How many workers the cluster has when it is whole.
+    /// The number of workers when there are no faults.
     workers: usize,
 }
 
 impl Outage<'_> {
-    /// A worker that joins or drains is not lost, and nor is one whose processor or link is slow.
+    /// Counts the lost workers. One that joins, drains, or has a slow processor or link is not lost.
     pub fn lost(&self) -> usize {
         use Fault::*;
         let lost = self
@@ -78,7 +78,7 @@ impl<'a> Outages<'a> {
         outage.lost() * 2 < self.workers
     }
 
-    /// Those that overlap a call, or the time since `began` that led up to it.
+    /// Returns the outages that overlap the period from `began` to the end of a call.
     pub fn around(&self, began: Millis, call: &RecordedCall) -> impl Iterator<Item = &Outage<'a>> {
         let ended = call.ended;
         self.all.iter().filter(move |outage| outage.overlaps(began, ended))

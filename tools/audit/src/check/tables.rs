@@ -1,10 +1,11 @@
-//! Each table as a register: is there one order of its changes that explains every read?
+//! Checks that each table is a linearizable register: one order of its changes must explain every read.
 //!
-//! No two writes have the same stamp, so no search is needed (Gibbons and Korach, 1997). A *version*
-//! is a write with the reads that saw it. It must have been current from the first end of any of
-//! those calls, and until the last beginning. Two versions clash if each must come before the other.
+//! No two writes have the same id, so no search is needed (Gibbons and Korach, "Testing Shared Memories",
+//! 1997). A *version* is a write together with the reads that saw it. It must have been current from the
+//! earliest end of any of those calls until the latest beginning. Two versions conflict if each must come
+//! before the other.
 //!
-//! Drops all look alike. A read that finds no table needs only some drop that could explain it.
+//! Drops cannot be told apart, so a read that finds no table needs only some drop that could explain it.
 
 use std::collections::BTreeMap;
 
@@ -15,9 +16,9 @@ use crate::history::{Operation, RecordedCall, Exit, Millis};
 #[derive(Clone, Copy)]
 struct Version<'a> {
     made_by: &'a RecordedCall,
-    /// It had been made by then. It is never, for a change that may not have been made.
+    /// The change had been made by this time. It is the maximum for a change that may not have been made.
     from: Millis,
-    /// It was current at some time no earlier than this.
+    /// The version was current at some time no earlier than this.
     until: Millis,
 }
 

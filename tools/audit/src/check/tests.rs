@@ -1,4 +1,5 @@
-//! Each bug is planted in a small history, beside a sound one that differs from it as little as can be.
+//! Tests the checker. Each bug is put in a small history, next to a valid history that differs as little as
+//! possible.
 
 use super::Promise::*;
 use super::*;
@@ -46,7 +47,7 @@ fn misses(during: (u64, u64)) -> RecordedCall {
     call(during, Operation::Get { table: "t".into() }, 2)
 }
 
-/// Of seven workers, of which the first is in this state.
+/// Returns the status of seven workers, of which the first is in `state`.
 fn status(at: u64, state: &str) -> RecordedCall {
     let worker = |number: usize| WorkerEntry {
         id: format!("w{number}"),

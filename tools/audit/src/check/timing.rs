@@ -1,4 +1,4 @@
-//! What is promised about time and progress, which depends on the faults in force.
+//! Checks the promises about time and availability, which depend on the faults in force.
 
 use super::jobs::RequestHistories;
 use super::outages::{Outage, Outages};
@@ -7,9 +7,10 @@ use crate::history::{Operation, RecordedCall, Exit, Millis, RollupRequest};
 use crate::workload::{CALL_TIMEOUT, DEFAULT_COPIES, LEADER_TIMEOUT};
 
 pub const DEATH_BOUND_MS: Millis = 5_000;
-/// For a host so busy that the leader itself has to wait for a core.
+/// This allows for a host so busy that the leader itself has to wait for a core.
 pub const DEATH_SLACK_MS: Millis = 2_000;
-/// Beyond its patience, for a client to start, to notice that the leader is gone, and to end.
+/// The time beyond its leader timeout that a client may take to start, notice that the leader is gone, and
+/// exit.
 const GIVING_UP_SLACK_MS: Millis = 7_000;
 
 pub fn check(calls: &[&RecordedCall], requests: &RequestHistories, outages: &Outages, report: &mut CheckReport) {
@@ -50,17 +51,17 @@ fn is_explained_by_faults(call: &RecordedCall, requests: &RequestHistories, outa
     }
     let request = call.operation.request().map(|number| &requests.0[&number]);
     let cause = call.job.as_ref().and_then(|job| job.cause.as_deref());
-    // A job's failure is told again each time that somebody asks, so its whole life counts.
+    // A job's failure is reported again to every later call, so outages during its whole life count.
     let first = request.map_or(call, |request| request.calls[0]);
     match (call.exit, cause) {
         (Exit::Code(4), _) => outages.around(call.began, call).any(|outage| !outages.has_majority(outage)),
-        // Whether there should have been such a table or job is judged elsewhere.
+        // Other checks decide whether the table or the job should have existed.
         (Exit::Code(2), _) => {
             !matches!(call.operation, Operation::Run(_) | Operation::Put { .. } | Operation::Hostile { .. } | Operation::Status)
         }
         (_, Some("cancelled")) => request.is_some_and(|request| request.was_cancelled_before(call.ended)),
         (_, Some("faults" | "refused")) | (Exit::Code(1 | 3), None) => {
-            // With no cause in its report, it was not the job that failed, but the fetching of its result.
+            // If the report has no cause, the job succeeded and the fetch of its result failed.
             let needs_no_copy =
                 matches!(first.operation, Operation::Run(RollupRequest { reads_shared: true, .. })) && cause.is_some();
             let took_copies = |outage: &Outage| outage.lost() >= DEFAULT_COPIES && !needs_no_copy;
@@ -74,7 +75,8 @@ fn is_explained_by_faults(call: &RecordedCall, requests: &RequestHistories, outa
 
 fn check_deaths(calls: &[&RecordedCall], outage: &Outage, report: &mut CheckReport) {
     for injected in outage.faults.iter().filter(|injected| injected.fault.makes_unreachable()) {
-        // A new leader shows those that it has not heard from as joining, which declares nothing.
+        // A new leader shows workers that it has not heard from as joining, which is not a declaration of
+        // death.
         let shows_it_alive = |call: &&&RecordedCall| {
             let is_alive =
                 call.workers.iter().any(|worker| worker.address == injected.worker && !worker.is_down());
@@ -93,7 +95,7 @@ fn check_deaths(calls: &[&RecordedCall], outage: &Outage, report: &mut CheckRepo
     }
 }
 
-/// Without a majority, a client must not wait for much longer than it was told to.
+/// Checks that, without a majority, no client waits much longer than its leader timeout.
 fn check_giving_up(calls: &[&RecordedCall], outage: &Outage, report: &mut CheckReport) {
     let lost = outage.faults.iter().map(|injected| injected.at).max().unwrap_or(outage.began());
     for &call in calls {

@@ -1,4 +1,4 @@
-//! A memory cgroup, where page cache and socket buffers count against the cap too.
+//! A memory cgroup, in which the page cache and socket buffers count against the cap too.
 
 use std::fs;
 use std::io;
@@ -7,7 +7,7 @@ use std::path::PathBuf;
 pub struct Cgroup(PathBuf);
 
 impl Cgroup {
-    /// It is made inside this process's own, whose limits therefore still hold.
+    /// Creates the cgroup inside this process's own, whose limits therefore still apply.
     pub fn new(name: &str, cap_bytes: u64) -> io::Result<Self> {
         let own = fs::read_to_string("/proc/self/cgroup")?;
         let path_after = |mark| own.lines().find_map(|line| Some(line.split_once(mark)?.1));
@@ -23,7 +23,7 @@ impl Cgroup {
         Ok(group)
     }
 
-    /// How many of its processes the kernel has killed for lack of memory.
+    /// Returns how many of its processes the kernel has killed for lack of memory.
     pub fn oom_kills(&self) -> io::Result<u64> {
         let read = |name| fs::read_to_string(self.0.join(name));
         let counts = read("memory.events").or_else(|_| read("memory.oom_control"))?;
@@ -31,7 +31,7 @@ impl Cgroup {
         count.ok_or_else(|| io::Error::other("this cgroup does not count its out-of-memory kills"))
     }
 
-    /// What to put before a command, so that it is in the group from its first page on.
+    /// Returns a prefix for a command that puts the process in the cgroup before it allocates anything.
     pub fn enter(&self) -> Vec<String> {
         let script = format!("echo $$ > '{}/cgroup.procs' && exec \"$@\"", self.0.display());
         vec!["sh".into(), "-c".into(), script, "sh".into()]

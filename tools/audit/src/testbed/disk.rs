@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 
 use super::sandbox::Sandbox;
 
-/// The image is sparse, and gives back what is deleted.
+/// The image is sparse, and deleted blocks are discarded.
 const SIZE: &str = "2G";
-/// The journal is committed only when somebody asks, and a rename does not stand in for an fsync.
+/// The journal is committed only on fsync, and a rename does not imply an fsync.
 const OPTIONS: &str = "loop,discard,commit=600,noauto_da_alloc,noinit_itable";
 const EXT4_IOC_SHUTDOWN: libc::Ioctl = 0x8004_587d_u32 as libc::Ioctl;
 const EXT4_GOING_FLAGS_NOLOGFLUSH: u32 = 2;
@@ -32,7 +32,7 @@ impl Disk<'_> {
         self.run(&format!("mount -o {OPTIONS} \"$disk.image\" \"$disk\""))
     }
 
-    /// Forgets whatever was not fsynced. Nothing may be using the disk.
+    /// Discards whatever was not fsynced. No process may be using the disk.
     pub(super) fn lose_power(&self) -> io::Result<()> {
         let root = File::open(self.sandbox.outside(self.mount))?;
         // SAFETY: the descriptor is open, and this request only reads the one `u32` that it is given.
@@ -40,14 +40,14 @@ impl Disk<'_> {
             return Err(io::Error::last_os_error());
         }
         drop(root);
-        // A process that another thread is starting may hold that descriptor for a moment more.
+        // A process that another thread is starting may briefly hold a copy of that descriptor.
         self.run("for _ in $(seq 100); do umount \"$disk\" && exit; sleep 0.1; done; exit 1")?;
         self.mount()
     }
 
-    /// Takes whatever is free. Called again, it takes what has been freed since.
+    /// Allocates all the free space. A later call allocates what has been freed since.
     pub fn fill(&self) -> io::Result<()> {
-        // With no room even for its name, there is nothing to take.
+        // If even the file cannot be created, the disk is already full.
         let Ok(filler) = File::options().append(true).create(true).open(self.filler()) else { return Ok(()) };
         for step in [256 << 20, 8 << 20, 256 << 10, 4 << 10] {
             let grow = |end| rustix::fs::fallocate(&filler, rustix::fs::FallocateFlags::empty(), end, step);
@@ -60,7 +60,7 @@ impl Disk<'_> {
         fs::remove_file(self.filler())
     }
 
-    /// Every write waits until the thaw.
+    /// Blocks every write until [`Disk::thaw`].
     pub fn freeze(&self) -> io::Result<()> {
         self.run("fsfreeze -f \"$disk\"")
     }

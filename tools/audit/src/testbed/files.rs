@@ -1,4 +1,4 @@
-//! Looking at the files on the machines' disks, and damaging them.
+//! Lists and damages the files on the machines' disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -20,7 +20,7 @@ pub struct BitFlip {
 }
 
 impl BitFlip {
-    /// None if the file has just gone, or has no data yet.
+    /// Flips a random bit. Returns `None` if the file has just been deleted, or has no data yet.
     pub fn make(path: PathBuf, random: &mut impl Rng) -> Option<Self> {
         let file = File::options().read(true).write(true).open(&path).ok()?;
         // The last page is left out too, since it ends in padding.
@@ -41,7 +41,7 @@ fn byte_at(file: &File, offset: u64) -> Option<u8> {
     file.read_exact_at(&mut byte, offset).ok().map(|()| byte[0])
 }
 
-/// Files come and go meanwhile, so whatever cannot be listed is taken to have gone.
+/// Lists files recursively. Errors are ignored, because files are deleted concurrently.
 fn files_under(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
@@ -60,7 +60,8 @@ impl Testbed {
         files_under(&self.data(machine).join("files"))
     }
 
-    /// The names of the stored files that some running workers have, but fewer than `copies`.
+    /// Returns the names of the stored files that have at least one replica on a running worker, but fewer
+    /// than `copies`.
     pub fn under_replicated(&self, copies: usize) -> BTreeSet<String> {
         let mut counts = BTreeMap::<String, usize>::new();
         for path in self.running().into_iter().flat_map(|machine| self.copies(machine)) {

@@ -1,8 +1,8 @@
-//! Machines made on this one, each with a `tidewater node`.
+//! A testbed of machines that are emulated on this one, each with a `tidewater node`.
 //!
-//! With root, each has a network namespace and a file system of its own. Without, they are plain
-//! processes and folders, and [`Testbed::sandbox`] is None: they cannot be partitioned, and their disks
-//! cannot fill, hang or lose power.
+//! With root, each machine has its own network namespace and file system. Without root, machines are plain
+//! processes and folders, and [`Testbed::sandbox`] is `None`. They then cannot be partitioned, and their
+//! disks cannot fill, hang or lose power.
 
 mod cgroup;
 mod disk;
@@ -31,7 +31,7 @@ use crate::wait_until;
 use crate::workload::{BUCKET, ServiceOptions, ClusterTarget};
 
 const PORT: u16 = 7440;
-/// For the children of a worker to end after SIGKILL.
+/// How long a worker's children may take to exit after SIGKILL.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -41,10 +41,10 @@ pub struct TestbedOptions {
     pub program: PathBuf,
     #[arg(long, default_value_t = 5)]
     pub workers: usize,
-    /// Each worker's cap
+    /// Each worker's memory cap
     #[arg(long, default_value_t = 64)]
     pub memory_mib: u64,
-    /// Put each worker in a cgroup of exactly its cap
+    /// Put each worker in a cgroup whose limit is exactly its memory cap
     #[arg(long)]
     pub cgroups: bool,
     #[command(flatten)]
@@ -53,38 +53,39 @@ pub struct TestbedOptions {
 
 struct Machine {
     address: String,
-    /// Where its disk is mounted.
+    /// The mount point of the machine's disk.
     mount: PathBuf,
-    /// It leads a process group, which its executors are in too.
+    /// The worker leads a process group, which includes its executors.
     process: Option<Child>,
     memory: Option<MemoryWatch>,
     cgroup: Option<Cgroup>,
-    /// How much of its log has been searched for crashes.
+    /// How much of the worker's log has been searched for crashes.
     searched_log_bytes: usize,
 }
 
 pub struct Testbed {
-    /// What the workers are run with. Tests wrap it to plant bugs.
+    /// The program that the workers run. Tests wrap it to inject bugs.
     pub program: PathBuf,
-    /// The founders, and then one spare.
+    /// The founders, followed by one spare machine.
     machines: Vec<Machine>,
     pub sandbox: Option<Sandbox>,
     cap_bytes: u64,
     /// Holds each machine's `--runtime-dir`, which outlives its worker but not a power loss.
     tmpfs: TempDir,
-    /// Where workers find the clients' machine.
+    /// The address at which workers reach the clients' machine.
     client_ip: String,
     services: ServiceOptions,
     history: Recorder,
 }
 
 impl Testbed {
-    /// Starts no worker yet. Says on standard error what this host does not allow.
+    /// Creates the machines without starting workers. It warns on standard error about faults that this host
+    /// does not allow.
     pub fn new(layout: &TestbedOptions, folder: &Path, history: &Path) -> io::Result<Self> {
         let folder = folder.canonicalize()?;
         let mounts: Vec<_> = (0..=layout.workers).map(|machine| folder.join(machine.to_string())).collect();
         mounts.iter().try_for_each(fs::create_dir)?;
-        // The last host is the clients'.
+        // The clients run on the last host.
         let sandbox = Sandbox::new(mounts.len() + 1, &folder).and_then(|sandbox| {
             mounts.iter().try_for_each(|mount| Disk { sandbox: &sandbox, mount }.make()).map(|()| sandbox)
         });
@@ -151,7 +152,7 @@ impl Testbed {
         self.sandbox.as_ref().ok_or_else(|| io::Error::other("this fault needs namespaces and loop devices"))
     }
 
-    /// The worker's data folder, as this process reaches it.
+    /// Returns the path at which this process reaches the worker's data folder.
     fn data(&self, machine: usize) -> PathBuf {
         let data = self.machines[machine].mount.join("data");
         self.sandbox.as_ref().map_or(data.clone(), |sandbox| sandbox.outside(&data))
@@ -161,13 +162,13 @@ impl Testbed {
         self.tmpfs.path().join(machine.to_string())
     }
 
-    /// The machine forgets what is in its memory, and whatever was not fsynced. Its worker must have been killed.
+    /// Discards the machine's memory, and whatever was not fsynced. Its worker must have been killed.
     pub fn lose_power(&self, machine: usize) -> io::Result<()> {
         shell(&[], &format!("rm -rf '{}'", self.runtime_dir(machine).display()))?;
         self.disk(machine)?.lose_power()
     }
 
-    /// Does nothing if it is running. The worker ends with the thread that starts it, at the latest.
+    /// Starts a worker unless it is running. The worker is killed when the calling thread ends.
     pub fn start(&mut self, machine: usize) -> io::Result<()> {
         let Machine { address, mount, process: None, cgroup, .. } = &self.machines[machine] else {
             return Ok(());
@@ -185,10 +186,10 @@ impl Testbed {
             .arg(mount.join("data"))
             .arg("--runtime-dir")
             .arg(self.runtime_dir(machine))
-            // Credentials win over the first, if there are any.
+            // Credentials, if there are any, take precedence over `TIDEWATER_OPEN`.
             .envs([("TIDEWATER_OPEN", "true"), ("TIDEWATER_ALLOW_PATH", &format!("/,s3://{BUCKET}"))])
             .envs(self.services.environment(&self.client_ip)?)
-            // If this process's group were orphaned, the kernel would hang up on its paused members.
+            // If this process's group were orphaned, the kernel would send SIGHUP to its paused members.
             .process_group(0)
             .stdin(Stdio::null())
             .stdout(Stdio::null())
@@ -212,11 +213,11 @@ impl Testbed {
         pids.filter(|&pid| kill_process(pid, Signal::KILL).is_ok()).count()
     }
 
-    /// Returns when the pause is over.
+    /// Pauses the worker and its executors, and returns after resuming them.
     pub fn pause_with_executors(&self, machine: usize, pause: std::time::Duration) -> io::Result<()> {
         let Some(process) = &self.machines[machine].process else { return Ok(()) };
         self.signal(machine, Signal::STOP)?;
-        // A stopped worker reaps no child, so none of these ids can pass to another process meanwhile.
+        // A stopped worker reaps no children, so none of these pids can be reused meanwhile.
         let executors: Vec<Pid> = process_tree::descendants(process.id())
             .into_iter()
             .filter_map(|pid| Pid::from_raw(pid as i32))
@@ -229,7 +230,7 @@ impl Testbed {
         self.signal(machine, Signal::CONT)
     }
 
-    /// Kills them all at the same moment, with their executors, and records their peak memory.
+    /// Kills these workers and their executors at the same moment, and records their peak memory.
     pub fn kill(&mut self, machines: &[usize]) -> io::Result<()> {
         machines.iter().try_for_each(|&machine| self.signal(machine, Signal::STOP))?;
         for &machine in machines {
@@ -246,25 +247,26 @@ impl Testbed {
         Ok(())
     }
 
-    /// The whole family gets SIGTERM, as it does from systemd.
+    /// Sends SIGTERM to the whole process group, as systemd does.
     pub fn ask_to_stop(&self, machine: usize) -> io::Result<()> {
         self.signal(machine, Signal::TERM)
     }
 
-    /// Ends the watch on a worker that has ended or is about to.
+    /// Records the peak memory of a worker that has ended or is about to.
     fn record_memory(&mut self, machine: usize) -> io::Result<()> {
         let Some(bytes) = self.machines[machine].memory.take().map(|watch| watch.peak_bytes()) else {
             return Ok(());
         };
         let Machine { address, cgroup, .. } = &self.machines[machine];
-        // The kernel prefers to kill an executor, which costs only a retry and so shows nowhere else.
+        // The kernel prefers to kill an executor, which costs only a retry and so is visible nowhere else.
         if let Some(count @ 1..) = cgroup.as_ref().map(Cgroup::oom_kills).transpose()? {
             self.history.record_observation(Observation::OomKills { worker: address.clone(), count })?;
         }
         self.history.record_observation(Observation::PeakMemory { worker: address.clone(), bytes, cap: self.cap_bytes })
     }
 
-    /// Whether its process is gone. One that ended by itself, with an error, is recorded as a crash.
+    /// Returns whether the worker's process has exited. An unprompted exit with an error is recorded as a
+    /// crash.
     pub fn has_ended(&mut self, machine: usize) -> io::Result<bool> {
         self.record_logged_crashes(machine)?;
         let Some(process) = &mut self.machines[machine].process else { return Ok(true) };
@@ -302,17 +304,17 @@ impl Testbed {
         shell(&[], &format!("rm -rf '{}'", self.data(machine).display()))
     }
 
-    /// Keeps a copy of its disk as it is now.
+    /// Saves a copy of the machine's disk.
     pub fn back_up(&self, machine: usize) -> io::Result<()> {
         let (data, copy) = (self.data(machine), self.machines[machine].mount.with_extension("old"));
         self.signal(machine, Signal::STOP)?;
-        // A thread that was in the kernel may still remove a file, which is no loss to the copy.
+        // A thread that was in the kernel may still remove a file during the copy, which is harmless.
         let copied =
             shell(&[], &format!("rm -rf '{1}'; cp -a '{0}' '{1}' || true", data.display(), copy.display()));
         self.signal(machine, Signal::CONT).and(copied)
     }
 
-    /// Puts that copy in the place of its disk.
+    /// Replaces the machine's disk with the saved copy.
     pub fn restore(&self, machine: usize) -> io::Result<()> {
         let (data, copy) = (self.data(machine), self.machines[machine].mount.with_extension("old"));
         shell(&[], &format!("rm -rf '{0}'; cp -a '{1}' '{0}'; sync -f '{0}'", data.display(), copy.display()))
@@ -326,7 +328,7 @@ impl Drop for Testbed {
         for process in &processes {
             let _ = kill_process_group(Pid::from_child(process), Signal::KILL);
         }
-        // This thaws the disks, without which a process may never end.
+        // This thaws the disks. Otherwise a process might never exit.
         self.sandbox = None;
         processes.iter_mut().for_each(|process| drop(process.wait()));
         for Machine { mount, .. } in &self.machines {
@@ -339,6 +341,6 @@ impl Drop for Testbed {
 
 fn or_warn<T>(what: &str, made: io::Result<T>) -> Option<T> {
     use std::io::Write;
-    // Not `eprintln!`, which a test that passes would hide.
+    // The test harness would capture `eprintln!`, and hide it if the test passes.
     made.inspect_err(|error| drop(writeln!(io::stderr(), "NOT TESTED on this host: {what} ({error})"))).ok()
 }

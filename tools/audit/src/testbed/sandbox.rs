@@ -1,14 +1,14 @@
-//! Namespaces that give each machine a network interface and a disk of its own.
+//! Namespaces that give each machine its own network interface and disk.
 //!
-//! A *hub* holds every mount and routes every packet, so a partition is a routing rule there. Each
-//! namespace is kept alive by a process that reads a pipe from this one. So however this process
-//! ends, they all go, and nothing was ever visible to the rest of the host.
+//! A *router* namespace holds every mount and forwards every packet, so a partition is a routing rule there.
+//! Each namespace is kept alive by a process that reads a pipe from this one. They therefore all disappear
+//! however this process exits, and none is visible to the rest of the host.
 
 use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-/// Runs a script, which has to succeed.
+/// Runs a script, and fails if the script does.
 pub fn shell(command_prefix: &[String], script: &str) -> io::Result<()> {
     let words: Vec<&str> = command_prefix.iter().map(String::as_str).chain(["sh", "-ec", script]).collect();
     let output = Command::new(words[0]).args(&words[1..]).stdin(Stdio::null()).output()?;
@@ -20,7 +20,7 @@ struct NamespaceProcess(Child);
 
 impl NamespaceProcess {
     fn start(words: &[&str], on_exit: &str) -> io::Result<Self> {
-        // Ctrl-C must not keep it from its last words.
+        // Ctrl-C must not prevent the process from running `on_exit`.
         let script = format!("trap '' INT TERM; echo ready; cat; {on_exit}");
         let mut command = Command::new(words[0]);
         command.args(&words[1..]).args(["sh", "-c", &script]);
@@ -43,7 +43,7 @@ impl NamespaceProcess {
 
 impl Drop for NamespaceProcess {
     fn drop(&mut self) {
-        // Waiting closes its pipe.
+        // Waiting closes the process's pipe.
         let _ = self.0.wait();
     }
 }
@@ -56,7 +56,7 @@ pub struct Sandbox {
 impl Sandbox {
     /// `mounts` is the folder that the disks will be mounted in.
     pub fn new(hosts: usize, mounts: &Path) -> io::Result<Self> {
-        // A process that waits for a frozen disk cannot even be killed.
+        // A process that waits for a frozen disk cannot be killed, so the disks are thawed on exit.
         let thaw = format!("for disk in '{}'/*/; do fsfreeze -u \"$disk\"; done", mounts.display());
         let mut sandbox = Self { router: NamespaceProcess::start(&["unshare", "-n", "-m"], &thaw)?, hosts: Vec::new() };
         sandbox.run_in_router("echo 1 > /proc/sys/net/ipv4/ip_forward")?;
@@ -82,12 +82,12 @@ impl Sandbox {
         format!("10.0.{host}.2")
     }
 
-    /// What to put before a command to run it on a host's network.
+    /// Returns a prefix that runs a command on a host's network.
     pub fn on_network_of(&self, host: usize) -> Vec<String> {
         self.hosts[host].enter(&["-n"])
     }
 
-    /// The same, with the disks in sight.
+    /// Returns a prefix that runs a command on a host's network, with the disks mounted.
     pub fn on(&self, host: usize) -> Vec<String> {
         self.hosts[host].enter(&["-n", "-m"])
     }
@@ -96,18 +96,18 @@ impl Sandbox {
         shell(&self.router.enter(&["-n", "-m"]), script)
     }
 
-    /// How this process reaches what the hub has at an absolute path.
+    /// Returns the path at which this process reaches an absolute path in the router's mount namespace.
     pub fn outside(&self, path: &Path) -> PathBuf {
         format!("/proc/{}/root{}", self.router.0.id(), path.display()).into()
     }
 
-    /// Silently drops the packets that go each of these ways.
+    /// Silently drops the packets from the first host of each pair to the second.
     pub fn cut(&self, ways: impl IntoIterator<Item = (usize, usize)>) -> io::Result<()> {
         let rule = |(from, to)| {
             format!("rule add priority 1 from {} to {} blackhole\n", Self::ip(from), Self::ip(to))
         };
         let rules: std::collections::BTreeSet<String> = ways.into_iter().map(rule).collect();
-        // A rule that is there already is refused, and that is as good.
+        // Adding a rule that already exists fails, which is harmless.
         self.run_in_router(&format!("echo '{}' | ip -force -batch - || true", String::from_iter(rules)))
     }
 

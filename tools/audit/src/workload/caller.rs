@@ -1,4 +1,4 @@
-//! Running the `tidewater` command or a Flight SQL client, and recording each run.
+//! Runs the `tidewater` command or a Flight SQL client, and records each call.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -19,15 +19,15 @@ use crate::wait_until;
 
 /// How long a client looks for a leader.
 pub const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
-/// No call may last longer. A job's own stated bound is far more, but these jobs are small.
+/// No call may last longer. The documented bound on a job is far longer, but these jobs are small.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(150);
 
 /// How to reach a cluster.
 #[derive(Clone, Debug)]
 pub struct ClusterTarget {
-    /// What to put before a command to run it on the clients' machine.
+    /// A prefix that runs a command on the clients' machine.
     pub command_prefix: Vec<String>,
-    /// How workers reach that machine.
+    /// The address at which workers reach that machine.
     pub host: String,
     pub program: PathBuf,
     pub addresses: Vec<String>,
@@ -53,13 +53,13 @@ pub struct CallRecorder {
     gateway: Option<Gateway>,
     bucket: Option<Bucket>,
     pub history: Recorder,
-    /// Numbers both requests and calls.
+    /// The next number for a request or a call.
     next: AtomicU32,
-    /// When each call that has not ended began.
+    /// The start time of each call that has not ended.
     open: Mutex<BTreeMap<u32, Millis>>,
-    /// When the latest job to have been followed to its end was sent.
+    /// The submission time of the latest job that was followed to its end.
     latest_job: Mutex<Millis>,
-    /// The number of each sending of a rollup, by its request and the time at which it began.
+    /// The number of each submission of a rollup, by its request and its start time.
     submissions: Mutex<BTreeMap<(u32, Millis), u32>>,
 }
 
@@ -82,7 +82,7 @@ impl CallRecorder {
         })
     }
 
-    /// Those besides the command line.
+    /// Returns the available interfaces other than the command line.
     pub fn interfaces(&self) -> Vec<Interface> {
         let gateway = self.gateway.iter().map(|_| Interface::Gateway);
         gateway.chain(self.bucket.iter().map(|_| Interface::S3)).collect()
@@ -96,17 +96,17 @@ impl CallRecorder {
         tempfile::tempdir_in(&self.scratch)
     }
 
-    /// Whether every call begun before `then` has ended, and a job sent since has too.
+    /// Returns whether every call that began before `then` has ended, and so has a job submitted since.
     pub fn has_progressed_since(&self, then: Millis) -> bool {
         *self.latest_job.lock() > then && self.open.lock().values().all(|&began| began > then)
     }
 
-    /// Empty without an answer.
+    /// Lists the workers. The list is empty if the cluster does not answer.
     pub fn status(&self) -> io::Result<Vec<WorkerEntry>> {
         Ok(self.call(Operation::Status, &["cluster", "status", "--json"], None)?.workers)
     }
 
-    /// The versions of tables that the cluster says have fewer than `copies`.
+    /// Returns the table versions that the cluster reports with fewer than `copies` replicas.
     pub fn under_replicated(&self, copies: usize) -> io::Result<BTreeSet<String>> {
         let tables: Vec<Value> = serde_json::from_str(&self.run_checked(&["table", "list", "--json"])?)?;
         let short = tables.iter().filter(|table| table["copies"].as_u64() < Some(copies as u64));
@@ -128,7 +128,7 @@ impl CallRecorder {
         self.call(Operation::Put { table: table.into(), write_id, expected }, &arguments, kill_after)
     }
 
-    /// Through the gateway.
+    /// Reads a table through the gateway.
     pub fn select(&self, table: &str, kill_after: Option<Duration>) -> io::Result<RecordedCall> {
         let sql = format!("SELECT * FROM {table}");
         self.call_by(Interface::Gateway, Operation::Get { table: table.into() }, &[&sql], kill_after)
@@ -142,7 +142,7 @@ impl CallRecorder {
         kill_after: Option<Duration>,
     ) -> io::Result<RecordedCall> {
         let sql = content::tagged_rollup(run);
-        // The earlier sending has ended, and must not share a millisecond with this one.
+        // The previous submission has ended, and must not share a millisecond with this one.
         std::thread::sleep(Duration::from_millis(1));
         self.submissions.lock().insert((run.write_id.request, now()), run.write_id.submission);
         let output = match interface {
@@ -157,7 +157,7 @@ impl CallRecorder {
         self.call_by(interface, Operation::Run(run.clone()), &arguments, kill_after)
     }
 
-    /// The latest sending of a request to have begun by `time`. With none it is 0, which no write has.
+    /// Returns the latest submission of a request that had begun by `time`, or 0, which no write has.
     fn submission_at(&self, request: u32, time: Millis) -> u32 {
         let submissions = self.submissions.lock();
         submissions.range((request, 0)..=(request, time)).next_back().map_or(0, |(_, &submission)| submission)
@@ -217,8 +217,8 @@ impl CallRecorder {
         Ok(call)
     }
 
-    /// For setting up and for an operator's commands. They are not recorded, and have to succeed.
-    /// Gives what was printed.
+    /// Runs a command that must succeed, without recording it, and returns its output. It is for setup and
+    /// for an operator's commands.
     pub fn run_checked(&self, arguments: &[&str]) -> io::Result<String> {
         let folder = self.folder()?;
         match self.execute(Interface::Command, arguments, folder.path(), || false)? {
@@ -267,8 +267,8 @@ fn accepted(id: &str) -> ObservedJob {
     ObservedJob { id: id.into(), state: Some(ObservedState::Open), cause: None, copies: 0 }
 }
 
-/// `run` writes a report even of a job that the cluster never took. Its state is the client's own
-/// then, and the error does not name the job.
+/// `run` writes a report even for a job that the cluster never accepted. The state then comes from the
+/// client, and the error does not name the job.
 fn reported(report: &str, message: &str) -> Option<ObservedJob> {
     let report: Value = serde_json::from_str(report).ok()?;
     let mut job = job_in(&report)?;

@@ -1,4 +1,4 @@
-//! One client, which does one thing after another at random.
+//! One client, which performs random operations in sequence.
 
 use std::io;
 use std::thread::sleep;
@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use super::{COLD_TABLES, HOT_TABLES, Workload, table_name};
 use crate::history::{Operation, RecordedCall, Interface, RollupRequest, ObservedState};
 
-/// Only so many of a client's requests are sent again later, all well within the cluster's memory.
+/// The number of a client's requests that may be resubmitted later. The cluster remembers far more.
 const REQUESTS_KEPT: usize = 16;
 const PLANS: [&[&str]; 4] =
     [&[], &["--split-size", "1MiB"], &["--fan-in", "2"], &["--levels", "2", "--split-size", "2MiB"]];
@@ -33,9 +33,9 @@ struct PendingRequest {
 pub struct Client<'a> {
     workload: &'a Workload,
     random: StdRng,
-    /// Those that have ended and that saved a table, oldest first.
+    /// The requests that have ended and that saved a table, oldest first.
     ended: Vec<PendingRequest>,
-    /// Those whose outcome this client has not heard.
+    /// The requests whose outcome this client has not learned.
     unknown: Vec<PendingRequest>,
 }
 
@@ -71,7 +71,7 @@ impl<'a> Client<'a> {
         self.workload.caller.get(&self.table()).map(drop)
     }
 
-    /// Goes by a door other than the command line's, and is now and then killed on the way.
+    /// Makes one call through the gateway or with output to S3. The call is sometimes killed.
     pub fn use_interface(&mut self, interface: Interface) -> io::Result<()> {
         let (caller, table) = (&self.workload.caller, self.table());
         let kill_after = self.random.random_bool(0.25).then(|| self.random_delay() * 2);
@@ -88,14 +88,14 @@ impl<'a> Client<'a> {
         }
     }
 
-    /// Learns the outcome of everything that it sent.
+    /// Learns the outcome of every request that this client submitted.
     pub fn resolve_unknown(&mut self) -> io::Result<()> {
         (0..self.unknown.len()).try_for_each(|_| self.resume())
     }
 
-    /// Sends a new job.
+    /// Submits a new job.
     pub fn begin(&mut self, save: Option<String>, kill_after: Option<Duration>) -> io::Result<()> {
-        // The result of an export with a request id is kept for a while, so most go without.
+        // The result of an export with a request id is kept for a while, so most exports have none.
         let repeatable = save.is_some() || kill_after.is_some();
         let mut request = self.request(save, repeatable);
         self.send(&mut request, kill_after)?;
@@ -103,7 +103,7 @@ impl<'a> Client<'a> {
         Ok(())
     }
 
-    /// Sends a job without following it, and then either cancels it or waits for it.
+    /// Submits a job without following it, and then either cancels it or waits for it.
     fn detach(&mut self, table: String) -> io::Result<()> {
         let mut request = self.request(Some(table), true);
         request.run.detach = true;
@@ -120,7 +120,7 @@ impl<'a> Client<'a> {
         Ok(())
     }
 
-    /// Goes back to the oldest request whose outcome is unknown.
+    /// Retries the oldest request whose outcome is unknown.
     fn resume(&mut self) -> io::Result<()> {
         if self.unknown.is_empty() {
             return Ok(());
@@ -137,7 +137,7 @@ impl<'a> Client<'a> {
         Ok(())
     }
 
-    /// Sends a request again long after it has ended, when its table has likely been replaced.
+    /// Resubmits a request long after it has ended, when its table has probably been replaced.
     fn repeat(&mut self) -> io::Result<()> {
         if self.ended.is_empty() {
             return Ok(());
@@ -152,13 +152,13 @@ impl<'a> Client<'a> {
         let write_id = self.workload.caller.new_write_id();
         let input = self.workload.inputs.choose(&mut self.random).expect("there are inputs");
         let plans = if self.workload.load.merge_on_reducers { &MERGING_PLANS } else { &PLANS };
-        // Each choice of form uses another bit of the request's number, so that all combinations occur.
+        // Each option uses a different bit of the request's number, so that all combinations occur.
         let has_strings_and_doubles =
             self.workload.load.strings_and_doubles && (write_id.request / 4).is_multiple_of(2);
         let plan = plans.choose(&mut self.random).expect("there are plans");
         let mut flags: Vec<String> =
             plan.iter().map(|&flag| flag.into()).chain(input.flags.clone()).collect();
-        // Left to the planner, every job on one cluster would have runs of the same form.
+        // The planner would make the same choice for every job on one cluster.
         flags.push(format!("--compress={}", write_id.request.is_multiple_of(2)));
         if repeatable {
             flags.extend(["--request-id".into(), format!("{}-{}", self.workload.name, write_id.request)]);
@@ -207,7 +207,7 @@ impl<'a> Client<'a> {
         table_name(self.random.random_range(0..tables))
     }
 
-    /// Up to about as long as a job takes.
+    /// Returns a random delay of up to about the duration of a job.
     fn random_delay(&mut self) -> Duration {
         Duration::from_millis(self.random.random_range(0..1000))
     }

@@ -1,4 +1,4 @@
-//! Making the files that go in, and taking the fingerprint of those that come out.
+//! Generates the input files, and fingerprints the output files.
 
 use std::fmt::Display;
 use std::fs::{self, File};
@@ -40,11 +40,11 @@ const ROLLUP_OF_STRINGS_AND_DOUBLES: &str = "
           FROM scans)
     GROUP BY GROUPING SETS ((route_id), (depot), (customer))";
 
-/// Gives the number of a request's sending that was under way at a time.
+/// Returns the number of a request's submission that was in progress at a given time.
 pub type SubmissionAt<'a> = &'a dyn Fn(u32, Millis) -> u32;
 
-/// A request id is refused with different SQL, so the text cannot say which sending this is. The
-/// rows carry the time at which the job was planned instead, which falls within exactly one sending.
+/// A request id is refused with different SQL, so the text cannot identify the submission. The rows carry the
+/// time at which the job was planned instead, which falls within exactly one submission.
 pub fn tagged_rollup(run: &RollupRequest) -> String {
     let request = run.write_id.request;
     let rollup = if run.has_strings_and_doubles { ROLLUP_OF_STRINGS_AND_DOUBLES } else { ROLLUP };
@@ -53,18 +53,18 @@ pub fn tagged_rollup(run: &RollupRequest) -> String {
         .replace("FROM scans", &format!("FROM {INPUT_TABLE}"))
 }
 
-/// Gives the fingerprint of the night's rollup.
+/// Writes the scans, and returns the fingerprint of their rollup.
 pub fn write_dataset(night: &DatasetSpec, folder: &Path) -> io::Result<String> {
     fs::create_dir_all(folder)?;
     for file in 0..night.files() {
         let written = night.write_file(file, File::create(folder.join(format!("{file}.parquet")))?)?;
-        // A job pins each file's time, so copies made on different machines must agree on it.
+        // A job pins each file's modification time, so copies on different machines must agree on it.
         written.set_modified(UNIX_EPOCH)?;
     }
     Ok(night.reference().to_string())
 }
 
-/// Writes a small table, and gives its fingerprint.
+/// Writes a small table, and returns its fingerprint.
 pub fn write_numbers(write_id: WriteId, folder: &Path) -> io::Result<String> {
     let constant = |value: u32| Arc::new(Int64Array::from_value(value.into(), NUMBERS_PER_FILE as usize));
     let mut digest = ResultDigest::default();
@@ -90,12 +90,12 @@ fn digest_of_numbers(numbers: &Int64Array) -> ResultDigest {
     numbers.iter().map(|number| ResultDigest { rows: 1, hash: cube(number) }).sum()
 }
 
-/// None if there is no such folder. One that cannot be read has a fingerprint that nothing expects.
+/// Returns `None` if the folder does not exist. An unreadable folder gets a fingerprint that matches nothing.
 pub fn read(folder: &Path, submission_at: SubmissionAt) -> Option<ObservedRows> {
     folder.exists().then(|| try_read(folder, &[], submission_at).unwrap_or_else(unreadable))
 }
 
-/// As a reader of S3 is told to: not until there is `_SUCCESS`, and then every file but the two marks.
+/// Reads a folder as readers of S3 must: only once it has `_SUCCESS`, and without the two markers.
 pub fn read_export(folder: &Path, submission_at: SubmissionAt) -> Option<ObservedRows> {
     folder
         .join("_SUCCESS")
@@ -124,7 +124,7 @@ fn try_read(
                 let column = batch.column_by_name(name).ok_or(format!("no column {name}"))?;
                 Ok(cast(column, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
             };
-            // An upload's rows name their sending, and a rollup's give a time in microseconds.
+            // An upload's rows name their submission, and a rollup's rows have a time in microseconds.
             let is_upload = batch.column_by_name("submission").is_some();
             let marks = column(if is_upload { "submission" } else { "planned" })?;
             for (&request, &mark) in column("request")?.values().iter().zip(marks.values()) {

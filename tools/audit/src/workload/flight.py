@@ -1,4 +1,4 @@
-"""One query through the gateway, by ADBC. It ends as `tidewater run` would, and writes `output` only if it succeeds."""
+"""Runs one query through the gateway with ADBC. It exits as `tidewater run` would, and writes `output` on success."""
 
 import os
 import pathlib

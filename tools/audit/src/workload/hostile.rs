@@ -1,7 +1,7 @@
 //! A client whose queries crash, exhaust or block the processes that run them.
 //!
-//! They call `misbehave()`, which only a build for tests has. Each such job must fail and name its cause, and
-//! the other clients' jobs get no excuse from it.
+//! The queries call `misbehave()`, which exists only in test builds. Each such job must fail and name its
+//! cause, and it excuses no failure of another client's job.
 
 use std::io;
 use std::thread::sleep;
@@ -14,7 +14,8 @@ use super::{INPUT_TABLE, Workload};
 use crate::history::{Operation, RecordedCall, Exit};
 
 const OUT_OF_MEMORY: &str = "of memory that a task may use";
-/// Each with words that its job's error must have. Those without never end, and are cancelled.
+/// Each behavior comes with text that its job's error must contain. Those without any never end, and are
+/// cancelled.
 const MISBEHAVIORS: [(&str, Option<&str>); 9] = [
     ("panic", Some("was asked to panic")),
     ("abort", Some("SIGABRT")),
@@ -27,7 +28,7 @@ const MISBEHAVIORS: [(&str, Option<&str>); 9] = [
     ("sleep", None),
 ];
 const MAX_MS_BEFORE_CANCEL: u64 = 3000;
-/// Each try waits for a leader for as long as any client, so together they outlast any episode.
+/// Each attempt waits for the whole leader timeout, so together they outlast any episode.
 const MAX_TRIES_WITHOUT_MAJORITY: usize = 10;
 
 pub fn misbehave(workload: &Workload, random: &mut impl Rng) -> io::Result<()> {

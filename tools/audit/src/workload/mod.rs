@@ -1,10 +1,10 @@
-//! Concurrent clients, which record what they send and get back.
+//! Concurrent clients, which record what they send and receive.
 //!
-//! Writers run the rollup, replace and drop tables, cancel jobs, are killed, and send requests again.
-//! Readers fetch the same tables meanwhile, and a watcher asks who is up. With [`ServiceOptions`], one more client
-//! goes through the gateway, and one exports to S3. Every write stamps its rows with its own number, so
-//! each read shows exactly which write it saw. The right answers come from `tidewater_datagen`, which
-//! works them out without the engine.
+//! Writers run the rollup, replace and drop tables, cancel jobs, get killed, and resubmit requests. Meanwhile
+//! readers fetch the same tables, and a monitor polls the workers' status. With [`ServiceOptions`], one more
+//! client uses the gateway, and one exports to S3. Every write tags its rows with its own id, so each read
+//! shows exactly which write it saw. The reference answers come from `tidewater_datagen`, which computes them
+//! without the engine.
 
 mod caller;
 mod client;
@@ -29,9 +29,9 @@ use self::client::Client;
 pub use self::services::{BUCKET, ServiceOptions};
 use crate::history::{Interface, now};
 
-/// These are replaced all the time, under their readers.
+/// These tables are replaced constantly, while they are being read.
 const HOT_TABLES: usize = 2;
-/// These are seldom replaced, so that each version has to live through several faults.
+/// These tables are seldom replaced, so that each version has to survive several faults.
 const COLD_TABLES: usize = 24;
 const INPUT_TABLE: &str = "audit_scans";
 const FILES_PER_INPUT: u64 = 8;
@@ -46,7 +46,7 @@ pub struct WorkloadOptions {
     pub writers: u64,
     #[arg(long, default_value_t = 2)]
     pub readers: u64,
-    /// The scans that each job reads
+    /// The number of scans that each job reads
     #[arg(long, default_value_t = 1_000_000)]
     pub rows: u64,
     /// Make every rollup use the reduce-side merge
@@ -55,14 +55,14 @@ pub struct WorkloadOptions {
     /// Make every other rollup use string keys and sum doubles, in a way that gives the same answer
     #[arg(long)]
     pub strings_and_doubles: bool,
-    /// Add a client whose queries crash or never end, and in a soak, kill executors too. The program must be a
-    /// build for tests
+    /// Add a client whose queries crash or never end, and in a soak test, kill executors too. The program
+    /// must be a test build
     #[arg(long)]
     pub hostile: bool,
 }
 
 impl WorkloadOptions {
-    /// Writes the shared input, the same on every machine, and gives its rollup's fingerprint.
+    /// Writes the shared input, which is the same on every machine, and returns its rollup's fingerprint.
     pub fn write_shared(&self, folder: &Path) -> io::Result<String> {
         self.write_dataset(1, folder)
     }
@@ -75,7 +75,7 @@ impl WorkloadOptions {
 }
 
 struct Input {
-    /// None are needed for the one that is stored.
+    /// The flags that name the input. The cluster table needs none.
     flags: Vec<String>,
     expected: String,
 }
@@ -83,9 +83,9 @@ struct Input {
 pub struct Workload {
     pub caller: CallRecorder,
     load: WorkloadOptions,
-    /// Sets its request ids apart from those of an earlier workload on the same cluster.
+    /// Distinguishes this workload's request ids from those of an earlier one on the same cluster.
     name: String,
-    /// The stored one is first.
+    /// The cluster table comes first.
     inputs: Vec<Input>,
     exports: Mutex<BTreeSet<String>>,
 }
@@ -95,9 +95,9 @@ fn table_name(number: usize) -> String {
 }
 
 impl Workload {
-    /// Makes two inputs. One is stored in the cluster. The other goes in `shared`, where every worker
-    /// must find it, and so leaves a job no excuse for failing while a minority is gone.
-    /// If there is S3, an export of the first is a third.
+    /// Creates two inputs. One is a cluster table. The other is written to `shared`, where every worker must
+    /// find it, so a job that reads it has no excuse for failing while a minority is down. With S3, an export
+    /// of the first is a third input.
     pub fn prepare(caller: CallRecorder, load: WorkloadOptions, shared: &Path) -> io::Result<Self> {
         let folder = caller.folder()?;
         let stored = Input { flags: Vec::new(), expected: load.write_dataset(0, folder.path())? };
@@ -118,8 +118,8 @@ impl Workload {
         Ok(Self { caller, load, name: format!("audit-{}", now()), inputs, exports: Mutex::default() })
     }
 
-    /// Keeps the clients going until `meanwhile` returns, which must leave the cluster whole. Then
-    /// learns every unknown outcome, and reads every table once more.
+    /// Runs the clients until `meanwhile` returns, which must leave every worker up. It then resolves every
+    /// unknown outcome, and reads every table once more.
     pub fn run(&self, meanwhile: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let over = &AtomicBool::new(false);
         let repeat = move |step: &mut dyn FnMut() -> io::Result<()>| {
@@ -160,14 +160,14 @@ impl Workload {
         (0..HOT_TABLES + COLD_TABLES).try_for_each(|number| self.caller.get(&table_name(number)).map(drop))
     }
 
-    /// Saves a job's result and stores a table, and returns the moment that the second is confirmed.
+    /// Saves a job's result and uploads a table, and returns as soon as the upload is confirmed.
     pub fn save_two(&self, seed: u64) -> io::Result<()> {
         let cold = |number: u64| table_name(HOT_TABLES + number as usize % COLD_TABLES);
         Client::new(self, seed).begin(Some(cold(seed)), None)?;
         self.caller.put(&cold(seed.wrapping_add(1)), None).map(drop)
     }
 
-    /// Drops every table. Gives the jobs whose results the cluster may still keep for a while.
+    /// Drops every table, and returns the jobs whose results the cluster may keep for a while longer.
     pub fn clear(&self) -> io::Result<BTreeSet<String>> {
         for number in 0..HOT_TABLES + COLD_TABLES {
             self.caller.drop_table(&table_name(number))?;

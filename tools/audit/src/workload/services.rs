@@ -1,6 +1,6 @@
-//! What a deployment has besides its workers: credentials, a gateway, and S3.
+//! The parts of a deployment other than its workers: credentials, a gateway and S3.
 //!
-//! The gateway and the S3 server run beside the clients, and no fault strikes them.
+//! The gateway and the S3 server run on the clients' machine, and get no faults.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
@@ -26,7 +26,7 @@ pub struct ServiceOptions {
     pub s3_server: Option<PathBuf>,
 }
 
-/// It is killed when this is dropped.
+/// A server process, which is killed when this is dropped.
 pub struct Server(Child);
 
 pub struct Gateway {
@@ -36,13 +36,13 @@ pub struct Gateway {
 }
 
 pub struct Bucket {
-    /// The server keeps each object as a file in here, so they are read without a client.
+    /// The server keeps each object as a file in this folder, so the audit reads them without a client.
     pub folder: PathBuf,
     _server: Server,
 }
 
 impl ServiceOptions {
-    /// For workers and clients alike. `host` is the clients' machine.
+    /// Returns the environment of both workers and clients. `host` is the clients' machine.
     pub fn environment(&self, host: &str) -> io::Result<Vec<(&'static str, String)>> {
         let mut environment = Vec::new();
         if let Some(folder) = &self.credentials {
@@ -70,7 +70,7 @@ impl Gateway {
 }
 
 impl Bucket {
-    /// It may not be listening yet, but clients of S3 try again.
+    /// Starts the server. It may not be listening yet when this returns, but S3 clients retry.
     pub fn start(target: &ClusterTarget, scratch: &Path) -> io::Result<Option<Self>> {
         let Some(program) = &target.services.s3_server else { return Ok(None) };
         let root = scratch.join("s3");

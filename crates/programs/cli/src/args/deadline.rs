@@ -1,4 +1,4 @@
-//! When a job is due. A deadline is only shown against the time left: it never stops a job.
+//! The time at which a job is due. A deadline is only compared with the time left, and never stops a job.
 
 use std::str::FromStr;
 use std::time::SystemTime;
@@ -9,7 +9,7 @@ use chrono::{DateTime, Days, Local, NaiveTime, TimeDelta};
 pub struct Deadline(DateTime<Local>);
 
 impl Deadline {
-    /// Negative once it has passed.
+    /// The result is negative once the deadline has passed.
     pub fn seconds_left(self) -> f64 {
         (self.0 - Local::now()).as_seconds_f64()
     }
@@ -17,7 +17,7 @@ impl Deadline {
     fn parse(text: &str, now: DateTime<Local>) -> Option<Self> {
         let next_time_of_day = || {
             let time: NaiveTime = text.parse().ok()?;
-            // A time that daylight saving skips is found on the day after.
+            // A time of day that daylight saving skips is found on the following day.
             let on = |days| {
                 (now.date_naive() + Days::new(days)).and_time(time).and_local_timezone(Local).earliest()
             };

@@ -1,6 +1,6 @@
-//! The log of a worker or a gateway: lines on standard error, for people or for a collector.
+//! Logging for a worker or a gateway, as text or JSON lines on standard error.
 //!
-//! A line that concerns a job has the field `job`, so one search finds its whole story on every machine.
+//! A line about a job has the field `job`, so one search finds all of that job's lines on every machine.
 
 use clap::{Args, ValueEnum};
 use tidewater_worker::QueuedStderr;
@@ -10,10 +10,11 @@ use tracing_subscriber::{fmt, registry};
 
 #[derive(Clone, Debug, Args)]
 pub struct LoggingArgs {
-    /// The form of log lines
+    /// The format of log lines
     #[arg(long, value_enum, value_name = "FORM", env = "TIDEWATER_LOG_FORMAT", default_value = "text")]
     log_format: LogFormat,
-    /// The least to log: error, warn, info or debug. Parts may differ, as in info,tidewater_rpc=debug
+    /// The minimum level to log: error, warn, info or debug. Modules may differ, as in
+    /// info,tidewater_rpc=debug
     #[arg(long, value_name = "LEVEL", env = "TIDEWATER_LOG", default_value = "info", value_parser = levels)]
     log_level: Targets,
 }
@@ -21,12 +22,12 @@ pub struct LoggingArgs {
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum LogFormat {
     Text,
-    /// One object a line
+    /// One JSON object on each line
     Json,
 }
 
 impl LoggingArgs {
-    /// Starts no thread.
+    /// Installs the subscriber, without starting a thread.
     pub fn start(&self) {
         // A log on a full disk must not end the process.
         let lines = fmt::layer().with_writer(|| QueuedStderr).log_internal_errors(false);
@@ -38,7 +39,8 @@ impl LoggingArgs {
     }
 }
 
-/// A misspelt level would pass for the name of a part, and silence everything else.
+/// Requires a default level. Otherwise a misspelled level would be taken for a module, and silence all
+/// others.
 fn levels(text: &str) -> Result<Targets, &'static str> {
     let targets = text.parse::<Targets>().ok().filter(|targets| targets.default_level().is_some());
     targets.ok_or("give error, warn, info or debug, and then any parts, as in info,tidewater_rpc=debug")

@@ -1,4 +1,4 @@
-//! The command line. Scripts rely on it: add to it, and change nothing.
+//! The definition of the command line. Scripts rely on it, so a flag that is renamed keeps a hidden alias.
 
 pub mod deadline;
 pub mod examples;
@@ -21,18 +21,18 @@ pub use self::servers::{NodeArgs, ServeArgs};
 use crate::local::MAX_WORKERS;
 use crate::terminal::rows::Format;
 
-/// Exact GROUP BY over Parquet and CSV, on a cluster of small machines that may fail
+/// Exact GROUP BY over Parquet and CSV, on a cluster of machines that may fail
 #[derive(Debug, Parser)]
 #[command(name = "tidewater", version, max_term_width = 110, after_help = examples::TIDEWATER)]
 #[command(arg = settings::flag())]
 pub enum Command {
-    /// Make sample scans, roll them up on a local cluster, and show the totals
+    /// Generate sample scans, aggregate them on a local cluster, and show the totals
     #[command(after_help = examples::DEMO)]
     Demo(DemoArgs),
     /// Run a query
     #[command(after_help = examples::RUN)]
     Run(Box<RunArgs>),
-    /// Start, stop and look at a cluster
+    /// Start, stop and inspect a cluster
     #[command(subcommand, after_help = examples::CLUSTER)]
     Cluster(ClusterCommand),
     /// Store, fetch, show, list and drop a cluster's tables
@@ -41,19 +41,19 @@ pub enum Command {
     /// List, follow and cancel a cluster's jobs
     #[command(subcommand, after_help = examples::JOB)]
     Job(JobCommand),
-    /// Make sample scans of any size, and check their rollup
+    /// Generate sample scans of any size, and check their rollup
     #[command(subcommand, after_help = examples::SCANS)]
     Scans(ScansCommand),
-    /// Offer a cluster over Arrow Flight SQL, with a web page and metrics
+    /// Run the gateway, which serves Arrow Flight SQL, a web page and metrics
     #[command(after_help = examples::SERVE)]
     Serve(ServeArgs),
     /// Run one worker of a cluster
     #[command(after_help = examples::NODE)]
     Node(NodeArgs),
-    /// Export the tables of a cluster that has lost its majority for good, from the data folders that survive
+    /// Export the tables of a cluster that has permanently lost its majority, from the surviving data folders
     #[command(after_help = examples::RECOVER)]
     Recover(RecoverArgs),
-    /// Make the keys that a cluster needs beyond loopback
+    /// Create the keys and certificates that a cluster needs on a network
     #[command(subcommand, after_help = examples::CREDENTIALS)]
     Credentials(CredentialsCommand),
     /// Print a completion script for a shell
@@ -62,7 +62,7 @@ pub enum Command {
         /// The shell that will read it
         shell: clap_complete::Shell,
     },
-    /// Once standard input ends, stop a temporary cluster and remove its folder
+    /// When standard input closes, stop a temporary cluster and remove its folder
     #[command(hide = true)]
     CleanUp { folder: PathBuf },
     /// Start some of a local cluster's workers, and restart those that crash
@@ -70,7 +70,7 @@ pub enum Command {
     Supervise {
         folder: PathBuf,
         numbers: Vec<usize>,
-        /// The process not to outlive
+        /// Exit when the process with this id exits
         #[arg(long)]
         die_with: Option<i32>,
     },
@@ -86,7 +86,7 @@ pub enum ScansCommand {
         #[command(flatten)]
         night: DatasetArgs,
     },
-    /// Have a cluster's workers make scans, and save them as a table
+    /// Generate scans on a cluster's workers, and save them as a table
     #[command(after_help = examples::SCANS_SAVE)]
     Save {
         /// The table's name
@@ -101,7 +101,7 @@ pub enum ScansCommand {
     /// Print the rollup's SQL
     #[command(after_help = examples::SCANS_SQL)]
     Sql,
-    /// Print the digest that the rollup must have, worked out on this machine without the engine
+    /// Print the expected digest of the rollup, computed on this machine without the engine
     #[command(after_help = examples::SCANS_EXPECT)]
     Expect {
         #[command(flatten)]
@@ -119,36 +119,36 @@ pub enum ScansCommand {
 
 #[derive(Clone, Copy, Debug, Args)]
 pub struct DatasetArgs {
-    /// How many scans there are
+    /// The number of scans
     #[arg(long, value_parser = value_parser!(u64).range(1..))]
     pub rows: u64,
-    /// Each seed gives other scans
+    /// The seed of the random generator
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// The share of all scans that one hub makes
+    /// The fraction of all scans that come from one hub
     #[arg(long, default_value_t = 0.3)]
     pub hub: f64,
-    /// How many scans go in each file
+    /// The number of scans in each file
     #[arg(long, default_value_t = 2_000_000, value_parser = value_parser!(u64).range(1..))]
     pub rows_per_file: u64,
 }
 
 #[derive(Debug, Args)]
 pub struct RecoverArgs {
-    /// Workers' data folders, which are only read. With none, use what OUT has collected already
+    /// Workers' data folders, which are not modified. Without this, use what OUT has already collected
     #[arg(long, value_name = "DIR", num_args = 1..)]
     pub data: Vec<PathBuf>,
     /// A new or empty folder, or that of an earlier recovery to add to. Tables appear in OUT/tables
     #[arg(long, value_name = "OUT")]
     pub output: PathBuf,
-    /// Answer in JSON
+    /// Print JSON
     #[arg(long)]
     pub json: bool,
 }
 
 #[derive(Debug, Args)]
 pub struct DemoArgs {
-    /// How many scans to make
+    /// The number of scans to generate
     #[arg(long, default_value_t = 16_000_000, value_parser = value_parser!(u64).range(1..))]
     pub rows: u64,
     #[command(flatten)]
@@ -158,7 +158,7 @@ pub struct DemoArgs {
 #[derive(Debug, Args)]
 #[command(group(ArgGroup::new("query").required(true)))]
 pub struct RunArgs {
-    /// The query. EXPLAIN shows its plan, and EXPLAIN ANALYZE runs it and adds each stage's figures
+    /// The query. EXPLAIN shows its plan, and EXPLAIN ANALYZE runs it and adds each stage's statistics
     #[arg(group = "query")]
     pub sql: Option<String>,
     /// Read the query from a file
@@ -175,7 +175,8 @@ pub struct RunArgs {
     /// Print the job's id once it is accepted, and do not wait. See `job wait`
     #[arg(long, requires = "cluster", conflicts_with_all = ["output", "report"])]
     pub detach: bool,
-    /// The same id again gives the same job, not a second one. It is refused with other SQL, input or options
+    /// Make retries idempotent: the same ID gives the same job. It is refused with other SQL, input or
+    /// options
     #[arg(long, value_name = "ID")]
     pub request_id: Option<String>,
 
@@ -197,63 +198,65 @@ pub struct RunArgs {
 
     #[command(flatten, next_help_heading = "Planning and sizing")]
     pub limits: HardwareArgs,
-    /// With EXPLAIN, plan as if the input were this large, with the same kind of rows
+    /// With EXPLAIN, plan as if the input had this size, with the same kind of rows
     #[arg(long, value_name = "SIZE", help_heading = "Planning and sizing")]
     pub input_size: Option<ByteCount>,
 
-    #[command(flatten, next_help_heading = "Overruling the planner")]
+    #[command(flatten, next_help_heading = "Overriding the planner")]
     pub tuning: PlanOverrideArgs,
 }
 
-/// What happens while a job runs and after it.
+/// The options for following a job and delivering its result.
 #[derive(Debug, Default, Args)]
 pub struct DeliveryArgs {
-    /// Write the result to a new or empty folder, here or in s3://, as Parquet: all of it or none
+    /// Write the result as Parquet to a new or empty folder, local or in s3://. It appears complete or not at
+    /// all
     #[arg(long, value_name = "DIR")]
     pub output: Option<PathBuf>,
-    /// Print the result, in this form. `run` prints a table unless given --output or --save
+    /// Print the result in this format. `run` prints a table unless given --output or --save
     #[arg(long, value_enum)]
     pub format: Option<Format>,
     /// Write the job's report as JSON, on failure too
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
-    /// When it is due, shown against the time left: 06:00, 90m or 2027-01-02T06:00:00Z
+    /// When the job is due, which progress compares with the time left: 06:00, 90m or 2027-01-02T06:00:00Z
     #[arg(long, value_name = "TIME")]
     pub deadline: Option<Deadline>,
 }
 
 #[derive(Debug, Args)]
 pub struct PlanOverrideArgs {
-    /// The most workers that one merge reads from
+    /// The maximum number of workers that one merge reads from
     #[arg(long, value_name = "K", value_parser = value_parser!(u32).range(2..))]
     pub fan_in: Option<u32>,
-    /// How many times a record may cross the network in an exchange
+    /// The number of times that a record may cross the network in an exchange
     #[arg(long, value_name = "L", value_parser = value_parser!(u32).range(1..))]
     pub levels: Option<u32>,
-    /// Whether workers fetch and merge their input in waves before they reduce it, with one level
+    /// Whether to use a reduce-side merge, in which workers fetch and merge their input during the previous
+    /// stage
     #[arg(long, value_name = "true|false")]
     pub merge_on_reducers: Option<bool>,
-    /// Give each task less memory than its worker could
+    /// Limit each task to less memory than its worker could give it
     #[arg(long, value_name = "SIZE")]
     pub task_memory: Option<ByteCount>,
-    /// About how much input one map task reads
+    /// The approximate amount of input that one map task reads
     #[arg(long, value_name = "SIZE")]
     pub split_size: Option<ByteCount>,
-    /// Whether to compress shuffle data, which takes processor time and saves network and disk
+    /// Whether to compress shuffle data, which costs processor time and saves network and disk bandwidth
     #[arg(long, value_name = "true|false")]
     pub compress: Option<bool>,
 }
 
-/// What the planner should assume of each worker's hardware. Nothing enforces these limits.
+/// What the planner should assume about each worker's hardware. Nothing enforces these limits.
 #[derive(Clone, Copy, Debug, Args)]
 pub struct HardwareArgs {
-    /// What a worker's disk can read, and write, in a second [default: 500MB]
+    /// The bytes that a worker's disk can read or write each second [default: 500MB]
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_DISK_BANDWIDTH")]
     pub disk_bandwidth: Option<ByteCount>,
-    /// The operations that a worker's disk can do in a second [default: 50000]
+    /// The operations that a worker's disk can perform each second [default: 50000]
     #[arg(long, value_name = "N", env = "TIDEWATER_DISK_IOPS", value_parser = value_parser!(u64).range(1..))]
     pub disk_iops: Option<u64>,
-    /// What a worker's link can send, and receive, in a second [default: 1250MB]
+    /// The bytes that a worker's link can send or receive each second [default: 1250MB]
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_LINK_BANDWIDTH")]
     pub link_bandwidth: Option<ByteCount>,
 }
@@ -271,18 +274,20 @@ impl From<HardwareArgs> for IoLimits {
 /// The size of a local cluster.
 #[derive(Clone, Copy, Debug, Args)]
 pub struct ClusterSize {
-    /// Workers in a local cluster [default: one for each core, from 3 to 8]
+    /// The number of workers in a local cluster [default: one for each core, from 3 to 8]
     ///
-    /// With neither this nor --memory, `run` starts one worker with all the cores and most of the free memory.
+    /// With neither this nor --memory, `run` starts one worker with all the cores and most of the free
+    /// memory.
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MAX_WORKERS)))]
     pub workers: Option<u32>,
-    /// The cap on each local worker's whole process [default: 64MiB]
+    /// The memory cap of each local worker, including its executors [default: 64MiB]
     #[arg(long, value_name = "SIZE", value_parser = memory_cap)]
     pub memory: Option<ByteCount>,
-    /// The most tasks that each local worker runs at once [default: its share of this machine's cores]
+    /// The maximum number of tasks that each local worker runs at once [default: its share of this machine's
+    /// cores]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=1024))]
     pub cores: Option<u32>,
-    /// The most data that each local worker sends, and receives, in a second [default: no limit]
+    /// Limit the bytes that each local worker sends, and receives, each second [default: no limit]
     #[arg(long, value_name = "SIZE")]
     pub network_rate: Option<ByteCount>,
 }
@@ -297,20 +302,20 @@ pub struct LeaderTimeout {
 
 #[derive(Clone, Copy, Debug, Args)]
 pub struct PlanningArgs {
-    /// How long the planning of a query may take before it is refused. CSV input adds 1 s for each 10 MiB
+    /// How long planning may take before the query is refused. CSV input adds 1 s for each 10 MiB
     #[arg(long, value_name = "TIME", env = "TIDEWATER_PLANNING_TIMEOUT", default_value = "5m")]
     #[arg(value_parser = humantime::parse_duration)]
     planning_timeout: Duration,
-    /// The memory in which one query is planned [default: 512MiB in a gateway, and otherwise 8GiB]
+    /// The memory limit for planning one query [default: 512MiB in a gateway, and otherwise 8GiB]
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_PLANNING_MEMORY", value_parser = planning_memory)]
     planning_memory: Option<ByteCount>,
 }
 
 impl PlanningArgs {
-    /// A gateway has many queries at once, from many users.
+    /// A gateway plans many queries at once, so each gets less than in a client.
     pub const GATEWAY_MEMORY: ByteCount = ByteCount::mib(512);
     pub const CLIENT_MEMORY: ByteCount = ByteCount::mib(8 << 10);
-    /// The planner's threads take most of this.
+    /// The stacks of the planner's threads take most of this.
     const MIN_MEMORY: ByteCount = ByteCount::mib(128);
 
     pub fn limits(&self, default_memory: ByteCount) -> PlannerLimits {
@@ -332,20 +337,20 @@ fn planning_memory(text: &str) -> Result<ByteCount, String> {
 
 #[derive(Clone, Copy, Debug, Args)]
 pub struct ClusterIdArgs {
-    /// Talk only to the cluster with this id, which `cluster status` shows [default: a local cluster's own]
+    /// Use only the cluster with this id, which `cluster status` shows [default: a local cluster's own]
     #[arg(long, value_name = "ID", env = "TIDEWATER_CLUSTER_ID", requires = "cluster")]
     pub cluster_id: Option<ClusterId>,
 }
 
 #[derive(Clone, Copy, Debug, Args)]
 pub struct ReplicaArgs {
-    /// How many machines keep each saved file
+    /// The number of machines that store each saved file
     #[arg(long, alias = "copies", value_name = "N", env = "TIDEWATER_REPLICAS", default_value_t = 3)]
     #[arg(value_parser = value_parser!(u8).range(2..))]
     pub replicas: u8,
 }
 
-/// A cluster that is already running.
+/// The options for connecting to a running cluster.
 #[derive(Debug, Args)]
 pub struct ClusterArgs {
     /// A local cluster's folder, or the addresses of some of a cluster's workers, separated by commas
@@ -357,7 +362,7 @@ pub struct ClusterArgs {
     pub keys: CredentialArgs,
     #[command(flatten)]
     pub leader_timeout: LeaderTimeout,
-    /// Answer in JSON
+    /// Print JSON
     #[arg(long)]
     pub json: bool,
 }
@@ -371,8 +376,8 @@ pub struct LocalClusterArgs {
 
 #[derive(Debug, Subcommand)]
 pub enum ClusterCommand {
-    /// Start a local cluster, one process a worker. Run again, it restarts those that are not running,
-    /// and adds workers if --workers has grown
+    /// Start a local cluster, with one process for each worker. When run again, it restarts the workers that
+    /// are not running, and adds workers if --workers has grown
     #[command(after_help = examples::CLUSTER_UP)]
     Up {
         #[command(flatten)]
@@ -388,18 +393,18 @@ pub enum ClusterCommand {
     /// Stop a local cluster's processes, and keep its data
     #[command(after_help = examples::CLUSTER_DOWN)]
     Down(LocalClusterArgs),
-    /// Move a worker's copies elsewhere, let its tasks end, and take it out of the cluster
+    /// Move a worker's replicas elsewhere, let its tasks finish, and remove it from the cluster
     #[command(after_help = examples::CLUSTER_DRAIN)]
     Drain {
-        /// Its id, as `cluster status` shows it
+        /// The worker's id, as `cluster status` shows it
         worker: WorkerId,
         #[command(flatten)]
         target: ClusterArgs,
     },
-    /// Take a dead worker out of the cluster for good
+    /// Remove a dead worker from the cluster permanently
     #[command(after_help = examples::CLUSTER_REMOVE)]
     Remove {
-        /// Its id, as `cluster status` shows it
+        /// The worker's id, as `cluster status` shows it
         worker: WorkerId,
         #[command(flatten)]
         target: ClusterArgs,
@@ -413,14 +418,15 @@ pub enum TableCommand {
     Put {
         /// The table's name
         name: String,
-        /// A file, a folder or a glob, here or in s3://
+        /// A file, a folder or a glob, local or in s3://
         path: String,
         #[command(flatten)]
         replicas: ReplicaArgs,
         #[command(flatten)]
         target: ClusterArgs,
     },
-    /// Write a table to a new or empty folder, here or in s3://, as Parquet: all of it or none
+    /// Write a table as Parquet to a new or empty folder, local or in s3://. It appears complete or not at
+    /// all
     #[command(after_help = examples::TABLE_GET)]
     Get {
         /// The table's name
@@ -435,7 +441,7 @@ pub enum TableCommand {
     Show {
         /// The table's name
         name: String,
-        /// How many rows to print
+        /// The number of rows to print
         #[arg(long, value_name = "N", default_value_t = 20)]
         rows: usize,
         #[command(flatten)]
@@ -470,7 +476,7 @@ pub enum JobCommand {
         #[command(flatten)]
         delivery: DeliveryArgs,
     },
-    /// Stop a job
+    /// Cancel a job
     #[command(after_help = examples::JOB_CANCEL)]
     Cancel(JobArgs),
 }
@@ -480,7 +486,7 @@ pub enum JobCommand {
 pub struct JobSelector {
     /// The job's id, as `run` and `job list` print it
     pub id: Option<JobId>,
-    /// In place of its id, the request id that `run` was given
+    /// The request id that `run` was given, instead of the job's id
     #[arg(long, value_name = "REQUEST")]
     pub request_id: Option<String>,
 }

@@ -1,7 +1,7 @@
-//! The options that decide who may connect and what they may read, and the rules between them.
+//! The options that decide who may connect and what they may read.
 //!
-//! On loopback nothing is asked for. Anywhere else, a listener needs credentials or an explicit `--open`,
-//! and a worker reads no path that was not allowed.
+//! On loopback, no credentials are required. On any other address, a listener needs credentials or an
+//! explicit `--open`, and a worker reads only the paths that `--allow-path` lists.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -14,12 +14,12 @@ use tidewater_types::Failure;
 
 #[derive(Debug, Subcommand)]
 pub enum CredentialsCommand {
-    /// Make a cluster's keys and certificates, and a token for its gateway, in a new folder
+    /// Create a cluster's keys and certificates, and a token for its gateway, in a new folder
     #[command(after_help = super::examples::CREDENTIALS)]
     New {
         /// A new folder
         dir: PathBuf,
-        /// A name or IP address by which the gateway is reached, besides loopback. Repeat it for more
+        /// A host name or IP address of the gateway, besides loopback. May be repeated
         #[arg(long = "host", value_name = "HOST")]
         hosts: Vec<String>,
     },
@@ -36,18 +36,18 @@ pub struct CredentialArgs {
 pub struct AccessArgs {
     #[command(flatten)]
     pub keys: CredentialArgs,
-    /// A folder or s3:// prefix under which jobs may read. Repeat it for more
-    /// [default: anywhere on loopback, and otherwise nowhere]
+    /// A folder or s3:// prefix under which jobs may read. May be repeated [default: anywhere on loopback,
+    /// and otherwise nowhere]
     #[arg(long = "allow-path", value_name = "PREFIX", env = "TIDEWATER_ALLOW_PATH", value_delimiter = ',')]
     pub allow_paths: Vec<String>,
 }
 
-/// For a command that listens.
+/// The options of a command that listens for connections.
 #[derive(Debug, Args)]
 pub struct ListenerArgs {
     #[command(flatten)]
     pub access: AccessArgs,
-    /// Listen beyond loopback even without credentials. Nothing is then encrypted, and workers obey anyone
+    /// Listen beyond loopback without credentials. Traffic is then neither encrypted nor authenticated
     #[arg(long, env = "TIDEWATER_OPEN", value_parser = BoolishValueParser::new())]
     pub open: bool,
 }
@@ -63,7 +63,8 @@ impl CredentialArgs {
 }
 
 impl AccessArgs {
-    /// Keys would be readable as CSV, so they are barred whatever was allowed.
+    /// Returns the paths that jobs may read. The credentials are always denied, because a key would parse as
+    /// CSV.
     pub fn allowed(&self, by_default: bool) -> Result<AllowedPaths, Failure> {
         let is_free = by_default && self.allow_paths.is_empty();
         let allowed = if is_free { AllowedPaths::unrestricted() } else { AllowedPaths::only(&self.allow_paths)? };
@@ -72,14 +73,14 @@ impl AccessArgs {
 }
 
 impl ListenerArgs {
-    /// For an address that would be listened on without TLS. `needed` is the file that TLS would take.
+    /// Checks that `address` may be listened on without TLS. `needed` is the file that TLS would require.
     pub fn check_plaintext(&self, address: SocketAddr, needed: &str) -> Result<(), Failure> {
         if is_loopback(address) || self.open {
             return Ok(());
         }
         Err(Failure::invalid(format!(
             "{address} is not a loopback address, so listening there takes --credentials, with {needed} \
-             from `tidewater credentials new`. On a network that you trust, --open does without"
+             from `tidewater credentials new`. On a network that you trust, --open disables this check"
         )))
     }
 }

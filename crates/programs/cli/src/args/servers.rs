@@ -1,4 +1,4 @@
-//! The options of the two commands that keep running: the gateway and a worker.
+//! The options of the two long-running commands: the gateway and the worker.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -24,16 +24,17 @@ pub struct ServeArgs {
     /// The address for the web page and /metrics
     #[arg(long, value_name = "ADDR", env = "TIDEWATER_HTTP", default_value = "127.0.0.1:7442")]
     pub http: SocketAddr,
-    /// A file with the secret that clients give as a bearer token, or as a password
-    /// [default: `token` among the credentials]
+    /// A file with the secret that clients send as a bearer token or a password [default: `token` in the
+    /// credentials folder]
     #[arg(long, value_name = "FILE", env = "TIDEWATER_TOKEN_FILE")]
     pub token_file: Option<PathBuf>,
     #[command(flatten)]
     pub listener: ListenerArgs,
-    /// Also offer a Parquet or CSV file, a folder of them or a glob, in s3:// or where every worker can read it
+    /// Also serve a Parquet or CSV file, a folder of them or a glob, in s3:// or at a path that every worker
+    /// can read
     #[arg(long = "table", value_name = "NAME=PATH", env = "TIDEWATER_TABLE", value_parser = named_path)]
     pub tables: Vec<(String, String)>,
-    /// The most Flight SQL queries to serve at once. Any more wait for 10 s, and are then refused
+    /// The maximum number of concurrent Flight SQL queries. Others wait for 10 s, and are then refused
     #[arg(long, value_name = "N", env = "TIDEWATER_MAX_QUERIES", default_value_t = 32)]
     #[arg(value_parser = value_parser!(u16).range(1..=256))]
     pub max_queries: u16,
@@ -47,7 +48,7 @@ pub struct ServeArgs {
 
 #[derive(Debug, Args)]
 pub struct NodeArgs {
-    /// The worker's own folder, for its log, its copies of tables and its runs
+    /// The worker's own folder, for its log, its replicas and its shuffle data
     #[arg(long, value_name = "DIR", env = "TIDEWATER_DATA")]
     pub data: PathBuf,
     /// A folder in tmpfs that outlives the process. With it, a restart needs only a majority of the workers
@@ -59,34 +60,35 @@ pub struct NodeArgs {
     /// The host:port at which others reach this worker [default: that of --listen]
     #[arg(long, value_name = "ADDR", env = "TIDEWATER_ADVERTISE")]
     pub advertise: Option<String>,
-    /// The addresses of the cluster's founders. With none, this worker founds a cluster alone
+    /// The addresses of the cluster's founding workers. Without any, this worker founds a cluster alone
     #[arg(long, value_name = "ADDR,...", env = "TIDEWATER_PEERS", value_delimiter = ',')]
     pub peers: Vec<String>,
     #[command(flatten)]
     pub listener: ListenerArgs,
-    /// The cap on the whole process
+    /// The memory cap of the worker and its executors together
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_MEMORY", value_parser = memory_cap)]
     pub memory: ByteCount,
-    /// The most tasks to run at once [default: one for each core]
+    /// The maximum number of tasks to run at once [default: one for each core]
     #[arg(long, value_name = "N", env = "TIDEWATER_CORES", value_parser = value_parser!(u32).range(1..))]
     pub cores: Option<u32>,
-    /// Its machine or rack. Two copies of a file never share one [default: the host's name]
+    /// The worker's machine or rack. Two replicas of a file never share one [default: the host's name]
     #[arg(long, alias = "label", value_name = "NAME", env = "TIDEWATER_FAILURE_DOMAIN")]
     pub failure_domain: Option<String>,
-    /// The most data to send, and to receive, in a second
+    /// Limit the bytes that the worker sends, and receives, each second
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_NETWORK_RATE")]
     pub network_rate: Option<ByteCount>,
     #[command(flatten)]
     pub limits: super::HardwareArgs,
-    /// After SIGTERM, how long to go on serving the jobs that need this worker. Their work here is then redone
+    /// How long to keep serving the jobs that need this worker after SIGTERM. Their work here is then
+    /// recomputed
     #[arg(long, value_name = "TIME", env = "TIDEWATER_GRACE", default_value = "25s")]
     #[arg(value_parser = humantime::parse_duration)]
     pub grace: Duration,
-    /// Vote at once after a restart, without first checking that the disk is not an old copy.
-    /// Only for when too few workers are left to check: with an old disk, it can lose saved tables
+    /// Vote immediately after a restart, without checking that the disk is not an old copy. Use it only when
+    /// too few workers are left for that check: with an old disk, it can lose saved tables
     #[arg(long)]
     pub trust_disk: bool,
-    /// Answer GET /healthz and /readyz at this address, over plain HTTP. They tell nothing of the data
+    /// Serve GET /healthz and /readyz at this address, over plain HTTP. They reveal nothing about the data
     #[arg(long, value_name = "ADDR", env = "TIDEWATER_HEALTH")]
     pub health: Option<SocketAddr>,
     #[command(flatten)]
@@ -94,7 +96,7 @@ pub struct NodeArgs {
     /// In a local cluster, the file to keep locked while running
     #[arg(long, hide = true)]
     pub lock_file: Option<PathBuf>,
-    /// In a local cluster, the process not to outlive
+    /// In a local cluster, exit when the process with this id exits
     #[arg(long, hide = true)]
     pub die_with: Option<i32>,
 }

@@ -1,10 +1,10 @@
-//! Settings from a file, under those from flags and the environment.
+//! Settings from a TOML file. Flags and environment variables take precedence over them.
 //!
 //! A *setting* is a flag that has an environment variable. Its key in the file is the flag's name, so the
-//! command line's definition is the only list of them. A section is named after a command. Its keys, like
-//! those before any section, apply to every command under it that has such a flag.
+//! definition of the command line is the only list of settings. A section is named after a command. Its keys,
+//! like those before any section, apply to every subcommand that has such a flag.
 //!
-//! What the file adds is put on the command line, where it is checked like anything else.
+//! The file's settings are appended to the command line, where they are validated like any other flag.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -28,7 +28,7 @@ pub fn flag() -> Arg {
     flag.global(true).display_order(998).value_parser(value_parser!(PathBuf))
 }
 
-/// Ends the process if the command line is wrong, or asks for help.
+/// Parses the command line and the settings. It exits the process if they are wrong, or ask for help.
 pub fn parse() -> Result<Command, Failure> {
     let mut words: Vec<OsString> = std::env::args_os().collect();
     let given = Command::command().ignore_errors(true).try_get_matches_from(&words).unwrap_or_default();
@@ -45,7 +45,7 @@ pub fn parse() -> Result<Command, Failure> {
     Ok(Command::parse_from(words))
 }
 
-/// The flags that a file adds to what was given.
+/// Returns the flags that a file adds to those that were given.
 fn flags_from(text: &str, mut given: &ArgMatches) -> Result<Vec<String>, String> {
     let file: Table = text.parse().map_err(|error: toml::de::Error| error.to_string())?;
     let root = Command::command();
@@ -55,7 +55,7 @@ fn flags_from(text: &str, mut given: &ArgMatches) -> Result<Vec<String>, String>
         (command, given) = (command.find_subcommand(name).expect("it was just matched"), inner);
         sections.push(sections[sections.len() - 1].and_then(|section| section.get(name)?.as_table()));
     }
-    // Inner sections come later, and win.
+    // Inner sections come later, so they take precedence.
     let in_file = sections.into_iter().flatten().flatten().filter(|(_, it)| !it.is_table());
     let in_file = in_file.map(|(key, value)| (key.as_str(), value.clone()));
     let mut flags = BTreeMap::new();
@@ -79,7 +79,7 @@ fn aliased_variables(command: &clap::Command) -> impl Iterator<Item = (&str, Val
     })
 }
 
-/// Looks at the whole file, so that a mistake shows whichever command reads it first.
+/// Validates the whole file, so that any command that reads it reports a mistake.
 fn check(section: &Table, command: &clap::Command) -> Result<(), String> {
     let known = settings_under(command);
     for (key, value) in section {
@@ -114,7 +114,7 @@ fn settings_under(command: &clap::Command) -> BTreeMap<&str, &Arg> {
     command.get_subcommands().flat_map(settings_under).chain(settings(command)).collect()
 }
 
-/// A list repeats a flag that may be repeated, and is otherwise joined by commas.
+/// Converts a value to flags. A list repeats a flag that may be repeated, and is otherwise joined by commas.
 fn as_flags(key: &str, arg: &Arg, value: &Value) -> Result<Vec<String>, String> {
     let text = |value: &Value| match value {
         Value::String(text) => Ok(text.clone()),

@@ -17,7 +17,7 @@ use crate::terminal::report::percent;
 use crate::terminal::{count, duration, note, print, print_json, table};
 
 const SHARED_MACHINE: &str =
-    "Its copies share one machine: they outlive a worker, but not this machine's disk.";
+    "Its replicas share one machine: they survive the loss of a worker, but not of this machine's disk.";
 
 pub async fn execute(command: ClusterCommand) -> Result<()> {
     match command {
@@ -29,7 +29,7 @@ pub async fn execute(command: ClusterCommand) -> Result<()> {
         }
         ClusterCommand::Drain { worker, target } => {
             connect(&target)?.drain(worker).await?;
-            note(format!("Draining {worker}. It leaves `cluster status` once its copies have moved."));
+            note(format!("Draining {worker}. It leaves `cluster status` once its replicas have moved."));
         }
         ClusterCommand::Remove { worker, target } => remove(worker, &target).await?,
     }
@@ -49,7 +49,7 @@ async fn up(folder: &Path, size: ClusterSize, access: &AccessArgs) -> Result<()>
     ));
     warn_of_quorum_risk(started.quorum_risk);
     if !started.paused.is_empty() {
-        note(format!("Frozen by a signal, and left as they are: {}.", started.paused.join(", ")));
+        note(format!("These workers are paused by a signal, and were left alone: {}.", started.paused.join(", ")));
     }
     Ok(())
 }
@@ -68,9 +68,9 @@ async fn remove(worker: WorkerId, target: &ClusterArgs) -> Result<()> {
 
 #[derive(Serialize)]
 struct Status {
-    /// None when no worker has ever founded the cluster.
+    /// This is `None` if the cluster was never founded.
     cluster_id: Option<String>,
-    /// None when there is no leader.
+    /// This is `None` when there is no leader.
     term: Option<u64>,
     replicas_share_a_machine: bool,
     warnings: Vec<String>,
@@ -79,7 +79,7 @@ struct Status {
 
 #[derive(Serialize)]
 struct Worker {
-    /// Empty while no leader knows the worker.
+    /// This is empty while no leader knows the worker.
     id: String,
     state: WorkerState,
     leader: bool,
@@ -90,15 +90,15 @@ struct Worker {
     process: Option<Process>,
 }
 
-/// What the leader knows.
+/// What the leader knows about a worker.
 #[derive(Serialize)]
 struct WorkerDetails {
     draining: bool,
-    /// None unless it has been found slow.
+    /// This is set if the worker was found to be slow.
     slow: Option<Slow>,
-    /// None unless a job has done without it lately, although it is alive.
+    /// This is set if a recent job excluded the worker, although it is alive.
     excluded: Option<Excluded>,
-    /// None unless it is down.
+    /// This is set if the worker is down.
     down_for_s: Option<u64>,
     failure_domain: String,
     cores: u32,
@@ -111,7 +111,7 @@ struct WorkerDetails {
 #[derive(Serialize)]
 struct Slow {
     resource: Resource,
-    /// The resource's rate as a share of that of the other workers.
+    /// The resource's throughput as a fraction of that of the other workers.
     relative_rate: f64,
 }
 
@@ -119,18 +119,18 @@ struct Slow {
 struct Excluded {
     job: String,
     reason: String,
-    /// Zero while the job is running.
+    /// This is zero while the job is running.
     ended_s_ago: u64,
 }
 
-/// What this machine knows of a local worker.
+/// What this machine knows about a local worker.
 #[derive(Serialize)]
 struct Process {
     pid: Option<i32>,
     data_dir: PathBuf,
 }
 
-/// With no leader to ask, a local cluster's processes are still listed.
+/// Lists the workers. A local cluster's processes are listed even if there is no leader to ask.
 async fn status(target: &ClusterArgs) -> Result<()> {
     let location = ClusterLocation::of(&target.cluster)?;
     let (answer, cluster_id) = match &location {
@@ -199,7 +199,7 @@ impl Status {
         let pid = local.pid().map(|pid| pid.as_raw_pid());
         let at = match self.workers.iter().rposition(|worker| worker.address == local.address) {
             Some(at) => at,
-            // It was drained or removed.
+            // The worker was drained or removed.
             None if pid.is_none() && self.term.is_some() => return,
             None => {
                 let (id, state, address) = (String::new(), WorkerState::Joining, local.address);
@@ -260,8 +260,8 @@ fn slowness_warning(worker: &WorkerStatus) -> Option<String> {
 fn exclusion_warning(worker: &WorkerStatus) -> Option<String> {
     let exclusion = worker.exclusion.as_ref()?;
     let when = match exclusion.ago.as_secs() {
-        0 => "does without it".into(),
-        seconds => format!("did without it until {} ago", duration(seconds as f64)),
+        0 => "excludes it".into(),
+        seconds => format!("excluded it until {} ago", duration(seconds as f64)),
     };
     Some(format!("{} is alive, but job {} {when}: {}", worker.member.id, exclusion.job, exclusion.reason))
 }

@@ -1,4 +1,4 @@
-//! `tidewater demo`: the nightly rollup in small, from nothing to totals.
+//! `tidewater demo`, which runs a small version of the nightly rollup on a temporary cluster.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ const PLANNER_LIMITS: PlannerLimits =
 const ROWS_PER_FILE: u64 = 1_000_000;
 const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Each of the rollup's grouping sets: its key, and its value of GROUPING.
+/// The title, the key and the value of GROUPING for each of the rollup's grouping sets.
 const TOTALS: [(&str, &str, u8); 3] =
     [("depots", "depot", 5), ("routes", "route_id", 3), ("customers", "customer_id", 6)];
 

@@ -13,7 +13,7 @@ use crate::terminal::text_table::TextTable;
 use crate::terminal::report::{describe, state_name, summary};
 use crate::terminal::{duration, note, print, print_json, screen_width};
 
-/// The least and the most of a job's SQL that a list shows.
+/// The minimum and maximum width of a job's SQL in the list.
 const SQL_WIDTHS: [usize; 2] = [16, 80];
 
 pub async fn execute(command: JobCommand) -> Result<()> {
@@ -41,7 +41,7 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
     let mut monitor = interrupts.guard(JobMonitor::new(id, delivery)).await?;
     let following = async {
         let client = connect(&target)?;
-        // An id that was never accepted is a bad argument, and no unknown outcome.
+        // An id that was never accepted is a bad argument, not an unknown outcome.
         client.job(id).await?;
         // A job that is too old to be listed may have saved a table too.
         let listed = client.cached_jobs().await?.into_iter().find(|job| job.id == id);

@@ -25,7 +25,7 @@ use crate::local::LocalCluster;
 use crate::terminal::rows::{Format, RowPrinter};
 use crate::terminal::{note, progress, screen_width};
 
-/// What `--cluster` names.
+/// The cluster that `--cluster` names.
 enum ClusterLocation {
     Local(LocalCluster),
     Addresses(Vec<String>),
@@ -65,10 +65,10 @@ fn connect(target: &ClusterArgs) -> Result<Client> {
     ClusterLocation::of(&target.cluster)?.connect(target.pin, &target.keys, target.leader_timeout)
 }
 
-/// A cluster of one worker can make only one copy, and that must not pass for safe.
+/// A cluster of one worker can make only one replica, and the user must not assume that it is safe.
 fn warn_of_single_replica(copies: usize) {
     if copies == 1 {
-        note("warning: there is only one copy, because the cluster has only one worker");
+        note("warning: there is only one replica, because the cluster has only one worker");
     }
 }
 

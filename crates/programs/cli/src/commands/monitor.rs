@@ -1,5 +1,4 @@
-//! Following one job to its end, and handing over what it made: the part that `run`, `job wait` and
-//! `demo` share.
+//! Follows one job to its end and delivers its result. `run`, `job wait` and `demo` share this.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -18,25 +17,25 @@ use crate::terminal::note;
 use crate::terminal::progress::{Progress, margin};
 use crate::terminal::rows::Format;
 
-/// Reports come five times a second, so this much silence deserves a word.
+/// Reports arrive five times a second, so the user is told about a silence of this length.
 const SILENCE_WARNING_DELAY: Duration = Duration::from_secs(2);
 
 pub struct JobMonitor {
     id: JobId,
     delivery: DeliveryArgs,
     output: Option<OutputLocation>,
-    /// The latest that was heard.
+    /// The latest report.
     report: JobReport,
-    /// The job saves a table, and the cluster has yet to confirm that this would outlast a machine.
+    /// Whether the job saves a table that is not yet confirmed to survive the loss of a machine.
     has_unconfirmed_save: bool,
 }
 
 impl JobMonitor {
-    /// Refuses, before anything runs, a place that the result or the report could not be put in.
+    /// Checks, before anything runs, that the result and the report can be written.
     pub async fn new(id: JobId, delivery: DeliveryArgs) -> Result<Self> {
         let report = JobReport { id: id.to_string(), ..JobReport::default() };
         let mut monitor = Self { id, delivery, output: None, report, has_unconfirmed_save: false };
-        // This also replaces an earlier job's report, which must not pass for this one's.
+        // This also replaces an earlier job's report, which must not be mistaken for this job's.
         monitor.write_report()?;
         if let Some(given) = &monitor.delivery.output {
             match OutputLocation::check(given, format!("job {id}")).await {
@@ -64,7 +63,7 @@ impl JobMonitor {
         Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(fingerprint, is_new))?)
     }
 
-    /// Says that the job saves a table, which [`Self::deliver`] must then have confirmed.
+    /// Records that the job saves a table, which [`Self::deliver`] must then confirm.
     pub fn expect_save(&mut self) {
         self.has_unconfirmed_save = true;
     }
@@ -75,7 +74,7 @@ impl JobMonitor {
         }
     }
 
-    /// Shows an accepted job's progress until it ends. A job that failed is an error.
+    /// Shows an accepted job's progress until it ends. It returns an error if the job failed.
     pub async fn watch(&mut self, client: &Client) -> Result<()> {
         let mut progress = Progress::new(self.delivery.deadline);
         while !self.report.state.has_ended() {
@@ -88,7 +87,8 @@ impl JobMonitor {
                 }
             };
             let heard = heard.ok_or_else(|| Error::Unknown("the cluster has forgotten the job".into()))?;
-            // A new leader does not count the work that was lost with the last.
+            // A new leader may report less progress, because it does not count work that was lost with the
+            // old one.
             self.report = JobReport { progress: heard.progress.max(self.report.progress), ..heard };
             progress.show(&self.report);
         }
@@ -98,7 +98,7 @@ impl JobMonitor {
         self.outcome()
     }
 
-    /// Succeeds only if the job did, because it was too late to stop it.
+    /// Cancels the job. It returns `Ok` only if the job had already succeeded.
     pub async fn cancel(&mut self, client: &Client) -> Result<()> {
         self.report = client.cancel(self.id).await?;
         self.outcome()
@@ -114,7 +114,7 @@ impl JobMonitor {
         }
     }
 
-    /// Confirms, exports and prints the result of a job that has succeeded, as far as each was asked for.
+    /// Confirms, exports and prints the result of a successful job, as the options ask.
     pub async fn deliver(&mut self, client: &Client) -> Result<()> {
         if self.has_unconfirmed_save {
             warn_of_quorum_risk(client.confirm_save().await?);
@@ -162,7 +162,7 @@ impl JobMonitor {
                 let message = format!("job {id} succeeded, but its result was not fetched: {cause}");
                 Failure::new(FailureKind::Faults, message).into()
             }
-            // The cluster never took the job, so it has no report of its own.
+            // The cluster never accepted the job, so the client fills in the report.
             Error::Failed(cause) if self.report.state == JobState::Queued => {
                 (self.report.state, self.report.error) = (JobState::Failed, Some(cause.clone()));
                 cause.into()
@@ -181,8 +181,8 @@ impl JobMonitor {
     }
 }
 
-/// Truncating a file first would wait for the file system's journal, just when workers on the same disk
-/// are deleting the job's runs, and so come between the commit and the exit.
+/// Overwrites a file in place. Truncating it first would wait for the file system's journal, which is busy
+/// when workers on the same disk are deleting the job's runs, and that would delay the exit.
 fn overwrite(path: &Path, text: &str) -> io::Result<()> {
     let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
     file.write_all(text.as_bytes())?;

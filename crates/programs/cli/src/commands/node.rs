@@ -9,7 +9,7 @@ use crate::args::security::is_loopback;
 use crate::error::{Result, invalid_path};
 use crate::local;
 
-/// Starts no thread before the worker does, which must first set up the allocator.
+/// Runs a worker. No thread may start before the worker has set up the allocator.
 pub fn serve(node: NodeArgs) -> Result<()> {
     if let Some(parent) = node.die_with {
         local::die_with(parent)?;

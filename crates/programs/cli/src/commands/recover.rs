@@ -1,4 +1,4 @@
-//! `tidewater recover`: exporting tables from the data folders of a cluster that cannot run.
+//! `tidewater recover`, which exports tables from the data folders of a cluster that cannot run.
 
 use indicatif::HumanCount;
 use tidewater_recovery::{RecoveryReport, RecoveredTable};

@@ -1,4 +1,4 @@
-//! `tidewater run`: check, plan, submit, follow, fetch.
+//! `tidewater run`, which checks a query, plans it, submits it, follows the job and fetches the result.
 
 use tidewater_client::{
     Client, CostEstimate, ExplainMode, InputFingerprint, JobIdentity, JobOptions, PlanOverrides, Planner, PreparedJob, CheckedQuery,
@@ -72,22 +72,22 @@ impl QueryRun {
         match &self.args.save {
             Some(table) => {
                 let copies = self.monitor.report().output.copies;
-                let made = count(copies.into(), "copy");
+                let made = count(copies.into(), "replica");
                 note(match self.is_retry {
                     true => format!("That job saved {table}, in {made}. This run did not save it again."),
                     false => format!("Saved as {table}, in {made}."),
                 });
                 warn_of_single_replica(copies as usize);
             }
-            // The result of a request id stays for a while, for whoever tries again.
+            // The result of a job with a request id is kept until it expires, for a client that retries.
             None if self.name.repeatable => {}
             None => client.release(self.name.id).await,
         }
         Ok(())
     }
 
-    /// Gives no plan if the job exists already and cannot be planned again, and nothing at all if an
-    /// EXPLAIN has been answered without a cluster.
+    /// Plans the job. The plan is `None` if the job already exists and cannot be planned again. The whole
+    /// result is `None` if the query was an EXPLAIN that has been answered without a cluster.
     async fn prepare(&mut self) -> Result<Option<(Client, Option<PreparedJob>)>> {
         check_table_names(&self.args.tables)?;
         let sql = match &self.args.file {
@@ -97,7 +97,8 @@ impl QueryRun {
         let checking = CheckedQuery::check(sql.clone(), self.args.tables.clone(), self.planner());
         let query = with_spinner("Looking at the input", checking).await;
         let Some(cluster) = &self.args.cluster else { return self.prepare_without_cluster(query?).await };
-        // Bad SQL needs no cluster to be refused, but a retry may come when its input has gone.
+        // Bad SQL is refused without a cluster. With a request id the error waits, because a retry is valid
+        // even after its input has been deleted.
         let query = if self.name.repeatable { query } else { Ok(query?) };
         let client = ClusterLocation::of(cluster)?.connect(self.args.pin, &self.args.keys, self.args.leader_timeout)?;
         match with_spinner(PLANNING, async { client.prepare(query?, self.options()).await }).await {
@@ -124,7 +125,7 @@ impl QueryRun {
         match client.recognize(self.name.id, fingerprint).await {
             Ok(true) => self.is_retry = true,
             Ok(false) => return Err(cause.into()),
-            // The input's storage is down, so this may well be a retry of a job that has succeeded.
+            // The input's storage is down, so this may be a retry of a job that has succeeded.
             Err(tidewater_client::Error::Failed(_)) if is_unreadable && cause.kind == FailureKind::Faults => {
                 return Err(Error::Unknown(format!("the input cannot be compared with the job's: {cause}")));
             }
@@ -200,7 +201,7 @@ pub async fn run_job(
     interrupts: &Interrupts,
 ) -> Result<()> {
     let running = async {
-        // A submission is never dropped half way, or a cancellation might overtake it.
+        // Ctrl-C never interrupts a submission, because the cancellation could then overtake it.
         submit(client, name, prepared).await?;
         tokio::select! {
             ended = monitor.watch(client) => ended,
@@ -218,7 +219,7 @@ async fn submit(client: &Client, name: JobIdentity, prepared: Option<PreparedJob
     }
 }
 
-/// Lets the work outlast one Ctrl-C, but not two.
+/// Runs work that survives the first Ctrl-C, and is abandoned at the second.
 async fn until_second_interrupt(work: impl Future<Output = Result<()>>, interrupts: &Interrupts) -> Result<()> {
     let abandoned = async {
         interrupts.wait_for(1).await;

@@ -1,4 +1,4 @@
-//! `tidewater scans`: sample data of any size, and a check of its rollup that does not use the engine.
+//! `tidewater scans`, which generates sample data and checks its rollup without using the engine.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter};
@@ -36,7 +36,7 @@ impl From<DatasetArgs> for DatasetSpec {
     }
 }
 
-/// Writes the files into a new folder, on every core.
+/// Writes the files into a new folder, using every core.
 pub async fn write(night: DatasetSpec, folder: &Path) -> Result<()> {
     fs::create_dir(folder).map_err(invalid_path(folder))?;
     let writers = usable_cores();
@@ -60,7 +60,7 @@ async fn save(night: DatasetSpec, destination: OutputDestination, target: &Clust
     monitor.expect_save();
     run_job(&client, name, Some(prepared), &mut monitor, &interrupts).await?;
     let (output, seconds) = (&monitor.report().output, monitor.report().seconds);
-    let copies = count(output.copies.into(), "copy");
+    let copies = count(output.copies.into(), "replica");
     note(format!("Saved {} ({}) in {copies}, in {seconds:.1} s.", count(output.rows, "scan"), output.bytes));
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! `tidewater serve`: the gateway, in front of a running cluster.
+//! `tidewater serve`, which runs the gateway in front of a cluster.
 
 use std::io::Write;
 use std::net::SocketAddr;
@@ -23,7 +23,7 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
     let token = read_token(&args)?;
     let client = ClusterLocation::of(&args.cluster)?.connect(args.pin, &args.listener.access.keys, args.leader_timeout)?;
     let (flight, http) = (listen(&args, args.flight).await?, listen(&args, args.http).await?);
-    // It reads only the tables that its operator has named, wherever those are.
+    // The gateway reads only the tables that its operator has named, so any path is allowed by default.
     let allowed = args.listener.access.allowed(true)?;
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let (grpc, web) = if flight.is_encrypted() { ("grpc+tls", "https") } else { ("grpc", "http") };
@@ -45,7 +45,7 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
         planner_limits: args.planning.limits(crate::args::PlanningArgs::GATEWAY_MEMORY),
         describe,
     };
-    // The gateway starts even while its cluster is down, so wrong addresses may show only later.
+    // The gateway starts even while its cluster is down, so wrong addresses may be detected only later.
     tokio::select! {
         () = gateway.serve(flight, http, stop) => {}
         Err(error) = client.check_addresses() => return Err(error.into()),
@@ -64,7 +64,7 @@ fn read_token(args: &ServeArgs) -> Result<BearerToken, Failure> {
     Ok(token)
 }
 
-/// With TLS if the credentials have a certificate for it. A mere client's serve on loopback.
+/// Binds an address, with TLS if the credentials include the gateway's certificate.
 async fn listen(args: &ServeArgs, address: SocketAddr) -> Result<GatewayListener, Failure> {
     let folder = args.listener.access.keys.credentials.as_deref();
     let tls = folder

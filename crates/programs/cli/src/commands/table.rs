@@ -29,7 +29,7 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             let (client, interrupts) = (connect(&target)?, Interrupts::listen()?);
             let snapshot = interrupts.guard(client.open(ReadTarget::Table(name.clone()))).await?;
             let manifest = snapshot.manifest().clone();
-            // No other version of a table, in this cluster or another, starts with the same file.
+            // The first file's id identifies this version among all versions of all tables, in any cluster.
             let version = manifest.files.first().map_or("no rows".into(), |file| format!("file {}", file.id));
             let owner = format!("table {name}, with {version}");
             let exported =
@@ -72,5 +72,5 @@ fn list(tables: &[TableSummary], as_json: bool) -> Result<()> {
         let rows = indicatif::HumanCount(*rows).to_string();
         vec![name.clone(), rows, bytes.to_string(), files.to_string(), copies.to_string()]
     });
-    Ok(print(table(&["table", ">rows", ">size", ">files", ">copies"], rows))?)
+    Ok(print(table(&["table", ">rows", ">size", ">files", ">replicas"], rows))?)
 }

@@ -1,17 +1,17 @@
-//! A cluster on one machine: a real worker process for each, with its own port, folder and label.
+//! A cluster on one machine. Each worker is a real process with its own port, folder and failure domain.
 //!
 //! ```text
-//! DIR/cluster.json   the workers' addresses, their cap, and where their credentials are
-//! DIR/workers/3/     the data folder of the third
+//! DIR/cluster.json   the workers' addresses, their memory cap, and the path of their credentials
+//! DIR/workers/3/     the data folder of the third worker
 //! DIR/logs/3.log
-//! DIR/locks/3        locked for as long as its process lives
+//! DIR/locks/3        locked for as long as that worker's process lives
 //! DIR/locks/supervisors
 //! ```
 //!
-//! A *slot* is such a numbered place. It keeps its address for good, while the worker in it gets a new
-//! id whenever its data is lost. Each cluster has a loopback IP address of its own, so no other
-//! program takes a stopped worker's port, and no other cluster answers there. A slot whose worker was
-//! drained or removed stays empty until the cluster is asked to grow.
+//! A [`LocalWorker`] keeps its number and its address permanently, but gets a new worker id whenever its data
+//! is lost. Each cluster has its own loopback IP address, so no other program takes a stopped worker's port,
+//! and no other cluster answers there. A worker that was drained or removed is not started again until the
+//! cluster is asked to grow.
 
 mod process;
 mod start;
@@ -48,9 +48,9 @@ pub const MAX_WORKERS: u32 = 4096;
 const DEFAULT_MEMORY: ByteCount = ByteCount::mib(64);
 const CONFIG_FILE: &str = "cluster.json";
 const SUBFOLDERS: [&str; 3] = ["workers", "logs", "locks"];
-/// Below those that the kernel hands out by itself.
+/// These ports are below the kernel's ephemeral range.
 const PORTS: std::ops::Range<u16> = 20_000..32_000;
-/// A killed process ends at once, unless it is stuck in the disk's driver.
+/// A killed process exits at once, unless it is blocked in the disk's driver.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct LocalCluster {
@@ -61,13 +61,13 @@ pub struct LocalCluster {
 #[derive(Default, Serialize, Deserialize)]
 struct ClusterConfig {
     memory: ByteCount,
-    /// The first this many founded the cluster, and the rest joined it.
+    /// The number of workers that founded the cluster. They come first, and the rest joined later.
     founders: usize,
     addresses: Vec<SocketAddr>,
     credentials: Option<PathBuf>,
     #[serde(default)]
     allow_paths: Vec<String>,
-    /// Like the cap, it applies to each worker from its next start.
+    /// Like the memory cap, a change applies to each worker from its next start.
     network_rate: Option<ByteCount>,
     cores: Option<u32>,
 }
@@ -81,7 +81,7 @@ pub struct LocalWorker {
 }
 
 impl LocalWorker {
-    /// None when its process is not running.
+    /// Returns `None` when the worker's process is not running.
     pub fn pid(&self) -> Option<Pid> {
         process::holder(&self.lock)
     }
@@ -110,7 +110,7 @@ impl LocalCluster {
         Ok(Some(Self { folder, config }))
     }
 
-    /// Makes the cluster's folder, or adds slots to it. It starts no process.
+    /// Creates the cluster's folder, or adds workers to its configuration. It starts no process.
     fn create_or_grow(folder: &Path, size: ClusterSize, access: &AccessArgs) -> Result<Self> {
         let mut cluster = match Self::find(folder)? {
             Some(cluster) => cluster,
@@ -144,7 +144,8 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// What is not given stays as it was. All the workers must agree, so none may be running at a change.
+    /// Updates the credentials and allowed paths that were given. All workers must agree on them, so they can
+    /// change only while the cluster is stopped.
     fn update_access(&mut self, AccessArgs { keys, allow_paths }: &AccessArgs) -> Result<()> {
         keys.of_worker()?;
         AllowedPaths::only(allow_paths)?;
@@ -166,8 +167,8 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// The cluster that most of the data folders belong to. Nothing else records it, so it cannot go stale
-    /// when the cluster is founded afresh.
+    /// Returns the id of the cluster that most of the data folders belong to. The id is not stored anywhere
+    /// else, so it cannot be stale after the cluster is founded again.
     pub fn id(&self) -> Option<ClusterId> {
         let mut folders = BTreeMap::<u64, usize>::new();
         for worker in self.workers() {
@@ -179,9 +180,9 @@ impl LocalCluster {
         folders.into_iter().find(|&(_, count)| 2 * count > marks).map(|(id, _)| ClusterId(id))
     }
 
-    /// The client is pinned to this cluster's id, unless another is given.
+    /// Creates a client that is pinned to this cluster's id, unless another id is given.
     ///
-    /// The cluster's own credentials serve unless others are given. One that has none is reached without.
+    /// It uses the cluster's own credentials unless others are given, and none if the cluster has none.
     pub fn connect(&self, pinned: Option<ClusterId>, given: &CredentialArgs, leader_timeout: Duration) -> Result<Client> {
         let credentials = self.config.credentials.clone().map(|own| given.credentials.clone().unwrap_or(own));
         Ok(Client::pinned(
@@ -199,7 +200,7 @@ impl LocalCluster {
         draft.write_all(&serde_json::to_vec_pretty(&self.config)?)?;
         draft.as_file().sync_all()?;
         draft.persist(self.folder.join(CONFIG_FILE))?;
-        // After the roster, which is what marks these folders as the cluster's.
+        // The configuration is written first, because it marks these folders as belonging to the cluster.
         for name in SUBFOLDERS {
             fs::create_dir_all(self.folder.join(name))?;
         }
@@ -217,12 +218,13 @@ impl LocalCluster {
         (1..).zip(&self.config.addresses).map(worker).collect()
     }
 
-    /// Those that are meant to have a worker.
+    /// Returns the workers that have not been drained or removed.
     pub fn active_workers(&self) -> Vec<LocalWorker> {
         self.workers().into_iter().filter(|worker| !worker.is_removed()).collect()
     }
 
-    /// Empties the slot of a worker that has been removed. One that is only frozen joins again if it wakes.
+    /// Marks a worker as removed, so that it is not restarted. If it is only paused, it rejoins when it
+    /// resumes.
     pub fn mark_removed(&self, address: &str) -> Result<()> {
         for worker in self.workers().iter().filter(|worker| worker.address == address) {
             mark_departure(&worker.data).map_err(invalid_path(&worker.data))?;
@@ -242,8 +244,8 @@ impl LocalCluster {
         self.workers().iter().all(|worker| worker.pid().is_none())
     }
 
-    /// Kills every worker, and says how many were running. A worker must survive a power cut anyway,
-    /// and a frozen one would not hear anything gentler.
+    /// Kills every worker, and returns how many were running. It uses SIGKILL because a worker must survive a
+    /// power cut anyway, and a paused one would not handle SIGTERM.
     pub fn down(&self) -> Result<usize> {
         let _lock = lock_cluster(&self.folder)?;
         let running = kill(&self.workers())?;
@@ -273,7 +275,7 @@ impl ClusterConfig {
         let random_ip =
             || Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
         let last = self.addresses.last().copied().unwrap_or_else(|| (random_ip(), PORTS.start).into());
-        // A program that listens on every address has its port on this one too.
+        // A program that listens on all addresses occupies its port on this address too.
         let free = (last.port() + 1..PORTS.end).map(|port| SocketAddr::new(last.ip(), port));
         let free = free.filter(|address| TcpListener::bind(address).is_ok());
         self.addresses.extend(free.take(workers - self.addresses.len()));
@@ -285,8 +287,8 @@ impl ClusterConfig {
     }
 }
 
-/// The workers that a new local cluster of this size would have. If their stated cores do not fit this
-/// machine, they are planned as separate machines.
+/// Returns the workers that a new local cluster of this size would have. If their stated cores do not fit
+/// this machine, they are planned as separate machines.
 pub fn hypothetical_members(size: ClusterSize) -> Vec<Member> {
     let workers = size.workers.map_or_else(default_workers, |workers| workers as usize);
     let are_apart = size.cores.is_some_and(|cores| workers * cores as usize > usable_cores());
@@ -300,8 +302,8 @@ pub fn hypothetical_members(size: ClusterSize) -> Vec<Member> {
     (1..=workers).map(member).collect()
 }
 
-/// The size of a cluster that runs one query. Unless the user has chosen a size, that is one worker with all
-/// the cores and most of the free memory: more workers would only add copying between them.
+/// Returns the size of a cluster that runs one query. Unless the user has chosen a size, that is one worker
+/// with all the cores and most of the free memory, because more workers would only add copying between them.
 pub fn size_for_one_query(size: ClusterSize) -> ClusterSize {
     match available_memory() {
         Some(available) if size.workers.is_none() && size.memory.is_none() => {
@@ -318,7 +320,7 @@ fn worker_memory_within(available: ByteCount) -> ByteCount {
     ByteCount::mib(bytes >> 20).max(DEFAULT_MEMORY)
 }
 
-/// The cores that this process may use, after its affinity and its cgroup's quota.
+/// Returns the number of cores that this process may use, given its affinity and its cgroup's quota.
 pub fn usable_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
@@ -331,7 +333,7 @@ fn cores_per_worker(workers: usize) -> u32 {
     (usable_cores() / workers).max(1) as u32
 }
 
-/// Each slot plays a machine of its own, so that files get their copies.
+/// Each local worker is its own failure domain, so that files get all their replicas.
 fn failure_domain(number: usize) -> String {
     format!("local-{number}")
 }
@@ -348,15 +350,16 @@ fn check_unclaimed(folder: &Path) -> Result<(), Failure> {
     )))
 }
 
-/// Keeps two commands from starting or stopping one cluster's workers at once. Each turn is bounded.
+/// Takes a lock that keeps two commands from starting or stopping a cluster's workers at once. Every holder
+/// releases it in bounded time.
 fn lock_cluster(folder: &Path) -> Result<File> {
     let lock = fs::create_dir_all(folder).and_then(|()| File::open(folder)).map_err(invalid_path(folder))?;
     lock.lock()?;
     Ok(lock)
 }
 
-/// Says how many were running. All are signalled before any is waited for, so that none spends effort on
-/// the others' deaths.
+/// Kills workers, and returns how many were running. All are signaled before any is awaited, so that none
+/// starts to recover from the others' deaths.
 fn kill(workers: &[LocalWorker]) -> Result<usize> {
     tidewater_sys::process::raise_open_file_limit();
     let mut dying = Vec::new();

@@ -1,4 +1,4 @@
-//! Starting a local cluster's workers, and waiting until they are up.
+//! Starts a local cluster's workers, and waits until they are up.
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
@@ -20,24 +20,24 @@ use crate::args::ClusterSize;
 use crate::args::security::{CredentialArgs, AccessArgs};
 use crate::error::{Error, Result};
 
-/// How long a cluster may take to be ready: this much, and as much again for each 250 workers.
+/// How long a cluster may take to become ready. The same time is added for each 250 workers.
 const START_TIMEOUT: Duration = Duration::from_secs(45);
-/// How long one look for the leader lasts, before the processes are looked at again.
+/// How long each search for the leader lasts, before the processes are checked again.
 const LEADER_POLL_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a supervisor whose workers have been killed is given to reap them.
+/// How long a supervisor gets to reap its workers after they have been killed.
 const REAP_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// What [`LocalCluster::up`] did.
+/// The outcome of [`LocalCluster::up`].
 pub struct StartedCluster {
     pub cluster: LocalCluster,
-    /// The numbers of the slots whose workers it started, with the reason for each that has ended.
+    /// The numbers of the workers that were started, each with its reason for exiting if it has exited.
     pub workers: HashMap<usize, Option<String>>,
     supervisors: Vec<Child>,
-    /// What the supervisors print.
+    /// Carries the lines that the supervisors print when a worker exits.
     exits: (mpsc::Sender<String>, mpsc::Receiver<String>),
-    /// The addresses of workers that somebody has frozen. They are left alone, and not waited for.
+    /// The addresses of workers that a signal has paused. They are neither restarted nor awaited.
     pub paused: Vec<String>,
-    /// As the leader last described the cluster.
+    /// The risk that the leader last reported.
     pub quorum_risk: Option<QuorumRisk>,
     /// Whether the workers end when this process does.
     dies_with_client: bool,
@@ -77,7 +77,7 @@ impl StartedCluster {
             if let Ok(Some(handle)) = process::open_pidfd(Pid::from_child(&supervisor)) {
                 let _ = process::wait_for_exit(&handle, REAP_TIMEOUT);
             }
-            // Any worker that it has started since dies with it.
+            // Any worker that the supervisor has restarted in the meantime dies with it.
             let _ = supervisor.kill();
             let _ = supervisor.wait();
         }
@@ -89,7 +89,7 @@ impl StartedCluster {
         let began = Instant::now();
         loop {
             let workers = self.cluster.active_workers();
-            // Looked at in every round, because a worker that was just killed may still have been dying.
+            // This is checked in every round, because a worker that was just killed may not have exited yet.
             let all_running = self.start_missing(&workers)?;
             let up: HashSet<_> = match client.cluster().await {
                 Ok(cluster) => {
@@ -114,12 +114,13 @@ impl StartedCluster {
                 );
                 return Err(Error::Unknown(message));
             }
-            // Quick while a small cluster may be about to be ready, and light on a large one's leader.
+            // Polling is fast at first, for a small cluster, and then slows down to spare a large cluster's
+            // leader.
             sleep((began.elapsed() / 50).clamp(Duration::from_millis(2), Duration::from_millis(200))).await;
         }
     }
 
-    /// Starts a process for each slot that has none, and says whether all were running already.
+    /// Starts each worker that has no process, and returns whether all were already running.
     fn start_missing(&mut self, workers: &[LocalWorker]) -> Result<bool> {
         for line in self.exits.1.try_iter() {
             let exit = line.split_once(' ').and_then(|(number, reason)| Some((number.parse().ok()?, reason)));
@@ -135,7 +136,8 @@ impl StartedCluster {
                     self.paused.push(worker.address.clone());
                     continue;
                 }
-                // Frozen and without its disk: a dead machine, whose address is needed.
+                // A paused worker without a data folder stands for a dead machine, and its address is needed
+                // again.
                 Some(_) => _ = kill(std::slice::from_ref(worker))?,
                 None => {}
             }
@@ -157,7 +159,7 @@ impl StartedCluster {
         command.arg("supervise").arg(&self.cluster.folder).args(workers.iter().map(usize::to_string));
         command.args(self.dies_with_client.then(|| format!("--die-with={}", std::process::id())));
         command.env_remove(crate::args::settings::VARIABLE);
-        // In a process group of its own, Ctrl-C at the terminal does not reach it.
+        // The supervisor gets its own process group, so that Ctrl-C at the terminal does not reach it.
         command.process_group(0).current_dir("/");
         let mut supervisor =
             command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;

@@ -1,8 +1,8 @@
-//! The parent of a local cluster's workers, which restarts those that crash.
+//! The parent process of a local cluster's workers, which restarts those that crash.
 //!
-//! One supervisor starts all the workers that one `cluster up` or `run` finds missing, and ends with the last
-//! of them. A crash is a fatal signal, or a kill by the kernel for lack of memory. A worker that exits by
-//! itself, or that somebody kills, stays down until the next `cluster up`.
+//! One supervisor starts all the workers that one `cluster up` or `run` finds missing, and exits after the
+//! last of them. A crash is a fatal signal, or a kill by the kernel for lack of memory. A worker that exits
+//! by itself, or that a user kills, stays down until the next `cluster up`.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
@@ -22,9 +22,9 @@ use crate::error::{Result, invalid_path};
 /// The delay before a restart. It doubles with each crash of a worker that has not run for `MAX_BACKOFF`.
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(10);
-/// How often the workers are looked at while a restart is pending.
+/// How often the workers are polled while a restart is pending.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// How many workers one that joins later is told of.
+/// The maximum number of seed addresses that a joining worker is given.
 const MAX_SEEDS: usize = 32;
 
 struct SupervisedWorker {
@@ -35,15 +35,16 @@ struct SupervisedWorker {
 }
 
 struct Supervisor {
-    /// Looked up once, since the file may be replaced while the cluster runs.
+    /// The path is resolved once, because the file may be replaced while the cluster runs.
     program: PathBuf,
     cluster: LocalCluster,
     running: HashMap<Pid, SupervisedWorker>,
-    /// Workers that have crashed, by when each is to be restarted and by its slot's number.
+    /// The workers that have crashed, ordered by the time of their restart and then by their number.
     crashed: BTreeMap<(Instant, usize), SupervisedWorker>,
 }
 
-/// The supervisor's whole life. For each worker that ends for good, it prints the slot's number and the reason.
+/// The supervisor's main loop. For each worker that exits and stays down, it prints the number and the
+/// reason.
 pub fn supervise(folder: &Path, numbers: &[usize], die_with: Option<i32>) -> Result<()> {
     die_with.map(process::die_with).transpose()?;
     let cluster = LocalCluster::open(folder)?;
@@ -143,7 +144,7 @@ impl Supervisor {
     }
 }
 
-/// Nobody is listening once the command that started the supervisor has ended.
+/// Errors are ignored, because nothing reads this output once the starting command has exited.
 fn report(local: &LocalWorker, reason: impl std::fmt::Display) {
     let _ = writeln!(io::stdout(), "{} {reason}", local.number);
 }

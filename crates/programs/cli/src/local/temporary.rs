@@ -1,7 +1,7 @@
-//! A cluster that lasts for one command, and leaves nothing even if that command is killed.
+//! A cluster that lasts for one command, and leaves nothing behind even if that command is killed.
 //!
-//! The kernel kills its workers when this process ends. Its folder is removed by a *sweeper*: a small
-//! process that waits for the end of a pipe from this one, which comes however this one ends.
+//! The kernel kills its workers when this process exits. A small *cleaner* process removes its folder. The
+//! cleaner reads a pipe from this process, and that pipe closes however this process exits.
 
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -14,7 +14,7 @@ use crate::args::security::AccessArgs;
 use crate::error::{Result, invalid_path};
 
 const PREFIX: &str = "tidewater-temporary-";
-/// An empty file, without which the sweeper removes nothing.
+/// An empty file, without which the cleaner removes nothing.
 const OWNERSHIP_MARKER: &str = "tidewater-temporary";
 const CLUSTER: &str = "cluster";
 const TMPFS_MAGIC: u64 = 0x0102_1994;
@@ -26,7 +26,7 @@ pub struct TemporaryCluster {
 }
 
 impl TemporaryCluster {
-    /// Makes the folder, and no workers yet.
+    /// Creates the folder, without starting workers.
     pub fn new() -> Result<Self> {
         let parent_folder = parent_folder();
         let folder = tempfile::Builder::new().prefix(PREFIX).tempdir_in(&parent_folder).map_err(invalid_path(&parent_folder))?;
@@ -37,12 +37,13 @@ impl TemporaryCluster {
         Ok(Self { folder: folder.keep(), cleaner, started: None })
     }
 
-    /// For other files that should go when the cluster does.
+    /// Returns the folder, for other files that should be removed with the cluster.
     pub fn folder(&self) -> &Path {
         &self.folder
     }
 
-    /// Await it on the main thread: the kernel ties a worker to the thread that started it.
+    /// Starts the workers. Await this on the main thread, because the kernel ties a child to the thread that
+    /// started it.
     pub async fn start(&mut self, size: ClusterSize) -> Result<&LocalCluster> {
         let started = LocalCluster::up(&self.folder.join(CLUSTER), size, &AccessArgs::default(), true).await?;
         Ok(&self.started.insert(started).cluster)
@@ -54,12 +55,12 @@ impl Drop for TemporaryCluster {
         if let Some(started) = &mut self.started {
             started.stop_children();
         }
-        // Waiting closes the sweeper's pipe first.
+        // Waiting closes the cleaner's pipe first.
         let _ = self.cleaner.wait();
     }
 }
 
-/// The sweeper's whole life.
+/// The cleaner's main function.
 pub fn clean_up(folder: &Path) -> Result<()> {
     if !folder.join(OWNERSHIP_MARKER).is_file() {
         return Err(invalid_path(folder)(io::Error::other("not a temporary cluster's folder")).into());
@@ -68,11 +69,12 @@ pub fn clean_up(folder: &Path) -> Result<()> {
     if let Some(cluster) = LocalCluster::find(&folder.join(CLUSTER))? {
         cluster.down()?;
     }
-    // A worker that was only just starting may add a file while this goes on.
+    // The removal is retried once, because a worker that was just starting may add a file during it.
     Ok(fs::remove_dir_all(folder).or_else(|_| fs::remove_dir_all(folder))?)
 }
 
-/// The user's choice if there is one, and otherwise a real disk: spilling to tmpfs fills memory.
+/// Returns `TMPDIR` if it is set, and otherwise a folder on a real disk, because spilling to tmpfs fills
+/// memory.
 fn parent_folder() -> PathBuf {
     let on_disk = |folder: &&str| {
         rustix::fs::statfs(*folder).is_ok_and(|system| system.f_type as u64 != TMPFS_MAGIC)

@@ -1,4 +1,4 @@
-//! What people see. Results go to standard output, and everything else to standard error.
+//! Output for people. Results go to standard output, and everything else goes to standard error.
 
 pub mod text_table;
 pub mod progress;
@@ -12,7 +12,7 @@ use indicatif::HumanCount;
 
 use self::text_table::TextTable;
 
-/// Says something on standard error. Unlike `eprintln!`, it survives a closed terminal.
+/// Prints a message on standard error. Unlike `eprintln!`, it does not panic if the terminal has closed.
 pub fn note(text: impl AsRef<str>) {
     let _ = writeln!(io::stderr(), "{}", wrap(text.as_ref(), width_of(&Term::stderr()), 0));
 }
@@ -25,12 +25,12 @@ pub fn print_json(value: &impl serde::Serialize) -> io::Result<()> {
     print(serde_json::to_string_pretty(value)?)
 }
 
-/// A table for standard output. Headings that start with `>` are aligned to the right.
+/// Formats a table for standard output. Headings that start with `>` are aligned to the right.
 pub fn table(headings: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> String {
     TextTable::new(headings, rows).draw(screen_width())
 }
 
-/// The width of standard output. What is piped has no limit, so that each row stays one line.
+/// Returns the width of standard output. A pipe has no limit, so that each row stays on one line.
 pub fn screen_width() -> usize {
     width_of(&Term::stdout())
 }
@@ -39,7 +39,7 @@ fn width_of(output: &Term) -> usize {
     output.size_checked().map_or(usize::MAX, |(_, columns)| columns.into())
 }
 
-/// Breaks each line that is too long between words, and sets what follows in by `hang` more.
+/// Wraps long lines between words, and indents the continuation lines by `hang` more columns.
 pub fn wrap(text: &str, width: usize, hang: usize) -> String {
     let mut lines = Vec::new();
     for paragraph in text.lines() {
@@ -59,7 +59,7 @@ pub fn wrap(text: &str, width: usize, hang: usize) -> String {
     lines.join("\n")
 }
 
-/// "1 row", or "12,345 rows".
+/// Formats a count with its noun, as in "1 row" or "12,345 rows".
 pub fn count(number: u64, singular: &str) -> String {
     let noun = match (number, singular.strip_suffix('y')) {
         (1, _) => singular.into(),
@@ -69,7 +69,7 @@ pub fn count(number: u64, singular: &str) -> String {
     format!("{} {noun}", HumanCount(number))
 }
 
-/// A length of time, to the precision that a person cares about.
+/// Formats a duration with a precision that suits its length.
 pub fn duration(seconds: f64) -> String {
     let whole = seconds.round() as u64;
     match whole {

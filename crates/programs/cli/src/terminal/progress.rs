@@ -1,6 +1,6 @@
-//! A running job: a bar for each stage on a terminal, and plain lines anywhere else.
+//! Shows a running job's progress: a bar for each stage on a terminal, and plain lines anywhere else.
 //!
-//! Each report is drawn as one whole frame, for the width that the terminal has at that moment.
+//! Each report is drawn as one whole frame, at the terminal's current width.
 
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
@@ -13,14 +13,14 @@ use super::report::{percent, rate};
 use super::{count, duration, note, width_of};
 use crate::args::deadline::Deadline;
 
-/// Plain lines come this often at first, and then ever less, so that a night's job leaves a short log.
+/// The minimum and maximum interval between plain lines. It grows so that a long job leaves a short log.
 const LOG_LINE_INTERVALS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(60)];
-/// What a line of the frame needs beside its name and its bar.
+/// The width that a line of the frame needs besides its name and its bar.
 const DETAIL_WIDTH: usize = 42;
 
 pub struct Progress {
     deadline: Option<Deadline>,
-    /// None when standard error is not a terminal.
+    /// This is `None` when standard error is not a terminal.
     screen: Option<Screen>,
     last_line: Instant,
     lost_workers: usize,
@@ -70,24 +70,24 @@ impl Progress {
         }
     }
 
-    /// Writes a line in place of the bars, which come back below it with the next report.
+    /// Replaces the bars with a line of text. The bars reappear below it with the next report.
     pub fn say(&mut self, text: &str) {
         self.screen.iter_mut().for_each(|screen| screen.draw(&[]));
         note(text);
     }
 }
 
-/// The last few lines of the terminal. They are erased when this is dropped.
+/// The last few lines of the terminal, which are erased when this is dropped.
 ///
-/// The cursor rests at the start of the line below. At the end of the last, which is where indicatif
-/// leaves it, the echo of Ctrl-C would move it down, and the top line would never be erased.
+/// The cursor rests at the start of the line below them. If it rested at the end of the last line, as with
+/// indicatif, the echo of Ctrl-C would move it down, and the top line would never be erased.
 #[derive(Default)]
 struct Screen {
     lines: usize,
 }
 
 impl Screen {
-    /// In one write, so that no frame is seen half drawn.
+    /// Draws a frame in one write, so that it is never seen half drawn.
     fn draw(&mut self, lines: &[String]) {
         let (up, erase_right, erase_below) = ("\x1b[A", "\x1b[K", "\x1b[J");
         let room = usize::from(Term::stderr().size().0).saturating_sub(1);
@@ -103,7 +103,7 @@ impl Drop for Screen {
     }
 }
 
-/// A bar for bytes on the move. It shows only on a terminal, and is gone when dropped.
+/// Returns a progress bar for a transfer. It shows only on a terminal, and is erased when dropped.
 pub fn transfer(name: &str, total: ByteCount) -> ProgressBar {
     let style = style(
         "{prefix:.bold} {wide_bar:.green/black.bright} {percent:>3}%  {bytes_per_sec:>13} · {eta} left",
@@ -111,7 +111,7 @@ pub fn transfer(name: &str, total: ByteCount) -> ProgressBar {
     ProgressBar::new(total.0).with_style(style).with_prefix(name.to_string())
 }
 
-/// Shows, on a terminal, that work of unknown length goes on.
+/// Shows a spinner on a terminal while work of unknown length runs.
 pub async fn with_spinner<T>(what: &'static str, work: impl Future<Output = T>) -> T {
     let spinner =
         ProgressBar::new_spinner().with_style(style("{spinner:.cyan} {wide_msg}")).with_message(what);
@@ -167,11 +167,11 @@ fn frame(report: &JobReport, time_estimate: &TimeEstimate, width: usize) -> Vec<
     if let Some(hot) = report.hot_keys.first().filter(|hot| !hot.exact) {
         lines.push(format!("  {:name_width$} about {} of rows: {}", "hottest", percent(hot.share), hot.key));
     }
-    // A line that ran over would put the count of lines out.
+    // Lines are truncated, because a wrapped line would make the count of lines to erase wrong.
     lines.iter().map(|line| truncate_str(line, width.saturating_sub(1).max(1), "…").into()).collect()
 }
 
-/// ASCII, for a log.
+/// Formats the progress as one line of ASCII, for a log.
 fn plain_line(report: &JobReport, time_estimate: &TimeEstimate) -> String {
     let busy = report.stages.iter().enumerate().filter(|(_, stage)| stage.running > 0);
     let busy: String =
@@ -187,7 +187,7 @@ fn tasks(report: &JobReport, at: usize, separator: &str) -> String {
     parts.into_iter().flatten().collect::<Vec<_>>().join(separator)
 }
 
-/// The time taken and the time left, and how those stand against the deadline.
+/// The time taken, the time left, and the margin to the deadline.
 struct TimeEstimate {
     times: Vec<String>,
     margin: Option<String>,

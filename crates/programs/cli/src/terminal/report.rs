@@ -1,4 +1,4 @@
-//! A job's report, for people.
+//! Formats a job's report for people.
 
 use indicatif::HumanCount;
 use tidewater_types::{
@@ -8,7 +8,7 @@ use tidewater_types::{
 use super::text_table::TextTable;
 use super::{count, duration, screen_width, wrap};
 
-/// Facts start in this column, after their names.
+/// The column in which details start, after their names.
 const DETAIL_COLUMN: usize = 10;
 
 pub fn state_name(state: JobState) -> &'static str {
@@ -20,7 +20,7 @@ pub fn state_name(state: JobState) -> &'static str {
     }
 }
 
-/// One line on a job that succeeded.
+/// Summarizes a successful job in one line.
 pub fn summary(report: &JobReport) -> String {
     if report.forgotten {
         let rows = count(report.output.rows, "row");
@@ -39,7 +39,7 @@ pub fn summary(report: &JobReport) -> String {
     )
 }
 
-/// The whole report: what `job show` and EXPLAIN ANALYZE print.
+/// Formats the whole report, as `job show` and EXPLAIN ANALYZE print it.
 pub fn describe(report: &JobReport) -> String {
     describe_within(report, screen_width())
 }
@@ -68,7 +68,7 @@ pub fn describe_within(report: &JobReport, width: usize) -> String {
     lines.join("\n")
 }
 
-/// A share from 0 to 1, with two digits where it is small.
+/// Formats a fraction as a percentage, with a decimal if it is below 10%.
 pub fn percent(share: f64) -> String {
     match share * 100.0 {
         percent @ 9.95.. => format!("{percent:.0}%"),
@@ -77,7 +77,7 @@ pub fn percent(share: f64) -> String {
     }
 }
 
-/// How fast a stage reads the input, or the runs of the stage before.
+/// Formats the rate at which a stage reads the input, or the runs of the previous stage.
 pub fn rate(report: &JobReport, at: usize) -> Option<String> {
     let stage = &report.stages[at];
     let whole = at.checked_sub(1).map_or(report.input.bytes, |before| report.stages[before].run_bytes);
@@ -122,7 +122,7 @@ fn details(report: &JobReport) -> Vec<(&'static str, String)> {
             .push(("pruned", format!("{files} ({file_bytes}) by their folders, {row_groups} by statistics")));
     }
     if report.state == JobState::Succeeded {
-        let copies = count(output.copies.into(), "copy");
+        let copies = count(output.copies.into(), "replica");
         details.push(("output", format!("{}, {}, {copies}", count(output.rows, "row"), output.bytes)));
     }
     details.push((
@@ -167,7 +167,7 @@ fn slow_worker(worker: &SlowWorkerReport) -> String {
     format!("{id} had a slow {resource} after {}, with {rate} of the other workers' rate", duration(*at_s))
 }
 
-/// The worker with the most of one figure, against the median. None if no worker has any.
+/// Compares the worker that has the largest value with the median. Returns `None` if every value is zero.
 fn describe_skew(
     workers: &[WorkerReport],
     verb: &str,

@@ -1,4 +1,4 @@
-//! Printing a result of any size, a batch at a time.
+//! Prints a result of any size, one batch at a time.
 
 use std::io::{self, Write};
 
@@ -20,7 +20,7 @@ pub enum Format {
     Json,
 }
 
-/// Aligning columns means holding rows, so a long table is printed in pages of about this much text.
+/// Aligning columns requires buffering rows, so a long table is printed in pages of about this much text.
 const PAGE_BYTES: usize = 1 << 20;
 
 /// A value as text, or NULL.
@@ -116,7 +116,7 @@ impl<W: Write> RowPrinter<W> {
     }
 }
 
-/// Data must not be able to move the cursor or break a row.
+/// Escapes control characters, so that data cannot move the cursor or break a row.
 fn printable(text: String) -> String {
     let escape = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.to_string() };
     if text.contains(char::is_control) { text.chars().map(escape).collect() } else { text }

@@ -1,20 +1,21 @@
-//! Aligned tables, within a width.
+//! Draws aligned tables within a given width.
 //!
-//! A line that the terminal wraps is unreadable, and a value that is cut short is wrong. So a table that
-//! is too wide is folded: its columns go in several tables, each of which starts with the first column.
+//! A line that the terminal wraps is unreadable, and a truncated value is misleading. A table that is too
+//! wide is therefore *folded*: its columns are divided among several tables, each of which repeats the first
+//! column.
 
 use std::ops::Range;
 
 use comfy_table::{CellAlignment, ContentArrangement, ContentLineStyle, Table, presets};
 use console::measure_text_width;
 
-/// A folded table is shown so many rows at a time, so that the parts of a row stay near each other.
+/// A folded table is shown this many rows at a time, so that the parts of a row stay close together.
 const FOLDED_ROWS: usize = 20;
-/// A space on either side, and a rule.
+/// Each cell has a space on either side, and one border.
 const CELL_MARGIN: usize = 3;
 
 pub struct TextTable {
-    /// Each is a name, and whether it is aligned to the right.
+    /// Each column's name, and whether it is aligned to the right.
     pub columns: Vec<(String, bool)>,
     pub rows: Vec<Vec<String>>,
 }
@@ -26,12 +27,12 @@ impl TextTable {
         Self { columns: headings.iter().map(column).collect(), rows: rows.into_iter().collect() }
     }
 
-    /// Of a whole line, if it is not folded.
+    /// Returns the width of a line if the table is not folded.
     pub fn width(&self) -> usize {
         1 + self.column_widths().iter().sum::<usize>()
     }
 
-    /// For rows that have no name of their own by which to tell them in a folded table.
+    /// Adds a column of row numbers, which identify rows across the parts of a folded table.
     pub fn number_rows(&mut self, first: u64) {
         self.columns.insert(0, ("#".into(), true));
         self.rows.iter_mut().zip(first..).for_each(|(row, number)| row.insert(0, number.to_string()));
@@ -56,7 +57,7 @@ impl TextTable {
         self.columns.iter().enumerate().map(width).collect()
     }
 
-    /// The columns after the first, in runs that each fit beside it, or that have only one column.
+    /// Divides the columns after the first into groups that fit beside it. A group has at least one column.
     fn folds(&self, width: usize) -> Vec<Range<usize>> {
         let widths = self.column_widths();
         let (mut folds, mut start) = (Vec::new(), 1);
@@ -82,7 +83,7 @@ impl TextTable {
         for (column, _) in table.column_iter_mut().zip(shown()).filter(|(_, at)| self.columns[*at].1) {
             column.set_cell_alignment(CellAlignment::Right);
         }
-        // One value that is too long by itself goes on several lines.
+        // A single value that is too long is wrapped onto several lines.
         if let Ok(width) = width.try_into() {
             table.set_content_arrangement(ContentArrangement::Dynamic).set_width(width);
         }

@@ -26,7 +26,7 @@ fn each_worker_is_a_process_with_its_own_port_and_folder() {
         .iter()
         .flat_map(|w| [w.id.clone(), w.address.clone(), format!("{:?}", w.pid), format!("{:?}", w.data_dir)]);
     assert_eq!(values.collect::<HashSet<_>>().len(), 16);
-    cluster.run(&["cluster", "status"]).ended_with(0, "copies share one machine");
+    cluster.run(&["cluster", "status"]).ended_with(0, "replicas share one machine");
     cluster.run(&["cluster", "up", "--workers", "3"]).ended_with(2, "cannot shrink");
 }
 
@@ -87,7 +87,7 @@ fn workers_are_drained_and_removed() {
     cluster.run(&["cluster", "drain", "w99"]).ended_with(2, "no worker w99");
     check_trips(&cluster);
 
-    // Those that have left stay away, until more workers are asked for.
+    // Workers that have left stay out until more workers are requested.
     cluster.run(&["cluster", "down"]).succeeded();
     cluster.run(&["cluster", "up"]).ended_with(0, "3 workers");
     assert_eq!(cluster.workers().len(), 3);

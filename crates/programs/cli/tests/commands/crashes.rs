@@ -1,4 +1,4 @@
-//! A task that takes its whole worker down. The tests play that task, by ending whichever worker runs it.
+//! A task that crashes its whole worker. The tests emulate that task by killing whichever worker runs it.
 
 use std::fs;
 use std::process::Command;
@@ -14,7 +14,7 @@ use crate::common::{
 };
 use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, trips};
 
-/// Ample time for a task that the leader has handed out to start.
+/// This is ample time for an assigned task to start.
 const TIME_TO_START: Duration = Duration::from_secs(1);
 
 /// Submits a job whose one map task takes hours, and returns its id.
@@ -29,7 +29,7 @@ fn report(cluster: &str, job: &str) -> Value {
     tidewater(&["job", "show", job, "--json", "--cluster", cluster]).json()
 }
 
-/// The address of a worker that has had an attempt for a while.
+/// Returns the address of a worker that has been running an attempt for a while.
 fn busy_address(addresses: Vec<String>) -> String {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let client = runtime.block_on(async { Client::new(addresses, Duration::from_secs(60), None) });
@@ -61,7 +61,7 @@ fn a_task_that_crashes_two_workers_fails_its_job_across_restarts_and_leaders() {
     eventually("the first crash", || (cluster.crashes() == 1).then_some(()));
     assert_ne!(busy_worker(&cluster).id, first.id);
 
-    // Only the replicated log can remember the first crash through this.
+    // After this restart, only the replicated log remembers the first crash.
     cluster.run(&["cluster", "down"]).succeeded();
     cluster.up();
     let second = busy_worker(&cluster);
@@ -129,7 +129,7 @@ fn a_task_whose_worker_is_twice_killed_for_lack_of_memory_fails_its_job() {
     let job = submit_one_long_task(&address, &endless(folder.path()));
     for _ in 0..2 {
         busy_address(vec![address.clone()]);
-        // Stopped, the worker cannot react if the kernel picks one of its children first.
+        // The worker is stopped so that it cannot react if the kernel kills one of its children first.
         signal(worker.pid(), Signal::STOP);
         fs::write(format!("/proc/{}/oom_score_adj", worker.pid()), "1000").unwrap();
         in_cgroup(&["tail", "/dev/zero"]).wait();

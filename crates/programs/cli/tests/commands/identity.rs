@@ -1,4 +1,4 @@
-//! A client talks to one cluster, whatever else answers at its addresses.
+//! A client uses one cluster, whatever else answers at its addresses.
 
 use std::fs;
 use std::process::Command;
@@ -54,14 +54,14 @@ fn addresses_of_two_clusters_are_refused_in_any_order() {
     let serve = ["serve", "--flight", "127.0.0.1:0", "--http", "127.0.0.1:0", "--token-file", &token];
     tidewater(&[&serve[..], &["--cluster", &mixed]].concat()).ended_with(2, MIXED);
 
-    // The stranger answers only after our cluster has.
+    // The foreign worker answers only after our cluster has.
     foreign.signal(Signal::STOP);
     let listing = Running::start(&mut list_tables(&[&mixed]));
     std::thread::sleep(Duration::from_millis(300));
     foreign.signal(Signal::CONT);
     listing.wait().ended_with(2, MIXED);
 
-    // Our cluster has no leader, and the stranger's has.
+    // Our cluster has no leader, and the foreign cluster has one.
     workers[1..].iter().for_each(Worker::kill);
     finish(&mut list_tables(&[&mixed])).ended_with(2, MIXED);
 }
@@ -130,7 +130,7 @@ fn a_client_stays_with_its_cluster_when_another_takes_the_address() {
         matches!(error, Error::NoMajority { .. }) && error.to_string().contains("another cluster"),
         "{error}"
     );
-    // The stranger's worker has the same id as the file's holder.
+    // The foreign worker has the same id as the worker that stored the file.
     let error = snapshot.batches().find_map(Result::err).unwrap().to_string();
     assert!(error.contains("another cluster"), "{error}");
 }

@@ -1,4 +1,4 @@
-//! A job's life apart from its client: request ids, Ctrl-C, detaching, and leaders that go silent.
+//! Jobs are independent of their clients: request ids, Ctrl-C, detaching, and leaders that go silent.
 
 use std::fs;
 

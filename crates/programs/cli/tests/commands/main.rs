@@ -1,4 +1,4 @@
-//! The commands, their exit codes and their JSON, through real processes.
+//! Tests the commands, their exit codes and their JSON, with real processes.
 
 #[path = "../common/mod.rs"]
 mod common;
@@ -23,7 +23,7 @@ use common::duckdb;
 const TOTALS: &str = "SELECT city, count(*) AS trips, sum(fare) AS fares FROM t GROUP BY city ORDER BY city";
 const TOTALS_CSV: &str = "city,trips,fares\nBergen,1,7\nOslo,2,15\n";
 
-/// Writes the table that [`TOTALS`] reads, and gives the value for `--table`.
+/// Writes the table that [`TOTALS`] reads, and returns the value for `--table`.
 fn trips(folder: impl AsRef<Path>) -> String {
     let path = folder.as_ref().join("trips.csv");
     fs::write(&path, "city,fare\nOslo,10\nBergen,7\nOslo,5\n").unwrap();
@@ -33,7 +33,7 @@ fn trips(folder: impl AsRef<Path>) -> String {
 /// Over [`endless`], this takes hours on any machine, and almost no memory or disk.
 const ENDLESS: &str = "SELECT sum(length(reverse(repeat(CAST(n AS VARCHAR), 20)))) FROM t";
 
-/// Twenty billion rows: one small file under many names. Gives the value for `--table`.
+/// Writes twenty billion rows, as one small file under many names. Returns the value for `--table`.
 fn endless(folder: impl AsRef<Path>) -> String {
     let folder = folder.as_ref().join("endless");
     fs::create_dir(&folder).unwrap();

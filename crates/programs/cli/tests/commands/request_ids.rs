@@ -1,4 +1,4 @@
-//! A request id that is reused for a different request is refused, and an honest retry is not.
+//! A request id that is reused for a different request is refused, and a true retry is not.
 
 use std::fs;
 
@@ -9,7 +9,7 @@ fn job_count(cluster: &Cluster) -> usize {
     cluster.run_json(&["job", "list"]).as_array().unwrap().len()
 }
 
-/// Makes a folder with one file of trips in it, and gives the value for `--table`.
+/// Creates a folder with one file of trips, and returns the value for `--table`.
 fn folder_of_trips(cluster: &Cluster, name: &str) -> String {
     fs::create_dir_all(cluster.path(name)).unwrap();
     trips(cluster.path(name));
@@ -81,7 +81,7 @@ fn a_cluster_table_may_be_replaced_by_the_job_itself_or_dropped_but_not_replaced
     let cluster = Cluster::start(1);
     trips(cluster.path(""));
     let put = || cluster.run(&["table", "put", "t", &cluster.path("trips.csv")]).succeeded();
-    // The first can be planned over its own result, and the second cannot.
+    // The first query can be planned over its own result, and the second cannot.
     for sql in ["SELECT city, max(fare) + 1 AS fare FROM t GROUP BY city ORDER BY city", TOTALS] {
         let run = || cluster.run(&["run", sql, "--save", "t", "--request-id", sql, "--format", "csv"]);
         put();

@@ -10,7 +10,7 @@ use crate::common::{
 };
 use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, names_in, trips};
 
-/// The command lines of the processes that were told of this folder.
+/// Returns the command lines that mention this folder.
 fn processes_in(folder: &Path) -> Vec<String> {
     let lines =
         fs::read_dir("/proc").unwrap().filter_map(|entry| fs::read(entry.ok()?.path().join("cmdline")).ok());
@@ -87,7 +87,7 @@ fn explain_needs_no_workers_and_analyze_adds_the_figures() {
         tidewater(&["run", &sql, "--table", &trips(&folder), "--workers", workers]).succeeded().stdout
     };
     let plan = explain("EXPLAIN", "800");
-    // The leader of so many takes no tasks.
+    // The leader of such a large cluster runs no tasks.
     assert!(plan.contains("running 799 tasks at once") && !plan.contains("succeeded"), "{plan}");
     let analyzed = explain("EXPLAIN ANALYZE", "2");
     assert!(["succeeded", "spilled", "city=Oslo"].iter().all(|words| analyzed.contains(words)), "{analyzed}");

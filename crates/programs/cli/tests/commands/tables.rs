@@ -53,7 +53,7 @@ fn corrupt_input_replaces_nothing() {
     duckdb(&format!("COPY ({ROWS}) TO '{valid}'"));
     cluster.run(&["table", "put", "t", &valid]).succeeded();
 
-    // The footer is whole, so only reading the pages finds this.
+    // The footer is intact, so only reading the pages detects this.
     let mut bytes = fs::read(&valid).unwrap();
     bytes[4..200].fill(0xff);
     fs::write(&torn, bytes).unwrap();

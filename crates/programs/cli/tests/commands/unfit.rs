@@ -1,4 +1,4 @@
-//! Workers that come back unable to run a job that the others can.
+//! Workers that restart in a state in which they cannot run a job that the others can.
 
 use std::fs;
 use std::process::Command;
@@ -41,7 +41,7 @@ fn restart_minority(cluster: &Cluster, prefix: &[&str], options: &[&str]) -> Vec
     workers.iter().filter(|worker| !worker.leader).take(2).map(restart).collect()
 }
 
-/// It asks by address, since a local cluster's folder lists a worker as down if it did not start it.
+/// This connects by address, because a local cluster's folder lists a worker that it did not start as down.
 fn status_of(cluster: &Cluster, worker: &Worker) -> Value {
     let status = tidewater(&["cluster", "status", "--json", "--cluster", &cluster.leader().address]).json();
     status["workers"].as_array().unwrap().iter().find(|it| it["id"] == worker.id).unwrap().clone()
@@ -56,7 +56,8 @@ fn write_input(cluster: &Cluster, name: &str) -> String {
     folder
 }
 
-/// The job must succeed, and its report and `cluster status` must say why it did without each of `unfit`.
+/// Checks that the job succeeds, and that its report and `cluster status` say why each of `unfit` was
+/// excluded.
 #[track_caller]
 fn check_done_without(cluster: &Cluster, input: &str, unfit: &[(Worker, Running)], cause: &str) {
     let (table, path) = (format!("t={input}"), cluster.path("report.json"));

@@ -85,7 +85,7 @@ fn workers_that_share_a_label_refuse_to_save() {
         (node, workers()[count - 1]["id"].as_str().unwrap().to_owned())
     };
     for outcome in [save(), put()] {
-        outcome.ended_with(0, "only one copy, because the cluster has only one worker");
+        outcome.ended_with(0, "only one replica, because the cluster has only one worker");
     }
 
     let _twin = join("twin", "local-1", 2);
@@ -95,11 +95,11 @@ fn workers_that_share_a_label_refuse_to_save() {
     assert_eq!(cluster.run(&["run", TOTALS, "--format", "csv"]).succeeded().stdout, TOTALS_CSV);
 
     let (_other, id) = join("other", "elsewhere", 3);
-    save().ended_with(0, "in 2 copies");
+    save().ended_with(0, "in 2 replicas");
     cluster.run(&["cluster", "drain", &id]).ended_with(3, "--failure-domain");
 }
 
-/// A connection that has said a proper hello, as a client of the same version would.
+/// Opens a connection and completes the handshake, as a client of the same version would.
 fn connect_with_handshake(address: &str, service: u8) -> TcpStream {
     let mut answer = Vec::new();
     let mut probe = TcpStream::connect(address).unwrap();
@@ -122,7 +122,7 @@ fn garbage_and_stalled_frames_neither_stop_a_worker_nor_breach_its_cap() {
             let frame: Vec<u8> = length.to_le_bytes().into_iter().chain(noise.by_ref().take(200)).collect();
             let _ = connect_with_handshake(&worker.address, service).write_all(&frame);
         }
-        // Together these would be far over the cap, if each were given room on its word.
+        // Together these would far exceed the cap, if the worker allocated each frame's declared length.
         for _ in 0..150 {
             let mut stream = connect_with_handshake(&worker.address, service);
             stream.set_nonblocking(true).unwrap();
@@ -205,7 +205,7 @@ fn a_worker_that_was_removed_while_frozen_joins_again_as_a_new_one() {
     };
     others();
     frozen.signal(Signal::CONT);
-    // While the process starts afresh, it is not listed at all.
+    // While the worker is rejoining, it is not listed at all.
     let is_whole = |workers: &Vec<Worker>| workers.iter().filter(|worker| worker.state == "up").count() == 4;
     let workers = eventually("its return", || Some(others()).filter(is_whole));
     let back = workers.iter().find(|worker| worker.address == frozen.address).unwrap();

@@ -19,10 +19,10 @@ pub struct Worker {
     pub state: String,
     pub leader: bool,
     pub address: String,
-    /// None when its process is not running.
+    /// This is `None` when the process is not running.
     pub pid: Option<u32>,
     pub data_dir: PathBuf,
-    /// With its executors, as it measures them itself.
+    /// The peak of the worker and its executors, as the worker measures it.
     pub peak_rss_bytes: Option<u64>,
 }
 
@@ -47,7 +47,7 @@ impl Worker {
 /// A local cluster in a scratch folder. It is stopped, and the folder removed, when this is dropped.
 pub struct Cluster {
     root: TempDir,
-    /// For its workers and its clients.
+    /// The environment of the cluster's workers and clients.
     environment: Vec<(&'static str, String)>,
     are_crashes_allowed: bool,
 }
@@ -89,7 +89,7 @@ impl Cluster {
         self.workers().iter().filter_map(|worker| worker.pid).for_each(watch_memory);
     }
 
-    /// A path for the test's own files, beside the cluster's folder.
+    /// Returns a path for the test's own files, next to the cluster's folder.
     pub fn path(&self, name: &str) -> String {
         self.root.path().join(name).to_str().unwrap().into()
     }
@@ -98,7 +98,7 @@ impl Cluster {
         self.path("cluster")
     }
 
-    /// The binary, with these arguments and `--cluster`.
+    /// Returns a command that runs the binary with these arguments and `--cluster`.
     pub fn command(&self, arguments: &[&str]) -> Command {
         let mut command = command(&[arguments, &["--cluster", &self.folder()]].concat());
         command.envs(self.environment.clone());
@@ -124,7 +124,7 @@ impl Cluster {
         self.spawn(arguments).wait()
     }
 
-    /// Runs a command with `--json`, and gives its answer.
+    /// Runs a command with `--json`, and parses its output.
     #[track_caller]
     pub fn run_json(&self, arguments: &[&str]) -> Value {
         self.run(&[arguments, &["--json"]].concat()).json()
@@ -145,14 +145,14 @@ impl Cluster {
         self.are_crashes_allowed = true;
     }
 
-    /// How many crashes the workers have logged.
+    /// Counts the crashes that the workers have logged.
     pub fn crashes(&self) -> usize {
         let logs = std::fs::read_dir(self.path("cluster/logs")).into_iter().flatten().flatten();
         let texts = logs.map(|log| std::fs::read_to_string(log.path()).unwrap_or_default());
         texts.map(|text| text.matches(tidewater_worker::CRASH_MESSAGE).count()).sum()
     }
 
-    /// The end of each worker's log.
+    /// Prints the end of each worker's log.
     fn print_logs(&self) {
         for log in std::fs::read_dir(self.path("cluster/logs")).into_iter().flatten().flatten() {
             let text = std::fs::read_to_string(log.path()).unwrap_or_default();
@@ -178,7 +178,8 @@ impl Drop for Cluster {
     }
 }
 
-/// No worker has died, and none has ever been over 64 MiB with its executors, as seen from outside or by itself.
+/// Checks that no worker has died or exceeded 64 MiB with its executors, as measured from outside and by
+/// itself.
 #[track_caller]
 pub fn check_workers(cluster: &Cluster) {
     const CAP_KIB: u64 = 64 << 10;

@@ -1,4 +1,4 @@
-//! `tidewater serve`, in front of a test's cluster.
+//! Runs `tidewater serve` in front of a test's cluster.
 
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
@@ -7,7 +7,7 @@ use super::{Cluster, Signal, eventually, signal};
 
 pub const TOKEN: &str = "a-token-for-the-tests";
 
-/// It listens on ports of its own choice, and is killed when this is dropped.
+/// A gateway that listens on ephemeral ports, and is killed when this is dropped.
 pub struct Gateway {
     child: Child,
     log: String,
@@ -33,7 +33,7 @@ impl Gateway {
         gateway
     }
 
-    /// As [`Cluster::python`], and tells it the way to this gateway.
+    /// Like [`Cluster::python`], with this gateway's URLs and token in the environment.
     pub fn python(&self, cluster: &Cluster, suite: &str, code: &str) -> Command {
         let mut python = cluster.python(suite, code);
         python.envs([("FLIGHT_URL", &*self.flight), ("HTTP_URL", &self.http), ("TOKEN", TOKEN)]);
@@ -49,7 +49,7 @@ impl Gateway {
         std::fs::read_to_string(&self.log).unwrap_or_default()
     }
 
-    /// Sends SIGTERM, and gives the exit code.
+    /// Sends SIGTERM, and returns the exit code.
     #[track_caller]
     pub fn stop(&mut self) -> Option<i32> {
         signal(self.pid(), Signal::TERM);

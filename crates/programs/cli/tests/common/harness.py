@@ -1,4 +1,4 @@
-"""What the tests' Python shares. `Cluster::python` and `Gateway::python` set the environment that it reads."""
+"""Helpers for the tests' Python code. `Cluster::python` and `Gateway::python` set the environment that they read."""
 
 import json
 import os
@@ -6,12 +6,12 @@ import subprocess
 import time
 
 BINARY = os.environ["BINARY"]
-# Far longer than anything takes, even on a loaded machine.
+# This is far longer than anything takes, even on a loaded machine.
 HANG_TIMEOUT_S = 120
 
 
 def tidewater(*arguments, code=0):
-    """Runs a command on the test's cluster, checks its exit code, and gives what it printed."""
+    """Runs a command on the test's cluster, checks its exit code, and returns its output."""
     done = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=HANG_TIMEOUT_S)
     assert done.returncode == code, done
     return done.stdout.strip()

@@ -1,4 +1,4 @@
-//! What the tests of real processes share: the binary, local clusters and Python.
+//! Helpers for tests with real processes: the binary, local clusters and Python.
 
 // Each test binary compiles this module, and uses a different part of it.
 #![allow(dead_code, unused_imports)]
@@ -25,10 +25,10 @@ use tidewater_audit::process_tree::MemoryWatch;
 pub use tidewater_audit::process_tree::{descendants, is_alive};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
-/// Far longer than anything takes, even on a loaded machine. Past it, something has hung.
+/// This is far longer than anything takes, even on a loaded machine, so exceeding it means a hang.
 pub const HANG_TIMEOUT: Duration = Duration::from_secs(180);
 
-/// A folder on the same disk as the build, because /tmp may be memory.
+/// Creates a folder on the same disk as the build, because /tmp may be in memory.
 pub fn scratch() -> TempDir {
     tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
 }
@@ -37,7 +37,7 @@ pub fn in_repository(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..").join(path)
 }
 
-/// The start of loopback addresses that no other test uses, such as "127.3.77.".
+/// Returns a prefix of loopback addresses that no other test uses, such as "127.3.77.".
 pub fn own_network() -> String {
     format!("127.{}.{}.", rand::random_range(1..255), rand::random::<u8>())
 }
@@ -46,7 +46,7 @@ pub fn read_json(path: &str) -> Value {
     serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
 }
 
-/// Waits until `found` gives a value.
+/// Waits until `found` returns a value.
 #[track_caller]
 pub fn eventually<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
     let started = Instant::now();
@@ -59,7 +59,7 @@ pub fn eventually<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
     }
 }
 
-/// Runs a script where `duckdb` and `pyarrow` can be imported, and gives what it printed.
+/// Runs a script that can import `duckdb` and `pyarrow`, and returns its output.
 #[track_caller]
 pub fn python(script: &str, arguments: &[&str]) -> String {
     Running::start(Command::new(python_path()).arg("-c").arg(script).args(arguments))
@@ -74,7 +74,7 @@ pub fn python_path() -> PathBuf {
     path
 }
 
-/// Runs statements in DuckDB, and gives the rows of the last as lines of comma-separated values.
+/// Runs statements in DuckDB, and returns the rows of the last as lines of comma-separated values.
 #[track_caller]
 pub fn duckdb(sql: &str) -> Vec<String> {
     let script = "import duckdb, sys\n\
@@ -83,14 +83,14 @@ pub fn duckdb(sql: &str) -> Vec<String> {
     python(script, &[sql]).lines().map(String::from).collect()
 }
 
-/// The binary, with these arguments.
+/// Returns a command that runs the binary with these arguments.
 pub fn command(arguments: &[impl AsRef<OsStr>]) -> Command {
     let mut command = Command::new(BINARY);
     command.args(arguments).env_remove("TIDEWATER_CLUSTER");
     command
 }
 
-/// Runs the binary to its end.
+/// Runs the binary until it exits.
 #[track_caller]
 pub fn tidewater(arguments: &[&str]) -> Outcome {
     Running::start(&mut command(arguments)).wait()
@@ -109,7 +109,7 @@ pub fn watch_memory(pid: u32) {
     watches.entry(pid).or_insert_with(|| MemoryWatch::start(pid));
 }
 
-/// The most memory that a living process has had: alone since it started, or with its descendants since
+/// Returns the peak memory of a living process: alone since it started, or with its descendants since
 /// [`watch_memory`].
 pub fn peak_kib(pid: u32) -> u64 {
     watch_memory(pid);
@@ -168,7 +168,7 @@ impl Drop for Running {
 
 #[derive(Clone, Debug)]
 pub struct Outcome {
-    /// None when a signal ended the process.
+    /// This is `None` when a signal ended the process.
     pub code: Option<i32>,
     pub stdout: String,
     pub stderr: String,
@@ -181,7 +181,7 @@ impl Outcome {
         self.ended_with(0, "")
     }
 
-    /// Checks the exit code, and that standard error has these words.
+    /// Checks the exit code, and that standard error contains `words`.
     #[track_caller]
     pub fn ended_with(self, code: i32, words: &str) -> Self {
         let Self { line, stdout, stderr, .. } = &self;

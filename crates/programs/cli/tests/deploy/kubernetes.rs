@@ -1,4 +1,4 @@
-//! The manifest, with this test in the part of the kubelet and of the StatefulSet's controller.
+//! Tests the Kubernetes manifest, by emulating the kubelet and the StatefulSet controller.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
@@ -14,7 +14,7 @@ use crate::common::{Outcome, Running, Signal, eventually, python, scratch, signa
 use crate::{BINARY, ROWS, await_probe, expected_digest, in_repository, own_network, rollup, validate};
 
 const MANIFEST: &str = "deploy/kubernetes/tidewater.yaml";
-/// The number in the gateway's address. The workers have their ordinals, plus one.
+/// The gateway's pod number. Each worker's is its ordinal, and a pod's address ends in its number plus one.
 const GATEWAY: usize = 99;
 
 #[test]
@@ -78,7 +78,7 @@ impl Kubernetes {
         self.folder.path().join(format!("{pod}/{}", text(volume)))
     }
 
-    /// Resolves what a pod would: its variables, its mounts, and the names that the Service gives.
+    /// Resolves a pod's variables, its mounts, and the host names that the Service provides.
     fn resolve(&self, pod: usize, given: &str) -> String {
         let set = self.object("StatefulSet");
         let pod_name = |pod| format!("{}-{pod}", text(&set["metadata"]["name"]));
@@ -92,7 +92,7 @@ impl Kubernetes {
             let place = self.mount(pod, &mount["name"]);
             for start in ['"', '='] {
                 let from = format!("{start}{}", text(&mount["mountPath"]));
-                // It is named in no setting, and the test's own folder may be under /tmp.
+                // No setting names the scratch volume, and the test's own folder may be under /tmp.
                 if mount["name"] != "scratch" {
                     resolved = resolved.replace(&from, &format!("{start}{}", place.display()));
                 }
@@ -101,7 +101,7 @@ impl Kubernetes {
         resolved
     }
 
-    /// As a kubelet does it, a secret's files are links.
+    /// A secret's files are symbolic links, as a kubelet makes them.
     fn fill_volume(&self, pod: usize, volume: &Value, place: &Path) {
         fs::create_dir_all(place.join("..data")).unwrap();
         if volume["configMap"].is_object() {
@@ -153,7 +153,7 @@ impl Kubernetes {
         }
     }
 
-    /// A client's command, as `kubectl exec` would run it in the gateway's pod.
+    /// Runs a client's command, as `kubectl exec` would in the gateway's pod.
     fn exec(&self, words: &[&str]) -> Outcome {
         let settings = self.resolve(GATEWAY, "--config=/etc/tidewater/settings/tidewater.toml");
         tidewater(&[words, &[&settings]].concat())
@@ -172,7 +172,7 @@ impl Kubernetes {
     }
 }
 
-/// Ends the load however the restart ends, so that a failure is not a hang.
+/// Stops the load however the restart ends, so that a failure does not become a hang.
 struct SetOnDrop<'a>(&'a AtomicBool);
 
 impl Drop for SetOnDrop<'_> {

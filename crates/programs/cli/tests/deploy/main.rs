@@ -1,7 +1,8 @@
-//! The files in deploy/ and examples/, and the settings that they rely on.
+//! Tests the files in deploy/ and examples/, and the settings that they rely on.
 //!
-//! No init system, container engine or cron runs here. So each file goes through its validator, and then
-//! its own command lines are run, with its paths moved into a scratch folder and its addresses to loopback.
+//! No init system, container engine or cron runs here. Each file is therefore checked by its validator, and
+//! then its own command lines are run, with its paths moved into a scratch folder and its addresses to
+//! loopback.
 
 #[path = "../common/mod.rs"]
 mod common;
@@ -31,7 +32,7 @@ fn validate(tool: &str, flags: &[&str], path: &str) -> Outcome {
     Running::start(tool.args(flags).arg(in_repository(path))).wait().succeeded()
 }
 
-/// Waits until a probe passes. As a kubelet does, it checks no certificate.
+/// Waits until a probe passes. Like a kubelet, it does not verify certificates.
 #[track_caller]
 fn await_probe(url: &str, process: &mut Running) {
     let script = "import ssl, sys, urllib.request as http\n\
@@ -44,7 +45,7 @@ fn await_probe(url: &str, process: &mut Running) {
     });
 }
 
-/// The digest that the rollup of [`ROWS`] scans must have.
+/// Returns the expected digest of the rollup of [`ROWS`] scans.
 fn expected_digest() -> String {
     tidewater(&["scans", "expect", "--rows", ROWS, "--rows-per-file", "100000"]).succeeded().stdout
 }

@@ -105,7 +105,7 @@ fn the_script_is_killed_at_every_stage_and_the_job_runs_once() {
     let script = night.script();
     eventually("the job", || night.states().pop());
     kill(script);
-    // Each run lives a little longer than the last, until one gets to its end.
+    // Each run lives a little longer than the previous one, until one finishes.
     let mut life = Duration::from_millis(1);
     eventually("a run to end", || {
         let script = night.script();
@@ -154,7 +154,7 @@ fn the_command_in_the_crontab_rolls_up_yesterday() {
     let yesterday = Running::start(Command::new("date").args(["--date", "yesterday", "+%F"]).env_clear());
     let night = NightlySetup::new(yesterday.wait().stdout.trim());
     let crontab = read("examples/nightly.cron");
-    // After five fields for the time, and the user.
+    // The command follows five fields for the time and one for the user.
     let line = crontab.lines().last().unwrap().splitn(7, ' ').last().unwrap();
     assert!(!line.replace("\\%", "").contains('%'), "to cron, a bare % ends the command");
     let line = line.replace("\\%", "%").replace("/run/lock/", &night.cluster.path(""));

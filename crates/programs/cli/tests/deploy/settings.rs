@@ -52,5 +52,5 @@ fn a_setting_from_the_file_counts_as_given_and_a_local_cluster_ignores_the_nodes
     let run = |words: &[&str]| Running::start(command(words).env("TIDEWATER_CONFIG", &file)).wait();
     run(&["cluster", "up", "--workers", "5"]).succeeded();
     run(&["run", "SELECT sum(n) FROM t", "--table", &format!("t={table}"), "--save", "s"])
-        .ended_with(0, "2 copies");
+        .ended_with(0, "2 replicas");
 }

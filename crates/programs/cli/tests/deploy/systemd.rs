@@ -21,7 +21,7 @@ fn systemd_finds_no_fault_in_the_units() {
         fs::write(&path, unit(name)).unwrap();
         let outcome =
             Running::start(Command::new("systemd-analyze").arg("verify").arg(path)).wait().succeeded();
-        // A misspelt setting is only warned of.
+        // A misspelled setting causes only a warning.
         assert!(!outcome.stderr.contains(name), "{}", outcome.stderr);
     }
 }

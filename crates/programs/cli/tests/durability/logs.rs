@@ -10,7 +10,8 @@ use crate::{contents, flip};
 
 /// Within the first record, which follows a watermark and a header of 16 bytes each.
 pub const IN_FIRST_RECORD: usize = 34;
-/// Far longer than an idle cluster takes to admit a worker, and that worker to delete unlisted files.
+/// This is far longer than an idle cluster takes to admit a worker, and that worker takes to delete unlisted
+/// files.
 const OBSERVATION_TIME: Duration = Duration::from_secs(4);
 
 type Damage = (&'static str, fn(&Path));
@@ -100,7 +101,7 @@ fn a_folder_that_is_pointed_at_another_cluster_is_not_admitted_and_loses_nothing
     ours.kill(0);
     fs::remove_dir_all(ours.data(0).join("log")).unwrap();
     let before = contents(ours.data(0).join("files"));
-    // The second time, only the names of the table files tell whose they are.
+    // The second time, only the names of the table files identify their cluster.
     for _ in 0..2 {
         let stray = ours.spawn(0, &theirs.addresses);
         sleep(OBSERVATION_TIME);

@@ -1,4 +1,4 @@
-//! A cluster of `tidewater node` processes with chosen labels, as an operator would start them.
+//! A cluster of `tidewater node` processes with chosen failure domains, started as an operator would.
 
 use std::fs;
 use std::io::{self, Write};
@@ -25,17 +25,17 @@ ssize_t pwrite64(int file, const void *bytes, size_t count, off_t offset) {
 "#;
 
 pub struct Machines {
-    /// Declared first, so that the processes end before their folders are removed.
+    /// This field comes first, so that the processes are killed before their folders are removed.
     processes: Vec<Option<Running>>,
     pub addresses: Vec<String>,
     labels: Vec<String>,
     root: TempDir,
-    /// Holds a folder for each machine's memory.
+    /// Holds each machine's runtime folder, in tmpfs.
     memory: TempDir,
 }
 
 impl Machines {
-    /// Starts one worker for each label, and waits until all are up.
+    /// Starts one worker for each failure domain listed, and waits until all are up.
     pub fn start(labels: &[&str]) -> Self {
         let network = own_network();
         let mut machines = Self {
@@ -64,7 +64,7 @@ impl Machines {
         folder
     }
 
-    /// Starts a worker's process with these peers, and leaves it to the caller.
+    /// Starts a worker's process with these peers. The caller owns the process.
     pub fn spawn(&self, worker: usize, peers: &[String]) -> Running {
         Running::start(&mut self.node(worker, peers))
     }
@@ -83,7 +83,8 @@ impl Machines {
         self.processes[worker] = Some(self.spawn(worker, &self.addresses));
     }
 
-    /// Each write of its log then reaches the file half a second late, while all else runs at full speed.
+    /// Restarts a worker so that each write of its log is delayed by half a second, while everything else
+    /// runs at full speed.
     pub fn restart_with_slow_log(&mut self, worker: usize) {
         fs::write(self.path("slow.c"), SLOW_LOG).unwrap();
         let mut compile = Command::new("cc");
@@ -98,7 +99,7 @@ impl Machines {
         signal(self.processes[worker].as_ref().expect("a running worker").pid(), sent);
     }
 
-    /// Asks the worker to stop, and gives what it logged.
+    /// Asks the worker to stop, and returns what it logged.
     pub fn stop(&mut self, worker: usize) -> Outcome {
         self.signal(worker, Signal::TERM);
         self.processes[worker].take().expect("a running worker").wait()
@@ -136,7 +137,7 @@ impl Machines {
         tidewater(&[arguments, &["--cluster", &self.addresses.join(",")]].concat())
     }
 
-    /// Writes a CSV file with the column `n`, from 1 to `rows`, and gives its path.
+    /// Writes a CSV file with the column `n`, from 1 to `rows`, and returns its path.
     pub fn numbers(&self, rows: u64) -> String {
         let path = self.path(&format!("{rows}.csv"));
         let lines: String = (1..=rows).map(|n| format!("{n}\n")).collect();

@@ -1,4 +1,4 @@
-//! Nothing is destroyed, and what was saved can be recovered: real processes, and damaged or lost folders.
+//! Tests with damaged or lost folders that no command destroys data, and that saved tables can be recovered.
 
 #[path = "../common/mod.rs"]
 mod common;
@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-/// The bytes of every file under a folder, by relative path.
+/// Reads every file under a folder, keyed by relative path.
 fn contents(folder: impl AsRef<Path>) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut files = BTreeMap::new();
     for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {

@@ -1,4 +1,4 @@
-//! Folders that are not Tidewater's, given to commands that delete or overwrite.
+//! Commands that delete or overwrite must refuse folders that are not Tidewater's.
 
 use std::fs;
 use std::path::Path;
@@ -6,7 +6,8 @@ use std::path::Path;
 use crate::common::{scratch, tidewater};
 use crate::contents;
 
-/// Runs a command on a folder that holds one file of the user's, and checks that it is refused untouched.
+/// Runs a command on a folder that holds one file of the user's, and checks that it refuses and changes
+/// nothing.
 #[track_caller]
 fn check_refused(folder: &Path, file: &str, arguments: &[&str], code: i32, words: &str) {
     let path = folder.join(file);

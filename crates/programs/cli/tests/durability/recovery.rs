@@ -14,7 +14,7 @@ use crate::machines::Machines;
 use crate::{contents, flip};
 
 const WARNING: &str = "cannot survive the loss of one machine";
-/// A copy starts with one page of checksums.
+/// A replica starts with one page of checksums.
 const FIRST_DATA_PAGE: usize = 4096;
 
 /// Runs `recover` on these workers' folders, and checks that it leaves them as they were.
@@ -30,7 +30,8 @@ fn recover(machines: &Machines, workers: &[usize], output: &str) -> Outcome {
     outcome
 }
 
-/// The greatest `n` in a recovered table, which DuckDB finds to hold each number from 1 to that once.
+/// Returns the greatest `n` in a recovered table, after checking that it holds each number from 1 to that
+/// once.
 #[track_caller]
 fn rows_in(folder: &str) -> u64 {
     let facts =
@@ -63,7 +64,7 @@ fn copies_of(machines: &Machines, worker: usize) -> Vec<PathBuf> {
     contents(&folder).into_keys().map(|name| folder.join(name)).collect()
 }
 
-/// Every process is killed as soon as the last save is confirmed. Then each side is recovered alone.
+/// Kills every process as soon as the last save is confirmed, and then recovers from each side alone.
 fn check_either_side(labels: &[&str], sides: [&[usize]; 2]) {
     for ends_with_upload in [false, true] {
         let mut machines = Machines::start(labels);
@@ -103,7 +104,8 @@ fn either_machine_of_three_workers_has_every_confirmed_save() {
     check_either_side(&["b", "a", "a"], [&[0], &[1, 2]]);
 }
 
-/// The two `a` workers commit by themselves, while `b` answers roll calls and stores files but lags in its log.
+/// The two `a` workers commit by themselves, while `b` answers replica checks and stores files but lags in
+/// its log.
 #[test]
 fn a_save_is_not_confirmed_while_its_log_entry_is_on_one_machine() {
     for is_upload in [false, true] {
@@ -123,7 +125,7 @@ fn a_save_is_not_confirmed_while_its_log_entry_is_on_one_machine() {
     }
 }
 
-/// The leader is alone in knowing of a commit until its followers have written their next entry.
+/// Only the leader knows of a commit until its followers have written their next entry.
 #[test]
 fn a_confirmed_save_is_recovered_without_any_one_of_three_machines() {
     let mut machines = Machines::start(&["a", "b", "c"]);
@@ -193,7 +195,7 @@ fn a_save_that_cannot_reach_a_second_machine_has_an_unknown_outcome_until_it_can
     machines.run(&["job", "wait", job.trim()]).ended_with(0, WARNING);
 }
 
-/// Each client replaces its own table with ever longer ones, until every worker is killed under it.
+/// Each client replaces its own table with ever longer ones, until every worker is killed.
 #[test]
 fn saves_under_load_are_recovered_from_either_machine() {
     const CLIENTS: u64 = 4;
@@ -235,7 +237,7 @@ fn folders_on_separate_machines_add_up_in_any_order() {
     let scans = ["scans", "save", "scans", "--rows", "200000", "--rows-per-file", "10000"];
     machines.run(&scans).succeeded();
     machines.run(&["table", "get", "scans", &machines.path("expected")]).succeeded();
-    // A later entry, so that a majority has recorded the commit of the first.
+    // This adds a later entry, so that a majority has recorded the commit of the first.
     machines.run(&["table", "drop", "other"]).ended_with(2, "no table");
     stop_all(&mut machines);
     // Each of three survivors is left with a different third of the files.
@@ -270,7 +272,7 @@ fn folders_on_separate_machines_add_up_in_any_order() {
 #[test]
 fn corrupt_pages_are_taken_from_another_copy_or_reported() {
     let mut machines = Machines::start(&["a", "b"]);
-    // Shuffled, so that the file takes many pages.
+    // The rows are shuffled, so that the file takes many pages.
     let input = machines.path("shuffled.parquet");
     duckdb(&format!("COPY (SELECT n FROM range(1, 100001) AS t(n) ORDER BY hash(n)) TO '{input}'"));
     machines.run(&["table", "put", "t", &input]).succeeded();
@@ -309,7 +311,7 @@ fn the_newest_log_wins_and_a_stale_one_alone_is_not_passed_off_as_current() {
 fn a_version_whose_commit_no_log_records_is_kept_apart() {
     let mut machines = Machines::start(&["a"]);
     machines.put("t", 10);
-    // Nobody waits for this job, so no entry follows the one that publishes its table.
+    // No client waits for this job, so no entry follows the one that publishes its table.
     let run = ["run", "SELECT n FROM t WHERE n <= 5 GROUP BY n", "--save", "u", "--detach"];
     let job = machines.run(&run).succeeded().stdout;
     let show = || machines.run(&["job", "show", job.trim(), "--json"]).json();

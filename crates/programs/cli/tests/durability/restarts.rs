@@ -1,4 +1,4 @@
-//! Restarts while only a bare majority is up: of a process, and with a disk that is old.
+//! Restarts while only a bare majority is up, with an intact disk and with an old one.
 
 use std::fs;
 use std::path::Path;

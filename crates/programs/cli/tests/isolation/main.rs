@@ -1,6 +1,6 @@
-//! Whatever a task does, only its own job suffers.
+//! Tests that whatever a task does, only its own job is affected.
 //!
-//! The queries call `misbehave()`, which exists only in builds for tests.
+//! The queries call `misbehave()`, which exists only in test builds.
 
 #[path = "../common/mod.rs"]
 mod common;
@@ -11,7 +11,7 @@ use std::fs;
 use common::{Cluster, Running, Signal, check_workers, descendants, duckdb, eventually, is_alive, signal};
 use tidewater_sys::process::cpu_time;
 
-/// Many splits, of which only one has the bad row.
+/// Writes a table of many splits, of which only one has the bad row.
 fn table_with_one_bad_row(cluster: &Cluster, how: &str) -> String {
     let path = cluster.path(&format!("{}.parquet", how.replace(' ', "-")));
     let rows =
@@ -155,7 +155,7 @@ fn executors_that_are_killed_from_outside_cost_only_a_retry() {
     assert_eq!(worker_pids(&cluster), pids);
 }
 
-/// Saves a table in the cluster, and gives the `--table` argument for the same rows in a file.
+/// Saves a table in the cluster, and returns the `--table` argument for the same rows in a file.
 fn tables_that_loop(cluster: &Cluster) -> String {
     let path = cluster.path("loop.csv");
     fs::write(&path, "a,how\n1,loop\n").unwrap();

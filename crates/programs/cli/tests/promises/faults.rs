@@ -117,7 +117,7 @@ fn links_and_disks_slow_down() {
 
 #[test]
 fn bits_flip_in_runs_and_tables() {
-    // The second time comes just after the scrub has passed, and so has the longest wait.
+    // The second flip comes just after the scrubber has passed, and so has the longest wait.
     let flip = Episode::of_followers(&[FlipBits]);
     check_with(
         &layout(5),

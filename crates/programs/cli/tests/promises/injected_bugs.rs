@@ -1,5 +1,5 @@
-//! Bugs planted in real workers, by wrapping the program, to show that the audit sees them.
-//! Each story is also played without its bug. More are planted in histories, in `tidewater_audit::check`.
+//! Injects bugs into real workers by wrapping the program, to show that the audit detects them. Each scenario
+//! also runs without its bug. `tidewater_audit::check` tests more bugs, in synthetic histories.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -16,13 +16,14 @@ use crate::{LOAD, assert_no_violations, common, layout, start};
 
 const NO_FSYNC: &str = "int fsync(int file) { return 0; } int fdatasync(int file) { return 0; }";
 
-/// A script in the place of the program. In `line`, TIDEWATER stands for the real one.
+/// Writes a script that replaces the program. In `line`, TIDEWATER stands for the real program.
 fn wrapper(folder: &Path, line: &str) -> PathBuf {
     let (source, path) = (folder.join("source"), folder.join("tidewater"));
     let line = line.replace("TIDEWATER", env!("CARGO_BIN_EXE_tidewater"));
     fs::write(&source, format!("#!/bin/sh\n{line}\n")).unwrap();
     fs::set_permissions(&source, fs::Permissions::from_mode(0o755)).unwrap();
-    // A file that this process had open for writing could be held open by another test's fork.
+    // The script is copied by `cp`, because another test's fork could inherit a file that this process had
+    // open for writing.
     assert!(Command::new("cp").arg(source).arg(&path).status().unwrap().success());
     path
 }
@@ -38,7 +39,7 @@ fn restart(trial: &mut Trial, machines: &[usize]) {
     machines.iter().for_each(|&machine| trial.testbed.start(machine).unwrap());
 }
 
-/// None where disks cannot lose power.
+/// Returns `None` on a host where disks cannot lose power.
 fn power_cut(mut trial: Trial) -> Option<CheckReport> {
     trial.testbed.sandbox.as_ref()?;
     trial.workload.save_two(0).unwrap();
@@ -67,7 +68,7 @@ fn a_skipped_fsync_is_caught() {
     assert!(report.breaks(Promise::Saved), "{report}");
 }
 
-/// Machines 0 and 1 save a table that 2 never hears of. Then 2 meets 1, which has forgotten it.
+/// Machines 0 and 1 save a table while 2 is down. Then 2 meets 1, whose disk is from before the save.
 fn old_disk_in_a_bare_majority(trial: &mut Trial) {
     trial.testbed.back_up(1).unwrap();
     kill(trial, Fault::Kill, &[2]);

@@ -37,7 +37,7 @@ fn start(layout: &TestbedOptions, load: WorkloadOptions) -> (Trial, TempDir) {
     (Trial::start(layout, load, folder.path()).unwrap(), folder)
 }
 
-/// If a promise was broken, the history and the workers' logs stay.
+/// If a promise was broken, the history and the workers' logs are kept.
 #[track_caller]
 fn assert_no_violations(report: &CheckReport, folder: TempDir) {
     assert!(report.violations.is_empty(), "{report}\nSee {}", folder.keep().display());

@@ -1,4 +1,4 @@
-//! The bugs of journal/bugs-audit.md that the trials meet only now and then, each brought about on purpose.
+//! Deliberately reproduces the bugs of journal/bugs-audit.md that the trials hit only occasionally.
 
 use std::fs;
 
@@ -15,7 +15,7 @@ fn a_reader_that_loses_the_majority_half_way_says_so() {
     let (input, workers) = (cluster.path("t.parquet"), cluster.workers());
     duckdb(&format!("COPY (SELECT hash(i) AS n FROM range(12000000) AS t(i)) TO '{input}'"));
     cluster.run(&["table", "put", "t", &input]).succeeded();
-    // Each try is stopped once it has begun to fetch. One that has all but finished by then is no use.
+    // Each reader is stopped once it has begun to fetch. One that has almost finished by then is discarded.
     let reader = eventually("a reader to be caught half way", || {
         let _ = fs::remove_dir_all(cluster.path("output"));
         let mut reader = cluster.spawn(&["table", "get", "t", &cluster.path("output"), "--leader-timeout", "5s"]);

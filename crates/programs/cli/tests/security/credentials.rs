@@ -1,4 +1,4 @@
-//! Credentials: making them, what needs them, and where they never show.
+//! Creating credentials, where they are required, and that they never appear in output.
 
 use std::fs::{self, Permissions};
 use std::io::{Read, Write};
@@ -20,7 +20,7 @@ fn keys_are_made_private_and_refused_once_they_are_not() {
 
     let list = || tidewater(&["table", "list", "--cluster", "127.0.0.1:1", "--credentials", &keys.folder()]);
     let valid = fs::read_to_string(keys.file("client.pem")).unwrap();
-    // A parser would quote the line that it stumbles on.
+    // A parser's error would normally quote the offending line.
     fs::write(keys.file("client.pem"), valid.replace("BEGIN PRIVATE KEY-----\n", "BEGIN PRIVATE KEY"))
         .unwrap();
     let complaint = list().ended_with(2, "must hold a certificate and its private key").stderr;
@@ -35,12 +35,12 @@ fn beyond_loopback_a_listener_needs_credentials_or_the_open_flag() {
     let (folder, keys) = (scratch(), TestCredentials::new());
     let data = folder.path().to_str().unwrap();
     let node = ["node", "--data", data, "--memory", "64MiB", "--listen", "0.0.0.0:0", "--advertise", "a:1"];
-    tidewater(&node).ended_with(2, "--open does without");
+    tidewater(&node).ended_with(2, "--open disables this check");
     tidewater(&[&node[..], &["--credentials", &keys.only("client.pem")]].concat()).ended_with(2, "node.pem");
     for port in ["--flight", "--http"] {
         let serve =
             ["serve", "--cluster", "127.0.0.1:1", port, "0.0.0.0:0", "--token-file", &keys.file("token")];
-        tidewater(&serve).ended_with(2, "--open does without");
+        tidewater(&serve).ended_with(2, "--open disables this check");
         tidewater(&[&serve[..], &["--credentials", &keys.only("client.pem")]].concat())
             .ended_with(2, "gateway.pem");
     }
@@ -93,7 +93,7 @@ fn a_cluster_with_credentials_serves_only_their_holders_and_tells_no_secret() {
     tidewater(&["table", "list", "--cluster", &addresses]).ended_with(2, "--credentials");
     with(&others.folder(), &["table", "list"]).ended_with(2, "do not trust each other's credentials");
     cluster.run(&["cluster", "up", "--credentials", &others.folder()]).ended_with(2, "cannot change while");
-    // A key is a fine CSV file, but no job may read it.
+    // A key is a valid CSV file, but no job may read it.
     fs::write(keys.file("trips.csv"), "city,fare\nOslo,1\n").unwrap();
     with(&client, &["run", TOTALS, "--table", &format!("t={}", keys.file("trips.csv"))])
         .ended_with(1, "may not be read");

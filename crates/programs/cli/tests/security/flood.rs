@@ -1,4 +1,4 @@
-//! Every kind of bad caller at once, at a leader whose own tasks are using all their memory.
+//! Floods a leader with every kind of malicious connection at once, while its own tasks use all their memory.
 
 use std::path::Path;
 use std::time::Duration;
@@ -33,7 +33,7 @@ impl Flood {
         self.unauthenticated.push(stream);
     }
 
-    /// Those with no key: garbage, another version, silence, and handshakes that stop half way.
+    /// Opens connections without credentials: garbage, another version, silence, and handshakes that stall.
     async fn open_unauthenticated(&mut self, address: &str) {
         let (mut preface, mut newer) = (Vec::new(), TcpStream::connect(address).await.unwrap());
         newer.write_all(b"TIDEWR\xff\x7f").await.unwrap();
@@ -49,10 +49,11 @@ impl Flood {
         }
     }
 
-    /// Those with a key: more of them than there are seats, and frames that are too large, senseless or slow.
+    /// Opens more authenticated connections than the worker allows, and sends frames that are too large,
+    /// malformed or slow.
     async fn open_authenticated(&mut self, address: &str, dialer: &Dialer, service: Service, idle: usize) {
         let connect = async || loop {
-            // A loaded machine can be slow enough to lose its turn among the stalled handshakes.
+            // On a loaded machine, this handshake can be evicted along with the stalled ones.
             if let Ok(connection) = dialer.connect_to(address, service).await {
                 break connection;
             }
@@ -84,7 +85,7 @@ impl Flood {
     }
 }
 
-/// Requests that take some sixteen times their size once they are decoded, or would. All are refused.
+/// Sends requests that would take about sixteen times their size once decoded. All must be refused.
 async fn send_oversized_requests(address: &str, client: &Dialer) {
     let mut asking = JoinSet::new();
     for files in [20_000, 130_000, 130_000, 130_000, 790_000] {

@@ -1,4 +1,4 @@
-"""The gateway over TLS, through the stock ADBC driver and Python's own HTTPS, while strangers crowd its ports."""
+"""Tests the gateway over TLS, with the stock ADBC driver and Python's HTTPS, while its ports are flooded."""
 
 import contextlib
 import os
@@ -50,7 +50,7 @@ def status(path, token=None, padding=""):
 
 
 def flood_port(url):
-    """Twice as many as the port has room for. One in five gets through the handshake, and stops there."""
+    """Opens twice as many connections as the port allows. One in five completes the handshake, and then stalls."""
     host, port = url.split("//")[1].split(":")
     half_a_hello = b"\x16\x03\x01\x3f\x00\x01\x00\xff\x00" + bytes(16_000)
     for number in range(512):
@@ -76,7 +76,7 @@ with connect() as earlier:
     expected = rows(earlier)
     assert [(city, int(fares)) for city, fares in expected] == [("Bergen", 7), ("Oslo", 15)]
     unauthenticated = [*flood_port(flight), *flood_port(http)]
-    # The first of them has made way. Had it merely run out of time, so would the last, which is as silent.
+    # The oldest connection must have been evicted. If it had timed out, so would the newest, which is as silent.
     for oldest, newest in [(unauthenticated[1], unauthenticated[511]), (unauthenticated[513], unauthenticated[1023])]:
         assert oldest.recv(1) == b""
         newest.setblocking(False)
@@ -86,7 +86,7 @@ with connect() as earlier:
         assert rows(earlier) == rows(later) == expected
     assert status("/metrics", token) == 200
 
-# Whoever can write in a table's folder must learn nothing by linking to a file elsewhere.
+# A user who can write in a table's folder must learn nothing by linking to a file elsewhere.
 os.symlink(os.path.abspath("secret.csv"), "data/link.csv")
 for sql in [TOTALS, f"EXPLAIN {TOTALS}", "SELECT * FROM t"]:
     assert "password" not in refused("--allow-path", sql)

@@ -1,4 +1,4 @@
-//! The locked door, through real processes: who gets in, what they may read, and what they cannot break.
+//! Tests security with real processes: who may connect, what they may read, and what they cannot break.
 
 #[path = "../common/mod.rs"]
 mod common;
@@ -25,7 +25,7 @@ use crate::common::{Cluster, HANG_TIMEOUT, scratch, tidewater};
 const TOTALS: &str = "SELECT city, sum(fare) AS fares FROM t GROUP BY city ORDER BY city";
 const TOTALS_CSV: &str = "city,fares\nBergen,7\nOslo,15\n";
 
-/// Writes the table that [`TOTALS`] reads, and gives the value for `--table`.
+/// Writes the table that [`TOTALS`] reads, and returns the value for `--table`.
 fn trips(path: &str) -> String {
     fs::create_dir_all(Path::new(path).parent().unwrap()).unwrap();
     fs::write(path, "city,fare\nOslo,10\nBergen,7\nOslo,5\n").unwrap();
@@ -50,7 +50,7 @@ impl TestCredentials {
         format!("{}/{name}", self.folder())
     }
 
-    /// A folder with only what one machine is given.
+    /// Returns a folder with only the files that one machine is given.
     fn only(&self, name: &str) -> String {
         let folder = self.0.path().join(name);
         fs::create_dir_all(&folder).unwrap();
@@ -60,7 +60,7 @@ impl TestCredentials {
         folder.to_str().unwrap().into()
     }
 
-    /// Every line of every key, and the token.
+    /// Returns every line of every key, and the token.
     fn secrets(&self) -> Vec<String> {
         let files = ["node.pem", "client.pem", "gateway.pem", "token"];
         let texts = files.map(|name| fs::read_to_string(self.file(name)).unwrap());
@@ -74,7 +74,7 @@ impl TestCredentials {
     }
 }
 
-/// A client that checks nothing before it sends.
+/// A client that validates nothing before it sends.
 struct RawClient {
     runtime: tokio::runtime::Runtime,
     connection: Connection,
@@ -120,7 +120,7 @@ impl RawClient {
         tidewater_plan::plan(request).unwrap().plan
     }
 
-    /// Gives why the job failed, if it did. One that outlasts `watches` is cancelled.
+    /// Runs a plan, and returns its failure if it fails. A job that outlasts `watches` polls is cancelled.
     fn run(&mut self, plan: JobPlan, watches: usize) -> Result<Option<Failure>, NetError> {
         let (id, as_of, label) = (JobId(rand::random()), self.cluster().as_of, Default::default());
         let submission = tidewater_control::protocol::JobSubmission {
@@ -146,7 +146,7 @@ impl RawClient {
     }
 }
 
-/// A crowd has more files open than a process may by default.
+/// A flood needs more open files than the default limit allows.
 fn allow_many_files() {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();

@@ -1,4 +1,4 @@
-//! What a job may read, when its client names whatever it likes.
+//! Which paths a job may read, when its client can name any.
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -31,7 +31,8 @@ fn no_link_or_dots_lead_out_of_the_allowed_paths() {
         run(name).ended_with(1, "not under a path given to --allow-path");
     }
 
-    // No client of ours would name these. Outside, what exists and what does not must look alike.
+    // Our client would never name these. Outside the allowed paths, existing and missing files must give the
+    // same error.
     rustix::fs::mkfifoat(rustix::fs::CWD, path("data/pipe"), rustix::fs::Mode::RUSR).unwrap();
     let mut raw_client = RawClient::new(&cluster);
     let valid = raw_client.plan(TOTALS, &path("data/trips.csv"), Default::default());

@@ -1,6 +1,6 @@
-//! Plans that no planner made. Each may fail its job, and none may end a worker or breach its cap.
+//! Corrupt plans. Each may fail its job, but none may crash a worker or exceed its memory cap.
 //!
-//! These need the whole engine, so they are fuzzed here, against a real worker. `PLANS=100000` tries more.
+//! They need the whole engine, so they are fuzzed here, against a real worker. `PLANS=100000` tries more.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -22,7 +22,7 @@ const QUERIES: [&str; 6] = [
     "SELECT DISTINCT substr(s, 2, length(s)), abs(n), TRY_CAST(s AS DATE), nullif(d, 1) FROM t",
 ];
 
-/// Types, functions and operators travel by name, and a changed byte seldom turns one into another.
+/// Types, functions and operators are encoded by name, and a changed byte seldom turns one name into another.
 const NAMES: [&[&str]; 3] = [
     &[
         "Int64",
@@ -86,7 +86,7 @@ fn rename(program: &[u8], random: &mut StdRng) -> Vec<u8> {
     }
     let (kind, place, old) = places.choose(random).unwrap().clone();
     let (mut program, new) = (program.to_vec(), encode(kind.choose(random).unwrap()));
-    // A type that changes everywhere at once still fits together.
+    // A plan whose type is changed everywhere at once is still consistent.
     let is_everywhere = random.random();
     for (_, at, _) in
         places.iter().rev().filter(|(_, at, name)| *at == place || is_everywhere && *name == old)
@@ -96,7 +96,7 @@ fn rename(program: &[u8], random: &mut StdRng) -> Vec<u8> {
     program
 }
 
-/// None if the change leaves nothing that a worker would take for a plan.
+/// Returns `None` if the mutated bytes no longer decode as a plan.
 fn corrupt(valid: &JobPlan, random: &mut StdRng) -> Option<JobPlan> {
     let mut plan = valid.clone();
     match random.random_range(0..5) {
@@ -151,7 +151,7 @@ fn a_plan_that_is_too_deep_or_too_large_fails_its_job() {
     let (mut raw_client, path) = (RawClient::new(&cluster), cluster.path("trips.csv"));
     trips(&path);
     let valid = raw_client.plan("SELECT count(*) FROM t WHERE fare IS NULL", &path, PlanOverrides::default());
-    // IS NULL, of one operand.
+    // These bytes encode IS NULL with one operand.
     let step = [2, 2, 1];
     let at = valid.physical_plan.windows(5).position(|bytes| bytes == [2, 2, 1, 0, 0]).unwrap();
     let mut outcomes = Vec::new();

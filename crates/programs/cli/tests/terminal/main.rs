@@ -1,4 +1,5 @@
-//! What people see. `screens.py` runs commands on a real pseudo-terminal, and reads an emulator's screen.
+//! Tests terminal output. `screens.py` runs commands on a real pseudo-terminal, and reads an emulator's
+//! screen.
 
 #[path = "../common/mod.rs"]
 mod common;

@@ -16,7 +16,7 @@ from harness import BINARY, HANG_TIMEOUT_S, tidewater
 
 
 class Terminal(pyte.Screen):
-    """Notes any line that runs past the last column."""
+    """A terminal emulator that records whether any line ran past the last column."""
 
     def __init__(self, columns, *command):
         super().__init__(columns, 200)
@@ -36,7 +36,7 @@ class Terminal(pyte.Screen):
         return "\n".join(line.rstrip() for line in self.display).rstrip()
 
     def read(self):
-        """False once the command has ended."""
+        """Reads more output. Returns False once the command has ended."""
         assert select.select([self.keyboard], [], [], HANG_TIMEOUT_S)[0], self.text()
         with contextlib.suppress(OSError):
             self.stream.feed(os.read(self.keyboard, 1 << 16))

@@ -1,4 +1,4 @@
-//! A folder that appears whole or not at all.
+//! Output to a local folder, which is staged under a hidden name and published by an atomic rename.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -12,18 +12,19 @@ use tidewater_types::Failure;
 use crate::{Error, Result};
 
 const PREFIX: &str = ".tidewater-staged-";
-/// A staged folder is locked a moment after it is made, so one this young may still have an owner.
+/// A staging folder is locked just after it is created, so a younger one may have an owner even if it is
+/// unlocked.
 const MIN_ABANDONED_AGE: Duration = Duration::from_secs(60);
 
-/// A place for output that was missing or empty when it was checked. Checking makes nothing, so a
-/// job that fails or is killed leaves no trace here.
+/// An output folder that was missing or empty when it was checked. The check creates nothing, so a job that
+/// fails or is killed leaves nothing here.
 #[derive(Clone, Debug)]
 pub(super) struct LocalFolder(PathBuf);
 
 /// A hidden folder beside the target. It is removed if dropped before it is published.
 pub(super) struct StagingFolder {
     folder: TempDir,
-    /// The folder, locked, which tells it from one that a killed client left.
+    /// The open folder. Its lock distinguishes it from a folder that a killed client left.
     lock: File,
     target: PathBuf,
 }
@@ -32,7 +33,7 @@ impl LocalFolder {
     pub fn check(given: &Path) -> Result<Self, Failure> {
         let refuse = |why: String| Failure::invalid(format!("the output folder {} {why}", given.display()));
         let unusable = |error: io::Error| refuse(format!("cannot be used: {error}"));
-        // A rename would replace a symbolic link, and not the folder that it names.
+        // A rename would replace a symbolic link instead of the folder that it points to.
         let target = given.canonicalize().or_else(|_| path::absolute(given)).map_err(unusable)?;
         match fs::read_dir(&target).map(|mut entries| entries.next()) {
             Ok(Some(_)) => return Err(refuse("is not empty: remove it, or choose another".into())),
@@ -61,7 +62,8 @@ impl LocalFolder {
             let folder =
                 tempfile::Builder::new().prefix(PREFIX).permissions(permissions).tempdir_in(parent)?;
             let lock = File::open(folder.path())?;
-            // On a file system with no locks, nobody can lock the folder to remove it either.
+            // If the file system does not support locks, no other client can lock the folder to remove it
+            // either.
             let _ = lock.try_lock();
             Ok(StagingFolder { folder, lock, target: self.0.clone() })
         };
@@ -70,12 +72,13 @@ impl LocalFolder {
 }
 
 impl StagingFolder {
-    /// The names sort in the order of `index`, which is the order of the rows.
+    /// Returns the path of a file. The names sort in the order of `index`, which is the order of the rows.
     pub fn file(&self, index: usize) -> PathBuf {
         self.folder.path().join(format!("part-{index:06}.parquet"))
     }
 
-    /// The files must have been fsynced. It fails, changing nothing, if the target is no longer empty.
+    /// Renames the folder to its target. The files must have been fsynced. If the target is no longer empty,
+    /// this fails and changes nothing.
     pub fn publish(mut self) -> Result<()> {
         let mut publish = || {
             self.lock.sync_all()?;
@@ -87,12 +90,12 @@ impl StagingFolder {
     }
 }
 
-/// Removes what killed clients were staging in this folder. Failing to is no reason to fail a job.
+/// Removes the staging folders that killed clients left in `parent`. Errors are ignored.
 fn remove_abandoned(parent: &Path) {
     let remove = |path: PathBuf| -> io::Result<()> {
         let folder = File::open(&path)?;
         let age = folder.metadata()?.modified()?.elapsed().unwrap_or_default();
-        // Someone may have put other things there, or named a folder of their own in the same way.
+        // A user may have put other files there, or have given a folder of their own a similar name.
         let is_part = |name: &str| name.starts_with("part-") && name.ends_with(".parquet");
         let holds_only_parts = fs::read_dir(&path)?
             .all(|entry| entry.is_ok_and(|entry| is_part(&entry.file_name().to_string_lossy())));

@@ -1,4 +1,4 @@
-//! Writing a table or a job's result out as Parquet files: all of them, or none.
+//! Exports a table or a job's result as Parquet files. Readers see all of the files or none.
 
 mod folder;
 mod s3;
@@ -21,7 +21,7 @@ use crate::{Error, Result, TableSnapshot, run_blocking};
 const MAX_CONCURRENT_FILES: usize = 8;
 const WRITER_MEMORY: usize = 1 << 20;
 
-/// A place for output that was free when it was checked: a folder on this machine, or in S3.
+/// A folder on this machine or in S3 that was available for output when it was checked.
 #[derive(Clone, Debug)]
 pub struct OutputLocation(Storage);
 
@@ -32,8 +32,8 @@ enum Storage {
 }
 
 impl OutputLocation {
-    /// `owner` says what will be written, such as "job 7". In S3, the same owner may come back to a
-    /// folder that it has begun or ended.
+    /// Checks that the folder is available. `owner` describes what will be written, such as "job 7". In S3,
+    /// the same owner may return to a folder that it has started or finished.
     pub async fn check(given: &Path, owner: String) -> Result<Self> {
         Ok(Self(match S3Url::parse(&given.to_string_lossy())? {
             Some(url) => Storage::S3(run_blocking(move || Ok(S3Folder::check(url, owner)?)).await?),
@@ -41,8 +41,9 @@ impl OutputLocation {
         }))
     }
 
-    /// Says which request the owner's job serves. A job that `is_new` refuses a folder in S3 that another
-    /// request began under the same request id, on another cluster or before this one forgot the id.
+    /// Records which request the owner's job serves. If the job `is_new`, this refuses a folder in S3 that a
+    /// different request started under the same request id, on another cluster or before this one forgot the
+    /// id.
     pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<()> {
         match &mut self.0 {
             Storage::S3(export) => Ok(export.bind_to_request(fingerprint, is_new)?),
@@ -50,7 +51,7 @@ impl OutputLocation {
         }
     }
 
-    /// Whether its owner has written all of it already.
+    /// Returns whether the owner has already written all of the output.
     pub fn is_complete(&self) -> bool {
         matches!(&self.0, Storage::S3(export) if export.is_complete)
     }
@@ -121,7 +122,8 @@ impl TableSnapshot {
         self.lease.guard(copies).await
     }
 
-    /// Readers take a folder with no files for a mistake, and could not learn the columns from it.
+    /// Encodes a Parquet file with no rows. Readers reject a folder with no files, and need a file to learn
+    /// the columns.
     fn empty_file(&self) -> Result<Vec<u8>> {
         Ok(ResultWriter::new(Vec::new(), self.schema(), WRITER_MEMORY)?.finish()?)
     }

@@ -1,14 +1,15 @@
-//! Output in S3, which has no way to make a folder appear at once.
+//! Output to S3, which cannot rename a folder atomically.
 //!
-//! The rule for readers is Hadoop's: **a folder is whole once it has `_SUCCESS`**. An export goes:
+//! Readers follow Hadoop's convention: **a folder is complete once it has `_SUCCESS`**. An export has three
+//! steps:
 //!
-//! 1. Create `_STARTED`, unless it exists. It names the folder's one owner, for good. For a job
-//!    with a request id, a second line identifies the request, since a request id can be reused.
-//! 2. Remove what that owner left there of another result, and send the files that are not there yet.
-//! 3. Make sure that the folder holds those files and no others, and create `_SUCCESS`, which lists them.
+//! 1. Create `_STARTED` unless it exists. It names the folder's only owner. For a job with a request id, a
+//!    second line identifies the request, because a request id can be reused.
+//! 2. Delete any files that this owner left of another result, and upload the files that are missing.
+//! 3. Check that the folder holds exactly the result's files, and create `_SUCCESS`, which lists them.
 //!
-//! A file's name has the id of its bytes in it, so a step that is done twice changes nothing, and an
-//! owner that was killed at any point starts again from the first.
+//! A file's name includes the id of its contents, so every step is idempotent. An owner that was killed at
+//! any point starts again from the first step.
 
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER};
@@ -20,18 +21,18 @@ use crate::{Error, Result};
 
 const PART_PREFIX: &str = "part-";
 
-/// A folder that was empty or its owner's when it was checked. Every call blocks.
+/// A folder that was empty, or belonged to its owner, when it was checked. Every method blocks.
 #[derive(Clone, Debug)]
 pub(super) struct S3Folder {
     folder: S3Url,
     owner: String,
-    /// Whether the owner had ended an export here already.
+    /// Whether the owner had already finished an export here.
     pub is_complete: bool,
     /// What `_STARTED` held when the folder was checked.
     started: Option<String>,
     /// Identifies the request, if the owner is a job with a request id.
     request: Option<[String; 2]>,
-    /// Whether no cluster has confirmed that the owner's earlier tries were of the same request.
+    /// True unless a cluster has confirmed that the owner's earlier attempts were for the same request.
     is_new_job: bool,
 }
 
@@ -43,12 +44,12 @@ pub(super) struct PartFile {
 }
 
 impl PartFile {
-    /// The names sort in the order of `index`, which is the order of the rows.
+    /// Names a file. The names sort in the order of `index`, which is the order of the rows.
     pub fn of(index: usize, file: &StoredFile) -> Self {
         Self { name: format!("{PART_PREFIX}{index:06}-{}.parquet", file.id), size: file.size.0 }
     }
 
-    /// The one file of a result that has no rows.
+    /// Names the only file of a result that has no rows.
     pub fn empty(size: usize) -> Self {
         Self { name: format!("{PART_PREFIX}000000.parquet"), size: size as u64 }
     }
@@ -66,7 +67,7 @@ impl PartFile {
 }
 
 impl S3Folder {
-    /// It writes nothing, so a job that fails leaves no trace.
+    /// Checks the folder without writing to it, so that a job that fails leaves nothing.
     pub fn check(folder: S3Url, owner: String) -> Result<Self, Failure> {
         let mut export =
             Self { folder, owner, is_complete: false, started: None, request: None, is_new_job: false };
@@ -90,7 +91,7 @@ impl S3Folder {
         self.started.as_ref().map_or(Ok(()), |started| self.check_owner(started))
     }
 
-    /// Takes the folder, and gives those of `parts` that it holds already.
+    /// Claims the folder, and returns those of `parts` that it already holds.
     pub fn begin(&self, parts: &[PartFile]) -> Result<Vec<PartFile>> {
         // The first check was before the job ran, and another program may have written here since.
         Self::check(self.folder.clone(), self.owner.clone())?;
@@ -109,7 +110,7 @@ impl S3Folder {
         Ok(sent)
     }
 
-    /// `source` gives the bytes from an offset on, as many as it is asked for.
+    /// Uploads a file. `source` returns the requested number of bytes from an offset.
     pub fn send(&self, part: &PartFile, source: impl Fn(u64, usize) -> Result<Vec<u8>>) -> Result<()> {
         self.folder.join(&part.name).upload(part.size, source)
     }
@@ -127,7 +128,7 @@ impl S3Folder {
         Ok(self.folder.join(SUCCESS_MARKER).create(&names).map(drop)?)
     }
 
-    /// In order, and without the empty object that some tools stand in for the folder itself.
+    /// Lists the files in order, without the empty object that some tools create for the folder itself.
     fn list(&self) -> tidewater_s3::Result<Vec<PartFile>> {
         let part = |listed: ListedObject| {
             let name = listed.url.key().strip_prefix(self.folder.key())?.trim_start_matches('/');

@@ -1,4 +1,4 @@
-//! The planner process.
+//! The main loop of the planner process.
 
 use std::collections::HashMap;
 use std::io::{self, Write};
@@ -23,10 +23,10 @@ use super::protocol::{BoundStatement, JobRequest, StatementKind, PlannerStep, To
 use crate::InputFingerprint;
 use crate::fingerprint::digest_files;
 
-/// The batches of a selection that may wait to be asked for, so that reading goes on while the parent sends.
+/// The number of a selection's batches that are buffered, so that reading continues while the parent sends.
 const BATCHES_AHEAD: usize = 1;
 
-/// Runs steps until the parent hangs up.
+/// Runs steps until the parent closes the socket.
 pub fn main() -> ExitCode {
     match serve() {
         Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
@@ -37,7 +37,7 @@ pub fn main() -> ExitCode {
     }
 }
 
-/// This thread only receives, so it notices that the parent has gone whatever a step is doing.
+/// This thread only receives messages, so it notices that the parent has exited even while a step is running.
 fn serve() -> io::Result<()> {
     let mut socket = child::attach(c"tidewater-plan")?;
     let parent = Arc::new(Parent {
@@ -67,7 +67,7 @@ fn serve() -> io::Result<()> {
     }
 }
 
-/// What the steps of one query leave for each other.
+/// The state that the steps of one query share.
 struct Session {
     parent: Arc<Parent>,
     memory: ByteCount,
@@ -101,7 +101,7 @@ impl Session {
         process::limit_private_memory(limit).expect("a process may change its own soft limit");
     }
 
-    /// The parser's stack is large and hardly ever touched, but all of it would count against the limit.
+    /// Raises the memory limit by the size of the parser's stack, which is large but mostly untouched.
     fn with_sql_stack<T>(&self, work: impl FnOnce() -> T) -> T {
         self.limit_memory(PLANNING_STACK_BYTES);
         let outcome = work();
@@ -172,7 +172,7 @@ impl Session {
         Ok(())
     }
 
-    /// The sender goes only once it has sent all rows or a failure, since a panic ends the process.
+    /// The sender is dropped only after it has sent all rows or a failure, because a panic ends the process.
     fn next_rows(&self) -> Result<Option<Bytes>, Failure> {
         self.rows.as_ref().ok_or_else(out_of_order)?.recv().ok().transpose()
     }

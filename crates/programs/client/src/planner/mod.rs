@@ -1,13 +1,13 @@
-//! A query's own work in a child process, under limits on its memory and its time.
+//! Runs a query's client-side work in a child process, with limits on its memory and its time.
 //!
-//! Planning evaluates a user's expressions: it folds constants, prunes folders and filters a sample. So does a
-//! query that only picks rows, which needs no job. One call of a function may run for hours, allocate without
-//! bound or abort, and a thread cannot be stopped. So a [`Planner`] sends each step to a child process, and
-//! dropping the step's future kills that process.
+//! Planning evaluates the user's expressions: it folds constants, prunes partitions and filters a sample. A
+//! query that only selects rows does so too, and needs no job. One call of a function may run for hours,
+//! allocate without bound or abort, and a thread cannot be killed. A [`Planner`] therefore sends each step to
+//! a child process, and dropping the step's future kills that process.
 //!
-//! The child keeps the query's expressions and its list of files from step to step, so the parent never holds
-//! them. It reads local files and S3 itself. It has no connection to the cluster, so it asks its parent for the
-//! bytes of cluster tables. `child` is its side, and `process` is the parent's.
+//! The child keeps the query's expressions and its list of files between steps, so the parent never holds
+//! them. It reads local files and S3 itself. It has no connection to the cluster, so it asks its parent for
+//! the bytes of cluster tables. The module `child` is its side, and `process` is the parent's.
 
 mod child;
 mod process;
@@ -35,19 +35,21 @@ use crate::Result;
 
 /// When this is the program's only argument, the program must call [`planner_main`].
 pub const PLANNER_ARGUMENT: &str = "planner";
-/// Planning reads large CSV files from end to end, so it gets another second for each so many bytes of them.
+/// Planning reads large CSV files completely, so its timeout grows by one second for each of these.
 const CSV_BYTES_PER_SECOND: u64 = 10 << 20;
-/// The same for the table of a query that only picks rows.
+/// The timeout of a query that only selects rows grows in the same way with the size of its table.
 const SELECTED_BYTES_PER_SECOND: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PlannerLimits {
-    /// For all steps together. Waits between them, as for the leader or for a reader of the rows, do not count.
+    /// The limit for all steps together. Waits between steps, such as for the leader or a reader, do not
+    /// count.
     pub timeout: Duration,
     pub memory: ByteCount,
 }
 
-/// Serves one query. Clones share the process and the limits, and the process ends with the last of them.
+/// Plans one query. Clones share the process and the limits, and the process ends when the last clone is
+/// dropped.
 #[derive(Clone)]
 pub struct Planner {
     limits: PlannerLimits,
@@ -55,10 +57,10 @@ pub struct Planner {
 }
 
 struct State {
-    /// None before the first step, and after a step that was interrupted.
+    /// This is `None` before the first step, and after a step that was interrupted.
     idle: Option<PlannerProcess>,
     time_left: Duration,
-    /// What reads the files of a cluster table.
+    /// Opens the files of a cluster table for the child.
     table_files: Option<Arc<dyn FileOpener>>,
 }
 
@@ -68,7 +70,7 @@ impl Planner {
         Self { limits, state: Arc::new(Mutex::new(state)) }
     }
 
-    /// As [`tidewater_sql::any_table_name`].
+    /// See [`tidewater_sql::any_table_name`].
     pub async fn any_table_name(&self, sql: &str) -> Result<Option<String>> {
         self.run(PlannerStep::AnyTableName { sql: sql.into() }).await
     }
@@ -77,7 +79,7 @@ impl Planner {
         self.run(PlannerStep::TableName { sql: sql.into() }).await
     }
 
-    /// Lists a path's files, which become the input. Gives their columns and their size.
+    /// Lists the files at a path and makes them the input. Returns their schema and their total size.
     pub(crate) async fn open_path(&self, path: &str, allowed: &AllowedPaths) -> Result<(SchemaRef, ByteCount)> {
         let step = PlannerStep::OpenPath { path: path.into(), allowed: allowed.clone() };
         let (schema, size): (Bytes, _) = self.run(step).await?;
@@ -90,7 +92,7 @@ impl Planner {
         self.run(PlannerStep::OpenTable { files: source.files, schema: encode_schema(&source.schema) }).await
     }
 
-    /// Checks a statement of any kind against a table's columns, and gives those of its result.
+    /// Checks a statement of any kind against a table's schema, and returns its kind and its result's schema.
     pub async fn describe(&self, sql: &str, table: &Schema) -> Result<(StatementKind, SchemaRef)> {
         let step = PlannerStep::Describe { sql: sql.into(), schema: encode_schema(table) };
         let (kind, schema): (_, Bytes) = self.run(step).await?;
@@ -103,7 +105,7 @@ impl Planner {
         self.run(PlannerStep::StartSelection).await
     }
 
-    /// The selection's next rows, or None after the last.
+    /// Returns the selection's next batch, or `None` after the last.
     pub async fn next_rows(&self) -> Result<Option<RecordBatch>> {
         let rows: Option<Bytes> = self.run(PlannerStep::NextRows).await?;
         Ok(rows.map(|rows| decode_batch(&rows)).transpose()?)
@@ -114,7 +116,8 @@ impl Planner {
         self.run(PlannerStep::Bind { sql: sql.into() }).await
     }
 
-    /// As [`Planner::open_path`] and [`Planner::bind`], but it leaves out the files that the statement rules out.
+    /// Combines [`Planner::open_path`] and [`Planner::bind`], and prunes the files that the statement rules
+    /// out.
     pub(crate) async fn bind_path(&self, sql: &str, path: &str, allowed: &AllowedPaths) -> Result<BoundStatement> {
         let binding: BoundStatement =
             self.run(PlannerStep::BindPath { sql: sql.into(), path: path.into(), allowed: allowed.clone() }).await?;

@@ -19,14 +19,14 @@ use tokio::task::JoinSet;
 use super::PLANNER_ARGUMENT;
 use super::protocol::{PlannerStep, ToChild, ToParent};
 
-/// Dropping it kills the process.
+/// A running planner process, which is killed when this is dropped.
 pub struct PlannerProcess {
     child: Child,
     socket: UnixStream,
     stderr: CapturedStderr,
     memory: ByteCount,
-    /// Each gives the message that answers a read. The child reads ahead, so they can outlast a step. Each of its
-    /// threads waits for its read, which bounds their number.
+    /// The reads of table files that are in progress. The child reads ahead, so a read can outlast a step.
+    /// Each of its threads waits for its own read, which bounds their number.
     reads: JoinSet<io::Result<Vec<u8>>>,
 }
 
@@ -41,7 +41,7 @@ impl PlannerProcess {
         start().map_err(|error: io::Error| Failure::internal(format!("cannot start the planner: {error}")))
     }
 
-    /// Gives the step's encoded outcome. After an error, the process is dead.
+    /// Runs a step and returns its encoded outcome. After an error, the process is dead.
     pub async fn run(&mut self, step: PlannerStep, table_files: Option<Arc<dyn FileOpener>>) -> Result<Bytes, Failure> {
         match self.exchange(step, table_files).await {
             Ok(reply) => Ok(reply),
@@ -53,7 +53,8 @@ impl PlannerProcess {
         let (mut reader, mut writer) = self.socket.split();
         writer.write_all(&child::encode(&ToChild::Run { step, memory: self.memory })?).await?;
         loop {
-            // It is pinned so that it keeps a partly received message when `select!` takes the other branch.
+            // The future is pinned so that it keeps a partly received message when `select!` takes the other
+            // branch.
             let mut receiving = pin!(receive(&mut reader));
             let message = loop {
                 tokio::select! {
@@ -92,14 +93,14 @@ impl PlannerProcess {
     }
 }
 
-/// The child had to hold the message within its own limit, which bounds its length.
+/// The length needs no check, because the child had to hold the message within its own memory limit.
 async fn receive(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<ToParent> {
     let mut body = vec![0; socket.read_u32_le().await? as usize];
     socket.read_exact(&mut body).await?;
     child::decode(&body)
 }
 
-/// Blocks, and gives the message to send.
+/// Performs a blocking read, and returns the encoded reply.
 fn answer_read(open: &dyn FileOpener, id: u64, file: &InputFile, bytes: Range<u64>) -> io::Result<Vec<u8>> {
     let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&bytes));
     let filled = open.open(file).and_then(|file| file.read(bytes, &mut buffer));

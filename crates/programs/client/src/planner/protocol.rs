@@ -30,13 +30,13 @@ pub enum ToChild {
 
 #[derive(Serialize, Deserialize)]
 pub enum ToParent {
-    /// Asks for part of a cluster table's file. Many reads may be outstanding.
+    /// Requests part of a cluster table's file. Many reads may be outstanding.
     Read { id: u64, file: InputFile, bytes: Range<u64> },
     /// The step's `Result<T, Failure>`.
     Finished(Bytes),
 }
 
-/// Each is sent by the method of [`super::Planner`] that has its name.
+/// One call to the planner. The method of [`super::Planner`] with the same name sends it.
 #[derive(Serialize, Deserialize)]
 pub enum PlannerStep {
     TableName { sql: String },
@@ -54,11 +54,11 @@ pub enum PlannerStep {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StatementKind {
     Job(ExplainMode),
-    /// It only picks rows, so the planner process answers it without a job.
+    /// The statement only selects rows, so the planner process answers it without a job.
     Selection,
 }
 
-/// What the parent learns of a statement over a path.
+/// What the parent learns about a statement that reads external files.
 #[derive(Serialize, Deserialize)]
 pub struct BoundStatement {
     pub explain: ExplainMode,
@@ -66,7 +66,7 @@ pub struct BoundStatement {
     pub csv_size: ByteCount,
 }
 
-/// As [`tidewater_plan::PlanRequest`], without the query and its input.
+/// The arguments of [`tidewater_plan::plan`], without the query and its input.
 #[derive(Serialize, Deserialize)]
 pub struct JobRequest {
     pub sql: String,
