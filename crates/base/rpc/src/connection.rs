@@ -1,4 +1,8 @@
-//! One connection: frames, messages, and unframed bytes for those who cannot wait with a buffer in hand.
+//! A connection, which carries length-prefixed frames, serialized messages and unframed bytes.
+//!
+//! Timeouts measure progress instead of total time, so a large transfer over a slow link succeeds and a stalled one
+//! fails. Unframed bytes are for callers that share a few buffers: such a caller can stop at any byte when its peer
+//! stalls, and give its buffer to another transfer.
 
 use std::io::{self, IoSlice};
 use std::ops::Range;
@@ -19,30 +23,30 @@ use crate::rate_limit::TrafficMeter;
 use crate::socket::Transport;
 use crate::{NetError, Service, NetErrorKind};
 
-/// How long a call waits for progress, unless told otherwise. A dead worker is declared so sooner,
-/// so this runs out only for a link that is cut between two living workers.
+/// The default time for which a call waits for progress. The leader declares a worker dead sooner than this, so the
+/// timeout expires only if the link between two live workers is cut.
 pub const IO_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// A data connection may be silent only because its peer has a long queue. So the peer is pinged this long
-/// before the deadline, and an answer counts as progress.
+/// A data connection may be silent only because its peer has a long queue. So the peer is pinged this long before
+/// the deadline, and a response counts as progress.
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Pings do not prove that the connection itself works, so they extend a wait only up to this long.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(300);
 
-/// How long a server keeps a connection on which nothing is asked.
+/// The time for which a server keeps a connection that sends no request.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Less than this is not progress, or a peer could hold on for ever by sending a byte at a time.
+/// Fewer bytes do not count as progress. Otherwise a peer could hold a connection forever by sending single bytes.
 const PROGRESS_BYTES: usize = 16 << 10;
 
-/// Enough that a length and a small message after it take one system call.
+/// With this much read-ahead, a length and the small message after it take one system call.
 const READ_AHEAD_BYTES: usize = 128;
 
-/// A larger frame gets pages of its own. They count only as its bytes really arrive, and go when it does,
-/// where the allocator would keep them beside the next frame's.
+/// A larger frame is received into its own mapping. Its pages become resident only as its bytes arrive, and are
+/// freed with it, whereas the heap would keep them.
 const HEAP_FRAME_BYTES: usize = 32 << 10;
 
-/// Frames this small never wait for room, so that heartbeats get past large ones.
+/// Frames up to this size need no memory reservation, so heartbeats never wait behind large frames.
 pub const SMALL_FRAME_BYTES: usize = 2 << 10;
 
 #[derive(Debug)]
@@ -54,7 +58,8 @@ pub struct Connection {
     received: TrafficMeter,
     ahead: [u8; READ_AHEAD_BYTES],
     unread: Range<usize>,
-    /// Set while a frame is part way through, and left set if its call fails or is dropped.
+    /// This is set during a frame, and stays set if the call fails or is dropped. Such a connection cannot be
+    /// reused.
     is_mid_frame: bool,
 }
 
@@ -71,11 +76,11 @@ impl AsRef<[u8]> for MappedFrame {
 struct Watchdog {
     peer: WorkerId,
     directory: Option<watch::Receiver<Directory>>,
-    /// Only data connections have one.
+    /// Only data connections are pinged.
     pinger: Option<Pinger>,
     timeout: Duration,
     deadline: Instant,
-    /// Until then a ping may extend the deadline.
+    /// Pings may extend the deadline up to this time.
     queue_deadline: Instant,
     moved: usize,
     activity: LastActive,
@@ -85,7 +90,7 @@ impl Watchdog {
     fn reset(&mut self) {
         let now = Instant::now();
         self.deadline = now + self.timeout;
-        // A caller that has asked for a short timeout has somewhere else to turn.
+        // A caller that sets a short timeout has an alternative, so pings do not extend its wait.
         self.queue_deadline = if self.timeout < IO_TIMEOUT { now } else { now + MAX_QUEUE_TIME };
         self.moved = 0;
         self.activity.record_progress();
@@ -119,7 +124,7 @@ impl Watchdog {
         outcome.map_err(|error_kind| error_kind.with(self.peer))
     }
 
-    /// Guards one read or write, which moves at least a byte unless the peer has hung up.
+    /// Performs one read or write under the deadline. It transfers at least one byte, unless the peer has closed.
     async fn step(
         &mut self,
         meter: &mut TrafficMeter,
@@ -131,7 +136,7 @@ impl Watchdog {
         if moved == 0 { Err(NetErrorKind::Closed.with(self.peer)) } else { Ok(moved) }
     }
 
-    /// Time spent keeping to our own rate is not held against the peer.
+    /// Waits for the rate limiter. The deadline is extended by that wait, which is not the peer's fault.
     async fn allow(&mut self, meter: &mut TrafficMeter, wanted: usize) -> usize {
         let (allowed, waited) = meter.allow(wanted).await;
         self.deadline += waited;
@@ -164,7 +169,7 @@ impl Connection {
         Self { stream, service, watchdog, sent, received, ahead, unread: 0..0, is_mid_frame: false }
     }
 
-    /// The worker at the other end, or [`crate::NOBODY`] for a client.
+    /// The worker at the other end, or [`crate::NO_WORKER`] for a client.
     pub fn peer(&self) -> WorkerId {
         self.watchdog.peer
     }
@@ -178,7 +183,7 @@ impl Connection {
         self.watchdog.timeout = timeout;
     }
 
-    /// Whether it stands between frames, with nothing unread.
+    /// Whether the connection is between two frames and has no unread bytes, so that it can be reused.
     pub(crate) fn is_clean(&self) -> bool {
         !self.is_mid_frame && self.unread.is_empty() && self.stream.is_reusable()
     }
@@ -187,9 +192,9 @@ impl Connection {
         self.watchdog.activity.clone()
     }
 
-    /// While this is on, only full packets leave, unless one has waited for a fifth of a second.
+    /// Sets `TCP_CORK`. While it is on, the kernel holds back a partial packet for up to 200 ms.
     pub fn set_cork(&self, is_on: bool) {
-        // Only a broken socket refuses, and the next call says so.
+        // This fails only on a broken socket, which the next call reports.
         let _ = socket2::SockRef::from(&self.stream.tcp).set_tcp_cork(is_on);
     }
 
@@ -206,7 +211,7 @@ impl Connection {
         Ok(())
     }
 
-    /// Counts the bytes that the stream has taken in `sent`, whether or not it takes them all.
+    /// Adds the bytes that the transport accepted to `sent`, even if the call fails.
     async fn write_all(&mut self, parts: &[&[u8]], sent: &mut usize) -> Result<(), NetError> {
         let size: usize = parts.iter().map(|part| part.len()).sum();
         let mut slices: Vec<_> =
@@ -256,10 +261,11 @@ impl Connection {
         postcard::from_bytes(&frame).map_err(|error| NetErrorKind::from(error).with(self.peer()))
     }
 
-    /// For a server: the next request, or none once the caller has gone or has long been idle.
+    /// Receives a server's next request. It returns `None` if the peer has closed the connection or has been idle
+    /// too long.
     ///
-    /// `room` has a permit for each byte that large requests may take together, over all callers, and
-    /// at least `limit` of them.
+    /// `memory` is shared by all connections. It has one permit for each byte that large requests may take
+    /// together, and must have at least `limit` permits.
     pub async fn next_request<T: DeserializeOwned>(
         &mut self,
         limit: usize,
@@ -271,7 +277,8 @@ impl Connection {
         postcard::from_bytes(&frame).map(Some).map_err(|error| NetErrorKind::from(error).with(self.peer()))
     }
 
-    /// The first step of [`Connection::next_request`], for a server that makes room in its own way.
+    /// Receives a request's length. This is the first step of [`Connection::next_request`], for a server that
+    /// reserves memory in its own way.
     pub async fn next_length(&mut self, limit: usize) -> Result<Option<usize>, NetError> {
         self.watchdog.deadline = Instant::now() + IDLE_TIMEOUT;
         self.watchdog.queue_deadline = self.watchdog.deadline;
@@ -281,7 +288,7 @@ impl Connection {
         self.receive_length(limit).await.map(Some)
     }
 
-    /// The second step, which may be repeated with other rooms.
+    /// Reserves memory for a request. This is the second step, and may be repeated for several semaphores.
     pub async fn reserve_memory<'a>(
         &mut self,
         memory: &'a Semaphore,
@@ -291,7 +298,8 @@ impl Connection {
         self.watchdog.guard(async { memory.acquire_many(permits).await.map_err(io::Error::other) }).await
     }
 
-    /// The last step. A slow sender loses the room that it holds once others are waiting for it.
+    /// Receives a request's body, as the last step. It fails if the sender is slow while others wait for the
+    /// memory.
     pub async fn receive_reserved(&mut self, size: usize, semaphores: &[&Semaphore]) -> Result<Bytes, NetError> {
         self.watchdog.reset();
         if size <= SMALL_FRAME_BYTES {
@@ -309,8 +317,8 @@ impl Connection {
         .await
     }
 
-    /// Ends when the peer hangs up or says anything, and has no deadline: use it beside another
-    /// wait, on a connection where nothing is due. It can be dropped without harm.
+    /// Completes when the peer closes the connection or sends anything. It has no timeout, so use it in a
+    /// `select!`, on a connection on which no data is expected. It is cancellation safe.
     pub async fn closed(&mut self) {
         if self.unread.is_empty() {
             self.stream.wait_for_input().await;
@@ -323,14 +331,14 @@ impl Connection {
         self.read_ahead().await
     }
 
-    /// Waits until the socket has room.
+    /// Waits until the socket can accept more data.
     pub async fn writable(&mut self) -> Result<(), NetError> {
         self.watchdog.reset();
         self.watchdog.guard(self.stream.writable()).await
     }
 
-    /// Sends unframed bytes until they are gone or the peer stalls for `stall`, and says how many went.
-    /// After a stall, the last of those may leave only with the next call that sends or waits to.
+    /// Sends unframed bytes until all are sent or the peer stalls for `stall`, and returns how many were accepted.
+    /// After a stall, the last accepted bytes may be flushed only by the next call that sends or waits to send.
     pub async fn send_some(&mut self, bytes: &[u8], stall: Duration) -> Result<usize, NetError> {
         self.send_some_vectored(&[bytes], stall).await
     }
@@ -343,8 +351,8 @@ impl Connection {
         self.end_unframed(timeout, outcome).map(|()| sent)
     }
 
-    /// Receives unframed bytes until the buffer is full or the peer stalls for `stall`, and says how
-    /// many came.
+    /// Receives unframed bytes until the buffer is full or the peer stalls for `stall`, and returns how many
+    /// arrived.
     pub async fn receive_some(&mut self, mut buffer: &mut [u8], stall: Duration) -> Result<usize, NetError> {
         let size = buffer.len();
         let timeout = self.begin_unframed(stall);
@@ -388,7 +396,7 @@ impl Connection {
         Ok(())
     }
 
-    /// Reads at least a byte: from those that were read ahead, or else straight from the socket.
+    /// Reads at least one byte, from the read-ahead buffer if it has any, and otherwise directly from the socket.
     async fn read(&mut self, buffer: &mut impl BufMut) -> Result<(), NetError> {
         if self.unread.is_empty() {
             let allowed = self.watchdog.allow(&mut self.received, buffer.remaining_mut()).await;

@@ -1,4 +1,4 @@
-//! Making connections, and keeping some for the next call.
+//! Opens outbound connections, and pools them for later calls.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::pin::Pin;
@@ -20,41 +20,42 @@ use crate::rate_limit::{TrafficMeter, RateLimiter};
 use crate::socket::Transport;
 use crate::{Connection, Credentials, PeerIdentity, NO_WORKER, NetError, IO_TIMEOUT, Service, NetErrorKind};
 
-/// Room for a connection to every other worker of the largest cluster. Readers visit their sources in turn,
-/// so with any less, each connection would be evicted just before it was needed again.
+/// The pool can hold a connection to every worker of the largest cluster. Readers visit their sources in a cycle,
+/// so a smaller pool would evict each connection just before its next use.
 const MAX_POOLED: usize = 1280;
 
-/// Shorter than a server's wait, so that a pooled connection is seldom found closed.
+/// This is shorter than the server's idle timeout, so a pooled connection is rarely found closed.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(IDLE_TIMEOUT.as_secs() / 2);
 
 const PING_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// This process's end of the network. Clones share everything.
+/// This process's network endpoint: its identity, its peers' addresses and its connection pool. Clones share them.
 ///
-/// A connection belongs to the runtime that made it, so [`Dialer::call`] and [`Dialer::release`]
-/// must all be used from one.
+/// A connection belongs to the tokio runtime that opened it, so [`Dialer::call`] and [`Dialer::release`] must
+/// always be used from the same runtime.
 #[derive(Clone, Debug)]
 pub struct Dialer(Arc<Shared>);
 
 #[derive(Debug)]
 struct Shared {
     directory: watch::Sender<Directory>,
-    /// Oldest first.
+    /// Idle connections, with the oldest first.
     pool: Mutex<VecDeque<(Instant, Box<Connection>)>>,
-    /// Out, then in.
+    /// The outbound limiter and the inbound limiter.
     rate_limiters: [Option<Arc<RateLimiter>>; 2],
-    /// The bytes that data connections have moved, in the same order.
+    /// The bytes that data connections have sent and received.
     totals: [Arc<AtomicU64>; 2],
     credentials: Option<Credentials>,
 }
 
 impl Dialer {
-    /// `rate` limits the bytes of data a second, each way. A client is [`Identity::UNKNOWN`].
+    /// `rate` limits the data bytes per second in each direction. A client passes [`PeerIdentity::UNKNOWN`] as
+    /// `me`.
     pub fn new(me: PeerIdentity, rate: Option<ByteCount>) -> Self {
         Self::with_credentials(me, rate, None)
     }
 
-    /// With credentials, every connection that it makes or takes is authenticated and encrypted.
+    /// With credentials, every outbound and inbound connection is authenticated and encrypted.
     pub fn with_credentials(me: PeerIdentity, rate: Option<ByteCount>, credentials: Option<Credentials>) -> Self {
         let directory = watch::Sender::new(Directory { me, addresses: HashMap::new(), dead: HashSet::new() });
         Self(Arc::new(Shared {
@@ -70,7 +71,7 @@ impl Dialer {
         self.0.credentials.as_ref()
     }
 
-    /// The total over all data connections so far, as is [`Dialer::received_bytes`].
+    /// Returns the bytes sent on all data connections so far.
     pub fn sent_bytes(&self) -> u64 {
         self.0.totals[0].load(Ordering::Relaxed)
     }
@@ -97,7 +98,7 @@ impl Dialer {
     }
 
     pub fn set_address(&self, worker: WorkerId, address: &str) {
-        // Nobody waits for an address, so nobody is woken.
+        // No task waits for an address, so there is no need to notify the watchers.
         self.0.directory.send_if_modified(|directory| {
             directory.addresses.insert(worker, address.into());
             false
@@ -108,7 +109,7 @@ impl Dialer {
         self.0.directory.borrow().dead.contains(&worker)
     }
 
-    /// While a worker is dead, every data call to or from it fails at once, those under way included.
+    /// While a worker is marked dead, all data calls to or from it fail immediately, including those in progress.
     pub fn set_dead(&self, worker: WorkerId, dead: bool) {
         let died = self.0.directory.send_if_modified(|directory| {
             if !dead {
@@ -121,10 +122,10 @@ impl Dialer {
         }
     }
 
-    /// Sends a request on a pooled connection, or a new one, and waits until the answer begins.
+    /// Sends a request on a pooled or new connection, and waits for the first byte of the response.
     ///
-    /// A pooled connection may have been closed unnoticed. The request is then sent again on a new
-    /// one, so it must be safe to repeat. Read the whole answer, and then [`Dialer::release`].
+    /// A pooled connection may have been closed by the peer. The request is then repeated on a new connection, so
+    /// it must be idempotent. Read the whole response, and then call [`Dialer::release`].
     pub async fn call<T: Serialize + ?Sized>(
         &self,
         peer: WorkerId,
@@ -141,7 +142,7 @@ impl Dialer {
         send_request(self.connect(peer, service).await?, &request).await
     }
 
-    /// Keeps a connection for a later call, unless it was left in the middle of a frame.
+    /// Returns a connection to the pool, unless it was left in the middle of a frame.
     pub fn release(&self, mut connection: Connection) {
         if connection.is_clean() {
             connection.set_timeout(IO_TIMEOUT);
@@ -171,7 +172,7 @@ impl Dialer {
         Ok(self.dial(address, Hello { service, from: self.identity(), to: NO_WORKER }).await?.0)
     }
 
-    /// Connects as a client to a worker of any cluster, and returns who answered, for the caller to check.
+    /// Connects as a client to a worker of any cluster, and returns that worker's identity for the caller to check.
     pub async fn connect_to_any_cluster(&self, address: &str) -> Result<(Connection, PeerIdentity), NetError> {
         self.dial(address, Hello { service: Service::Client, from: PeerIdentity::UNKNOWN, to: NO_WORKER }).await
     }
@@ -202,19 +203,20 @@ impl Dialer {
         Connection::new(stream, service, peer, self.watch_for(service), pinger, meters)
     }
 
-    /// Control traffic still goes to the dead, because that is how they come back.
+    /// Only data connections watch for deaths. Control messages must reach a dead worker, so that it can rejoin.
     fn watch_for(&self, service: Service) -> Option<watch::Receiver<Directory>> {
         service.is_data().then(|| self.0.directory.subscribe())
     }
 }
 
-/// Tells a busy peer from an unreachable one. It is weak because the dialer's pool holds connections.
+/// Distinguishes a busy peer from an unreachable one. The reference is weak because the dialer's pool owns
+/// connections.
 #[derive(Debug)]
 pub(crate) struct Pinger(Weak<Shared>, Service);
 
 impl Pinger {
-    /// Ends once the peer has answered the greeting on a new connection, which waits for no buffer, disk or
-    /// rate limit. It is boxed, so that connections do not carry its state.
+    /// Completes when the peer has answered the hello on a new connection, which needs no buffer, disk or rate
+    /// limit. The future is boxed to keep the futures of all connections small.
     pub fn ping(&self, peer: WorkerId) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
         Box::pin(async move {
             let Some(dialer) = self.0.upgrade().map(Dialer) else { return std::future::pending().await };

@@ -1,4 +1,4 @@
-//! Who this process is, where the workers are, and which of them have been declared dead.
+//! This process's identity, the workers' addresses, and the set of workers that have been declared dead.
 
 use std::collections::{HashMap, HashSet};
 
@@ -14,7 +14,7 @@ pub(crate) struct Directory {
     pub dead: HashSet<WorkerId>,
 }
 
-/// Ends when the peer is declared dead. With no directory to watch, it never does.
+/// Completes when the peer is declared dead. Without a directory, it never completes.
 pub(crate) async fn wait_until_dead(directory: &mut Option<watch::Receiver<Directory>>, peer: WorkerId) {
     if let Some(directory) = directory
         && directory.wait_for(|directory| directory.dead.contains(&peer)).await.is_ok()

@@ -1,4 +1,4 @@
-//! Why a call did not go through.
+//! Network errors.
 
 use std::io;
 use std::time::Duration;
@@ -7,10 +7,10 @@ use tidewater_types::{TaskError, WorkerId};
 
 use crate::NO_WORKER;
 
-/// After one of these the connection is of no further use.
+/// The failure of a call. The connection cannot be used afterwards.
 #[derive(Debug, thiserror::Error)]
 pub struct NetError {
-    /// The other end, or [`NOBODY`] if that is a client or is not known.
+    /// The other end, or [`NO_WORKER`] if that is a client or is not known.
     pub peer: WorkerId,
     pub kind: NetErrorKind,
 }
@@ -31,7 +31,7 @@ pub enum NetErrorKind {
     VersionMismatch { theirs: u16, ours: u16 },
     #[error("it uses credentials, and this program has none: give it the cluster's with --credentials")]
     CredentialsRequired,
-    #[error("it has no credentials, and this program deals only with those who have")]
+    #[error("it has no credentials, and this program requires them")]
     PeerHasNoCredentials,
     #[error("the two ends do not trust each other's credentials, which must be of one set ({0})")]
     Untrusted(Box<rustls::Error>),
@@ -47,7 +47,7 @@ pub enum NetErrorKind {
     WrongWorker,
     #[error("a frame of {size} bytes is over the limit of {limit}")]
     FrameTooLarge { size: usize, limit: usize },
-    #[error("a message makes no sense: {0}")]
+    #[error("a message is malformed: {0}")]
     Malformed(#[from] postcard::Error),
     #[error(transparent)]
     Io(io::Error),
@@ -73,7 +73,7 @@ impl From<io::Error> for NetErrorKind {
 }
 
 impl NetErrorKind {
-    /// Whether the two ends cannot work together until somebody changes one of them.
+    /// Whether the two ends are configured incompatibly, so that a retry cannot help.
     pub fn is_mismatch(&self) -> bool {
         matches!(
             self,

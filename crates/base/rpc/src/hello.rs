@@ -1,11 +1,12 @@
-//! The first bytes in each direction.
+//! The hello exchange, with which every connection starts.
 //!
-//! The caller says who it is and whom it wants. The listener always answers with who it is, and
-//! hangs up if that is not who was wanted. Both ends apply the same check, so the caller can say
-//! why it was refused. The magic and the version must stay where they are in every later version.
+//! The connecting end sends its identity and the id of the worker that it wants. The listener always answers with
+//! its own identity, and closes the connection if it is not that worker. Both ends apply the same check, so the
+//! connecting end can report why it was refused. The magic bytes and the version must keep their positions in all
+//! future versions.
 //!
-//! With credentials, only a preface goes in the clear: the magic, the version, and that TLS follows.
-//! The hellos come after the handshake. Neither end ever falls back to doing without.
+//! With credentials, only a *preface* is sent in clear text. It holds the magic bytes, the version, and a flag that
+//! announces TLS. The hellos follow the TLS handshake. Neither end ever falls back to clear text.
 
 use std::str::FromStr;
 use std::{fmt, io};
@@ -23,16 +24,17 @@ use crate::{Credentials, Dialer, NetErrorKind};
 const MAGIC: [u8; 6] = *b"TIDEWR";
 /// Raise this with any change to any message between processes.
 const VERSION: u16 = 8;
-/// The magic, the version, and a kind: a [`Service`] if the rest of a hello follows, or one of those below.
+/// A preface is the magic bytes, the version and a kind. The kind is a [`Service`] if the rest of a hello follows,
+/// and otherwise one of the two constants below.
 const PREFACE_BYTES: usize = 9;
 const SECURED: u8 = 0x80;
-/// The answer to a client that has asked for what only workers may.
+/// The response to a client that has requested a service that is only for workers.
 const FORBIDDEN: u8 = 0x81;
 
-/// The id of a client, and of a worker that has yet to be given one.
+/// The id of a client, and of a worker that has not been assigned an id yet.
 pub const NO_WORKER: WorkerId = WorkerId(0);
 
-/// What a connection is for. Control traffic never shares a connection with data.
+/// The purpose of a connection. Control traffic never shares a connection with data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Service {
     Control,
@@ -44,13 +46,13 @@ pub enum Service {
 impl Service {
     const ALL: [Self; 4] = [Self::Control, Self::Client, Self::Shuffle, Self::Store];
 
-    /// Data is held to the worker's rate, and is not sent to the dead.
+    /// Data connections are subject to the rate limit, and fail when the peer is declared dead.
     pub(crate) fn is_data(self) -> bool {
         matches!(self, Self::Shuffle | Self::Store)
     }
 }
 
-/// Drawn at random when a cluster is founded. Zero stands for one that is not yet known.
+/// Identifies a cluster. It is chosen at random when the cluster is founded. Zero means that it is not known yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
@@ -69,7 +71,7 @@ impl FromStr for ClusterId {
     }
 }
 
-/// Who is at one end of a connection.
+/// The identity of one end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerIdentity {
     pub cluster: ClusterId,
@@ -84,12 +86,12 @@ impl PeerIdentity {
 pub(crate) struct Hello {
     pub service: Service,
     pub from: PeerIdentity,
-    /// [`NOBODY`] if whoever listens at the address will do.
+    /// This is [`NO_WORKER`] if any worker at the address is acceptable.
     pub to: WorkerId,
 }
 
 impl Hello {
-    /// Whether this call may go ahead with the listener that it has reached.
+    /// Checks that the listener is the one that this hello asks for.
     fn check(&self, listener: PeerIdentity) -> Result<(), NetErrorKind> {
         if self.from.cluster != ClusterId(0) && self.from.cluster != listener.cluster {
             return Err(if listener == PeerIdentity::UNKNOWN {
@@ -124,7 +126,7 @@ impl Hello {
         Ok(Self { service, from, to: WorkerId(rest.get_u64_le()) })
     }
 
-    /// The caller's half. Gives who has answered.
+    /// Performs the connecting end's half of the exchange, and returns the listener's identity.
     pub async fn connect(
         &self,
         stream: &mut Transport,
@@ -146,12 +148,13 @@ impl Hello {
         self.check(listener).map(|()| listener)
     }
 
-    /// The listener's half. Gives the hello of a caller who may go ahead. A handshake takes one of `turns`.
+    /// Performs the listener's half of the exchange, and returns the hello of an accepted peer. A TLS handshake
+    /// holds one of `handshake_permits`.
     pub async fn accept(stream: &mut Transport, dialer: &Dialer, handshake_permits: &Semaphore) -> Result<Self, NetErrorKind> {
         let answer = || Self { service: Service::Client, from: dialer.identity(), to: NO_WORKER };
         let kind = match (read_preface(stream).await, dialer.credentials()) {
             (Ok(SECURED), Some(credentials)) => {
-                // Boxed, so that a caller who has yet to speak costs less.
+                // The future is boxed, so that a peer that has sent nothing yet takes little memory.
                 Box::pin(secure(stream, credentials, handshake_permits)).await?;
                 read_preface(stream).await?
             }
@@ -192,7 +195,7 @@ async fn secure(stream: &mut Transport, credentials: &Credentials, handshake_per
     Ok(())
 }
 
-/// Sends the words from which the caller can tell what is wrong.
+/// Sends a reply from which the peer can tell why it is refused, and returns the error.
 async fn refuse<T>(stream: &mut Transport, reply: &[u8], error_kind: NetErrorKind) -> Result<T, NetErrorKind> {
     stream.write_all(reply).await?;
     Err(error_kind)
@@ -207,7 +210,8 @@ fn preface(kind: u8) -> [u8; PREFACE_BYTES] {
     bytes
 }
 
-/// Gives its kind. Another version's may be shorter than ours, so it is judged before waiting for more.
+/// Reads a preface and returns its kind. Another version's preface may be shorter, so the version is checked as
+/// soon as it has arrived.
 async fn read_preface(stream: &mut Transport) -> Result<u8, NetErrorKind> {
     let validate = |bytes: &[u8]| {
         let Some(prefix) = bytes.get(..PREFACE_BYTES - 1) else { return Ok(()) };
@@ -219,7 +223,7 @@ async fn read_preface(stream: &mut Transport) -> Result<u8, NetErrorKind> {
     Ok(read_exactly::<PREFACE_BYTES>(stream, validate).await?[PREFACE_BYTES - 1])
 }
 
-/// `judge` sees what has come so far, each time that more has.
+/// Reads `BYTES` bytes, and calls `validate` with the bytes received so far after each read.
 async fn read_exactly<const BYTES: usize>(
     stream: &mut Transport,
     validate: impl Fn(&[u8]) -> Result<(), NetErrorKind>,

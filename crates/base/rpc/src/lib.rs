@@ -1,14 +1,15 @@
-//! Framed connections between workers, and from clients to workers.
+//! Framed TCP connections between workers, and from clients to workers.
 //!
-//! A worker listens on one port. Each connection starts with a fixed-size hello that names the
-//! protocol's version, the cluster, the worker that was meant and a [`Service`]. It then carries
-//! frames: a length, and that many bytes.
+//! A worker listens on one port. Each connection starts with a fixed-size hello that names the protocol version,
+//! the cluster, the intended worker and a [`Service`]. After that it carries frames, each of which is a length
+//! followed by that many bytes.
 //!
-//! - Every wait has a deadline, and a wait on a worker that is declared dead ends at once.
-//! - A frame's length is checked before anything is allocated for it.
-//! - A connection keeps no buffers. Plain data goes between the caller's and the kernel with no copy.
-//! - With [`Credentials`], both ends prove their role and all is encrypted. A client gets only
-//!   [`Service::Client`] and [`Service::Store`]. Everything above the hello sees the same byte stream.
+//! - Every wait has a timeout, and a wait for a worker that is declared dead fails immediately.
+//! - A frame's length is checked before any memory is allocated for it.
+//! - An unencrypted connection has no large buffers. Data moves directly between the caller's buffer and the
+//!   kernel.
+//! - With [`Credentials`], both ends prove their role and all traffic is encrypted. A client may use only
+//!   [`Service::Client`] and [`Service::Store`]. The code above the hello sees the same byte stream either way.
 
 mod connection;
 pub mod credentials;

@@ -1,4 +1,4 @@
-//! What keeps a crowd of callers from filling a worker's memory or its log, or shutting others out.
+//! Limits that keep many or slow peers from exhausting a worker's memory, flooding its log or blocking other peers.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,11 +12,12 @@ use tokio::time::{Instant, sleep};
 
 use crate::{IncomingConnection, Connection};
 
-/// How long a caller may keep something scarce from others who wait for it.
+/// The time for which a peer may hold a resource that others are waiting for.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Ends once the grace is over and one of these has no permits left, which is so whenever somebody waits.
+/// Completes when the grace period has passed and one of these semaphores has no permits. That is always the case
+/// while another task waits for it.
 pub(crate) async fn grace_expired_under_contention(contended: &[&Semaphore]) {
     sleep(GRACE_PERIOD).await;
     while contended.iter().all(|permits| permits.available_permits() > 0) {
@@ -24,7 +25,7 @@ pub(crate) async fn grace_expired_under_contention(contended: &[&Semaphore]) {
     }
 }
 
-/// When a connection last did anything, as a place in the order of all such events.
+/// The time of a connection's last progress, as a sequence number that is shared by all connections.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LastActive(Arc<AtomicU64>);
 
@@ -35,8 +36,8 @@ impl LastActive {
     }
 }
 
-/// Room for a number of connections. One more takes the seat of whichever has been quiet for longest,
-/// so idle callers keep nobody out. Every caller is ready to find its connection closed.
+/// Limits the number of connections. At the limit, a new connection evicts the least recently active one, so idle
+/// peers cannot block others. Every peer must therefore tolerate a closed connection.
 pub struct ConnectionLimiter {
     max_connections: usize,
     taken: Mutex<Vec<(LastActive, AbortHandle)>>,
@@ -47,7 +48,7 @@ impl ConnectionLimiter {
         Self { max_connections, taken: Mutex::default() }
     }
 
-    /// Serves the caller on this runtime, until that is over or its seat is needed.
+    /// Serves a connection on `runtime`, until it ends or is evicted.
     pub fn admit<F>(&self, incoming: IncomingConnection, runtime: &Handle, serve: impl FnOnce(Connection) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
@@ -55,7 +56,7 @@ impl ConnectionLimiter {
         let _inside = runtime.enter();
         let connection = match incoming.open() {
             Ok(connection) => connection,
-            Err(error) => return tracing::warn!(%error, "could not take a connection"),
+            Err(error) => return tracing::warn!(%error, "could not open an accepted connection"),
         };
         let mut taken = self.taken.lock();
         taken.retain(|(_, task)| !task.is_finished());
@@ -65,14 +66,14 @@ impl ConnectionLimiter {
             taken.swap_remove(idlest).1.abort();
             static WARNING: LogThrottle = LogThrottle::new();
             if WARNING.should_log() {
-                tracing::warn!(service = ?connection.service(), "too many callers: dropping the quietest");
+                tracing::warn!(service = ?connection.service(), "too many connections: closing the least recently active one");
             }
         }
         taken.push((connection.activity(), runtime.spawn(serve(connection)).abort_handle()));
     }
 }
 
-/// For a warning that others can cause as often as they like.
+/// Limits the rate of a warning that remote peers can trigger at will.
 #[derive(Default)]
 pub struct LogThrottle(Mutex<Option<Instant>>);
 

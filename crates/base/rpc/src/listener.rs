@@ -1,4 +1,4 @@
-//! A worker's one port.
+//! Accepts connections on a worker's port.
 
 use std::collections::VecDeque;
 use std::io;
@@ -17,14 +17,14 @@ use crate::hello::Hello;
 use crate::socket::{DetachedTransport, Transport};
 use crate::{Connection, Dialer, IO_TIMEOUT, LogThrottle, Service, NetErrorKind};
 
-/// Every worker of the largest cluster may call at once, after an election.
+/// After an election, every worker of the largest cluster may connect at once.
 const BACKLOG: i32 = 4096;
 
-/// Callers that have yet to say hello. One more turns the oldest away, so that silent callers
-/// can neither fill memory nor keep others out.
+/// The limit on connections that have not sent a hello yet. At the limit the oldest is closed, so silent peers can
+/// neither exhaust memory nor block others.
 const MAX_PENDING_HELLOS: usize = 1024;
 
-/// Of those, how many may be part way through a TLS handshake. The rest wait in their sockets.
+/// The limit on concurrent TLS handshakes. The other connections wait, and their data stays in the socket buffers.
 const MAX_HANDSHAKES: usize = 128;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -32,7 +32,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 #[derive(Debug)]
 pub struct RpcListener(std::net::TcpListener);
 
-/// A caller that has been greeted. It belongs to no runtime until it is opened.
+/// A connection that has completed the hello exchange. It belongs to no runtime until it is opened.
 #[derive(Debug)]
 pub struct IncomingConnection {
     stream: DetachedTransport,
@@ -55,8 +55,8 @@ impl RpcListener {
         self.0.local_addr()
     }
 
-    /// Greets callers as the dialer's worker, and hands on those that came to the right place.
-    /// It runs until it is dropped.
+    /// Answers hellos under the dialer's identity, and passes each accepted connection to `admit`. It runs until it
+    /// is dropped.
     pub async fn serve(
         self,
         dialer: Dialer,
@@ -84,9 +84,9 @@ impl RpcListener {
                 match accept_hello(stream, dialer, &handshake_permits).await {
                     Ok(incoming) => admit(incoming),
                     Err(error_kind) if error_kind.is_mismatch() && WARNING.should_log() => {
-                        tracing::warn!(%caller, %error_kind, "refused a caller")
+                        tracing::warn!(%caller, %error_kind, "refused a connection")
                     }
-                    Err(error_kind) => tracing::debug!(%caller, %error_kind, "refused a caller"),
+                    Err(error_kind) => tracing::debug!(%caller, %error_kind, "refused a connection"),
                 }
             }));
         }
@@ -109,7 +109,7 @@ impl IncomingConnection {
         self.hello.from.worker
     }
 
-    /// Ties the connection to the runtime that this is called on.
+    /// Registers the connection with the current runtime.
     pub fn open(self) -> io::Result<Connection> {
         Ok(self.dialer.wrap(self.stream.attach()?, self.hello.service, self.hello.from.worker))
     }

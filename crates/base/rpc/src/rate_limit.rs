@@ -1,8 +1,8 @@
-//! A limit on the rate of a worker's data, in one direction.
+//! A token bucket that limits the rate of a worker's data in one direction.
 //!
-//! Bytes are paid for before they move, a slice at a time, in the order of asking. So however many
-//! connections there are, they share the rate evenly and together never get ahead of it. The exception is
-//! a small message, which is paid for but need not wait for a short queue, as on a link with fair queueing.
+//! A connection acquires bytes before it transfers them, one slice at a time, in first-come order. All connections
+//! therefore share the rate evenly, and together never exceed it. A small message is counted too, but skips a short
+//! queue, as it would on a link with fair queueing.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,16 +12,16 @@ use parking_lot::Mutex;
 use tidewater_types::ByteCount;
 use tokio::time::{Instant, sleep_until};
 
-/// Unused time is kept for this long, which makes up for timers that fire late.
+/// The bucket holds this much unused time, which compensates for timers that fire late.
 const BURST: Duration = Duration::from_millis(20);
-/// A request takes several of these, and each would otherwise wait behind a slice of every transfer.
+/// A request involves several such messages, each of which would otherwise wait behind a slice of every transfer.
 const SMALL_MESSAGE_BYTES: usize = 512;
 const MAX_SKIPPED_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub(crate) struct RateLimiter {
     bytes_per_s: u64,
-    /// When everything that has been paid for may have moved.
+    /// The time at which all acquired bytes have been used up at the limited rate.
     next_free: Mutex<Instant>,
 }
 
@@ -48,12 +48,12 @@ impl RateLimiter {
     }
 }
 
-/// One connection's account with a [`Pace`], if there is one.
+/// Counts one connection's bytes in one direction, and applies the [`RateLimiter`] if there is one.
 #[derive(Debug)]
 pub(crate) struct TrafficMeter {
     limiter: Option<Arc<RateLimiter>>,
     credit: usize,
-    /// The bytes of all the data connections in this direction, if this is one of them.
+    /// The total of all data connections in this direction. It is `None` for a control connection.
     total: Option<Arc<AtomicU64>>,
 }
 
@@ -62,7 +62,8 @@ impl TrafficMeter {
         Self { limiter, credit: 0, total }
     }
 
-    /// Waits until some of the wanted bytes may move, and says how many, and how long it waited.
+    /// Waits until some of the wanted bytes may be transferred. It returns their number and the time that it
+    /// waited.
     pub async fn allow(&mut self, wanted: usize) -> (usize, Duration) {
         let Some(limiter) = &self.limiter else { return (wanted, Duration::ZERO) };
         let asked = Instant::now();

@@ -1,6 +1,6 @@
-//! The byte stream under a connection, plain or encrypted, and its settings.
+//! The byte stream under a connection, which is either plain TCP or TLS, and its socket options.
 //!
-//! Every call here can be dropped part way without losing a byte.
+//! Every method is cancellation safe: dropping its future loses no bytes.
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
@@ -15,13 +15,13 @@ use tokio::net::TcpStream;
 use crate::Service;
 use crate::tls::{CONTROL_RECORD_BYTES, DATA_RECORD_BYTES, TlsSession};
 
-/// Socket buffers count against a cgroup's memory. This bounds what waits in one for a slow peer,
-/// without bounding what is in flight to a distant one.
+/// Socket buffers count against a cgroup's memory. `TCP_NOTSENT_LOWAT` limits the bytes that wait for a slow peer,
+/// without limiting the bytes in flight to a distant one.
 const UNSENT_DATA_BYTES: u32 = 256 << 10;
 const UNSENT_OTHER_BYTES: u32 = 16 << 10;
 
-/// After a partition, TCP's back-off would keep a connection silent for about as long again.
-/// Control connections are given up instead, and made afresh.
+/// After a network partition, TCP's exponential backoff would keep a connection silent for about as long as the
+/// partition lasted. So control connections time out instead, and are opened again.
 const CONTROL_USER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Transport<Tcp = TcpStream> {
@@ -29,7 +29,7 @@ pub(crate) struct Transport<Tcp = TcpStream> {
     pub tls: Option<Box<TlsSession>>,
 }
 
-/// A stream on its way from one runtime to another.
+/// A transport that is being moved from one runtime to another.
 pub(crate) type DetachedTransport = Transport<std::net::TcpStream>;
 
 impl DetachedTransport {
@@ -63,7 +63,7 @@ impl Transport {
         self.tls.as_ref().is_none_or(|tls| tls.is_reusable())
     }
 
-    /// Gives 0 only at the end of the stream.
+    /// Returns 0 only at the end of the stream.
     pub fn read(&mut self, mut out: impl BufMut) -> impl Future<Output = io::Result<usize>> {
         poll_fn(move |cx| match &mut self.tls {
             Some(tls) => tls.poll_read(cx, &mut self.tcp, &mut out),
@@ -71,7 +71,7 @@ impl Transport {
         })
     }
 
-    /// Takes some of the bytes. They are sure to go only after the next write, or a flush.
+    /// Accepts some of the bytes. They are guaranteed to be sent only after the next write or flush.
     pub fn write(&mut self, parts: &[IoSlice<'_>]) -> impl Future<Output = io::Result<usize>> {
         poll_fn(move |cx| match &mut self.tls {
             Some(tls) => tls.poll_write(cx, &mut self.tcp, parts),
@@ -98,7 +98,7 @@ impl Transport {
         self.tcp.writable().await
     }
 
-    /// Ends when the peer hangs up or says anything.
+    /// Completes when the peer closes the connection or sends anything.
     pub async fn wait_for_input(&self) {
         if !self.tls.as_ref().is_some_and(|tls| tls.has_unread()) {
             let _ = self.tcp.peek(&mut [0]).await;

@@ -1,9 +1,9 @@
-//! Calling work off from another thread.
+//! Cooperative cancellation of blocking work from another thread.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-/// A flag that long work looks at between steps. Clones share it.
+/// A flag that long-running work checks between its steps. Clones share the flag.
 #[derive(Clone, Debug, Default)]
 pub struct CancellationToken(Arc<AtomicBool>);
 

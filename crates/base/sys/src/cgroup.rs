@@ -1,9 +1,9 @@
-//! This process's memory cgroup, in either version of cgroups, and the memory that it leaves.
+//! Finds this process's memory cgroup, under cgroup v1 or v2, and computes how much memory is still available.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-/// Where one version of cgroups keeps what.
+/// The file names of one version of cgroups.
 pub(crate) struct CgroupVersion {
     mount: &'static str,
     pub oom_counter: &'static str,
@@ -29,8 +29,8 @@ const V2: CgroupVersion = CgroupVersion {
     cache: ["active_file", "inactive_file"],
 };
 
-/// The folder of this process's cgroup, and then those of its ancestors. The first ones may not exist, because
-/// a container sees its own cgroup at the root of the mount. `root` is `/`, except in tests.
+/// Returns the folder of this process's cgroup, followed by those of its ancestors. The first few may not exist,
+/// because a container sees its own cgroup at the root of the mount. `root` is `/`, except in tests.
 pub(crate) fn folders(root: &Path) -> Vec<(PathBuf, &'static CgroupVersion)> {
     let memberships = fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();
     let mut folders = Vec::new();
@@ -46,7 +46,8 @@ pub(crate) fn folders(root: &Path) -> Vec<(PathBuf, &'static CgroupVersion)> {
     folders
 }
 
-/// The bytes that this process and its children could take now, without swapping or reaching a cgroup's limit.
+/// Returns the bytes that this process and its children could allocate now, without swapping or reaching a cgroup's
+/// limit.
 pub fn available_memory() -> Option<u64> {
     available_memory_under(Path::new("/"))
 }
@@ -62,7 +63,7 @@ fn available_memory_under(root: &Path) -> Option<u64> {
     in_cgroups.chain(on_host).min()
 }
 
-/// The number after `name`, in a file with one name and one number on each line.
+/// Returns the number after `name`, in a file that has one name and one number on each line.
 pub(crate) fn field(file: &Path, name: &str) -> Option<u64> {
     fs::read_to_string(file).ok()?.lines().find_map(|line| {
         let mut words = line.split_whitespace();

@@ -1,4 +1,4 @@
-//! Recording a fatal signal for the next process, and telling an out-of-memory kill from another SIGKILL.
+//! Records a fatal signal for the next process, and distinguishes an out-of-memory kill from any other SIGKILL.
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -10,7 +10,7 @@ use std::ptr;
 use std::sync::atomic::{AtomicI32, Ordering};
 
 pub const SIGABRT: i32 = libc::SIGABRT;
-/// The signals that mean a crash, as opposed to somebody's request that the process end.
+/// The signals that indicate a crash, as opposed to a request to exit.
 pub const FATAL_SIGNALS: [i32; 5] = [SIGABRT, libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE];
 /// A crashed process ends after this long even if its disk hangs.
 const WRITE_TIMEOUT_SECONDS: u32 = 2;
@@ -21,8 +21,8 @@ thread_local! {
     static THREAD_TAG: Cell<u8> = const { Cell::new(0) };
 }
 
-/// Has a fatal signal write two bytes at the start of `file` before it ends the process: its number, and the
-/// tag of the thread that got it.
+/// Installs a handler for the fatal signals. Before the process exits, the handler writes two bytes at the start of
+/// `file`: the signal's number, and the tag of the thread that received it.
 pub fn record_fatal_signals(file: File) {
     RECORD_FILE.store(file.into_raw_fd(), Ordering::Relaxed);
     for signal in FATAL_SIGNALS {
@@ -57,7 +57,7 @@ extern "C" fn on_fatal_signal(signal: c_int) {
 /// The kernel's counts of out-of-memory kills at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct OomCounters {
-    /// Changes at each boot of the kernel, when the counts start again.
+    /// The kernel's boot id. The counts restart from zero when it changes.
     pub boot_id: String,
     pub on_host: u64,
     /// The inode number of this process's memory cgroup, and the kills in it.
@@ -88,7 +88,7 @@ impl OomCounters {
     }
 }
 
-/// The files that may count the kills in this process's cgroup, the likeliest first.
+/// Returns the files that may count the kills in this process's cgroup, with the most likely one first.
 fn cgroup_counter_files() -> Vec<PathBuf> {
     let folders = crate::cgroup::folders(Path::new("/"));
     folders.into_iter().map(|(folder, version)| folder.join(version.oom_counter)).collect()

@@ -1,7 +1,7 @@
-//! Measuring how long this process keeps its disk busy, and how much work it does in that time.
+//! Measures how long this process keeps its disk busy, and how many bytes it transfers in that time.
 //!
-//! A child process keeps its counters in shared memory. Its parent can then read them at any time, even
-//! while every thread of the child waits for the disk.
+//! A child process keeps its counters in shared memory. Its parent can therefore read them at any time, even while
+//! every thread of the child is blocked on the disk.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock, PoisonError};
@@ -12,8 +12,9 @@ use crate::SharedMemory;
 /// The counters take this many bytes at the start of a shared mapping.
 pub const DISK_METER_BYTES: usize = crate::ALIGN;
 
-/// A disk that is limited in operations a second moves few bytes in small ones, and is not slow for that. So each
-/// operation counts as this many more bytes. A cloud volume of 125 MiB/s and 3,000 a second has a ratio of 43 KiB.
+/// A disk with a limit on IOPS transfers few bytes in small operations, and must not look slow for that reason. So
+/// each operation counts as this many extra bytes. A cloud volume of 125 MiB/s and 3,000 IOPS has a ratio of 43
+/// KiB.
 const OPERATION_COST_BYTES: u64 = 32 << 10;
 
 static PRIVATE: Counters =
@@ -32,7 +33,7 @@ struct Counters {
 /// Totals since a process started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskStats {
-    /// Including a fixed cost for each operation.
+    /// The bytes transferred, plus a fixed cost for each operation.
     pub bytes: u64,
     /// The time for which at least one read or write was in flight.
     pub busy: Duration,
@@ -43,7 +44,7 @@ impl DiskStats {
         own_counters().read()
     }
 
-    /// The totals of the process that gave this memory to [`DiskUse::publish_in`].
+    /// Returns the totals of the process that passed this memory to [`DiskStats::publish_in`].
     pub fn published_in(memory: &SharedMemory) -> Self {
         counters_in(memory).read()
     }

@@ -1,4 +1,4 @@
-//! Files that bypass the page cache.
+//! Files that bypass the page cache with `O_DIRECT`, because a cgroup counts cached pages against its memory limit.
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -26,7 +26,7 @@ pub struct DiskSpace {
     pub size_bytes: u64,
 }
 
-/// The file system that holds this folder.
+/// Returns the size and the free space of the file system that contains `folder`.
 pub fn disk_space(folder: &Path) -> io::Result<DiskSpace> {
     let folder = File::open(folder)?;
     let mut stats = std::mem::MaybeUninit::<libc::statvfs>::uninit();
@@ -40,13 +40,15 @@ pub fn disk_space(folder: &Path) -> io::Result<DiskSpace> {
     }
 }
 
-/// A file opened for direct I/O, or in the ordinary way on a file system that has none.
+/// A file opened for direct I/O, or for buffered I/O if its file system does not support direct I/O.
 ///
-/// The kernel does no read-ahead and no write-behind for it: use large requests, on another thread.
+/// The kernel neither reads ahead nor delays writes for such a file, so callers should issue large requests from a
+/// separate thread.
 #[derive(Debug)]
 pub struct DirectFile {
     file: File,
-    /// It was opened for the page cache, so its speed says nothing about the disk.
+    /// Whether the file uses the page cache on purpose. Its speed then says nothing about the disk, and is not
+    /// metered.
     is_cached: bool,
 }
 
@@ -55,7 +57,7 @@ impl DirectFile {
         Self::open_with(OpenOptions::new().read(true), path)
     }
 
-    /// Opens a file for those of its bytes that are in the page cache already, with no read-ahead.
+    /// Opens a file for reading data that is already in the page cache. Read-ahead is turned off.
     pub fn open_cached(path: &Path) -> io::Result<Self> {
         let file = File::open(path)?;
         // SAFETY: advice on a descriptor that is open. A refusal is harmless.
@@ -63,12 +65,13 @@ impl DirectFile {
         Ok(Self { file, is_cached: true })
     }
 
-    /// Makes an empty file, for writing and reading.
+    /// Creates or truncates a file, for reading and writing.
     pub fn create(path: &Path) -> io::Result<Self> {
         Self::open_with(OpenOptions::new().read(true).write(true).create(true).truncate(true), path)
     }
 
-    /// Takes over a file that has no name. With `is_cached`, it uses the page cache after all.
+    /// Reopens an unlinked file for direct I/O, and truncates it. With `is_cached`, it keeps the file as it is,
+    /// buffered.
     pub fn reopen(file: File, is_cached: bool) -> io::Result<Self> {
         if is_cached {
             Ok(Self { file, is_cached: true })
@@ -85,23 +88,23 @@ impl DirectFile {
         .map(|file| Self { file, is_cached: false })
     }
 
-    /// For metadata, `sync_all` and `set_len`.
+    /// Returns the underlying file, for metadata, `sync_all` and `set_len`.
     pub fn file(&self) -> &File {
         &self.file
     }
 
-    /// The room that [`DirectFile::read`] needs for these bytes.
+    /// Returns the length of the buffer that [`DirectFile::read`] needs for these bytes.
     pub fn buffer_len_for(bytes: &Range<u64>) -> usize {
         (align_up(bytes.end) - align_down(bytes.start)) as usize
     }
 
-    /// Where in its buffer [`DirectFile::read`] puts these bytes.
+    /// Returns the position in its buffer at which [`DirectFile::read`] stores these bytes.
     pub fn position_in_buffer(bytes: &Range<u64>) -> Range<usize> {
         let first = align_down(bytes.start);
         (bytes.start - first) as usize..(bytes.end - first) as usize
     }
 
-    /// Whether the page cache already holds all of these bytes. An old kernel never says so.
+    /// Whether all these bytes are in the page cache. It is always false before Linux 6.5, which added `cachestat`.
     pub fn is_cached(&self, bytes: &Range<u64>) -> bool {
         const CACHESTAT: libc::c_long = 451;
         let (range, mut pages) = ([align_down(bytes.start), Self::buffer_len_for(bytes) as u64], [0u64; 5]);
@@ -113,8 +116,8 @@ impl DirectFile {
         failed == 0 && pages[0] * page_bytes >= range[1]
     }
 
-    /// Reads the pages that hold `bytes` into the start of an aligned buffer, and says where in the
-    /// buffer those bytes are. A file that is too short is an error.
+    /// Reads the pages that contain `bytes` into the start of an aligned buffer, and returns the position of those
+    /// bytes in the buffer. It fails if the file is too short.
     pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
         let wanted = Self::position_in_buffer(&bytes);
         let first = align_down(bytes.start);

@@ -1,29 +1,30 @@
-//! A pool of the pages that a process has finished with, so that its next task need not fault them in again.
+//! A free list of mapped pages, which lets an executor's next task reuse them without page faults.
 //!
-//! The kernel clears every fresh page, which costs about as much as filling it. The pool is a best-fit free
-//! list: a spare mapping is split to serve a smaller request, and its parts are joined when they come back.
+//! The kernel zeroes every new page, which costs about as much as filling it. So freed mappings are *retained*, as
+//! in jemalloc, in a best-fit free list. A mapping is split to serve a smaller request, and its parts are coalesced
+//! when they are freed.
 //!
-//! The pool should never be the reason that a process runs out of memory. So a fresh mapping first evicts spare
-//! ones, until spare and used pages together take no more than the *ceiling*: the most that was in use at once, or a
-//! stated minimum. If an allocation fails all the same, [`release_spare_pages`] empties the pool.
+//! Retained pages must never cause a process to run out of memory. So before new pages are mapped, retained ones
+//! are evicted until retained and used pages together fit under a *ceiling*. The ceiling is the peak of the used
+//! pages, or a configured minimum. If an allocation still fails, [`release_retained_pages`] empties the list.
 
 use std::sync::{Mutex, MutexGuard};
 
 use crate::pages::Mapping;
 
-/// Keeps the search short.
+/// This limit keeps the linear search short.
 const MAX_MAPPINGS: usize = 1024;
 
 static FREE_LIST: Mutex<FreeList> = Mutex::new(FreeList::new());
 
-/// Nothing allocates under this lock, because the allocator takes it when it fails.
+/// No code may allocate while it holds this lock, because the allocator takes the lock when an allocation fails.
 pub(crate) fn free_list() -> MutexGuard<'static, FreeList> {
     FREE_LIST.lock().expect("a panic ends the process")
 }
 
-/// Lets the process keep up to `max_bytes` of pages that nobody uses. At first it keeps none.
+/// Allows the process to retain up to `max_bytes` of unused pages. Initially it retains none.
 ///
-/// Call it again when the work changes, because it also lowers the ceiling, to half of `max_bytes`.
+/// Call it again when the workload changes, because it also resets the ceiling to half of `max_bytes`.
 pub fn retain_free_pages(max_bytes: usize) {
     let mut list = Vec::with_capacity(MAX_MAPPINGS + 1);
     let mut free_list = free_list();
@@ -35,7 +36,7 @@ pub fn retain_free_pages(max_bytes: usize) {
     free_list.evict_down_to(room);
 }
 
-/// Returns every spare page to the kernel.
+/// Returns all retained pages to the kernel.
 pub fn release_retained_pages() {
     free_list().evict_down_to(0);
 }
@@ -57,19 +58,19 @@ impl FreeList {
         Self { oldest_first: Vec::new(), retained_bytes: 0, max_retained_bytes: 0, used_bytes: 0, ceiling: 0 }
     }
 
-    /// Takes the start of the smallest spare mapping that is long enough.
+    /// Allocates from the start of the smallest retained mapping that is long enough.
     pub fn take(&mut self, len: usize, is_huge: bool) -> Option<Mapping> {
         let (index, _) = self.fitting(len, is_huge).min_by_key(|(_, retained)| retained.len)?;
         Some(self.take_from(index, len))
     }
 
-    /// As [`Pool::take`], but from the largest, so that the buffer can go on growing in place.
+    /// Like [`FreeList::take`], but uses the largest mapping, so that the buffer can keep growing in place.
     pub fn take_to_grow(&mut self, len: usize, is_huge: bool) -> Option<Mapping> {
         let (index, _) = self.fitting(len, is_huge).max_by_key(|(_, retained)| retained.len)?;
         Some(self.take_from(index, len))
     }
 
-    /// Lengthens a mapping in place, if enough spare pages follow it.
+    /// Extends a mapping in place, if enough retained pages follow it.
     pub fn extend(&mut self, mapping: &mut Mapping, extra: usize) -> bool {
         let found = self.fitting(extra, mapping.is_huge).find(|(_, retained)| mapping.is_followed_by(retained));
         let Some((index, _)) = found else { return false };
@@ -77,14 +78,15 @@ impl FreeList {
         true
     }
 
-    /// Call it before taking this many bytes from the kernel.
+    /// Evicts retained pages so that `bytes` more can be mapped under the ceiling, and counts those bytes as used.
     pub fn evict_for(&mut self, bytes: usize) {
         self.used_bytes += bytes;
         self.ceiling = self.ceiling.max(self.used_bytes);
         self.evict_down_to(self.ceiling - self.used_bytes);
     }
 
-    /// Returns the mapping if it is too large to keep, so that it can be unmapped without the lock.
+    /// Retains a freed mapping. If it is too large, it is returned, so the caller can unmap it without holding the
+    /// lock.
     #[must_use]
     pub fn insert(&mut self, mut mapping: Mapping) -> Option<Mapping> {
         self.used_bytes -= mapping.len;
@@ -105,7 +107,7 @@ impl FreeList {
         None
     }
 
-    /// Huge pages may serve any request.
+    /// Yields the mappings that can serve a request. A mapping of huge pages can serve either kind.
     fn fitting(&self, len: usize, is_huge: bool) -> impl Iterator<Item = (usize, &Mapping)> {
         self.oldest_first
             .iter()

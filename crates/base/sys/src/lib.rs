@@ -1,9 +1,9 @@
-//! One machine's memory and disk, used within a cap.
+//! The Linux system calls with which a worker uses memory, disk and child processes within its memory cap.
 //!
-//! The cap is on the process as the kernel sees it, and in a cgroup the page cache counts too. So
-//! large buffers are mapped and unmapped by hand ([`Pages`]), shared allowances are reserved before
-//! they are used ([`Allowance`]), and files are read and written past the page cache ([`DirectFile`]).
-//! Nearly all of Tidewater's `unsafe` system calls are here.
+//! The cap applies to the resident size that the kernel reports, and a cgroup also counts the page cache. So large
+//! buffers are mapped and unmapped explicitly ([`PageBuffer`]), shared budgets are reserved before they are used
+//! ([`MemoryPool`]), and files bypass the page cache ([`DirectFile`]). Nearly all of Tidewater's `unsafe` system
+//! calls are in this crate.
 
 mod memory_pool;
 mod cancel;

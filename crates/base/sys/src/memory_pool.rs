@@ -1,15 +1,15 @@
-//! A part of the budget that several holders share.
+//! Memory accounting with reservations that release themselves, like DataFusion's `MemoryPool`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-/// Bytes that may be reserved. Clones share them.
+/// A number of bytes that can be reserved. Clones share the same pool.
 #[derive(Clone, Debug)]
 pub struct MemoryPool {
     free: Arc<AtomicUsize>,
 }
 
-/// Reserved bytes, which go back when this is dropped.
+/// Reserved bytes, which return to their pool when this is dropped.
 #[derive(Debug)]
 pub struct MemoryReservation {
     free: Arc<AtomicUsize>,
@@ -21,7 +21,7 @@ impl MemoryPool {
         Self { free: Arc::new(AtomicUsize::new(bytes)) }
     }
 
-    /// Never waits: whoever is refused uses the disk instead.
+    /// Reserves bytes without waiting. A caller that is refused is expected to spill.
     pub fn try_reserve(&self, bytes: usize) -> Option<MemoryReservation> {
         self.free.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |free| free.checked_sub(bytes)).ok()?;
         Some(MemoryReservation { free: self.free.clone(), bytes })
@@ -29,7 +29,7 @@ impl MemoryPool {
 }
 
 impl MemoryReservation {
-    /// Gives back all but `bytes`.
+    /// Returns all but `bytes` to the pool.
     pub fn shrink_to(&mut self, bytes: usize) {
         let excess = self.bytes.saturating_sub(bytes);
         self.free.fetch_add(excess, Ordering::Relaxed);

@@ -1,8 +1,9 @@
-//! A pool of small, equal pages whose limit can be lowered while it is in use.
+//! A pool of fixed-size pages, whose limit can be lowered while it is in use.
 //!
-//! The pages lie in one mapping, and the lowest free page is always handed out first. So the pool is resident only
-//! up to its highest page, and it can use huge pages although its pages are freed in any order. To shrink it, lower
-//! its limit, [move](PagePool::relocate) the pages that are above the limit, and [trim](PagePool::trim) it.
+//! All pages are in one mapping, and the pool always allocates the lowest free page. It is therefore resident only
+//! up to its highest used page, and can use huge pages even though pages are freed in any order. To shrink the
+//! pool, [lower its limit](PagePool::reserve), [move](PagePool::relocate) the pages above the limit, and
+//! [trim](PagePool::trim) it.
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
@@ -11,14 +12,14 @@ use crate::{ALIGN, HUGE_PAGE};
 
 pub const PAGE_BYTES: usize = ALIGN;
 
-/// A smaller pool does without huge pages, since its limit could move only in steps that are too large.
+/// A smaller pool uses no huge pages, because its limit could then change only in steps that are too large.
 const MIN_HUGE_POOL_BYTES: usize = 16 * HUGE_PAGE;
-/// This fraction of a pool is never withheld, so that whoever is filling pages can finish.
+/// This fraction of a pool can never be reserved, so that a writer that is filling pages can always finish.
 const MIN_LIMIT_DIVISOR: usize = 16;
 
 #[derive(Debug)]
 pub struct PagePool {
-    /// Made when the first page is needed.
+    /// The mapping is created when the first page is allocated.
     mapping: OnceLock<Mapping>,
     capacity: usize,
     /// The pool becomes resident, and is given back to the kernel, this many bytes at a time.
@@ -37,14 +38,14 @@ struct State {
     reserved_bytes: usize,
 }
 
-/// The exclusive right to one page of a pool. It must be given back with [`PagePool::free`].
+/// Exclusive ownership of one page of a pool. It must be returned with [`PagePool::free`].
 #[derive(Debug)]
 pub struct Page(*mut [u8; PAGE_BYTES]);
 
 // SAFETY: a page owns its bytes, like a `Box`.
 unsafe impl Send for Page {}
 
-/// Bytes by which a pool's limit is lower until this is dropped.
+/// A reservation that lowers a pool's limit until it is dropped.
 #[derive(Debug)]
 pub struct PagePoolReservation {
     pool: Arc<PagePool>,
@@ -65,7 +66,7 @@ impl PagePool {
         (self.capacity - state.reserved_bytes) / self.step * self.step
     }
 
-    /// The bytes that pages may take now.
+    /// Returns the bytes that pages may currently occupy.
     pub fn limit(&self) -> usize {
         self.limit_of(&self.state())
     }
@@ -79,8 +80,8 @@ impl PagePool {
         self.limit_of(&state).saturating_sub(state.used_pages * PAGE_BYTES)
     }
 
-    /// Lowers the limit, unless that would leave too little for pages. The bytes may be used for something else once
-    /// the pool [is within the new limit](Self::is_within_limit).
+    /// Lowers the limit by `bytes`, unless too little would remain for pages. The caller may use that memory for
+    /// something else once the pool [is within the new limit](Self::is_within_limit).
     pub fn reserve(self: &Arc<Self>, bytes: usize) -> Option<PagePoolReservation> {
         let mut state = self.state();
         let min_limit = (self.capacity / MIN_LIMIT_DIVISOR).max(self.step);
@@ -95,7 +96,7 @@ impl PagePool {
         state.resident_bytes <= self.limit_of(&state)
     }
 
-    /// A page below the limit, with any contents.
+    /// Allocates a page below the limit. Its contents are unspecified.
     pub fn allocate(&self) -> Option<Page> {
         let mut state = self.state();
         let full_words = state.is_used[state.first_free_word..].iter().take_while(|&&word| word == u64::MAX);
@@ -145,7 +146,7 @@ impl PagePool {
         unsafe { &mut *page.0 }
     }
 
-    /// Moves those of `pages` that lie above the limit to below it, as far as there is room.
+    /// Moves those of `pages` that are above the limit to free pages below it, until no free page is left.
     pub fn relocate<'a>(&self, pages: impl IntoIterator<Item = &'a mut Page>) {
         let limit = self.limit();
         for page in pages.into_iter().filter(|page| self.offset_of(page) >= limit) {
@@ -155,7 +156,7 @@ impl PagePool {
         }
     }
 
-    /// Gives all that lies above the highest page in use back to the kernel.
+    /// Returns all memory above the highest used page to the kernel.
     pub fn trim(&self) {
         let mut state = self.state();
         let words = state.is_used.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1);

@@ -1,4 +1,4 @@
-//! Large buffers that come straight from the kernel.
+//! Large buffers that are mapped directly from the kernel instead of taken from the heap.
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::cmp::Ordering;
@@ -13,10 +13,10 @@ use crate::{ALIGN, align_up};
 
 pub const HUGE_PAGE: usize = 2 << 20;
 
-/// A buffer that is aligned for direct I/O. It starts with any contents.
+/// A buffer that is aligned for direct I/O. Its initial contents are unspecified.
 ///
-/// It counts against the cap for no more than its length, and stops counting when this is dropped,
-/// unless the process [keeps spare pages](crate::keep_spare_pages). The allocator promises neither.
+/// Unlike heap memory, it never counts against the cap for more than its length, and it stops counting when it is
+/// dropped, unless the process [retains free pages](crate::retain_free_pages).
 #[derive(Debug)]
 pub struct PageBuffer {
     start: NonNull<u8>,
@@ -26,20 +26,20 @@ pub struct PageBuffer {
 
 #[derive(Debug)]
 enum Owner {
-    /// It is empty.
+    /// The buffer has no memory.
     Empty,
     Reusable(Mapping),
     Sparse(#[expect(dead_code, reason = "held until dropped")] Mapping),
     Slab(#[expect(dead_code, reason = "held until dropped")] Slab),
 }
 
-/// Memory from the kernel, which goes back when this is dropped.
+/// An anonymous mapping, which is unmapped when this is dropped.
 #[derive(Debug)]
 pub(crate) struct Mapping {
     start: NonNull<u8>,
     pub len: usize,
     pub is_huge: bool,
-    /// The same for all parts of what one system call mapped. The kernel resizes only within that.
+    /// Identifies the `mmap` call that created these pages. `mremap` works only within one such mapping.
     origin: usize,
 }
 
@@ -86,7 +86,7 @@ impl Mapping {
         std::mem::forget(next);
     }
 
-    /// Keeps the contents, and takes no more from the kernel than the difference.
+    /// Grows the mapping and keeps its contents. It takes at most the added bytes from the kernel.
     fn grow(&mut self, len: usize) {
         let extra = len - self.len;
         if free_list().extend(self, extra) {
@@ -158,30 +158,31 @@ fn whole_pages(bytes: usize) -> usize {
 }
 
 impl PageBuffer {
-    /// At least `bytes` long, rounded up to whole pages.
+    /// Allocates `bytes`, rounded up to whole pages.
     pub fn new(bytes: usize) -> Self {
         Self::reusable(whole_pages(bytes), false)
     }
 
-    /// No bytes, at no cost, until it is resized.
+    /// Creates a buffer that takes no memory until it is resized.
     pub fn empty() -> Self {
         Self { start: NonNull::<i64>::dangling().cast(), len: 0, owner: Owner::Empty }
     }
 
-    /// Like [`Pages::new`], but on huge pages as far as they fit, so it becomes resident 2 MiB at a time.
+    /// Like [`PageBuffer::new`], but uses huge pages where they fit, so it becomes resident 2 MiB at a time.
     ///
-    /// They are far cheaper to fault in and to address at random. And a disk moves one stretch of
-    /// physical memory up to twice as fast as hundreds of scattered pages.
+    /// Huge pages are far cheaper to fault in and to access at random. A disk also transfers contiguous physical
+    /// memory up to twice as fast as hundreds of scattered pages.
     pub fn huge(bytes: usize) -> Self {
         Self::reusable(whole_pages(bytes), bytes >= HUGE_PAGE)
     }
 
-    /// Like [`Pages::new`], but always fresh, so that only the pages that are touched count.
+    /// Like [`PageBuffer::new`], but never reuses retained pages, so only the pages that are touched become
+    /// resident.
     pub fn sparse(bytes: usize) -> Self {
         Self::of(Mapping::new(whole_pages(bytes), false), Owner::Sparse)
     }
 
-    /// Both [`Pages::sparse`] and [`Pages::huge`].
+    /// Both [`PageBuffer::sparse`] and [`PageBuffer::huge`].
     pub fn sparse_huge(bytes: usize) -> Self {
         Self::of(Mapping::new(whole_pages(bytes), bytes >= HUGE_PAGE), Owner::Sparse)
     }
@@ -195,7 +196,7 @@ impl PageBuffer {
         Self { start: mapping.start, len: mapping.len, owner: owner(mapping) }
     }
 
-    /// Keeps the contents, and never holds a large buffer twice.
+    /// Resizes the buffer and keeps its contents. A large buffer is remapped, so it is never resident twice.
     pub fn resize(&mut self, bytes: usize) {
         let len = whole_pages(bytes);
         let Owner::Reusable(mapping) = &mut self.owner else {
@@ -227,7 +228,7 @@ impl PageBuffer {
     }
 }
 
-/// Huge pages, from which buffers for the disk are cut. Clones share them.
+/// A bump allocator that divides huge pages into buffers for disk I/O. Clones share the memory.
 #[derive(Clone, Debug)]
 pub struct Slab(Arc<(PageBuffer, AtomicUsize)>);
 
@@ -236,7 +237,7 @@ impl Slab {
         Self(Arc::new((PageBuffer::huge(bytes), AtomicUsize::new(0))))
     }
 
-    /// A buffer, if there is room. Its room is not used again.
+    /// Allocates a buffer if enough of the slab is left. The space is not reused when the buffer is dropped.
     pub fn allocate(&self, bytes: usize) -> Option<PageBuffer> {
         let ((whole, used), len) = (&*self.0, whole_pages(bytes));
         let at =
@@ -251,7 +252,8 @@ fn succeeded(start: *mut libc::c_void) -> Option<NonNull<u8>> {
     NonNull::new(start.cast()).filter(|_| start != libc::MAP_FAILED)
 }
 
-/// Repeats a system call that failed, after releasing the spare pages. A second failure ends the process.
+/// Makes a system call that allocates. If it fails, this releases the retained pages and retries. A second failure
+/// aborts the process.
 fn allocate(len: usize, call: impl Fn() -> Option<NonNull<u8>>) -> NonNull<u8> {
     let start = call().or_else(|| {
         release_retained_pages();
@@ -261,7 +263,7 @@ fn allocate(len: usize, call: impl Fn() -> Option<NonNull<u8>>) -> NonNull<u8> {
         .unwrap_or_else(|| handle_alloc_error(Layout::from_size_align(len, ALIGN).expect("a size that fits")))
 }
 
-/// Starts to bring `items[index]` into the cache. An index out of bounds is harmless.
+/// Prefetches `items[index]` into the processor's cache. An index that is out of bounds is harmless.
 #[inline(always)]
 pub fn prefetch<T>(items: &[T], index: usize) {
     #[cfg(target_arch = "x86_64")]

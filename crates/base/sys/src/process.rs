@@ -1,12 +1,12 @@
-//! The process as the kernel sees it.
+//! Resource limits, scheduling priorities and usage statistics of processes.
 
 use std::io;
 use std::time::Duration;
 
 /// Configures the C allocator. Call it before any thread is started.
 ///
-/// Left alone, glibc keeps freed memory in an arena per thread, and raises its thresholds as it goes.
-/// This allows it `arenas` of them, each of which may keep `retained_bytes` of free memory at its top.
+/// By default, glibc keeps freed memory in one arena for each thread, and raises its thresholds over time. This
+/// limits it to `arenas` arenas, each of which may keep `retained_bytes` of free memory at its top.
 pub fn configure_allocator(arenas: u32, retained_bytes: usize) {
     #[cfg(target_env = "gnu")]
     // SAFETY: `mallopt` only sets parameters.
@@ -32,9 +32,9 @@ pub fn lower_thread_priority() {
     unsafe { libc::setpriority(libc::PRIO_PROCESS, libc::gettid() as libc::id_t, 10) };
 }
 
-/// Raises the calling thread's priority, where the process may. Threads that it starts do not inherit this.
+/// Raises the calling thread's priority, if the process is allowed to. New threads do not inherit the priority.
 ///
-/// A leader needs a good part of a core, which a fair share is not when many workers have one machine.
+/// A leader needs a large part of a core. Its fair share is smaller than that when many workers share one machine.
 pub fn raise_thread_priority() {
     // SAFETY: plain system calls on the calling thread. A refusal is harmless.
     unsafe {
@@ -45,7 +45,7 @@ pub fn raise_thread_priority() {
     }
 }
 
-/// What a process has resident, in bytes.
+/// The resident memory of a process, in bytes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ResidentMemory {
     /// Heap, stacks and other private memory.
@@ -54,12 +54,12 @@ pub struct ResidentMemory {
     pub shared: u64,
     /// Program text and constants.
     pub file: u64,
-    /// The most that the three have ever added up to.
+    /// The highest sum of the other three fields so far.
     pub peak: u64,
 }
 
 impl ResidentMemory {
-    /// All zeros if the process has ended.
+    /// Returns zeros if the process has exited.
     pub fn of(pid: u32) -> Self {
         let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
         let bytes = |name| {
@@ -111,7 +111,7 @@ fn scheduler_times(path: &str) -> io::Result<(Duration, Duration)> {
 }
 
 /// Limits this process's private, writable mappings: its heap, its threads' stacks and its
-/// [`crate::Pages`]. An allocation that would pass the limit fails, so the kernel enforces it on C code
+/// [`crate::PageBuffer`]. An allocation that would pass the limit fails, so the kernel enforces it on C code
 /// and on a fragmented heap alike. Pages count from when they are mapped, touched or not.
 pub fn limit_private_memory(bytes: u64) -> io::Result<()> {
     set_soft_limit(libc::RLIMIT_DATA as _, bytes)
@@ -135,11 +135,11 @@ fn set_soft_limit(resource: i32, value: u64) -> io::Result<()> {
     if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
-/// Makes this process one that its parent alone manages, and that is cheap to lose.
+/// Configures this process as a child that only its parent manages, and that is cheap to lose.
 ///
-/// It is killed when the thread that started it ends, and is the first choice of the kernel's
-/// out-of-memory killer. It dumps no core. It ignores the signals that ask a whole process group to stop,
-/// because the parent may need it to finish its work first.
+/// The kernel kills it when the thread that spawned it exits, and the out-of-memory killer chooses it first. It
+/// writes no core dump. It ignores the signals that stop a whole process group, because the parent may need it to
+/// finish its work first.
 pub(crate) fn configure_as_child(name: &std::ffi::CStr) -> io::Result<()> {
     // SAFETY: plain system calls on the calling process, and `name` is a valid C string.
     unsafe {

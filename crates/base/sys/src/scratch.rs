@@ -8,7 +8,7 @@ use std::path::Path;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Blocks are small, so that reading one value at random verifies little else.
+/// Blocks are small, so that a random read of one value has few other bytes to verify.
 const BLOCK_BYTES: usize = 512;
 const CHECKSUM_BYTES: usize = 8;
 const BLOCK_DATA_BYTES: usize = BLOCK_BYTES - CHECKSUM_BYTES;
@@ -41,13 +41,13 @@ impl BlockChecksums {
     }
 }
 
-/// An append-only file that can be read at random. It has no name, so not even a crash leaves it behind.
+/// An append-only file that supports random reads. It has no name, so even a crash does not leave it behind.
 #[derive(Debug)]
 pub struct ScratchFile {
     file: File,
     checksums: BlockChecksums,
     written_blocks: u64,
-    /// The blocks after those, as they will be on disk. The last one may be incomplete.
+    /// The blocks that have not been written yet, in their on-disk form. The last one may be incomplete.
     pending: Vec<u8>,
 }
 
@@ -92,7 +92,7 @@ impl ScratchFile {
         Ok(())
     }
 
-    /// At least one and at most `count` verified blocks, starting with number `first`.
+    /// Returns between one and `count` verified blocks, starting with block number `first`.
     fn blocks<'a>(&'a self, first: u64, count: usize, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
         if let Some(index) = first.checked_sub(self.written_blocks) {
             let rest = &self.pending[index as usize * BLOCK_BYTES..];

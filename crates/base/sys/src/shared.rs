@@ -66,7 +66,7 @@ impl SharedMemory {
         self.0.start.as_ptr()
     }
 
-    /// Gives the bytes in `range` to one owner.
+    /// Returns exclusive access to the bytes in `range`.
     ///
     /// # Safety
     ///
@@ -105,7 +105,7 @@ pub struct SharedSlice {
 }
 
 impl SharedSlice {
-    /// Where it is in the mapping.
+    /// Returns the slice's position in the mapping.
     pub fn range(&self) -> Range<usize> {
         self.range.clone()
     }

@@ -1,9 +1,9 @@
-//! Many small reads at once.
+//! Batches of small reads through `io_uring`.
 //!
-//! A range of a run is some tens of kibibytes from each of many spills. Read one by one, each costs a
-//! sleep and a wake-up, and the disk sees one request at a time. Through `io_uring` they go down
-//! together and wake the thread once. Where the kernel refuses to set up a ring, or to accept reads
-//! through one, they are read one by one, and the process logs that once.
+//! Reading one range of a run takes some tens of KiB from each of many spills. With `pread`, every read costs a
+//! sleep and a wake-up, and the disk sees one request at a time. With `io_uring`, the reads are submitted together
+//! and the thread wakes once. If the kernel refuses to create a ring or to accept reads through it, this module
+//! falls back to `pread` and logs one warning.
 
 use std::cell::RefCell;
 use std::io;
@@ -46,14 +46,14 @@ fn log_fallback(error: &io::Error) {
     });
 }
 
-/// What [`DirectFile::read`] takes.
+/// The arguments of one [`DirectFile::read`].
 pub struct DirectRead<'a> {
     pub file: &'a DirectFile,
     pub bytes: Range<u64>,
     pub buffer: &'a mut [u8],
 }
 
-/// Does each read as [`DirectFile::read`] would, and gives their outcomes in order.
+/// Performs each read as [`DirectFile::read`] would, and returns the results in order.
 pub fn read_batch(reads: &mut [DirectRead]) -> Vec<io::Result<Range<usize>>> {
     let mut filled = vec![0; reads.len()];
     RING.with_borrow_mut(|slot| {
@@ -67,13 +67,14 @@ pub fn read_batch(reads: &mut [DirectRead]) -> Vec<io::Result<Range<usize>>> {
     });
     let outcome = |(read, filled): (&mut DirectRead, usize)| match DirectFile::position_in_buffer(&read.bytes) {
         position if position.end <= filled => Ok(position),
-        // A short or failed read is tried again in the plain way, which says what is wrong.
+        // A short or failed read is repeated with `pread`, which either completes it or reports the error.
         _ => read.file.read(read.bytes.clone(), read.buffer),
     };
     reads.iter_mut().zip(filled).map(outcome).collect()
 }
 
-/// Notes in `filled` how many bytes each read gave. After an error, the ring must be dropped.
+/// Submits the reads, and stores in `filled` how many bytes each returned. After an error, the ring must be
+/// dropped.
 fn submit(ring: &mut IoUring, reads: &mut [DirectRead], filled: &mut [usize]) -> io::Result<()> {
     for (number, read) in (0..).zip(reads.iter_mut()) {
         let buffer = &mut read.buffer[..DirectFile::buffer_len_for(&read.bytes)];

@@ -1,4 +1,8 @@
-//! Which pieces of the stage before have been counted.
+//! Coverage, which proves that every input row is counted exactly once.
+//!
+//! Aggregation cannot be undone: once two values are summed, a duplicate can no longer be removed. So every run
+//! records which *pieces* of the previous stage it contains. A task that combines runs takes the disjoint union of
+//! their coverage, which fails on any overlap, and the leader commits a job only if the final coverage is complete.
 
 use std::fmt;
 use std::ops::Range;
@@ -7,17 +11,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::Partitioning;
 
-/// A set of *pieces*: splits in a job's first exchange, and the ranges of the exchange before in a
-/// later one.
+/// A set of *pieces*. A piece is a split in a job's first exchange, and a range of the previous exchange in a later
+/// one.
 ///
-/// Once values are summed nothing can be taken out again, so sets are only ever joined when they are
-/// disjoint. A range that was split is covered bucket by bucket, and counts as a piece once it has them all.
+/// A range that was split during the job is covered bucket by bucket. It counts as a piece once all its buckets are
+/// present.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Coverage {
-    /// Half-open, in order, and never touching, so that equal sets are equal values.
+    /// Sorted half-open intervals that never touch, so that equal sets compare as equal.
     #[serde(with = "delta_coded")]
     spans: Vec<(u32, u32)>,
-    /// In order, and never touching or whole.
+    /// Sorted parts of pieces. No two are adjacent, and none is a whole piece.
     partial: Box<[PartialPiece]>,
 }
 
@@ -30,7 +34,7 @@ struct PartialPiece {
     end: u32,
 }
 
-/// Writes each span as its distance from the last and its length, which mostly take a byte each.
+/// Serializes each span as its distance from the previous span and its length, which usually take one byte each.
 mod delta_coded {
     use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serializer};
@@ -57,7 +61,7 @@ mod delta_coded {
     }
 }
 
-/// Two runs both count this piece.
+/// The error for two runs that both contain this piece.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("piece {piece} would be counted twice")]
 pub struct CoverageOverlap {
@@ -78,7 +82,7 @@ impl Coverage {
         Self { spans, ..Self::default() }
     }
 
-    /// Some buckets of a piece that was split.
+    /// Returns the coverage of some buckets of a piece that was split.
     pub fn partial(piece: u32, partitioning: Partitioning, buckets: Range<u32>) -> Self {
         if buckets == (0..partitioning.buckets) {
             return Self::one(piece);
@@ -87,8 +91,8 @@ impl Coverage {
         Self { spans: Vec::new(), partial: [partial].into() }
     }
 
-    /// Joins sets that must have nothing in common. Buckets from two partitionings of a piece may hold the
-    /// same records, so they overlap whatever their numbers are.
+    /// Returns the union of sets that must be disjoint. Buckets from two different partitionings of a piece may
+    /// hold the same records, so they count as overlapping whatever their numbers are.
     pub fn disjoint_union<'a>(sets: impl IntoIterator<Item = &'a Coverage>) -> Result<Self, CoverageOverlap> {
         let mut spans = Vec::new();
         let mut partial = Vec::new();
@@ -107,7 +111,7 @@ impl Coverage {
         }
     }
 
-    /// No piece may be given twice.
+    /// Fails if a piece appears twice.
     pub fn from_pieces(mut pieces: Vec<u32>) -> Result<Self, CoverageOverlap> {
         pieces.sort_unstable();
         Self::join(pieces.into_iter().map(|piece| (piece, piece + 1)))
@@ -125,12 +129,13 @@ impl Coverage {
         Ok(Self { spans, ..Self::default() })
     }
 
-    /// Like [`Coverage::contains`] and [`Coverage::iter`], it sees only whole pieces.
+    /// Returns the number of whole pieces. [`Coverage::contains`] and [`Coverage::iter`] also ignore partial
+    /// pieces.
     pub fn count(&self) -> u32 {
         self.spans.iter().map(|(start, end)| end - start).sum()
     }
 
-    /// How many runs of consecutive pieces it has.
+    /// Returns the number of intervals of consecutive pieces.
     pub fn span_count(&self) -> usize {
         self.spans.len()
     }

@@ -1,10 +1,10 @@
-//! Errors that cross the wire. Each says whether trying again can help.
+//! Errors that are sent between processes. Each variant says whether a retry can help.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{AttemptId, ByteCount, FileId, WorkerId};
 
-/// Why a job did not succeed, in words for the user: the cause, and the file, column or worker.
+/// The reason why a job or a command failed. The message is for the user, and names the file, column or worker.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 #[error("{message}")]
 pub struct Failure {
@@ -15,16 +15,16 @@ pub struct Failure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FailureKind {
-    /// Bad arguments or SQL. Nothing ran.
+    /// The arguments or the SQL are invalid. Nothing ran.
     Invalid,
-    /// The cluster lacks the room. Nothing ran.
+    /// The cluster lacks a resource, such as disk space. Nothing ran.
     Refused,
-    /// The input is corrupt, has changed, or holds a value that the query cannot take.
+    /// The input is corrupt, has changed, or holds a value that the query cannot process.
     Data,
-    /// Faults used up the job's retries or its time, or left no copy of some input.
+    /// Faults exhausted the job's retries or its time limit, or destroyed every replica of an input file.
     Faults,
     Cancelled,
-    /// One of Tidewater's own checks failed, such as coverage that does not add up.
+    /// One of Tidewater's own consistency checks failed, such as the coverage check.
     Internal,
 }
 
@@ -46,46 +46,48 @@ impl Failure {
     }
 }
 
-/// For checking a plan, which comes from a client. `flaw` says what is wrong if the rule does not hold.
+/// Checks one rule of a plan, which comes from a client and cannot be trusted. `problem` describes the violation.
 pub fn ensure_valid(holds: bool, problem: &str) -> Result<(), Failure> {
     if holds { Ok(()) } else { Err(Failure::invalid(format!("the plan is malformed: {problem}"))) }
 }
 
-/// Why an attempt ended without sealing its work.
+/// The reason why an attempt produced no output. The scheduler chooses its reaction by the variant.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum TaskError {
-    /// Every attempt would end the same way, so the job fails.
+    /// Every attempt would fail in the same way, so the job fails.
     #[error(transparent)]
     Fatal(#[from] Failure),
-    /// This worker cannot run the task, but another may: its input is missing here, looks changed, or is not
-    /// allowed. The job fails only if the other workers agree.
+    /// This worker cannot run the task, but another might. The input is missing here, appears to have changed, or
+    /// is outside the allowed paths. The job fails only if other workers report the same.
     #[error(transparent)]
     UnsuitableWorker(Failure),
-    /// The holder answered, but the run is gone or corrupt. It has to be made again.
+    /// The holder responded, but the run is missing or corrupt, so it must be recomputed.
     #[error("run {run} on {holder} is lost: {detail}")]
     RunLost { holder: WorkerId, run: AttemptId, detail: String },
-    /// A peer refused or broke a connection, or could not take a copy. The fault may lie at either end, and
-    /// may have passed.
+    /// A peer refused or closed a connection, or could not store a replica. Either end may be at fault, and the
+    /// fault may be transient.
     #[error("{peer} could not be reached: {detail}")]
     Peer { peer: WorkerId, detail: String },
-    /// No holder of a table's file gave a sound copy.
-    #[error("no copy of file {file} could be read: {detail}")]
+    /// No holder of a table's file returned valid data.
+    #[error("no replica of file {file} could be read: {detail}")]
     FileUnreadable { file: FileId, detail: String },
-    /// Trouble on the attempt's own machine, such as a full disk. Another worker may do better.
+    /// A fault of the attempt's own machine, such as a full disk. A retry on another worker may succeed.
     #[error("{0}")]
     Local(String),
-    #[error("the attempt was called off")]
+    #[error("the attempt was cancelled")]
     Cancelled,
-    /// S3 gave no sound answer in time. That is likely to be so for every worker, and to pass.
+    /// S3 returned no valid response in time. Such an outage usually affects every worker, and is transient.
     #[error("{0}")]
     ObjectStoreOutage(String),
-    /// The task is handed back to be split, which is no fault. It had `received` some of its input by then.
+    /// The input exceeds the task's limit, so the leader should split the task. This is not a fault. The attempt
+    /// had already `received` part of its input.
     #[error("the task's input is larger than its limit")]
     InputTooLarge { bytes_by_holder: Vec<(WorkerId, ByteCount)>, received: ByteCount },
-    /// The task's process died. That is the task's fault if it happens on other machines too.
+    /// The executor died. The task is blamed only if that also happens on another machine.
     #[error(transparent)]
     Crashed(Failure),
-    /// A peer answered neither a request nor a ping, or said that its disk hangs. No queue explains that.
+    /// A peer answered neither a request nor a ping, or reported that its disk hangs. Queueing cannot explain
+    /// either.
     #[error("{peer} does not respond: {detail}")]
     Unresponsive { peer: WorkerId, detail: String },
 }

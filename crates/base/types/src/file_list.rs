@@ -1,41 +1,41 @@
-//! A job's list of files, kept packed wherever it goes.
+//! A job's list of input files, stored with delta encoding in memory and on the wire.
 //!
-//! Every worker holds the list of every open job, and a list of 30,000 paths takes 5 MiB as a vector.
-//! Neighbours in it differ in few bytes, so each file is stored as the bytes in which its encoding
-//! differs from that of the file before. Bookmarks let any one be found in about a microsecond.
+//! Every worker holds the list of every open job, and 30,000 paths would take 5 MiB in a vector. Consecutive
+//! entries differ in few bytes, so each is stored as its differences from the previous one. As in a LevelDB block,
+//! *restart points* let a lookup begin near its target, so it takes about a microsecond.
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{ByteCount, InputFile};
 
-/// A stretch of equal bytes shorter than this costs more to skip than to repeat.
+/// Skipping fewer equal bytes than this takes more space than repeating them.
 const MIN_SKIP_BYTES: usize = 3;
-/// The packed bytes between two bookmarks are this many times what a bookmark takes.
+/// The packed bytes between two restart points take at least this many times the size of a restart point.
 const RESTART_SPACING: usize = 4;
-/// A few bytes can stand for a long file's entry, so this bounds the work of reading a hostile list.
+/// A few packed bytes can expand to a long entry, so this limit bounds the work of reading a hostile list.
 const MAX_UNPACKED_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FileList {
-    /// For each file its length, and then pairs of bytes to skip and bytes to put, until that is reached.
+    /// Each entry is its length, followed by pairs of a number of bytes to keep and a string of bytes to replace.
     packed: Bytes,
     restart_points: Vec<Cursor>,
     len: usize,
     size: ByteCount,
 }
 
-/// The place before a file.
+/// A position between two entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Cursor {
     file: usize,
     offset: usize,
-    /// The encoding of the file before.
+    /// The serialized form of the previous entry.
     entry: Vec<u8>,
 }
 
 impl Cursor {
-    /// Moves past one file, and leaves its encoding in `entry`.
+    /// Advances over one entry, and leaves its serialized form in `entry`.
     fn advance(&mut self, packed: &[u8]) -> Option<()> {
         let (len, mut rest) = postcard::take_from_bytes::<usize>(&packed[self.offset..]).ok()?;
         self.entry.resize(Some(len).filter(|&len| len <= self.entry.len() + rest.len())?, 0);
@@ -64,12 +64,12 @@ impl FileList {
         self.len == 0
     }
 
-    /// Of all the files together.
+    /// Returns the total size of the files.
     pub fn size(&self) -> ByteCount {
         self.size
     }
 
-    /// What the list itself takes.
+    /// Returns the size of the encoded list.
     pub fn packed_size(&self) -> ByteCount {
         ByteCount(self.packed.len() as u64)
     }
@@ -89,7 +89,7 @@ impl FileList {
         std::iter::from_fn(move || cursor.advance(&self.packed).and_then(|()| cursor.decode()))
     }
 
-    /// Reads every file once, so that later reads cannot fail.
+    /// Builds the restart points. It decodes every entry once, so later reads cannot fail.
     fn index(packed: Bytes, max_unpacked_bytes: usize) -> Option<Self> {
         let (mut list, mut cursor, mut unpacked) = (Self::default(), Cursor::default(), 0);
         while cursor.offset < packed.len() {

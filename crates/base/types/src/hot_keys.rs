@@ -1,26 +1,26 @@
-//! The few groups with the most rows.
+//! Tracks the few groups that have the most rows, for the job's report.
 //!
-//! The planner estimates them from its sample, so that they can be shown from the start. Each task
-//! that completes groups names its own, and a group is in only one task, so at the end they are exact.
+//! The planner estimates them from its sample, so they can be shown as soon as the job starts. Each task that
+//! finishes groups reports its own largest groups. A group belongs to only one task, so the final list is exact.
 
 use serde::{Deserialize, Serialize};
 
 use crate::HotKey;
 
-/// A report goes in the replicated log, and each task's list to the leader.
+/// The list is short because reports go into the replicated log, and every task sends its list to the leader.
 const MAX_HOT_KEYS: usize = 5;
 
-/// Each group's rows and its key in words, the largest first.
+/// The row count and the formatted key of each group, in descending order of rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HotKeyTracker(Vec<(u64, String)>);
 
 impl HotKeyTracker {
-    /// A group gets in only with more rows than this. One row alone is never hot.
+    /// Returns the row count that a group must exceed to enter the list. A group of one row is never hot.
     pub fn threshold_rows(&self) -> u64 {
         self.0.get(MAX_HOT_KEYS - 1).map_or(1, |(rows, _)| *rows)
     }
 
-    /// A grouping set may be named twice, and its groups are then offered twice.
+    /// Adds a group if it is large enough. Duplicates are ignored, because a query may list a grouping set twice.
     pub fn offer(&mut self, rows: u64, key: impl FnOnce() -> String) {
         if rows > self.threshold_rows() {
             let group = (rows, key());

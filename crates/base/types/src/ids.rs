@@ -1,11 +1,11 @@
-//! Identifiers. None is ever used for two things.
+//! Identifiers. No identifier is ever reused.
 
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-/// A worker's place in the cluster. A worker that loses its disk comes back under a new one.
+/// Identifies a member of the cluster. A worker that loses its disk rejoins under a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WorkerId(pub u64);
 
@@ -50,13 +50,14 @@ macro_rules! hex_id {
 }
 
 hex_id!(
-    /// Chosen by the client before it submits, so that it can ask about a job whose fate it never heard.
+    /// Identifies a job. The client chooses it before submitting, so it can ask about the job even if the reply is
+    /// lost.
     JobId,
     "a job"
 );
 
 hex_id!(
-    /// A stored file. Drawn at random by whoever writes the file, so two attempts never share one.
+    /// Identifies a table's file. The writer chooses it at random, so two attempts never write the same file.
     FileId,
     "a file"
 );
@@ -65,9 +66,9 @@ hex_id!(
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StageId(pub u8);
 
-/// One try at one task of a job, and the name of the run that it seals.
+/// Identifies one attempt of a task, and also the run that the attempt produces.
 ///
-/// A term has one leader, so two leaders never hand out the same id.
+/// A Raft term has at most one leader, so two leaders never assign the same id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId {
     pub term: u32,

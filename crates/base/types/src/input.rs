@@ -1,4 +1,4 @@
-//! A job's pinned input, and how it is cut into splits.
+//! A job's input files, and their division into splits.
 
 use std::ops::Range;
 
@@ -16,12 +16,12 @@ pub struct JobInput {
     pub partition_columns: Box<PartitionColumns>,
 }
 
-/// What the names of the input's folders say, where they are like `day=2027-01-01`.
+/// The partition columns of an input that has Hive-style folders, such as `day=2027-01-01`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionColumns {
-    /// The columns whose values are in those names, and not in the files.
+    /// The columns whose values come from folder names instead of from the files.
     pub names: Vec<String>,
-    /// The files that are not in the input, because the filter rules their folders out.
+    /// The number of files that were left out of the input because the filter excludes their folders.
     pub pruned_files: u64,
     pub pruned_bytes: ByteCount,
 }
@@ -36,16 +36,16 @@ pub enum InputFormat {
 pub struct InputFile {
     pub location: FileLocation,
     pub size: ByteCount,
-    /// For CSV, the offsets at which the file may be cut, in order: a record starts at each.
-    /// Parquet may be cut anywhere, because a row group belongs to the slice that holds its middle.
+    /// For CSV, the sorted offsets at which a split may begin. A record starts at each of them. A Parquet file may
+    /// be split anywhere, because a row group belongs to the slice that contains its midpoint.
     pub split_offsets: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileLocation {
-    /// A path that every worker can read. The job fails if the file's size or time changes.
+    /// A path that every worker can read. The job fails if the file's size or modification time changes.
     Path { path: String, modified_ns: i64 },
-    /// A file of a cluster table, with its holders at the time of submitting.
+    /// A file of a cluster table, with the workers that held its replicas when the job was submitted.
     Stored { id: FileId, holders: Vec<WorkerId> },
     /// `s3://bucket/key`, at the endpoint that each worker has been given. The job fails if the object's
     /// size or ETag changes.
@@ -53,7 +53,7 @@ pub enum FileLocation {
 }
 
 impl InputFile {
-    /// The workers that can read this file from their own disk. Empty when all are equally near.
+    /// Returns the workers that have this file on their own disk. The list is empty for an external file.
     pub fn holders(&self) -> &[WorkerId] {
         match &self.location {
             FileLocation::Path { .. } | FileLocation::Object { .. } => &[],
@@ -61,12 +61,12 @@ impl InputFile {
         }
     }
 
-    /// Whether each read of it waits tens of milliseconds, however small it is.
+    /// Whether the file is in an object store, where even a small read takes tens of milliseconds.
     pub fn is_object_store(&self) -> bool {
         matches!(self.location, FileLocation::Object { .. })
     }
 
-    /// What to call the file in a message.
+    /// Returns the file's name for use in messages.
     pub fn name(&self) -> String {
         match &self.location {
             FileLocation::Path { path, .. } => path.clone(),
@@ -76,24 +76,25 @@ impl InputFile {
     }
 }
 
-/// What one map task reads: a part of one file, or several small files that lie together.
+/// The input of one map task: part of one file, or several consecutive small files.
 pub type Split = Vec<FileSlice>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileSlice {
-    /// A position in [`Input::files`].
+    /// An index into [`JobInput::files`].
     pub file: u32,
     pub bytes: Range<u64>,
 }
 
-/// An input's splits. They are a pure function of the input, and take space per file, not per split.
+/// The splits of an input. They depend only on the input, and their memory grows with the files, not with the
+/// splits.
 #[derive(Clone, Debug)]
 pub struct InputSplits {
     groups: Vec<FileGroup>,
     count: u32,
 }
 
-/// One file in several splits, or several files in one.
+/// Either one file that is divided into several splits, or several files that form one split.
 #[derive(Clone, Debug)]
 struct FileGroup {
     first_split: u32,
@@ -101,10 +102,10 @@ struct FileGroup {
     files: Range<u32>,
 }
 
-/// Larger than any real one, and small enough that sums of sizes do not wrap.
+/// This exceeds any real file, and is small enough that sums of file sizes cannot overflow.
 pub const MAX_FILE_SIZE: ByteCount = ByteCount(1 << 44);
 
-/// A task unpacks its split's part of the list, so both of these bound its memory.
+/// A task decodes all the entries of its split, so these two limits bound its memory.
 const MAX_LOCATION_BYTES: usize = 4200;
 const MAX_FILES_PER_SPLIT: usize = 2048;
 
@@ -113,7 +114,7 @@ const OPEN_COST_BYTES: u64 = 64 << 10;
 const OBJECT_OPEN_COST_BYTES: u64 = 512 << 10;
 
 impl InputSplits {
-    /// An input with no files still has one split, an empty one, so that every job runs alike.
+    /// An input without files gets one empty split, so that every job has at least one map task.
     pub fn new(input: &JobInput) -> Self {
         let target = input.split_size.0.max(1);
         let mut groups: Vec<FileGroup> = Vec::new();
@@ -151,7 +152,7 @@ impl InputSplits {
         self.count
     }
 
-    /// The first split of each file, or of each group of small files, with that file or the group's first.
+    /// Yields the first split and the first file of each group of files.
     pub fn starts(&self, input: &JobInput) -> impl Iterator<Item = (u32, Option<InputFile>)> {
         let mut files = input.files.iter();
         self.groups.iter().map(move |group| {
@@ -161,7 +162,7 @@ impl InputSplits {
         })
     }
 
-    /// The slices of one split. `input` is the one that these splits were made from.
+    /// Returns the slices of one split. `input` must be the input that these splits were computed from.
     pub fn get(&self, input: &JobInput, split: u32) -> Split {
         assert!(split < self.count, "split {split} of {}", self.count);
         let group = &self.groups[self.groups.partition_point(|group| group.first_split <= split) - 1];
@@ -191,7 +192,7 @@ impl JobInput {
                 && file.size <= MAX_FILE_SIZE
                 && location_bytes.max(size_of_val(file.holders())) <= MAX_LOCATION_BYTES
         };
-        ensure_valid(self.files.iter().all(is_valid), "a file's name, size or cuts make no sense")
+        ensure_valid(self.files.iter().all(is_valid), "a file's name, size or split offsets are invalid")
     }
 
     pub fn size(&self) -> ByteCount {

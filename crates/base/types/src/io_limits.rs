@@ -4,13 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::ByteCount;
 
-/// A limit that has not been stated is `None`. It is then that of an ordinary server, with a link of
-/// 10 Gbit/s and a SATA SSD.
+/// A limit that the operator has not stated is `None`. It defaults to that of an ordinary server, with a link of 10
+/// Gbit/s and a SATA SSD.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IoLimits {
-    /// In each direction.
+    /// The limit applies to each direction separately.
     pub link_bytes_per_s: Option<u64>,
-    /// For reading, and again for writing.
+    /// The limit applies to reads and to writes separately.
     pub disk_bytes_per_s: Option<u64>,
     pub disk_operations_per_s: Option<u64>,
 }
@@ -28,7 +28,7 @@ impl IoLimits {
         self.disk_operations_per_s.unwrap_or(50_000).max(1)
     }
 
-    /// Takes from `other` the limits that this does not state.
+    /// Fills in the missing limits from `other`.
     pub fn or(self, other: Self) -> Self {
         Self {
             link_bytes_per_s: self.link_bytes_per_s.or(other.link_bytes_per_s),
@@ -37,7 +37,7 @@ impl IoLimits {
         }
     }
 
-    /// The median of each limit over the workers that state it.
+    /// Returns the median of each limit over the workers that state it.
     pub fn median(workers: &[Self]) -> Self {
         let median = |speed: fn(&Self) -> Option<u64>| {
             let mut known: Vec<u64> = workers.iter().filter_map(speed).collect();

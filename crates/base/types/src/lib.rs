@@ -1,11 +1,11 @@
-//! The words that every part of Tidewater shares.
+//! The data types that all of Tidewater's crates share: ids, plans, tasks, coverage, reports and errors.
 //!
-//! A job's input is cut into *splits*. *Map* tasks turn splits into *runs*: files of records in hash
-//! order. An *exchange* brings each *range* of the hash space to one *reduce* task, directly or
-//! through *levels* of *merge* tasks. Each try at a task is an *attempt*, and each run names its
-//! *coverage*, so that nothing is counted twice or left out.
+//! A job's input is divided into *splits*. A *map* task turns a split into a *run*, which is a sequence of records
+//! ordered by hash. An *exchange* brings each *range* of the hash space to one *reduce* task, either directly or
+//! through *levels* of *merge* tasks. Each execution of a task is an *attempt*. Each run records its *coverage*, so
+//! that no row is counted twice or left out. `docs/glossary.md` defines these terms.
 //!
-//! This crate is plain data and arithmetic: no I/O, no clock, no Arrow.
+//! This crate does no I/O, reads no clock and does not depend on Arrow.
 
 mod coverage;
 mod error;

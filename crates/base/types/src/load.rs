@@ -1,4 +1,4 @@
-//! How hard a worker's resources work, and the leader's verdict that one of them is slow.
+//! A worker's load measurements, and the leader's finding that one of its resources is slow.
 
 use std::fmt;
 
@@ -9,29 +9,32 @@ use crate::WorkerId;
 /// A worker's measurements over one window of about half a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerLoad {
-    /// Busy while the whole process is not run at all. Its rate is the processor's, scaled by the time awake.
+    /// Counts as busy while the whole process is paused. The rate is the processor's rate, scaled by the share of
+    /// time for which the process was not paused.
     pub pauses: Utilization,
-    /// Busy while a task runs or waits for a core. Its unit is a step of a fixed calculation, for each slot.
+    /// Counts as busy while a task runs or waits for a core. The unit is one step of a fixed calculation, per slot.
     pub processor: Utilization,
-    /// Busy while a read or a write is in flight. Its unit is a byte, and each operation adds a fixed cost.
+    /// Counts as busy while a read or a write is in flight. The unit is a byte, and each operation adds a fixed
+    /// cost.
     pub disk: Utilization,
-    /// Busy while requests to several peers are in flight and none of those peers lags. Its unit is a byte.
+    /// Counts as busy while requests to several peers are in flight and none of those peers lags. The unit is a
+    /// byte.
     pub inbound: Utilization,
     pub sent_bytes_per_second: u64,
-    /// The peer that kept this worker's fetches waiting for most of the window, if one did.
+    /// The peer that this worker's fetches waited for during most of the window, if there was one.
     pub awaited_peer: Option<WorkerId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Utilization {
     pub busy_percent: u8,
-    /// Units for each second of being busy. None if the resource was used too little to tell.
+    /// Units of work per second of busy time. It is `None` if the resource was used too little to measure.
     pub rate: Option<u64>,
-    /// Units for each second of the window.
+    /// Units of work per second of the whole window.
     pub throughput: u64,
 }
 
-/// A resource of a machine, as it is named to operators.
+/// A resource of a machine, under the name that operators see.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Resource {
@@ -50,7 +53,7 @@ impl fmt::Display for Resource {
     }
 }
 
-/// What workers are compared by.
+/// A metric by which the leader compares workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LoadMetric {
     Pauses,
@@ -61,7 +64,8 @@ pub enum LoadMetric {
 }
 
 impl LoadMetric {
-    /// A worker that is paused also looks slow in every other way, so the order is that of the diagnosis.
+    /// All metrics in the order of diagnosis. Pauses come first, because a paused worker looks slow by every
+    /// metric.
     pub const ALL: [Self; 5] = [Self::Pauses, Self::Processor, Self::Disk, Self::Outbound, Self::Inbound];
 
     pub fn resource(self) -> Resource {
@@ -84,29 +88,29 @@ impl LoadMetric {
     }
 }
 
-/// An order to saturate a resource for a window, and to report the worker's whole throughput meanwhile.
+/// A command to saturate one resource for one window, and to report the worker's total throughput in that window.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResourceProbe {
     pub metric: LoadMetric,
-    /// A higher rate would prove nothing more, so the probe need not load the resource any further.
+    /// The probe need not exceed this rate, because reaching it already shows that the resource is healthy.
     pub max_rate: u64,
-    /// The other ends, for a probe of the link.
+    /// The workers to exchange data with, if the link is probed.
     pub peers: Vec<WorkerId>,
 }
 
-/// The verdict on a slow worker.
+/// The leader's finding that a worker is slow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slowdown {
     pub metric: LoadMetric,
-    /// Its rate and its peers' rate at the time of the verdict.
+    /// The worker's rate and its peers' rate at the time of the finding.
     pub rate: u64,
     pub peer_rate: u64,
-    /// A cautious estimate of how fast its runs can be fetched.
+    /// A conservative estimate of how fast the worker's runs can be fetched.
     pub serving_bytes_per_second: u64,
 }
 
 impl Slowdown {
-    /// Its rate as a share of its peers' rate.
+    /// Returns the worker's rate as a fraction of its peers' rate.
     pub fn relative_rate(&self) -> f64 {
         self.rate as f64 / self.peer_rate.max(1) as f64
     }

@@ -1,10 +1,10 @@
-//! A worker, as the rest of the cluster knows it.
+//! The description of a worker that the replicated log holds.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{ByteCount, WorkerBudget, WorkerId};
 
-/// In a cluster of this many, the leader has enough to do, and takes no tasks.
+/// In a cluster of at least this size, the leader only coordinates and runs no tasks.
 pub const MIN_WORKERS_FOR_DEDICATED_LEADER: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,15 +12,15 @@ pub struct Member {
     pub id: WorkerId,
     /// Where peers and clients reach it, as `host:port`.
     pub address: String,
-    /// Its failure domain: a machine or a rack. Two copies of a file never share one.
+    /// The machine or rack of the worker. Two replicas of a file never share a failure domain.
     pub failure_domain: String,
-    /// The cap on the whole process.
+    /// The memory cap, which covers the worker and its executors.
     pub memory: ByteCount,
     pub cores: u32,
 }
 
 impl Member {
-    /// How many tasks it runs at once.
+    /// Returns the number of tasks that the worker runs at once.
     pub fn slots(&self) -> u32 {
         WorkerBudget::new(self.memory, self.cores).slots
     }

@@ -1,4 +1,4 @@
-//! Whether the replicated log keeps a majority when one machine is lost.
+//! Checks whether the cluster keeps a Raft majority when it loses one failure domain.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Member;
 
-/// A label that at least half of the workers have, so that the others are no majority without it.
-/// It displays as a warning for the operator.
+/// A failure domain that contains at least half of the workers, so the others cannot form a majority without it. It
+/// is displayed as a warning for the operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QuorumRisk {
     failure_domain: String,
@@ -17,7 +17,7 @@ pub struct QuorumRisk {
 }
 
 impl QuorumRisk {
-    /// None if a majority of these members survives the loss of any one label.
+    /// Returns `None` if a majority of these members survives the loss of any one failure domain.
     pub fn find<'a>(members: impl IntoIterator<Item = &'a Member>) -> Option<Self> {
         let mut counts = BTreeMap::<&str, usize>::new();
         for member in members {
@@ -34,11 +34,11 @@ impl fmt::Display for QuorumRisk {
         let Self { failure_domain, workers_in_domain, workers } = self;
         write!(f, "this cluster cannot survive the loss of one machine: ")?;
         if workers_in_domain == workers {
-            write!(f, "it has no worker outside the label \"{failure_domain}\".")?;
+            write!(f, "it has no worker outside the failure domain \"{failure_domain}\".")?;
         } else {
             write!(
                 f,
-                "without the label \"{failure_domain}\", {} of {workers} workers would be left, which is no majority. The \
+                "without the failure domain \"{failure_domain}\", {} of {workers} workers would be left, which is no majority. The \
                  cluster would stop, and its tables would have to be exported with `tidewater recover`.",
                 workers - workers_in_domain
             )?;
@@ -52,7 +52,7 @@ mod tests {
     use super::*;
     use crate::{ByteCount, WorkerId};
 
-    /// Each character is one worker's label.
+    /// Each character names one worker's failure domain.
     fn risky_domain(domains: &str) -> Option<String> {
         let member = |failure_domain: char| Member {
             id: WorkerId(1),

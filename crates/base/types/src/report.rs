@@ -36,65 +36,65 @@ pub struct JobReport {
     pub shuffle: ShuffleReport,
     pub stages: Vec<StageReport>,
     pub workers: Vec<WorkerReport>,
-    /// The workers that were slow at some time while it ran.
+    /// The workers that were slow at some time during the job.
     pub slow_workers: Vec<SlowWorkerReport>,
-    /// The living workers that it did without for other reasons. Dead ones are in `redone`.
+    /// The live workers that were excluded for other reasons. Dead workers are listed in `redone`.
     pub excluded_workers: Vec<ExcludedWorkerReport>,
     /// The groups with the most rows, hottest first.
     pub hot_keys: Vec<HotKey>,
     /// Present once the job has succeeded.
     pub coverage: Option<CoverageReport>,
-    /// Its text, or the first [`JobReport::MOST_SQL_BYTES`] of it.
+    /// The query, truncated to [`JobReport::MAX_SQL_BYTES`].
     pub sql: String,
-    /// What `EXPLAIN` says of it, or the first [`JobReport::MAX_PLAN_BYTES`] of that.
+    /// The output of `EXPLAIN`, truncated to [`JobReport::MAX_PLAN_BYTES`].
     pub plan: String,
-    /// When it left the queue, in seconds from its acceptance. A new leader goes by the earliest task that any
-    /// worker remembers.
+    /// When the job left the queue, in seconds after its acceptance. A new leader infers this from the earliest
+    /// task that any worker remembers.
     pub timed_from_s: f64,
-    /// When its present leader took it over from another, in seconds from its acceptance.
+    /// When the current leader took the job over from another leader, in seconds after its acceptance.
     pub taken_over_at_s: Option<f64>,
-    /// It ended so many jobs ago that only its state, its output and the kind of its error are known.
+    /// Whether the job is so old that only its state, its output and the kind of its error have been kept.
     pub forgotten: bool,
 }
 
 impl JobReport {
     pub const MAX_SQL_BYTES: usize = 2048;
     pub const MAX_PLAN_BYTES: usize = 4096;
-    /// Before this share of the work is done, a guess at the time left would mislead.
+    /// Below this progress, an estimate of the remaining time would be misleading.
     const MIN_PROGRESS_FOR_ESTIMATE: f64 = 0.03;
 
-    /// A guess, while it runs.
+    /// Estimates the remaining time of a running job.
     pub fn seconds_left(&self) -> Option<f64> {
         let can_estimate = self.state == JobState::Running && self.progress >= Self::MIN_PROGRESS_FOR_ESTIMATE;
         can_estimate.then(|| self.seconds * (1.0 - self.progress) / self.progress)
     }
 }
 
-/// What a client says of its job, for people. The cluster has no wall clock, and acts on none of it.
+/// Information that a client attaches to its job, for display only. The cluster uses no wall clock.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobMetadata {
     pub request_id: Option<String>,
-    /// In milliseconds since 1970 by the client's clock, as is `due_ms`.
+    /// Milliseconds since the Unix epoch by the client's clock. `due_ms` has the same unit.
     pub submitted_ms: u64,
     pub due_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct InputReport {
-    /// Those that were read.
+    /// The number of rows that were read.
     pub rows: u64,
-    /// Of the files that were opened.
+    /// The total size of the files that were opened.
     pub bytes: ByteCount,
     pub pruned: PrunedReport,
 }
 
-/// What was not read, because no row of it could pass the filter.
+/// The input that was skipped because none of its rows could pass the filter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PrunedReport {
-    /// By the names of their folders.
+    /// The files that were pruned by their partition columns.
     pub files: u64,
     pub file_bytes: ByteCount,
-    /// By their statistics, in the other files.
+    /// The row groups of the remaining files that were pruned by their statistics.
     pub row_groups: u64,
 }
 
@@ -102,19 +102,20 @@ pub struct PrunedReport {
 pub struct OutputReport {
     pub rows: u64,
     pub bytes: ByteCount,
-    /// The fewest copies that any file has.
+    /// The smallest number of replicas that any file has.
     pub copies: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RedoneReport {
-    /// Input that was read more than once, by recovery or by backup attempts.
+    /// The input that was read more than once, for recovery or by speculative attempts.
     pub input_bytes: ByteCount,
     pub tasks: u64,
     pub speculative_attempts: u64,
-    /// Those that died, restarted or fell silent.
+    /// The workers that died, restarted or became unreachable.
     pub lost_workers: Vec<String>,
-    /// When the job gave each up for lost, in seconds from its acceptance. Some are given up only at its end.
+    /// When each worker was declared lost, in seconds after the job's acceptance. For some that is the end of the
+    /// job.
     pub lost_at_s: BTreeMap<String, f64>,
 }
 
@@ -131,12 +132,12 @@ impl RedoneReport {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ShuffleReport {
-    /// Of the first exchange, as is `fan_in`.
+    /// `levels` and `fan_in` describe the first exchange.
     pub levels: u32,
     pub fan_in: u32,
-    /// What crossed between workers, in all exchanges.
+    /// The bytes sent between workers, in all exchanges.
     pub bytes: ByteCount,
-    /// Ordered pairs of workers between which shuffle data flowed.
+    /// The number of ordered pairs of workers between which shuffle data flowed.
     pub connections: u64,
     pub transfers: u64,
     pub median_transfer_bytes: ByteCount,
@@ -148,29 +149,30 @@ pub struct StageReport {
     pub tasks: u32,
     pub done: u32,
     pub running: u32,
-    /// How many of its tasks were started again, because an attempt or a run was lost.
+    /// The number of tasks that were started again because an attempt or a run was lost.
     pub redone: u32,
-    /// How many were split during the job, and into how many fragments in all.
+    /// The number of tasks that were split during the job. `fragments` is the total number of their fragments.
     pub split: u32,
     pub fragments: u32,
-    /// Its tasks cut the hash space into this many parts: one for a map or a tree, a row's length for a grid.
+    /// The number of parts into which the stage divides the hash space. It is 1 for a map stage or a tree, and the
+    /// length of a row for a grid.
     pub parts: u32,
     /// About how many workers one task of a merge level reads from.
     pub fan_in: Option<u32>,
-    /// When its first task started and its latest was sealed, in seconds from [`JobReport::timed_from_s`].
+    /// When the first task started and the latest one finished, in seconds after [`JobReport::timed_from_s`].
     pub started_s: f64,
     pub ended_s: f64,
     pub run_bytes: ByteCount,
     pub spilled_bytes: ByteCount,
     pub received_bytes: ByteCount,
-    /// Of the attempts that succeeded under the latest leader, as are the slowest.
+    /// This and `slowest_tasks` consider only the attempts that succeeded under the current leader.
     pub mean_task_s: f64,
     pub slowest_tasks: Vec<TaskReport>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TaskReport {
-    /// Its split, or its ranges.
+    /// The task's split or ranges.
     pub input: String,
     pub worker: String,
     pub seconds: f64,
@@ -190,7 +192,7 @@ pub struct SlowWorkerReport {
     pub resource: Resource,
     /// The resource's rate as a share of that of the other workers.
     pub relative_rate: f64,
-    /// When the job began to do without it, in seconds from the job's acceptance.
+    /// When the job excluded the worker, in seconds after the job's acceptance.
     pub at_s: f64,
 }
 
@@ -198,24 +200,24 @@ pub struct SlowWorkerReport {
 pub struct ExcludedWorkerReport {
     pub id: String,
     pub reason: String,
-    /// If not, it only got no more tasks.
+    /// If this is false, the worker's runs were still read, and it only got no new tasks.
     pub are_runs_recomputed: bool,
-    /// In seconds from the job's acceptance.
+    /// When the job excluded the worker, in seconds after the job's acceptance.
     pub at_s: f64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HotKey {
-    /// As in `depot=HUB`. A long one is cut short.
+    /// The key in the form `depot=HUB`. A long key is truncated.
     pub key: String,
     pub rows: u64,
-    /// Of the rows that pass the filter, from 0 to 1.
+    /// The group's fraction of the rows that pass the filter, from 0 to 1.
     pub share: f64,
-    /// Until the job has succeeded, these are estimates from the planner's sample.
+    /// This is false until the job has succeeded, because the figures are estimates from the planner's sample.
     pub exact: bool,
 }
 
-/// What was checked before the job was committed.
+/// The checks that the leader made before it committed the job.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CoverageReport {
     pub exchanges: Vec<ExchangeCoverageReport>,
@@ -244,7 +246,7 @@ impl CoverageReport {
     }
 }
 
-/// Each of `ranges` ranges covered each of `pieces` pieces exactly once.
+/// States that each of `ranges` ranges covered each of `pieces` pieces exactly once.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ExchangeCoverageReport {
     pub name: String,

@@ -28,7 +28,7 @@ impl RunSet {
         self.len() == 0
     }
 
-    /// About how much memory it takes.
+    /// Returns the approximate size of the set on the heap.
     pub fn heap_bytes(&self) -> usize {
         size_of_val(&self.spans[..])
     }

@@ -10,7 +10,7 @@ use crate::{ByteCount, FileId, WorkerId};
 pub struct TableManifest {
     /// The Arrow schema, in Arrow's IPC encoding.
     pub schema: Bytes,
-    /// In the order of the rows, where the query gave one.
+    /// The files are in row order, if the query has an ORDER BY.
     pub files: Vec<StoredFile>,
 }
 

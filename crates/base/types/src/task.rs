@@ -1,4 +1,4 @@
-//! What the leader asks of a worker, and what it hears back.
+//! The description of a task that the leader sends to a worker, and the output that the worker reports.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,16 +10,16 @@ use crate::{
     WorkerId,
 };
 
-/// One attempt at one task.
+/// Describes one attempt of one task.
 ///
-/// What a task computes is a pure function of the plan, `stage`, `ranges`, `fragment` and `covers`. Any
-/// attempt can therefore stand in for any other, even for a reader that has already used part of the other.
+/// A task's output is a pure function of the plan, `stage`, `ranges`, `fragment` and `coverage`. Any attempt can
+/// therefore replace any other, even for a reader that has already consumed part of the other's run.
 ///
-/// | Stage  | `ranges`              | `covers`     | Its run covers, for its readers |
-/// |--------|-----------------------|--------------|---------------------------------|
-/// | map    | all                   | one split    | that split                      |
-/// | merge  | one part of its level | its batch    | its batch, in that part only    |
-/// | reduce | one                   | every piece  | its range, as one piece         |
+/// | Stage  | `ranges`              | `coverage`  | Coverage of the run that it writes |
+/// |--------|-----------------------|-------------|------------------------------------|
+/// | map    | all                   | one split   | that split                         |
+/// | merge  | one part of its level | its batch   | its batch, in that part only       |
+/// | reduce | one                   | every piece | its range, as one piece            |
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaskDescription {
     pub job: JobId,
@@ -29,18 +29,18 @@ pub struct TaskDescription {
     /// Present if this is only part of a task that has been split.
     pub fragment: Option<Fragment>,
     pub coverage: Coverage,
-    /// The runs to read. Together they must cover `covers`, each piece once.
+    /// The runs to read. Together they must contain each piece of `coverage` exactly once.
     pub sources: SourceList,
     /// An estimate of what the sources hold for this task.
     pub input_bytes: ByteCount,
-    /// If they hold more than this, the attempt ends with [`crate::TaskError::Oversize`].
+    /// If the sources hold more than this, the attempt ends with [`crate::TaskError::InputTooLarge`].
     pub max_input_bytes: Option<ByteCount>,
-    /// In the last stage, the other workers that must each have fsynced a copy of the result's files.
+    /// In the last stage, the other workers that must each fsync a replica of the result's files.
     pub replica_targets: Vec<WorkerId>,
 }
 
 impl TaskDescription {
-    /// The stage that sealed its sources. A map task has none.
+    /// Returns the stage that wrote the task's sources. It must not be called for a map task.
     pub fn input_stage(&self) -> StageId {
         match self.fragment {
             Some(Fragment::Reduce(..)) => self.stage,
@@ -48,7 +48,7 @@ impl TaskDescription {
         }
     }
 
-    /// What its run covers for its readers, if it has read `covers`. `kind` is its stage in the plan.
+    /// Returns the coverage of the task's run, given the `coverage` of what it read and the `kind` of its stage.
     pub fn output_coverage(&self, kind: StageKind, coverage: &Coverage) -> Coverage {
         match (&self.fragment, kind) {
             (Some(Fragment::Reduce(partitioning, buckets)), _) => {
@@ -65,8 +65,8 @@ impl TaskDescription {
     }
 }
 
-/// Names a task of a job in the same way under every leader. Each leader chooses its own batches, so the
-/// merges of one part of a level share a key.
+/// Identifies a task of a job in the same way under every leader. Each leader chooses its own batches, so all merge
+/// tasks of one part of a level share a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TaskKey {
     pub stage: StageId,
@@ -74,8 +74,8 @@ pub struct TaskKey {
     pub position: u32,
 }
 
-/// A task's sources, in the order in which to ask them. The tasks of a batch share one list, and each starts
-/// at another place in it, so that they do not all ask the same source first.
+/// A task's sources, in the order in which to fetch them. The tasks of a batch share one list, and each starts at a
+/// different position, so that they do not all send their first request to the same worker.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceList {
     list: Arc<[RunSource]>,
@@ -103,7 +103,7 @@ impl SourceList {
         (0..self.len()).map(|position| self.get(position))
     }
 
-    /// The same input, with each run that has moved replaced by its new ones.
+    /// Returns the same list with each recomputed run replaced by its new runs.
     pub fn redirected(&self, redirects: &[RunRedirect]) -> Self {
         let mut by_old_run = BTreeMap::<AttemptId, Vec<&RunRedirect>>::new();
         redirects
@@ -126,8 +126,9 @@ impl SourceList {
     }
 }
 
-/// A lost run has been recomputed, as the run `new` on `holder`. A task that was split meanwhile has one
-/// move for each of its fragments, all in the same list. If `new` is `old`, the run has been found again.
+/// States that the lost run `old` has been recomputed as the run `new` on `holder`. If its task was split
+/// meanwhile, one list contains a redirect for each fragment. If `new` equals `old`, the run has become available
+/// again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunRedirect {
     pub old: AttemptId,
@@ -135,63 +136,63 @@ pub struct RunRedirect {
     pub holder: WorkerId,
 }
 
-/// Runs that one worker holds.
+/// The runs that a task fetches from one worker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunSource {
     pub holder: WorkerId,
     pub runs: RunSet,
 }
 
-/// An attempt's finished work. Its worker keeps this until the job ends, to tell a new leader.
+/// The output of a successful attempt. Its worker keeps this until the job ends, so it can report it to a new
+/// leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaskOutput {
     pub attempt: AttemptId,
     pub stage: StageId,
     pub ranges: HashRanges,
     pub fragment: Option<Fragment>,
-    /// What was in fact read, by the runs' own word and not the task's.
+    /// The coverage of what was actually read. It comes from the source runs, and is not copied from the task.
     pub coverage: Coverage,
-    /// Empty but for the last stage, where a task with no rows may also have none.
+    /// The result's files. Only the last stage has any, and a task that produced no rows may have none.
     pub files: Vec<StoredFile>,
     pub stats: TaskStats,
 }
 
 impl TaskOutput {
-    /// The report of an attempt at `task` that has read `covers`.
+    /// Creates the output of an attempt of `task` that has read `coverage`.
     pub fn new(task: &TaskDescription, coverage: Coverage, files: Vec<StoredFile>, stats: TaskStats) -> Self {
         let TaskDescription { attempt, stage, ranges, .. } = *task;
-        Self { attempt, stage, ranges, fragment: task.fragment.clone(), coverage: coverage, files, stats }
+        Self { attempt, stage, ranges, fragment: task.fragment.clone(), coverage, files, stats }
     }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaskStats {
-    /// Rows that a map task read, before the filter.
+    /// The rows that a map task read, before the filter.
     pub input_rows: u64,
-    /// Row groups that it had no need to read.
+    /// The row groups that a map task pruned.
     pub pruned_row_groups: u64,
-    /// Rows that a map task let through its filter.
+    /// The rows that passed a map task's filter.
     pub kept_rows: u64,
-    /// For a task that finishes groups, the sum of their row counts, before HAVING. Over a job, it
-    /// must come to `kept_rows` for each grouping set.
+    /// The sum of the row counts of the groups that the task finished, before HAVING. Summed over a job, it must
+    /// equal `kept_rows` times the number of grouping sets.
     pub grouped_rows: u64,
     /// The largest of those groups.
     pub hot_keys: HotKeyTracker,
-    /// The size of the run that it sealed.
+    /// The size of the run that the task wrote.
     pub run_bytes: ByteCount,
-    /// Everything that it wrote to its disk, other than the result, and what its worker has evicted of the job's
-    /// runs since the job's last attempt there ended.
+    /// The bytes that the task wrote to disk, except for the result. It includes what the worker has evicted of the
+    /// job's runs since the job's previous attempt ended there.
     pub spilled_bytes: ByteCount,
     /// Shuffle data that came from other workers.
     pub received_bytes: ByteCount,
-    /// The sizes of its transfers from other workers, each rounded by [`TaskStats::count_transfer`],
-    /// with how many there were of that size.
+    /// A histogram of the sizes of the task's transfers from other workers. See [`TaskStats::record_transfer`].
     pub transfers: Vec<(ByteCount, u32)>,
 }
 
 impl TaskStats {
-    /// Notes one transfer. Its size is rounded down to five significant bits, which keeps the list
-    /// short and a median within 6%.
+    /// Records one transfer. Its size is rounded down to five significant bits, which keeps the histogram small and
+    /// its median within 6% of the true one.
     pub fn record_transfer(&mut self, size: ByteCount) {
         self.received_bytes += size;
         let dropped = size.0.max(1).ilog2().saturating_sub(4);

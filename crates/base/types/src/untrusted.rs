@@ -1,22 +1,22 @@
-//! Decoding what a client has sent.
+//! Decodes messages from clients within limits on memory and recursion.
 //!
-//! A limit on a message's bytes bounds neither its memory nor its depth: three bytes can stand for a
-//! struct of sixty, and two for a level of recursion. So the decoder counts values, and watches its stack.
+//! Limiting a message's length is not enough. Three bytes can decode into a struct of sixty bytes, and two bytes
+//! can add a level of recursion. So the decoder counts the values that it produces, and checks its stack depth.
 
 use postcard::de_flavors::{Flavor, Slice};
 use serde::de::DeserializeOwned;
 
 use crate::ByteCount;
 
-/// Enough for any expression that the SQL planner makes, and half of the smallest thread's stack.
+/// This suffices for any expression that the SQL planner produces, and is half of the smallest thread's stack.
 const MAX_STACK_BYTES: usize = 1 << 20;
-/// No number, tag or length is decoded into more than this.
+/// No integer, enum tag or length decodes into more bytes than this.
 const BYTES_PER_VALUE: u64 = 32;
 
-/// The error for a message that is too dense or too deep.
+/// The error for a message that has too many values or is nested too deeply.
 pub const DECODE_LIMIT_EXCEEDED: postcard::Error = postcard::Error::SerializeBufferFull;
 
-/// Decodes a message, unless it could take more than about `memory` besides its own strings.
+/// Decodes a message, unless the result could take more than about `memory`, not counting its strings.
 pub fn decode_untrusted<T: DeserializeOwned>(bytes: &[u8], memory: ByteCount) -> postcard::Result<T> {
     let input = LimitedInput { bytes: Slice::new(bytes), values_left: memory.0 / BYTES_PER_VALUE, base: stack_pointer() };
     T::deserialize(&mut postcard::Deserializer::from_flavor(input))
@@ -40,7 +40,7 @@ impl<'a> Flavor<'a> for LimitedInput<'a> {
 
     fn pop(&mut self) -> postcard::Result<u8> {
         let byte = self.bytes.pop()?;
-        // Only a number's last byte has its top bit clear.
+        // Only the last byte of a varint has its top bit clear, so this counts values.
         self.values_left = self.values_left.checked_sub(u64::from(byte < 0x80)).ok_or(DECODE_LIMIT_EXCEEDED)?;
         if stack_pointer().abs_diff(self.base) > MAX_STACK_BYTES { Err(DECODE_LIMIT_EXCEEDED) } else { Ok(byte) }
     }

@@ -32,7 +32,7 @@ pub enum ControlEvent {
         call_id: CallId,
         request: ClientRequest,
     },
-    /// Owed once for each [`ControlAction::StartAttempt`], even if the attempt was called off.
+    /// Owed once for each [`ControlAction::StartAttempt`], even if the attempt was cancelled.
     AttemptEnded {
         job: JobId,
         attempt: AttemptId,

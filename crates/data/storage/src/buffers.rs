@@ -1,4 +1,5 @@
-//! The few buffers that all of a worker's transfers share, and trips to the disk.
+//! The small pool of buffers that all of a worker's replica transfers share, and blocking disk calls with a
+//! timeout.
 
 use std::io;
 use std::ops::{Deref, DerefMut};
@@ -10,21 +11,22 @@ use tidewater_sys::PageBuffer;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-/// A disk that takes longer than this over one step has hung.
+/// A disk that takes longer than this for one operation is considered hung.
 const DISK_TIMEOUT: Duration = Duration::from_secs(30);
 
 fn disk_timeout<E>(_: E) -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, format!("the disk did not answer in {DISK_TIMEOUT:?}"))
 }
 
-/// Runs blocking work off the runtime. On a hung disk the work is left behind with all that it holds.
+/// Runs a disk operation on tokio's blocking pool. After a timeout, the operation is abandoned and keeps its
+/// buffers.
 pub(crate) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     timeout(DISK_TIMEOUT, tokio::task::spawn_blocking(work)).await.map_err(disk_timeout)??
 }
 
-/// Buffers are lent in the order of asking, one block of a transfer at a time.
+/// A pool that hands out buffers in first-come order. A transfer holds a buffer for one block at a time.
 pub(crate) struct BufferPool {
     permits: Arc<Semaphore>,
     free: Arc<Mutex<Vec<PageBuffer>>>,
@@ -44,7 +46,7 @@ impl BufferPool {
         Self { permits: Arc::new(Semaphore::new((memory / bytes).max(1))), free: Arc::default(), bytes }
     }
 
-    /// Only a hung disk can keep a buffer for long.
+    /// Waits for a buffer. The wait times out only if a hung disk holds the buffers.
     pub async fn acquire(&self) -> io::Result<PooledBuffer> {
         let permit = timeout(DISK_TIMEOUT, self.permits.clone().acquire_owned()).await.map_err(disk_timeout)?;
         let pages = self.free.lock().pop().unwrap_or_else(|| PageBuffer::new(self.bytes));

@@ -1,8 +1,8 @@
-//! One copy on disk: the file's pages, with a page of checksums before every 1,024 of them.
+//! The on-disk format of a replica: the file's pages, with one page of CRC-32 checksums before every 1,024 of them.
 //!
-//! A checksum for each page lets any range be checked in the reader's own buffer, with no more
-//! read than direct I/O reads anyway. Each is seeded with the file's id and the page's number, so
-//! a page that is sound but in the wrong place fails too.
+//! Because every page has its own checksum, any byte range can be verified in the reader's buffer, without reading
+//! more than direct I/O reads anyway. Each checksum is seeded with the file's id and the page's number, so a valid
+//! page in the wrong position is detected too.
 
 use std::io;
 use std::ops::Range;
@@ -44,7 +44,7 @@ fn physical_offset(offset: u64) -> u64 {
     offset + (offset / SEGMENT + 1) * PAGE
 }
 
-/// How many of the bytes from `offset` on lie in the same segment.
+/// Returns how many of the `bytes` that start at `offset` are in the same segment.
 fn within_segment(offset: u64, bytes: usize) -> usize {
     bytes.min((SEGMENT - offset % SEGMENT) as usize)
 }
@@ -61,7 +61,7 @@ impl ChecksumWriter {
         Self { file, id, size: 0, checksums: ChecksumPage::new() }
     }
 
-    /// Clears the rest of the page in which the first `bytes` end, so that nothing stale is stored.
+    /// Zeroes the rest of the page in which the first `bytes` end, so that no stale memory is written to disk.
     pub fn pad(buffer: &mut [u8], bytes: usize) {
         buffer[bytes..align_up(bytes as u64) as usize].fill(0);
     }
@@ -87,7 +87,7 @@ impl ChecksumWriter {
         Ok(())
     }
 
-    /// Writes the last checksums, and gives the file's size.
+    /// Writes the last page of checksums, and returns the file's size.
     pub fn finish(&mut self) -> io::Result<u64> {
         if !align_up(self.size).is_multiple_of(SEGMENT) {
             self.file.write(checksum_page_offset(self.size / SEGMENT), &self.checksums.0)?;
@@ -106,7 +106,7 @@ pub(crate) struct ChecksumReader {
 }
 
 impl ChecksumReader {
-    /// Keeps up to `cached` pages of checksums. One is enough for reading in order.
+    /// The reader caches up to `cached` pages of checksums. One is enough for sequential reads.
     pub fn new(file: Arc<DirectFile>, id: FileId, cached: usize) -> Self {
         Self { file, id, cache: (0..cached).map(|_| Mutex::new(None)).collect() }
     }

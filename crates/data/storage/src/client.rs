@@ -1,8 +1,8 @@
-//! Reading and writing copies that other machines hold.
+//! Reads and writes replicas on other machines.
 //!
-//! A frozen holder looks like a slow one until it is declared dead, which takes seconds. So a read
-//! does not wait to find out: it asks the next holder as well, takes the first answer, and
-//! remembers who kept it waiting.
+//! A frozen worker looks like a slow one until the leader declares it dead, which takes seconds. So reads use
+//! *hedged requests* (Dean and Barroso, "The Tail at Scale"): after a short delay the next holder is asked too, and
+//! the first response wins. A holder that was slow is asked last for a while.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -28,18 +28,18 @@ use crate::upload::Upload;
 use crate::folder::ReplicaMeta;
 use crate::transfer::{Digest, StoreRequest, BodySource, TransferError, receive_response};
 
-/// How long a holder has to answer before the next is asked as well.
+/// The time that a holder has to respond before the next one is asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
-/// How long a holder may stall part way through, while there are others to try.
+/// The time for which a holder may stall during a transfer, as long as there are other holders to try.
 const FIRST_STALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a holder that failed or dawdled is asked last.
+/// The time for which a holder that failed or was slow is asked last.
 const DEPRIORITIZE_TIME: Duration = Duration::from_secs(30);
 
-/// A download is asked for in pieces, so that a change of holder repeats little.
+/// A download is requested in pieces, so that switching to another holder repeats little.
 const DOWNLOAD_PIECE_BYTES: u64 = 4 << 20;
 const UPLOAD_BUFFER_BYTES: usize = 3 << 20;
 
-/// Clones share their connections and what they have learnt.
+/// A client for remote replicas. Clones share their connections and their list of slow holders.
 #[derive(Clone)]
 pub struct ReplicaClient {
     pub(crate) dialer: Dialer,
@@ -47,7 +47,7 @@ pub struct ReplicaClient {
     deprioritized: Arc<Mutex<HashMap<WorkerId, Instant>>>,
 }
 
-/// One read's holders that are still worth asking, and what went wrong with the others.
+/// The holders that one read can still try, and the errors of those that it has given up on.
 pub(crate) struct Candidates {
     file: FileId,
     holders: Vec<WorkerId>,
@@ -72,7 +72,7 @@ impl Candidates {
 }
 
 impl ReplicaClient {
-    /// The runtime is the one that the dialer's connections belong to.
+    /// `runtime` must be the runtime that owns the dialer's connections.
     pub fn new(dialer: Dialer, runtime: Handle) -> Self {
         Self { dialer, runtime, deprioritized: Arc::default() }
     }
@@ -138,8 +138,8 @@ impl ReplicaClient {
         }
     }
 
-    /// Asks the candidates for some bytes, one after another without waiting for failure, and gives
-    /// the connection on which a body is about to arrive.
+    /// Sends hedged requests for `bytes` to the candidates, and returns the first connection that starts to
+    /// respond.
     pub(crate) async fn first_to_answer(
         &self,
         candidates: &mut Candidates,
@@ -208,7 +208,7 @@ impl ReplicaClient {
     }
 }
 
-/// Says whether the whole body came, or the holder stalled.
+/// Returns true if the whole body arrived, and false if the holder stalled.
 async fn receive_body(
     connection: &mut Connection,
     buffer: &mut [u8],

@@ -1,7 +1,7 @@
-//! The folder of copies, and the list of what is in it.
+//! The folder of replicas, and an in-memory inventory of it.
 //!
-//! A copy's name is all that is known about it, so the folder is the only record and a rename is
-//! the only commit. Drafts that are found there at the start were left by a crash, and are removed.
+//! A replica's file name holds all its metadata, so the folder is the only persistent record, and a rename commits
+//! a replica. Temporary files that are found at startup were left by a crash, and are removed.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -21,7 +21,7 @@ use crate::checksum::ChecksumWriter;
 use crate::local::{LocalReplica, ReplicaReader};
 use crate::offline::ReplicaName;
 
-/// What every copy of a file carries.
+/// The metadata of a replica, which is encoded in its file name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaMeta {
     pub id: FileId,
@@ -33,15 +33,15 @@ pub struct ReplicaMeta {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaStatus {
     pub meta: ReplicaMeta,
-    /// A damaged copy is still served, since its sound pages may be the only ones left.
+    /// A damaged replica is still served, because its valid pages may exist nowhere else.
     pub is_damaged: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplicaEvent {
-    /// A sound copy is now durable here.
+    /// A valid replica has been fsynced on this worker.
     Stored(ReplicaMeta),
-    /// A copy was found to be corrupt or missing.
+    /// A replica was found to be corrupt or missing.
     Damaged(FileId),
     Deleted(FileId),
 }
@@ -50,13 +50,14 @@ const TEMP_EXTENSION: &str = "draft";
 
 pub(crate) struct ReplicaFolder {
     pub folder: PathBuf,
-    /// The cluster of the copies that were there at the start. The worker can join no other.
+    /// The cluster of the replicas that were found at startup. The worker cannot join any other.
     found_cluster: Option<ClusterId>,
-    /// Knows the worker's cluster once it has joined one, which is before any copy is written.
+    /// Supplies the cluster id once the worker has joined, which happens before any replica is written.
     dialer: Dialer,
-    /// Damage has been found since the scrub last began a pass.
+    /// Whether damage has been found since the start of the last scrub pass.
     pub is_suspect: AtomicBool,
-    /// Never held across a call to the disk, and always while a change is told, to keep their order.
+    /// This lock is never held during a disk call. It is always held while `on_change` runs, which keeps events in
+    /// order.
     inventory: Mutex<BTreeMap<FileId, ReplicaStatus>>,
     on_change: Box<dyn Fn(ReplicaEvent) + Send + Sync>,
 }
@@ -123,14 +124,14 @@ impl ReplicaFolder {
         }
     }
 
-    /// Starts a copy, which nobody sees until it is committed.
+    /// Creates a temporary replica, which is invisible until it is committed.
     pub fn create_temp(self: &Arc<Self>, id: FileId) -> io::Result<(TempReplica, ChecksumWriter)> {
         let path = self.folder.join(format!("{:016x}.{TEMP_EXTENSION}", rand::random::<u64>()));
         let file = Arc::new(DirectFile::create(&path)?);
         Ok((TempReplica { replicas: self.clone(), path, file: file.clone() }, ChecksumWriter::new(file, id)))
     }
 
-    /// The reader keeps up to `cached` pages of checksums.
+    /// Opens a replica. The reader caches up to `cached` pages of checksums.
     pub fn read(self: &Arc<Self>, meta: ReplicaMeta, cached: usize) -> io::Result<OpenReplica> {
         let reader =
             self.locate(meta).open_caching(cached).inspect_err(|error| self.record_error(meta.id, error))?;
@@ -152,13 +153,13 @@ impl ReplicaFolder {
         if let Some(replica) = inventory.get_mut(&id).filter(|replica| !replica.is_damaged) {
             replica.is_damaged = true;
             self.is_suspect.store(true, Ordering::Relaxed);
-            tracing::warn!(file = %id, %error, "a copy is damaged");
+            tracing::warn!(file = %id, %error, "a replica is damaged");
             (self.on_change)(ReplicaEvent::Damaged(id));
         }
     }
 }
 
-/// A copy that is being written. It is removed if it is dropped uncommitted.
+/// A replica that is being written. Its file is removed if this is dropped before it is committed.
 pub(crate) struct TempReplica {
     replicas: Arc<ReplicaFolder>,
     path: PathBuf,
@@ -166,7 +167,8 @@ pub(crate) struct TempReplica {
 }
 
 impl TempReplica {
-    /// Makes the finished copy durable and lists it, in place of any earlier copy of the same file.
+    /// Makes the finished replica durable and adds it to the inventory. It replaces any earlier replica of the
+    /// file.
     pub fn commit(self, meta: ReplicaMeta) -> io::Result<()> {
         self.file.file().sync_all()?;
         let path = self.replicas.path_of(meta);
@@ -185,7 +187,7 @@ impl Drop for TempReplica {
     }
 }
 
-/// A listed copy, open for reading. Damage that a read finds is reported.
+/// A replica that is open for reading. A read that finds damage reports it.
 pub(crate) struct OpenReplica {
     replicas: Arc<ReplicaFolder>,
     reader: ReplicaReader,

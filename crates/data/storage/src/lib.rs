@@ -1,13 +1,13 @@
-//! A worker's copies of table files, and moving them between machines.
+//! A worker's replicas of table files, and their transfer between machines.
 //!
-//! A file is written once and never changed. This crate keeps copies and moves them; which copies
-//! should exist is the control plane's business.
+//! A file is written once and never changed. This crate stores and transfers replicas. The leader decides which
+//! replicas should exist.
 //!
-//! - A copy is listed, and its sender is told, only once it and its folder are fsynced.
-//! - Every page is checked whenever it is read, and every transfer is checked end to end.
-//! - Transfers share a few buffers, and none is held while waiting for a peer that has stalled.
+//! - A replica is listed, and its sender is acknowledged, only after the file and its folder have been fsynced.
+//! - Every page is verified each time it is read, and every transfer has an end-to-end checksum.
+//! - Transfers share a few buffers, and no buffer is held while waiting for a stalled peer.
 //!
-//! [`Store`] is a worker's side. [`Remote`] reads and writes copies on other machines, and is all
+//! [`ReplicaStore`] is the worker's side. [`ReplicaClient`] reads and writes replicas on other machines, and is all
 //! that a client needs.
 
 mod buffers;

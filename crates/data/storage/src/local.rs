@@ -14,7 +14,7 @@ use crate::checksum::ChecksumReader;
 /// A scan jumps between the columns of a row group, which may span a few segments.
 pub(crate) const CHECKSUM_PAGES_FOR_SCANS: usize = 4;
 
-/// Where a replica is on this machine.
+/// The location of a replica on this machine. It can be sent to an executor.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LocalReplica {
     pub(crate) path: PathBuf,
@@ -23,7 +23,7 @@ pub struct LocalReplica {
 }
 
 impl LocalReplica {
-    /// Opens it for a scan.
+    /// Opens the replica for a scan.
     pub fn open(&self) -> io::Result<ReplicaReader> {
         self.open_caching(CHECKSUM_PAGES_FOR_SCANS)
     }

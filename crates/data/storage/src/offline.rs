@@ -1,4 +1,4 @@
-//! Listing and reading a folder of copies without a running store, and without changing it.
+//! Lists and reads a folder of replicas without a running worker, and without changing the folder.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -12,7 +12,7 @@ use tidewater_types::ByteCount;
 use crate::ReplicaMeta;
 use crate::checksum::ChecksumReader;
 
-/// A copy's file name. It includes the cluster, so that the copy can be traced to it when the log is lost.
+/// A replica's file name. It includes the cluster id, so the replica's origin is known even if the log is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaName {
     pub cluster: ClusterId,
@@ -26,7 +26,7 @@ impl fmt::Display for ReplicaName {
 }
 
 impl ReplicaName {
-    /// Gives nothing unless the file is named exactly as the store would name a copy.
+    /// Returns `None` unless the file has exactly the name that the store would give a replica.
     pub(crate) fn parse(path: &Path) -> Option<Self> {
         let text = path.file_name()?.to_str()?;
         let [id, owner, size, cluster] = text.split('-').collect::<Vec<_>>()[..] else { return None };
@@ -37,7 +37,7 @@ impl ReplicaName {
     }
 }
 
-/// The copies in a folder, with their paths. A folder that does not exist has none.
+/// Lists the replicas in a folder, with their paths. A missing folder has none.
 pub fn list_replicas(folder: &Path) -> io::Result<Vec<(ReplicaName, PathBuf)>> {
     let entries = match fs::read_dir(folder) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
@@ -51,7 +51,7 @@ pub fn list_replicas(folder: &Path) -> io::Result<Vec<(ReplicaName, PathBuf)>> {
     Ok(replicas)
 }
 
-/// A copy that is open for reading only.
+/// A replica that is open for reading only.
 pub struct OfflineReplica(ChecksumReader);
 
 impl OfflineReplica {

@@ -1,4 +1,5 @@
-//! A worker's store: its own copies, served to others, read by its tasks, repaired and scrubbed.
+//! A worker's replica store. It serves replicas to peers and local tasks, fetches replicas for repair, and scrubs
+//! them.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -30,36 +31,37 @@ use crate::writer::ReplicatedWriter;
 const TRANSFER_BYTES: usize = 2 * ALIGN;
 
 const SCRUB_BYTES_PER_S: f64 = (4 << 20) as f64;
-/// Damage seldom comes alone, so a disk that has shown some is read this fast until a whole pass finds none.
+/// Damage tends to come in clusters, so a disk that has shown any is scrubbed at this rate until a pass finds none.
 const SUSPECT_SCRUB_BYTES_PER_S: f64 = (16 << 20) as f64;
-/// The scrub rests this long before each pass, or for as long as the last one took if that is more.
+/// The pause before each scrub pass. If the previous pass took longer, the pause is that long instead.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
 
 pub struct ReplicaStoreConfig {
     pub folder: PathBuf,
-    /// For all transfers together.
+    /// The memory budget of all transfers together.
     pub memory: ByteCount,
     pub dialer: Dialer,
     /// The data runtime.
     pub runtime: Handle,
-    /// Told of each change in order, and before any peer is. It must not block or use the store.
+    /// Called for each event in order, before any peer learns of it. It must not block or call the store.
     pub on_change: Box<dyn Fn(ReplicaEvent) + Send + Sync>,
 }
 
 pub struct ReplicaStore {
     replicas: Arc<ReplicaFolder>,
     replica_client: ReplicaClient,
-    /// Apart from `incoming`, so that taking a copy never waits for sending one.
+    /// This pool is separate from `incoming`, so that receiving a replica never waits for sending one.
     outgoing: BufferPool,
     incoming: BufferPool,
-    /// Bounds the transfers being served. Callers hold none of these, so they form no cycle.
+    /// Limits the transfers being served. Requesters hold no permit, so workers cannot wait for each other in a
+    /// cycle.
     permits: Semaphore,
     request_memory: Semaphore,
     relocated: Mutex<BTreeMap<FileId, Vec<WorkerId>>>,
 }
 
 impl ReplicaStore {
-    /// Lists the folder, which is made if need be. It blocks.
+    /// Opens the store, and creates its folder if necessary. It blocks.
     pub fn new(config: ReplicaStoreConfig) -> io::Result<Arc<Self>> {
         let eighth = config.memory.as_usize() / 8;
         Ok(Arc::new(Self {
@@ -73,7 +75,7 @@ impl ReplicaStore {
         }))
     }
 
-    /// Every durable copy, in order of id. It does not touch the disk.
+    /// Returns every durable replica, in order of id. It does not access the disk.
     pub fn inventory(&self) -> Vec<ReplicaStatus> {
         self.replicas.inventory()
     }
@@ -83,28 +85,28 @@ impl ReplicaStore {
         self.replicas.find(id).map(|status| self.replicas.locate(status.meta))
     }
 
-    /// Removes a copy if there is one. Reads that have begun go on. It blocks.
+    /// Removes a replica if it exists. Reads in progress continue. It blocks.
     pub fn delete(&self, id: FileId) -> io::Result<()> {
         self.replicas.delete(id)
     }
 
-    /// It blocks.
+    /// Returns the size and free space of the store's file system. It blocks.
     pub fn disk_space(&self) -> io::Result<tidewater_sys::DiskSpace> {
         tidewater_sys::disk_space(&self.replicas.folder)
     }
 
-    /// The number of the file system that it is on. It blocks.
+    /// Returns the device number of the store's file system. It blocks.
     pub fn device(&self) -> io::Result<u64> {
         Ok(self.replicas.folder.metadata()?.dev())
     }
 
-    /// Says where files now are that have moved since the plans that name them were made. It replaces
-    /// what the last call said.
+    /// Sets the current holders of files that have moved since their jobs were planned. It replaces the previous
+    /// map.
     pub fn relocate(&self, holders: BTreeMap<FileId, Vec<WorkerId>>) {
         *self.relocated.lock() = holders;
     }
 
-    /// Starts a new file of a job's result, here and on each of `copies`. It blocks.
+    /// Creates a file of a job's result, on this worker and on each of `targets`. It blocks.
     pub fn create(
         &self,
         job: JobId,
@@ -115,7 +117,7 @@ impl ReplicaStore {
         ReplicatedWriter::new(self.replicas.clone(), self.replica_client.clone(), job, targets, memory, cancel)
     }
 
-    /// Makes a durable copy here from one of the file's holders, unless a sound one is here already.
+    /// Copies a file from one of its holders and fsyncs it, unless this worker already has an undamaged replica.
     pub async fn fetch(&self, file: &StoredFile) -> Result<(), TaskError> {
         if self.replicas.find(file.id).is_some_and(|status| !status.is_damaged) {
             return Ok(());
@@ -138,7 +140,7 @@ impl ReplicaStore {
                 }
                 Err(TransferError::Disk(error)) => {
                     break Err(TaskError::Local(format!(
-                        "could not keep a copy of file {}: {error}",
+                        "could not store a replica of file {}: {error}",
                         file.id
                     )));
                 }
@@ -150,7 +152,7 @@ impl ReplicaStore {
     /// Answers a connection for [`tidewater_rpc::Service::Store`] until it ends.
     pub async fn serve(&self, mut connection: Connection) {
         while let Ok(Some(request)) = connection.next_request(MAX_MESSAGE_BYTES, &self.request_memory).await {
-            // Boxed, so that an idle connection does not carry the state of a transfer.
+            // The futures are boxed, so that an idle connection does not hold the memory of a transfer.
             let served = match request {
                 StoreRequest::Read { file, bytes } => {
                     Box::pin(self.serve_read(&mut connection, file, bytes)).await
@@ -158,14 +160,14 @@ impl ReplicaStore {
                 StoreRequest::Upload(meta) => Box::pin(self.serve_upload(&mut connection, meta)).await,
             };
             if let Err(error) = served {
-                return tracing::debug!(peer = %connection.peer(), %error, "a transfer was given up");
+                return tracing::debug!(peer = %connection.peer(), %error, "a transfer failed");
             }
         }
     }
 
     async fn permit(&self) -> Result<SemaphorePermit<'_>, TransferError> {
         let permit = timeout(IO_TIMEOUT, self.permits.acquire()).await.ok().and_then(Result::ok);
-        permit.ok_or_else(|| TransferError::Peer("its turn did not come".into()))
+        permit.ok_or_else(|| TransferError::Peer("it has too many transfers in progress".into()))
     }
 
     async fn serve_read(
@@ -178,7 +180,7 @@ impl ReplicaStore {
         let (replicas, status) = (self.replicas.clone(), self.replicas.find(id));
         let opened = match status {
             Some(ReplicaStatus { meta, .. }) => run_blocking(move || Ok((replicas.read(meta, 1)?, meta))).await,
-            None => Err(io::Error::other("it holds no copy")),
+            None => Err(io::Error::other("it holds no replica")),
         };
         let (replica, meta) = report_disk_error(connection, opened.map_err(TransferError::Disk)).await?;
         let source = Arc::new(move |bytes, buffer: &mut [u8]| replica.read(bytes, buffer));
@@ -194,7 +196,8 @@ impl ReplicaStore {
         Ok(connection.send_message(&StoreResponse::Ok(())).await?)
     }
 
-    /// A put can last as long as its task, so it holds a turn only while a section is arriving.
+    /// An upload can last as long as the task that writes it, so it holds a permit only while a section is
+    /// arriving.
     async fn receive_sections(
         &self,
         connection: &mut Connection,
@@ -215,8 +218,8 @@ impl ReplicaStore {
         }
     }
 
-    /// Reads every copy now and then, so that damage is found while other copies are still sound.
-    /// It runs until it is dropped.
+    /// Verifies every replica periodically, so that damage is found while other replicas are still intact. It runs
+    /// until it is dropped.
     pub async fn scrub(&self) {
         let mut last_pass = Duration::ZERO;
         loop {
@@ -230,11 +233,11 @@ impl ReplicaStore {
         }
     }
 
-    /// One slow pass over the copies that are not known to be damaged.
+    /// Makes one rate-limited pass over the replicas that are not known to be damaged.
     pub async fn scrub_once(&self) {
         let was_suspect = self.replicas.is_suspect.swap(false, Ordering::Relaxed);
         for status in self.inventory().into_iter().filter(|status| !status.is_damaged) {
-            // Reading reports the damage that it finds.
+            // The reader reports any damage that it finds, so the result is not needed.
             let _ = self.read_slowly(status.meta, was_suspect).await;
         }
     }
@@ -263,7 +266,7 @@ fn check_free_space(replicas: &ReplicaFolder, bytes: u64) -> io::Result<()> {
     }
 }
 
-/// Commits a copy that has come whole. Removing one that has not is a call to the disk too.
+/// Commits a replica that arrived completely, and removes any other. Both run on the blocking pool.
 async fn commit_or_discard(
     temp: TempReplica,
     received: Result<ChecksumWriter, TransferError>,
@@ -276,7 +279,7 @@ async fn commit_or_discard(
     run_blocking(ending).await?
 }
 
-/// Tells the caller about trouble with the disk, before it is passed on.
+/// Sends a disk error to the requester before returning it.
 async fn report_disk_error<T>(
     connection: &mut Connection,
     outcome: Result<T, TransferError>,
@@ -287,7 +290,7 @@ async fn report_disk_error<T>(
     outcome
 }
 
-/// A copy on this worker's disk, with the holders to fall back on.
+/// A replica on this worker's disk, with the remote holders as a fallback.
 struct LocalFile {
     replica: OpenReplica,
     holders: Arc<dyn ReadAt>,

@@ -1,16 +1,15 @@
-//! What is said on a store connection, and the two halves of moving a file's bytes.
+//! The protocol of a store connection, and the sending and receiving halves of a transfer.
 //!
 //! ```text
-//! Read(file, bytes) ->                    Put(tag) ->
-//!        <- Answer<Tag>, body, digest              <- Answer<()>
-//!                                         Section, body, digest ->   until the last section
-//!                                                  <- Answer<()>, once fsynced
+//! Read(file, bytes) ->                         Upload(meta) ->
+//!     <- StoreResponse<ReplicaMeta>                <- StoreResponse<()>
+//!     <- body, digest                          Section, body, digest ->     until the last section
+//!                                                  <- StoreResponse<()>     after the fsync
 //! ```
 //!
-//! A body has no frames, so either end can stop at any byte and give its buffer back when the other
-//! stalls: the sender reads the rest from its disk again, and the taker writes down what it has.
-//! That is why a paused peer starves nobody, and why workers that all send to each other cannot
-//! deadlock.
+//! A body is not framed, so either end can stop at any byte and return its buffer to the pool when the other end
+//! stalls. The sender later reads the rest from disk again, and the receiver writes out what it has. A paused peer
+//! therefore cannot starve other transfers, and workers that all send to each other cannot deadlock.
 
 use std::io;
 use std::ops::Range;
@@ -29,11 +28,12 @@ use crate::folder::ReplicaMeta;
 
 pub(crate) const MAX_MESSAGE_BYTES: usize = 4 << 10;
 
-/// How long a buffer is kept for a peer that takes nothing. Giving up costs a second read.
+/// The time for which a sender keeps its buffer while the peer accepts nothing. Releasing it costs a second read.
 const SEND_STALL_TIMEOUT: Duration = Duration::from_millis(50);
-/// How long a buffer is kept for a peer that sends nothing. Giving up costs only a shorter write.
+/// The time for which a receiver keeps its buffer while the peer sends nothing. Releasing it costs only a shorter
+/// write.
 const RECEIVE_STALL_TIMEOUT: Duration = Duration::from_millis(10);
-/// A peer that stalls this often without sending a page is given up on.
+/// A transfer fails if the sender stalls this many times in a row without completing a page.
 const MAX_STALLS: u32 = 32;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,21 +42,22 @@ pub(crate) enum StoreRequest {
     Upload(ReplicaMeta),
 }
 
-/// Announces the next body of a put. A file that is sent as it is written has no size to announce.
+/// Announces the next body of an upload. Uploads have sections because a file's size is unknown while it is
+/// written.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Section {
     pub bytes: u64,
     pub is_last: bool,
 }
 
-/// A refusal gives its reason in words.
+/// The response to a request. An error is a message for the user.
 pub(crate) type StoreResponse<T> = Result<T, String>;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum TransferError {
     #[error("{}", .0.kind)]
     Net(#[from] NetError),
-    /// The peer refused, or broke the rules.
+    /// The peer refused the request or violated the protocol.
     #[error("{0}")]
     Peer(String),
     #[error(transparent)]
@@ -81,14 +82,15 @@ impl Digest {
 
     pub async fn check(self, connection: &mut Connection) -> Result<(), TransferError> {
         if connection.receive_message::<u32>(MAX_MESSAGE_BYTES).await? != self.0.finalize() {
-            return Err(TransferError::Peer("bytes were changed on the way".into()));
+            return Err(TransferError::Peer("the data was corrupted in transit".into()));
         }
         Ok(())
     }
 }
 
-/// Sends a body and its digest. A `preface` is sent first, but only once the first block is in
-/// hand, so that a reader who hears it can count on the disk behind it; or else the reason why not.
+/// Sends a body and its digest. If there is a `preface`, it is sent first, but only after the first block has been
+/// read. A requester that receives it therefore knows that this disk works. If the read fails, the error is sent
+/// instead.
 pub(crate) async fn send_body(
     connection: &mut Connection,
     buffers: &BufferPool,
@@ -113,7 +115,7 @@ pub(crate) async fn send_body(
     Ok(connection.send_message(&digest.0.finalize()).await?)
 }
 
-/// Takes a body and its digest, and adds it to a copy.
+/// Receives a body and its digest, and appends the body to a replica.
 pub(crate) async fn receive_into_replica(
     connection: &mut Connection,
     buffers: &BufferPool,
@@ -121,7 +123,7 @@ pub(crate) async fn receive_into_replica(
     mut left: u64,
 ) -> Result<ChecksumWriter, TransferError> {
     let mut digest = Digest::default();
-    // The start of a page whose end has yet to come.
+    // The first bytes of a page whose remainder has not arrived yet.
     let mut partial = Vec::new();
     let mut stalls = 0;
     while left > 0 {

@@ -1,4 +1,4 @@
-//! The sender's side of making a copy on another worker.
+//! The sender's side of creating a replica on another worker.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use crate::buffers::BufferPool;
 use crate::folder::ReplicaMeta;
 use crate::transfer::{StoreRequest, Section, BodySource, TransferError, receive_response, send_body};
 
-/// A copy that its holder has agreed to take, and that it drops if this is dropped.
+/// An upload that the receiver has accepted. If this is dropped early, the receiver deletes the partial replica.
 pub(crate) struct Upload {
     connection: Connection,
     file: FileId,
@@ -19,12 +19,12 @@ fn failure(peer: WorkerId, file: FileId, error: TransferError) -> TaskError {
     match error {
         TransferError::Disk(error) => TaskError::Local(format!("could not read file {file}: {error}")),
         TransferError::Net(error @ NetError { kind: NetErrorKind::TimedOut(_), .. }) => error.into(),
-        error => TaskError::Peer { peer, detail: format!("it took no copy of file {file}: {error}") },
+        error => TaskError::Peer { peer, detail: format!("it did not store a replica of file {file}: {error}") },
     }
 }
 
 impl Upload {
-    /// The tag has as much of the size as is known.
+    /// Starts an upload. `meta.size` is the file's size if that is known, and otherwise zero.
     pub async fn open(dialer: &Dialer, peer: WorkerId, meta: ReplicaMeta) -> Result<Self, TaskError> {
         let asking = async {
             let mut connection = dialer.call(peer, Service::Store, &StoreRequest::Upload(meta)).await?;
@@ -33,7 +33,7 @@ impl Upload {
         asking.await.map_err(|error| failure(peer, meta.id, error))
     }
 
-    /// Sends the next section from the caller's own memory. All but the last are whole pages.
+    /// Sends the next section from the caller's memory. Every section except the last must consist of whole pages.
     pub async fn send(&mut self, bytes: &[u8], is_last: bool) -> Result<(), TaskError> {
         let connection = &mut self.connection;
         let sending = async {
@@ -48,7 +48,7 @@ impl Upload {
         self.check_sent(sent).await
     }
 
-    /// Sends a whole file as one section, through borrowed buffers.
+    /// Sends a whole file as one section, through pooled buffers.
     pub async fn send_all(&mut self, source: BodySource, bytes: u64, buffers: &BufferPool) -> Result<(), TaskError> {
         let connection = &mut self.connection;
         let sending = async {
@@ -59,7 +59,7 @@ impl Upload {
         self.check_sent(sent).await
     }
 
-    /// After the last section, waits until the holder has fsynced the copy.
+    /// Waits until the receiver has fsynced the replica. Call it after the last section.
     pub async fn confirm(mut self, dialer: &Dialer) -> Result<(), TaskError> {
         let response = receive_response::<()>(&mut self.connection).await;
         response.map_err(|error| failure(self.connection.peer(), self.file, error))?;
@@ -67,7 +67,8 @@ impl Upload {
         Ok(())
     }
 
-    /// A holder whose disk fails says why before it hangs up.
+    /// Converts the result of a send. A receiver whose disk fails sends the reason before it closes, so this looks
+    /// for one.
     async fn check_sent(&mut self, sent: Result<(), TransferError>) -> Result<(), TaskError> {
         let Err(mut error) = sent else { return Ok(()) };
         if matches!(error, TransferError::Net(_)) {

@@ -1,10 +1,10 @@
-//! Writing a new file on a task's thread, while its copies are made.
+//! Writes a new file and its replicas at the same time.
 //!
-//! The task only fills buffers. The data runtime takes each full one to this worker's disk and to the
-//! other holders at once, and hands it back. So a copy is never read back in order to be sent, and
-//! when the file ends, little is left to wait for but the fsyncs.
+//! The task's thread only fills buffers. The data runtime writes each full buffer to the local disk, sends it to
+//! the other holders concurrently, and returns it to the task. The file is therefore never read back for
+//! replication, and when it ends, only the fsyncs remain to wait for.
 //!
-//! The buffers are the task's own, so a holder that stalls keeps nothing from anybody else.
+//! The buffers belong to the task, so a holder that stalls delays no other transfer.
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -24,15 +24,16 @@ use crate::client::ReplicaClient;
 use crate::folder::{TempReplica, ReplicaFolder, ReplicaMeta};
 
 const CANCEL_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Holders are told this often that a task with nothing to write is still at work.
+/// A task that has nothing to write sends an empty section this often, so that the holders do not time out.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
 const BUFFERS: usize = 4;
 /// Past this, larger writes are no faster.
 const MAX_BUFFER_BYTES: usize = 4 << 20;
 
-/// A file that nobody sees until it is saved. It is removed if it is dropped before then.
+/// A file that is invisible until it is saved, and is removed if it is dropped before that.
 ///
-/// Writing to it never fails: any trouble is kept for [`FileWriter::save`], which can say whose it was.
+/// Writes never fail. An error is kept until [`ReplicatedWriter::save`], whose error type can name the faulty
+/// worker.
 pub struct ReplicatedWriter {
     replicas: Arc<ReplicaFolder>,
     replica_client: ReplicaClient,
@@ -40,7 +41,7 @@ pub struct ReplicatedWriter {
     holders: Vec<WorkerId>,
     cancel: CancellationToken,
     temp: TempReplica,
-    /// None once the copying has failed.
+    /// This is `None` once replication has failed.
     buffer: Option<PageBuffer>,
     filled: usize,
     full: mpsc::Sender<FilledBuffer>,
@@ -104,13 +105,13 @@ impl ReplicatedWriter {
         let Some(buffer) = self.buffer.take() else { return };
         let filled = std::mem::take(&mut self.filled);
         self.meta.size.0 += filled as u64;
-        // There is room for every buffer, so this fails only if the copying has.
+        // The channel can hold every buffer, so this fails only if replication has failed.
         let _ = self.full.try_send(FilledBuffer { buffer, filled, is_last });
     }
 
-    /// Returns once the file is fsynced here and on each other holder, all of which happens at once.
+    /// Fsyncs the file on this worker and on the other holders concurrently, and returns when all have finished.
     ///
-    /// After a failure, copies may be left behind. They carry the job's id, and go when it ends.
+    /// A failure may leave replicas behind. They carry the job's id, so they are deleted when the job ends.
     pub fn save(mut self, rows: u64) -> Result<StoredFile, TaskError> {
         self.submit_buffer(true);
         let Self { replicas, replica_client, meta, holders, cancel, temp, replication, .. } = self;
@@ -125,7 +126,7 @@ impl ReplicatedWriter {
     }
 }
 
-/// Ends when the last piece is on this disk and on its way to every other.
+/// Completes when the last buffer has been written locally and sent to every other holder.
 async fn replicate(
     mut replica: ChecksumWriter,
     mut uploads: Vec<Upload>,
@@ -174,7 +175,7 @@ impl Write for ReplicatedWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.buffer.as_ref().is_some_and(|buffer| self.filled == buffer.len()) {
             self.submit_buffer(false);
-            // Every step of the copying has a deadline, and its end ends this wait.
+            // Every step of the replication has a timeout, and this wait ends when the replication does.
             self.buffer = self.empty.blocking_recv();
         }
         let Some(buffer) = &mut self.buffer else { return Ok(bytes.len()) };

@@ -238,7 +238,7 @@ fn a_save_that_fails_or_is_cancelled_leaves_nothing_here() {
     assert!(cluster.stores[0].inventory().is_empty() && cluster.on_disk(1).is_empty());
 }
 
-/// Waits for something that another thread is about to bring about.
+/// Polls until another thread has made the condition true.
 fn eventually(is_so: impl Fn() -> bool) {
     assert!((0..3000).any(|_| is_so() || {
         std::thread::sleep(Duration::from_millis(10));
@@ -280,7 +280,7 @@ fn everyone_sends_to_everyone_beside_paused_peers() {
     let cluster = Cluster::new(4);
     let bytes = content(3 * SEGMENT);
     let first = save(&cluster.stores[0], &bytes, &[]).unwrap();
-    // More readers than there are buffers ask for the whole file, and then take none of it.
+    // More readers than there are buffers request the whole file, and then read none of it.
     let read_request = (0u8, first.id, 0..first.size.0);
     let pause = || cluster.runtime.block_on(cluster.client.call(WorkerId(1), Service::Store, &read_request));
     let mut paused: Vec<_> = (0..12).map(|_| pause().unwrap()).collect();

@@ -1,4 +1,4 @@
-//! How a worker is set up, and why it may fail to start.
+//! A worker's configuration, and the errors that can stop a worker.
 
 use std::io;
 use std::net::SocketAddr;
@@ -11,32 +11,33 @@ use tidewater_types::{ByteCount, Failure, Member};
 
 #[derive(Clone, Debug)]
 pub struct WorkerConfig {
-    /// The folder for the log, table files and runs. It is made if need be.
+    /// The folder for the log, replicas and runs. It is created if necessary.
     pub data: PathBuf,
     /// A folder in tmpfs, for the restart marker.
     pub runtime_dir: PathBuf,
     pub listen: SocketAddr,
-    /// Where to answer probes over HTTP, if anywhere.
+    /// The address for HTTP health checks, if they are enabled.
     pub health: Option<SocketAddr>,
     /// Where others reach this worker, as `host:port`, if not at `listen`.
     pub advertise: Option<String>,
-    /// Addresses of the cluster to join, used only while the data folder is empty. Workers that are
-    /// in their own list found a cluster if all of them are empty. With none, it founds one alone.
+    /// The seeds of the cluster to join, which are used only while the data folder is empty. Workers that appear in
+    /// their own list found a cluster together if all their folders are empty. Without seeds, a worker founds a
+    /// cluster alone.
     pub peers: Vec<String>,
-    /// The cap on the whole process.
+    /// The memory cap, which covers the worker and its executors.
     pub memory: ByteCount,
     pub cores: u32,
     /// The machine or rack. The default is the host's name.
     pub failure_domain: Option<String>,
-    /// The most bytes of data a second, each way.
+    /// The limit on data bytes per second, in each direction.
     pub network_rate: Option<ByteCount>,
     /// The limits that the operator has stated, for the planner.
     pub io_limits: tidewater_types::IoLimits,
-    /// The operator's word that the data folder is not an old copy, so that the worker may vote at once.
+    /// The operator's assurance that the data folder is not an old copy, which lets the worker vote immediately.
     pub trust_disk: bool,
-    /// After SIGTERM, how long it may wait for the jobs that need it.
+    /// How long the worker may wait after SIGTERM for the jobs that need it.
     pub grace: Duration,
-    /// With none, anyone who can reach `listen` is believed.
+    /// Without credentials, anyone who can reach `listen` is trusted.
     pub credentials: Option<Credentials>,
     /// The paths that jobs may read here.
     pub allowed_paths: AllowedPaths,
@@ -54,12 +55,12 @@ pub enum WorkerError {
     Folder { folder: PathBuf, source: io::Error },
     #[error("this worker was removed from its cluster, and needs --peers to join again")]
     Removed,
-    #[error("the worker could not go on: {0}")]
+    #[error("the worker failed: {0}")]
     System(#[from] io::Error),
 }
 
 impl WorkerConfig {
-    /// This worker as others will know it, once it has an id. `bound` is where it really listens.
+    /// Returns this worker's member record, without an id. `bound` is the address on which it actually listens.
     pub(crate) fn member(&self, bound: SocketAddr) -> Result<Member, WorkerError> {
         if self.advertise.is_none() && bound.ip().is_unspecified() {
             let message =
@@ -71,6 +72,6 @@ impl WorkerConfig {
             None => std::fs::read_to_string("/proc/sys/kernel/hostname")?.trim().into(),
         };
         let address = self.advertise.clone().unwrap_or(bound.to_string());
-        Ok(Member { id: NO_WORKER, address, failure_domain: failure_domain, memory: self.memory, cores: self.cores.max(1) })
+        Ok(Member { id: NO_WORKER, address, failure_domain, memory: self.memory, cores: self.cores.max(1) })
     }
 }

@@ -1,15 +1,16 @@
-//! Getting the control plane's crash note to the next process, together with how this one ended.
+//! Passes the control plane's crash note, which lists the running tasks, to the next process, and detects how this
+//! process ended.
 //!
-//! | This process             | The next process finds                          | And concludes             |
-//! |--------------------------|-------------------------------------------------|---------------------------|
-//! | gets a fatal signal      | the signal's number, at the start of the file   | a crash                   |
-//! | is killed for its memory | the kernel's kill counts, which have risen since | a crash                   |
-//! | gets another SIGKILL     | the same counts                                 | nothing                   |
-//! | loses power              | the note, if anything                           | nothing: the boot differs |
-//! | stops in good order      | no file                                         | nothing                   |
+//! | This process             | The next process finds                        | It concludes                 |
+//! |--------------------------|-----------------------------------------------|------------------------------|
+//! | gets a fatal signal      | the signal's number at the start of the file  | a crash                      |
+//! | is killed for its memory | that the kernel's OOM kill counts have risen  | a crash                      |
+//! | gets any other SIGKILL   | unchanged counts                              | no crash                     |
+//! | loses power              | a different boot id                           | no crash                     |
+//! | exits normally           | no file                                       | no crash                     |
 //!
-//! The file is never fsynced, since it matters only within one boot. A thread of its own writes it,
-//! because the control thread must not wait for the disk.
+//! The file is never fsynced, because it matters only within one boot. A separate thread writes it, because the
+//! control thread must not wait for the disk.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -33,7 +34,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const HEADER_BYTES: usize = 2;
 const DATA_THREAD_TAG: u8 = 1;
 
-/// The boot's id, the host's and the cgroup's counts, and the note. A checksum follows it in the file.
+/// The boot id, the OOM kill counts of the host and of the cgroup, and the note. A checksum follows in the file.
 type Record<'a> = (&'a str, u64, Option<(u64, u64)>, &'a [u8]);
 
 /// What the previous process left.
@@ -54,7 +55,8 @@ struct Shared {
 }
 
 impl CrashNoteWriter {
-    /// Also returns what the previous process left, for the control plane.
+    /// Starts the writer's thread. It also returns an event for the control plane, if the previous process left a
+    /// note.
     pub fn start(data: &Path) -> io::Result<(Self, Option<ControlEvent>)> {
         let path = note_path(data);
         let found = fs::read(&path).ok().and_then(|bytes| decode(&bytes, &OomCounters::read()));
@@ -83,13 +85,13 @@ pub(crate) fn tag_data_thread() {
     crash::tag_thread(DATA_THREAD_TAG);
 }
 
-/// For a process that ends in good order.
+/// Removes the note before a normal exit.
 pub(crate) fn discard(data: &Path) {
     let _ = fs::remove_file(note_path(data));
 }
 
-/// Whether the last worker in this data folder, which got a SIGKILL, got it for lack of memory while it ran
-/// tasks.
+/// Whether the last worker in this data folder, which is known to have got a SIGKILL, was killed for lack of memory
+/// while it ran tasks.
 pub fn was_killed_for_memory(data: &Path) -> bool {
     let found = fs::read(note_path(data)).ok().and_then(|bytes| decode(&bytes, &OomCounters::read()));
     found.is_some_and(|found| found.cause == Some(CrashCause::OutOfMemory))

@@ -1,6 +1,6 @@
-//! The control thread's loop: events into the control plane, and its actions out.
+//! The control thread's event loop, which passes events to the control plane and carries out its actions.
 //!
-//! Nothing here waits for anything but the next event.
+//! The control plane is a state machine without I/O. This loop never blocks on anything except the next event.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -21,19 +21,19 @@ use crate::crash_note::CrashNoteWriter;
 use crate::threads::{CleanupTask, WorkerThreads};
 use crate::outbox::Outbox;
 
-/// Events are handled in batches, which lets the control plane batch its messages. This many at
-/// most, so that a flood of them cannot hold back the answers.
+/// Messages are handled in batches, which lets the control plane batch its own messages. The limit keeps a flood of
+/// them from delaying the responses.
 const MAX_BATCH: usize = 256;
 /// Every round of heartbeats fills a leader's queue. One that stays full for longer is a backlog.
 const MAX_BURST: Duration = Duration::from_millis(100);
 
-/// Why the worker's life is over.
+/// The reason why the worker exits.
 pub(crate) enum ExitReason {
-    /// It was asked to stop, and may be started again.
+    /// The worker was asked to stop, and may be started again.
     Stopped,
-    /// It was drained, and has left the cluster.
+    /// The worker was drained, and has left the cluster.
     Drained,
-    /// Its id was removed or replaced in its absence.
+    /// The cluster removed or replaced the worker's id while the worker was away.
     Removed,
 }
 
@@ -96,7 +96,7 @@ impl Driver {
             for call in std::iter::from_fn(|| inbound.try_recv().ok()).take(MAX_BATCH) {
                 self.take(*call);
             }
-            // After the messages, which may show that a deadline has been met.
+            // Timeouts are handled after the messages, because a message may show that a deadline was met.
             if self.started.elapsed() >= self.control.poll_timeout() {
                 self.handle(ControlEvent::Timeout);
             }

@@ -1,15 +1,15 @@
-//! The data folder.
+//! The layout of a worker's data folder, and the lock on it.
 //!
 //! ```text
-//! tidewater-data   says that the folder is Tidewater's, which may then delete and overwrite what is below
+//! tidewater-data   marks the folder as Tidewater's, which allows a worker to delete and overwrite its contents
 //! cluster-ID       names the worker's cluster, in case the log is lost
-//! lock             held for as long as a worker uses the folder
-//! log/             who the worker is, and its part of the replicated log
-//! files/           its copies of table files
-//! runs/            runs and spills, which do not outlive the process
-//! crash-note       the tasks that the process is running, in case it crashes
-//! quarantine/      damaged logs, and the table files that were beside them. Only an operator removes it
-//! left             present once the worker has left its cluster, until it is started again
+//! lock             is locked while a worker uses the folder
+//! log/             holds the worker's identity and its Raft log
+//! files/           holds its replicas of table files
+//! runs/            holds runs and spills, which do not outlive the process
+//! crash-note       lists the running tasks, in case the process crashes
+//! quarantine/      holds damaged logs and the replicas that were found with them, until an operator removes it
+//! left             exists after the worker has left its cluster, until it is started again
 //! ```
 
 use std::ffi::OsString;
@@ -26,8 +26,8 @@ const OWNERSHIP_MARKER: &str = "tidewater-data";
 const CLUSTER_MARKER_PREFIX: &str = "cluster-";
 pub(crate) const QUARANTINED_LOG_PREFIX: &str = "log-";
 
-/// The file which says that the worker of this folder was drained or removed, and is not to be restarted
-/// unless someone asks for it.
+/// Returns the path of the file which records that this folder's worker was drained or removed, and must not be
+/// restarted automatically.
 pub fn departure_marker(data: &Path) -> PathBuf {
     data.join("left")
 }
@@ -38,7 +38,7 @@ pub fn mark_departure(data: &Path) -> io::Result<()> {
     File::create(departure_marker(data)).map(drop)
 }
 
-/// Where things are in a data folder. Its public methods change nothing.
+/// The paths within a data folder.
 #[derive(Clone, Debug)]
 pub struct DataFolderLayout {
     root: PathBuf,
@@ -107,7 +107,7 @@ impl DataFolderLayout {
         self.root.join(format!("{CLUSTER_MARKER_PREFIX}{cluster}"))
     }
 
-    /// Marks a new or empty folder as Tidewater's, and refuses any other that is not marked already.
+    /// Marks a new or empty folder as Tidewater's. It refuses a folder that has other contents and no marker.
     fn claim(&self) -> io::Result<()> {
         create_dir_durably(&self.root)?;
         let names = names_in(&self.root)?;
@@ -146,7 +146,7 @@ impl DataFolder {
             Err(TryLockError::Error(source)) => return Err(unusable(source)),
         }
         let folder = Self { layout, _lock: lock };
-        // In a new folder, this also makes the ownership mark durable.
+        // In a new folder, this also makes the ownership marker durable.
         create_dir_durably(&folder.files()).map_err(unusable)?;
         let _ = fs::remove_file(departure_marker(root));
         Ok(folder)
@@ -164,12 +164,13 @@ impl DataFolder {
         WorkerError::Folder { folder: self.layout.root.clone(), source }
     }
 
-    /// A courtesy on the way out. The next start removes whatever this misses.
+    /// Removes the runs before exiting. A failure is harmless, because the next start removes them too.
     pub fn discard_runs(&self) {
         let _ = fs::remove_dir_all(self.runs());
     }
 
-    /// Also frees the folder for another cluster, unless it still holds table files of this one.
+    /// Records the departure. This also frees the folder for another cluster, unless it still holds replicas of
+    /// this one.
     pub fn mark_departure(&self) -> Result<(), WorkerError> {
         let depart = || {
             for cluster in self.layout.marked_clusters()? {
@@ -180,9 +181,10 @@ impl DataFolder {
         depart().map_err(|source| self.unusable(source))
     }
 
-    /// Makes the next start that of a new worker. Its copies stay until the cluster says otherwise.
+    /// Removes the log, so the next start is that of a new worker. The replicas stay until the leader has them
+    /// deleted.
     pub fn forget_identity(&self) -> Result<(), WorkerError> {
-        // Without the mark, as on a full disk, the next start merely quarantines the copies.
+        // If the marker cannot be created, as on a full disk, the next start only quarantines the replicas.
         let _ = File::create(self.layout.discarded_log_marker());
         self.layout.remove_log().map_err(|source| self.unusable(source))
     }
@@ -196,7 +198,8 @@ fn names_in(folder: &Path) -> io::Result<Vec<OsString>> {
     }
 }
 
-/// A file that is fsynced is still lost in a power cut if a folder above it is.
+/// Creates a folder and its ancestors, and fsyncs their parents. Otherwise a power failure could lose a new folder,
+/// together with the fsynced files in it.
 pub(crate) fn create_dir_durably(folder: &Path) -> io::Result<()> {
     let folder = std::path::absolute(folder)?;
     let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };

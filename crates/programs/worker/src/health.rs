@@ -1,9 +1,9 @@
-//! Probes from a supervisor, such as Kubernetes: `GET /healthz` and `GET /readyz`.
+//! HTTP health checks for a supervisor such as Kubernetes: `GET /healthz` and `GET /readyz`.
 //!
-//! Both go through the driver's queue, so an answer shows that the control thread is taking messages,
-//! and not merely that the process exists. An answer is one fixed line, and tells nothing of the data,
-//! so a probe needs no credentials. This reads only the request's first line: a whole HTTP server would
-//! spend a small worker's memory on program text.
+//! Both checks pass through the driver's queue, so a response shows that the control thread is handling messages,
+//! and not only that the process exists. A response is one fixed line that reveals no data, so no credentials are
+//! needed. Only the first line of a request is parsed, because the code of a full HTTP server would take a
+//! noticeable part of a small worker's memory.
 
 use std::collections::VecDeque;
 use std::io;
@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::server::Inbound;
 
-/// One more turns the oldest away, so that silent callers cannot keep a probe out.
+/// At this limit the oldest connection is closed, so idle connections cannot block a health check.
 const MAX_CONNECTIONS: usize = 32;
 const MAX_REQUEST_BYTES: u64 = 4096;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -25,7 +25,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 type InboundSender = mpsc::Sender<Box<Inbound>>;
 
-/// Answers from now on. Call it on the control thread.
+/// Starts answering health checks. Call it on the control thread.
 pub(crate) fn serve(listener: std::net::TcpListener, inbound: InboundSender) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
@@ -63,7 +63,7 @@ async fn serve_one(mut stream: TcpStream, inbound: InboundSender) -> io::Result<
         format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{text}\n");
     writer.write_all(response.as_bytes()).await?;
     writer.shutdown().await?;
-    // To close with some of the request unread would reset the connection, and might lose the answer.
+    // Closing a socket with unread data resets the connection, which could discard the response.
     tokio::io::copy_buf(&mut reader, &mut tokio::io::sink()).await.map(drop)
 }
 

@@ -1,24 +1,26 @@
-//! The worker process, which gives the control plane its clock, network, disk and threads.
+//! The worker process, which connects the control plane to a clock, a network, a disk and threads.
 //!
-//! Every decision is the control plane's. This crate only carries them out, on these threads:
+//! The control plane makes every decision. This crate carries the decisions out, on these threads:
 //!
-//! | Thread       | Does                                                      | May wait for     |
+//! | Thread       | Work                                                      | May block on     |
 //! |--------------|-----------------------------------------------------------|------------------|
-//! | the caller's | the control plane, the port, peers, clients, probes       | nothing          |
-//! | `log`        | the replicated log's writes                               | the disk         |
-//! | `chores`     | removing runs and files, measuring free disk              | the disk         |
-//! | `data`       | serving runs and files, with a small pool for disk calls  | nothing          |
-//! | `slot`       | supervises one executor process, and answers its calls    | disk and network |
+//! | main         | the control plane, peers, clients and health checks       | nothing          |
+//! | `log`        | writing the Raft log                                      | the disk         |
+//! | `cleanup`    | deleting runs and replicas, measuring free disk space     | the disk         |
+//! | `data`       | serving runs and replicas, with a pool for disk calls     | nothing          |
+//! | `slot`       | supervising one executor, and answering its calls         | disk and network |
 //! | `evict`      | writing runs to disk before their memory is needed        | the disk         |
 //! | `load`       | measuring how busy and how fast each resource is          | nothing          |
-//! | `probe`      | loading a resource while the leader has it probed         | disk and network |
-//! | `crash-note` | the list of running tasks, for the next process           | the disk         |
-//! | `stderr`     | log lines                                                 | their reader     |
+//! | `probe`      | saturating a resource while the leader probes it          | disk and network |
+//! | `crash-note` | recording the running tasks for the next process          | the disk         |
+//! | `stderr`     | writing log lines                                         | their reader     |
 //!
-//! So a worker that is busy, or whose disk is slow, still sends its heartbeats on time.
+//! The main thread, also called the *control thread*, never blocks. So a worker that is busy, or whose disk is
+//! slow, still sends its heartbeats on time.
 //!
-//! On SIGTERM the control plane first spares the cluster what it can. Nothing is saved then: whatever
-//! matters is durable before anyone is told of it, so there is one way to start, after a crash or not.
+//! The design is crash-only (Candea and Fox, 2003). On SIGTERM the control plane hands over its work, but the
+//! worker saves nothing, because all important state is durable before it is acknowledged. There is therefore one
+//! way to start, whether or not the last process crashed.
 
 mod server;
 mod config;
@@ -64,24 +66,25 @@ pub use crate::restart_marker::{DEFAULT_RUNTIME_DIR, remove_restart_markers};
 pub use crate::salvage::LogImage;
 pub use crate::stderr::QueuedStderr;
 
-/// One data thread moves about as much as this many tasks make and read.
+/// One data thread can transfer about as much as this many tasks write and read.
 const SLOTS_PER_DATA_THREAD: u32 = 4;
 /// The worker's own heap is small, since tasks have theirs in other processes.
 const RETAINED_HEAP_BYTES: usize = 1 << 20;
 const DISK_THREADS_PER_SLOT: usize = 8;
 /// The control thread's pool only looks up host names.
 const DNS_THREADS: usize = 4;
-/// The driver's steps can be long, so each connection that is ready gets its turn between two of them.
+/// One step of the driver can take long, so the runtime polls every ready connection between two steps.
 const EVENT_INTERVAL: u32 = 4096;
-/// A worker that was killed a moment ago lets go of its folder and its port one by one.
+/// A worker that was just killed may hold its folder and its port for a moment, so a new one waits this long for
+/// them.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Time for what the control plane said last to leave.
+/// The time that the control plane's last messages get to be sent before the process exits.
 const SHUTDOWN_FLUSH_DELAY: Duration = Duration::from_millis(20);
 
-/// Runs a worker until it is stopped by a signal or drained. Call it before any thread is started,
-/// and end the process when it returns.
+/// Runs a worker until a signal stops it or it is drained. Call it before any thread is started, and exit the
+/// process when it returns.
 ///
-/// A worker that finds its id removed starts the program afresh, to join under a new one.
+/// If the cluster has removed this worker's id, the worker executes the program again, and joins under a new id.
 pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
     WorkerBudget::check_cap(config.memory)?;
     let memory = WorkerBudget::new(config.memory, config.cores);
@@ -104,7 +107,7 @@ pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
         .build()?;
     process::raise_thread_priority();
     let exit_reason = control.block_on(serve(&config, me, &folder, listener, data.handle()));
-    // Threads may be in a call to a hung disk, or may still use a runtime: neither is shut down.
+    // The runtimes are not shut down, because a thread may be blocked on a hung disk or may still be using them.
     std::mem::forget((data, control));
     let outcome = exit_reason.and_then(|exit_reason| shut_down(exit_reason, &config, &folder));
     QueuedStderr.flush()?;
@@ -149,7 +152,8 @@ async fn serve(
     let (events, received_events) = mpsc::unbounded_channel();
     let unusable = |source| folder.unusable(source);
 
-    // The store and the executors clear away what a crash left, which on a full disk the log needs.
+    // The store and the executor pool start first. They delete what a crash left, and on a full disk the log needs
+    // that space.
     let store = open_store(folder, memory, &dialer, data, &events).map_err(unusable)?;
     let (runs, runtime, allowed) = (folder.runs(), data.clone(), config.allowed_paths.clone());
     let executors = ExecutorPoolConfig {
@@ -211,7 +215,7 @@ async fn serve(
     }
 }
 
-/// The first SIGTERM or SIGINT asks the control plane to stop. This ends at the second.
+/// The first SIGTERM or SIGINT asks the control plane to stop gracefully. This future completes at the second.
 async fn handle_signals(events: &EventSender, grace: Duration) -> io::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut next = async || {
@@ -221,13 +225,13 @@ async fn handle_signals(events: &EventSender, grace: Duration) -> io::Result<()>
         }
     };
     next().await;
-    tracing::info!(?grace, "asked to stop: it takes no new tasks, and goes once no job needs it");
+    tracing::info!(?grace, "stopping gracefully: this worker takes no new tasks, and exits once no job needs it");
     send_event(events, ControlEvent::Stop { grace });
     next().await;
     Ok(())
 }
 
-/// Opens the store, and tells the control plane what is in it now and of every later change.
+/// Opens the store, and reports its current replicas and every later change to the control plane.
 fn open_store(
     folder: &DataFolder,
     memory: WorkerBudget,

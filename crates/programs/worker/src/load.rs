@@ -1,7 +1,8 @@
-//! Measuring this worker's load, and probing a resource when the leader asks.
+//! Measures this worker's load, and probes a resource when the leader asks for that.
 //!
-//! A resource's rate is the work that it did divided by the time for which it was busy, so the rates of
-//! different workers can be compared. A probe only adds load: the same meters then show what the resource can do.
+//! A resource's rate is the work that it did divided by the time for which it was busy, so workers with different
+//! amounts of work can be compared. A probe only adds load. The usual measurements then show what the resource can
+//! do.
 
 use std::hint::black_box;
 use std::io;
@@ -21,9 +22,10 @@ use tidewater_types::{WorkerLoad, LoadMetric, ResourceProbe, Utilization};
 use crate::threads::{EventSender, send_event};
 
 const WINDOW: Duration = Duration::from_millis(480);
-/// It does not divide 100 ms, so it does not stay in step with the period of a cgroup's quota.
+/// This interval does not divide 100 ms, so the samples do not synchronize with the period of a cgroup's CPU quota.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(70);
-/// Time asleep hides the start of a pause, so samples are this close for a while after each pause.
+/// A pause that starts during a sleep is partly hidden by it, so sampling is this frequent for a while after each
+/// pause.
 const FINE_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 const FINE_SAMPLING_TIME: Duration = Duration::from_secs(1);
 /// A wake-up that is later than this is a pause, and not the scheduler's usual delay.
@@ -108,7 +110,7 @@ impl Monitor {
             let threads: Vec<_> = (0..slots).filter_map(spawn).collect();
             let load = self.measure_window(|| threads.iter().all(|thread| thread.is_finished()));
             is_over.store(true, Ordering::Relaxed);
-            // The result does not wait for the threads, which may be in a long queue.
+            // The result is sent without joining the threads, which may be waiting in a long queue.
             send_event(events, ControlEvent::ProbeEnded { rate: probe.metric.usage_in(&load).throughput });
         });
     }
@@ -157,14 +159,16 @@ impl Monitor {
                 paused += lateness;
                 self.fine_until = now + FINE_SAMPLING_TIME;
             }
-            // A pause is neither the link's fault nor a peer's, so only the interval is attributed.
+            // A pause is the fault of neither the link nor a peer, so only the planned interval is attributed to
+            // them.
             self.executors.shuffle().link_meter().sample(interval, now);
             sampled = now;
             if is_cut_short() {
                 break;
             }
         }
-        // Waiting for a core is not a pause. On an overloaded machine it strikes one worker or another at random.
+        // Waiting for a core does not count as a pause, because on an overloaded machine it affects workers at
+        // random.
         let queued = process::run_queue_time().saturating_sub(queued_before);
         (sampled - began, paused.saturating_sub(queued))
     }
@@ -198,7 +202,8 @@ fn per_second(work: u64, time: Duration) -> u64 {
     (work as f64 / time.as_secs_f64()) as u64
 }
 
-/// Steps a second while the thread has a core. The best of a few tries leaves interruptions out.
+/// Returns the steps per second while the thread has a core. Taking the best of a few samples excludes
+/// interruptions.
 fn processor_speed() -> f64 {
     let time_sample = |_| {
         let began = Instant::now();
@@ -209,7 +214,8 @@ fn processor_speed() -> f64 {
     STEPS_IN_SAMPLE as f64 / best.max(Duration::from_micros(1)).as_secs_f64()
 }
 
-/// Each step needs the one before, so the time depends on the clock and little on other hardware threads.
+/// Each step depends on the previous one, so the time reflects the clock speed, and hardly the load on sibling
+/// threads.
 fn calculate_sample() {
     black_box(
         (0..STEPS_IN_SAMPLE)
@@ -217,7 +223,7 @@ fn calculate_sample() {
     );
 }
 
-/// It competes for a core at the low priority of a task.
+/// Keeps one core busy, at the same low priority as a task.
 fn load_processor(is_over: &AtomicBool) {
     process::lower_thread_priority();
     while !is_over.load(Ordering::Relaxed) {

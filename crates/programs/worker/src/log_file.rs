@@ -1,12 +1,13 @@
-//! The replicated log on this worker's disk: one file of checksummed records, one for each write.
+//! The Raft log on this worker's disk. It is a write-ahead log in one file, with a checksummed record for each
+//! write.
 //!
-//! Consensus keeps the whole log in memory and reads this only at a start, so it needs no index and
-//! no cache. A write that replaces everything starts a new file, which is renamed into place.
+//! The consensus module keeps the whole log in memory and reads the file only at startup, so the file needs no
+//! index or cache. A write that replaces the whole state creates a new file, which is renamed into place.
 //!
-//! The file starts with a *watermark*: the length up to which it is known to be fsynced. The watermark
-//! is advanced only after an fsync, so it is never ahead of the disk. A bad record beyond it is a torn
-//! tail, which a crash can leave and which is dropped. A bad record before it, or a file that ends before
-//! it, is corruption. This module only reports corruption, and `startup` decides what to do about it.
+//! The file starts with a *watermark*, which is the length up to which it is known to be fsynced. The watermark
+//! advances only after an fsync, so it is never ahead of the disk. An invalid record after the watermark is a torn
+//! write from a crash, and is dropped. An invalid record before it, or a file that ends before it, is corruption.
+//! This module only reports corruption. The worker decides at startup what to do about it.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read};
@@ -19,20 +20,21 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::DataFolderLayout;
 
-/// An empty file, whose name says how the log is encoded. Raise the number with any change to what consensus
-/// or the catalog writes there, plans and reports included.
+/// The name of an empty file that states the log's format version. Raise the number with any change to what
+/// consensus or the catalog writes to the log, including plans and reports.
 const FORMAT_MARKER: &str = "format-7";
 /// The watermark and its checksum.
 const WATERMARK_BYTES: u64 = 16;
 /// A record's length and checksum.
 pub(crate) const HEADER_BYTES: u64 = 16;
-/// Space that is given up when the disk fills, so that the log can record the clean-up that frees more.
+/// The size of a ballast file, which is deleted when the disk fills. The log can then record the cleanup that frees
+/// more.
 const BALLAST_BYTES: usize = 256 << 10;
 
 /// What a log file holds.
 #[derive(Debug, Default)]
 pub struct LogContents {
-    /// The sum of the records before the first bad one. None if there are no such records.
+    /// The state after all records before the first invalid one. It is `None` if there are no such records.
     pub saved: Option<PersistentState>,
     /// Whether records that had been fsynced are corrupt or missing.
     pub is_damaged: bool,
@@ -77,7 +79,7 @@ impl LogContents {
 pub struct LogFile {
     layout: DataFolderLayout,
     folder: PathBuf,
-    /// None until the first write. The file is made by a rename, so it never exists without a record.
+    /// This is `None` until the first write. The file is created by a rename, so it never exists without a record.
     file: Option<File>,
     /// Where the last durable record ends.
     end: u64,
@@ -140,8 +142,8 @@ impl LogFile {
         Ok(())
     }
 
-    /// The next fsync, or the kernel's writeback, makes it durable. A watermark that lags is still true,
-    /// so a failure to write it is no failure of the log.
+    /// The next fsync or the kernel's writeback makes the watermark durable. An old watermark is still correct, so
+    /// a failure to write it is ignored.
     fn advance_watermark(&self) {
         if let Some(file) = &self.file {
             let _ = file.write_all_at(&encode_watermark(self.end), 0);
@@ -163,7 +165,7 @@ impl LogFile {
         Ok(())
     }
 
-    /// A disk that has no room for it goes without.
+    /// Creates the ballast file, unless the disk is too full for it.
     fn create_ballast(&self) {
         let path = self.folder.join("ballast");
         if !path.exists() && fs::write(&path, vec![0; BALLAST_BYTES]).is_err() {
@@ -172,13 +174,13 @@ impl LogFile {
     }
 }
 
-/// Says that the logs in this folder are in this version's format.
+/// Marks the logs in this folder as having this version's format.
 pub(crate) fn mark_format(folder: &Path) -> io::Result<()> {
     File::create(folder.join(FORMAT_MARKER)).map(drop)
 }
 
-/// Whether the log's folder is marked with another format and not with this one. A mark that is merely
-/// missing, or cannot be listed, is taken for damage.
+/// Whether the log's folder has the marker of another format, and not that of this one. A marker that is missing or
+/// cannot be listed is treated as damage instead.
 pub(crate) fn is_marked_as_other_format(log: &Path) -> bool {
     let entries = log.parent().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten().flatten();
     let names = Vec::from_iter(entries.map(|entry| entry.file_name()));
@@ -204,7 +206,7 @@ pub(crate) fn other_version(log: &Path) -> io::Error {
     ))
 }
 
-/// Gives nothing unless a whole and sound record lies within the `left` bytes that remain.
+/// Returns `None` unless the remaining `left` bytes start with a complete record whose checksum matches.
 fn read_record(reader: &mut impl Read, left: u64) -> io::Result<Option<Vec<u8>>> {
     let Some(room) = left.checked_sub(HEADER_BYTES) else { return Ok(None) };
     let (mut length, mut checksum) = ([0; 8], [0; 8]);

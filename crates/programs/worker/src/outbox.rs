@@ -1,8 +1,8 @@
-//! Control messages on their way to peers.
+//! Queues of outbound control messages.
 //!
-//! Sending never waits. Each address has a queue and a task that drains it into one connection,
-//! made when it is first needed and closed when it has long been idle. Any message may be lost, so
-//! a peer that is frozen or gone costs only the last moments' messages.
+//! Sending never blocks. Each address has a queue and a task that drains it into one connection, which is opened on
+//! demand and closed when idle. The control plane tolerates the loss of any message, so the queue for a frozen or
+//! dead peer is bounded and drops messages.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -15,11 +15,12 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 const MAX_QUEUED: usize = 256;
-/// By this age a message has been sent again, or is of no more use.
+/// A message of this age has been sent again or has become useless.
 const MESSAGE_TTL: Duration = Duration::from_secs(2);
-/// Long enough for heartbeats. An election's thousand connections go soon after it.
+/// This exceeds the heartbeat interval, and is short enough that the many connections of an election close soon
+/// after it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A lost SYN is sent again after 1, 3 and 7 s. Starting afresh finds a healed network sooner.
+/// The kernel repeats a lost SYN after 1, 3 and 7 s. A new attempt notices a repaired network sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
@@ -30,10 +31,10 @@ struct Queue {
 
 #[derive(Clone)]
 pub(crate) struct Outbox {
-    /// An address is here for exactly as long as its task runs.
+    /// An address has an entry exactly as long as its task runs.
     queues: Arc<Mutex<HashMap<Arc<str>, Queue>>>,
-    /// It names no cluster and no worker, since those with empty disks must be reached too.
-    /// Each message says whom it is for.
+    /// This dialer has no identity, because it must also reach workers with empty disks. Each message names its
+    /// recipient.
     dialer: Dialer,
 }
 
@@ -60,7 +61,7 @@ impl Outbox {
 
     async fn deliver(self, address: Arc<str>, enqueued: Arc<Notify>) {
         loop {
-            // Boxed, since it is larger than all the rest of this task and is soon over.
+            // The future is boxed because it is larger than the rest of this task, and short-lived.
             let connecting = Box::pin(self.dialer.connect_to(&address, Service::Control));
             let outcome = match tokio::time::timeout(CONNECT_TIMEOUT, connecting).await {
                 Ok(Ok(mut connection)) => self.drain(&mut connection, &address, &enqueued).await,
@@ -124,7 +125,7 @@ mod tests {
 
     use super::*;
 
-    /// What a worker with an empty disk says first.
+    /// Returns the first message that a worker with an empty disk sends.
     fn join_request() -> ControlMessage {
         let me = Member {
             id: NO_WORKER,

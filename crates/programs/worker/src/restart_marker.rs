@@ -1,9 +1,10 @@
-//! The ids of the log's latest writes, kept in tmpfs, which outlives the process but not the machine's boot.
+//! The restart marker, which holds the ids of the log's latest writes. It is in tmpfs, so it survives a restart of
+//! the process but not a reboot.
 //!
-//! If a restarted worker's log ends with one of them, the data folder has not been rolled back. [`WriteId`] has
-//! the protocol. A marker that is missing or wrong is always safe, and only means that the worker needs more
-//! answers before it votes. A forged or restored marker is not, so it is kept only in tmpfs, in a folder that
-//! belongs to this user alone, and it names the machine's boot.
+//! If a restarted worker's log ends with one of those writes, its data folder has not been rolled back. [`WriteId`]
+//! describes the protocol. A missing or outdated marker is always safe, and only makes the worker ask more peers
+//! before it votes. A forged or restored marker would be unsafe. So the marker is kept only in tmpfs, in a folder
+//! that only this user can write, and it includes the kernel's boot id.
 
 use std::fs::{self, File};
 use std::io;
@@ -28,7 +29,7 @@ pub(crate) struct RestartMarker {
 }
 
 impl RestartMarker {
-    /// Gives none, and a warning, if there is no safe place for it.
+    /// Returns `None` and logs a warning if there is no safe place for the marker.
     pub fn open(runtime_dir: &Path, cluster: ClusterId, worker: WorkerId) -> Option<Self> {
         let open = || {
             let folder = open_private_folder(&private_folder(runtime_dir))?;
@@ -50,8 +51,8 @@ impl RestartMarker {
             .ok()
     }
 
-    /// Whether a log that ends with this write is the last one that was written on this machine. If so, no
-    /// earlier one passes from now on.
+    /// Whether `last_write` is the last write that this machine made to the log. If it is, earlier writes are no
+    /// longer confirmed.
     pub fn confirm(&self, last_write: WriteId) -> bool {
         let mut slots = [[0; SLOT_BYTES]; 2];
         let is_current = self.file.read_exact_at(slots.as_flattened_mut(), 0).is_ok()
@@ -70,7 +71,7 @@ impl RestartMarker {
         self.set(DURABLE_OFFSET, write);
     }
 
-    /// To carry on after a failure would leave a marker that vouches for an old log.
+    /// A failure panics, because continuing would leave a marker that confirms an outdated log.
     fn set(&self, offset: u64, write: WriteId) {
         self.file
             .write_all_at(&self.encode(write), offset)
@@ -98,7 +99,8 @@ fn private_folder(runtime_dir: &Path) -> PathBuf {
     runtime_dir.join(format!("tidewater-{}", rustix::process::geteuid().as_raw()))
 }
 
-/// Anyone may have made the folder, so it is checked after it has been opened, and used only by that handle.
+/// Another user may have created the folder, so it is checked after it is opened, and accessed only through that
+/// descriptor.
 fn open_private_folder(path: &Path) -> io::Result<OwnedFd> {
     let _ = rustix::fs::mkdir(path, Mode::RWXU);
     let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;

@@ -1,4 +1,4 @@
-//! Copying a log, and reading as much of it as possible. Neither changes the original.
+//! Copies a possibly damaged log, and decodes as much of it as possible. The original file is never changed.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -12,7 +12,7 @@ use crate::log_file::{HEADER_BYTES, LogContents, is_marked_as_other_format, mark
 /// this size means 550 GB of hashing.
 const MAX_SEARCHED_RECORD_BYTES: usize = 256 << 10;
 
-/// The bytes of a log file. They are read only once, because a failing disk may not give them twice.
+/// The bytes of a log file. They are read only once, because a failing disk may not return them a second time.
 pub struct LogImage {
     path: PathBuf,
     bytes: Vec<u8>,
@@ -21,7 +21,7 @@ pub struct LogImage {
 }
 
 impl LogImage {
-    /// Reads as much as the disk gives. It fails if that is nothing, or if the log is of another format.
+    /// Reads as much as the disk returns. It fails if that is nothing, or if the log has another format.
     pub fn read(path: &Path) -> io::Result<Self> {
         if is_marked_as_other_format(path) {
             return Err(other_version(path));

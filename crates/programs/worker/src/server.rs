@@ -1,11 +1,11 @@
-//! Connections that others make to this worker.
+//! Serves inbound connections.
 //!
-//! Peers' control messages and clients' requests are read on the control thread and queued for the
-//! driver. Data connections move to the data runtime as soon as they have said hello.
+//! The control thread reads control messages from peers and requests from clients, and queues them for the driver.
+//! Data connections move to the data runtime right after the hello.
 //!
-//! Callers decide how much they send, so all that they can make this worker hold is counted. Connections
-//! take seats. Large frames, and large replies that wait to be read, take room in [`MemoryPlan::frames`].
-//! A request so large that it would not fit there once decoded claims a slot's memory.
+//! Remote processes decide how much they send, so all memory that they can make this worker use is accounted for.
+//! The number of connections is limited. Large frames, and large replies that wait to be read, reserve memory from
+//! [`WorkerBudget::frames`]. A request that would not fit there once decoded borrows a slot's memory.
 
 use std::sync::Arc;
 
@@ -22,21 +22,21 @@ use tidewater_types::{ByteCount, ConnectionLimits, Failure, WorkerBudget, DECODE
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 
-/// When this many wait for the driver, callers are read no further and TCP holds them back.
+/// When this many messages wait for the driver, reading stops and TCP applies backpressure.
 const MAX_QUEUED: usize = 128;
 
-/// Decoded, and copied on its way to the log, a request takes about this many times its size.
+/// A request takes about this many times its encoded size while it is decoded and copied into the log.
 const REQUEST_GROWTH: usize = 8;
 
-// A snapshot has the tables, the open jobs' plans, and under 1 MiB of all else.
+// A snapshot holds the catalog's tables, the open jobs' plans, and under 1 MiB of other state.
 const _: () =
     assert!(WorkerBudget::MAX_CATALOG_SIZE.0 + WorkerBudget::CLIENT_FRAMES.0 + (1 << 20) <= MAX_CONSENSUS_MESSAGE_BYTES as u64);
 
 pub(crate) enum Inbound {
-    /// With the room that it takes until the driver has it.
+    /// A peer's message, and the memory reservation that lasts until the driver has handled it.
     Peer(ControlMessage, SemaphorePermit<'static>),
     Client(ClientRequest, oneshot::Sender<ClientReply>),
-    /// Answered with the reason that this worker is not ready, if there is one.
+    /// A health check. The reply is the reason why this worker is not ready, if there is one.
     Probe(oneshot::Sender<Option<&'static str>>),
 }
 
@@ -45,22 +45,22 @@ pub(crate) struct Server {
     executors: Arc<ExecutorPool>,
     store: Arc<ReplicaStore>,
     data_runtime: Handle,
-    /// Each kind of connection has its own, so that none can crowd another out.
+    /// Each kind of connection has its own limit, so that one kind cannot evict another.
     peer_limiter: ConnectionLimiter,
     data_limiter: ConnectionLimiter,
     client_limiter: ConnectionLimiter,
     client_data_limiter: ConnectionLimiter,
     frame_memory_bytes: usize,
     cap: ByteCount,
-    /// A permit for each byte, for all callers. Clients first need as many of one of the next two, so
-    /// they always leave some for the peers.
+    /// One permit for each byte, shared by all connections. A client must first get the same number from one of the
+    /// next two semaphores, which are smaller, so some memory always remains for peers.
     frame_memory: Semaphore,
     request_memory: Semaphore,
     reply_memory: Semaphore,
 }
 
 impl Server {
-    /// It lasts as long as the process.
+    /// The server is leaked, because it lives as long as the process.
     pub fn new(
         cap: ByteCount,
         executors: Arc<ExecutorPool>,
@@ -92,7 +92,7 @@ impl Server {
         self.inbound.clone()
     }
 
-    /// Call it on the control thread.
+    /// Starts serving a connection. Call it on the control thread.
     pub fn admit(&'static self, incoming: IncomingConnection) {
         let (here, data) = (&Handle::current(), &self.data_runtime);
         let data_limiter = if incoming.peer() == NO_WORKER { &self.client_data_limiter } else { &self.data_limiter };
@@ -118,9 +118,10 @@ impl Server {
 
     async fn serve_client(&self, mut connection: Connection) -> Result<(), NetError> {
         while let Some(size) = connection.next_length(MAX_MESSAGE_BYTES).await? {
-            // Boxed, so that a client that asks nothing costs little.
+            // The future is boxed, so that an idle client takes little memory.
             let Some(reply) = Box::pin(self.handle_request(&mut connection, size)).await? else { break };
-            // Waiting for room would keep the reply in memory all the same. The client asks again.
+            // Waiting for a reservation would keep the reply in memory anyway, so the connection is closed and the
+            // client retries.
             let permits = if reply.len() > SMALL_FRAME_BYTES {
                 reply.len().min(WorkerBudget::CLIENT_REPLIES.as_usize()) as u32
             } else {
@@ -135,7 +136,7 @@ impl Server {
         Ok(())
     }
 
-    /// Reads a request of this size, and gives the encoded reply.
+    /// Reads a request of `size` bytes, passes it to the driver, and returns the encoded reply.
     async fn handle_request(
         &self,
         connection: &mut Connection,
@@ -146,7 +147,7 @@ impl Server {
         let _frame_memory = connection.reserve_memory(&self.frame_memory, decoded_size.min(MAX_MESSAGE_BYTES)).await?;
         make_way_for(size);
         let frame = connection.receive_reserved(size, &[&self.request_memory, &self.frame_memory]).await?;
-        // Most of a sound request is strings and long numbers, so it has at most a value for every two bytes.
+        // A valid request is mostly strings and long integers, so it has at most one value for every two bytes.
         let decode_limit = ByteCount((2 * REQUEST_GROWTH * size.max(SMALL_FRAME_BYTES)) as u64);
         let light = (decoded_size <= MAX_MESSAGE_BYTES).then(|| decode_untrusted(&frame, decode_limit));
         let light = light.filter(|decoded| !matches!(decoded, Err(DECODE_LIMIT_EXCEEDED)));
@@ -190,15 +191,15 @@ fn net_error(net_error: NetErrorKind) -> NetError {
     NetError { peer: NO_WORKER, kind: net_error }
 }
 
-/// Not an `async fn`, which would hold its argument twice over.
+/// Logs the error that ends a connection. This is not an `async fn`, whose future would store the argument twice.
 fn log_errors(serving: impl Future<Output = Result<(), NetError>>) -> impl Future<Output = ()> {
     static WARNING: LogThrottle = LogThrottle::new();
     let serving = Box::pin(serving);
     async {
         match serving.await {
             Err(NetError { kind: NetErrorKind::Closed | NetErrorKind::Io(_), .. }) | Ok(()) => {}
-            Err(error) if WARNING.should_log() => tracing::warn!(%error, "dropped a caller"),
-            Err(error) => tracing::debug!(%error, "dropped a caller"),
+            Err(error) if WARNING.should_log() => tracing::warn!(%error, "closed a connection after an error"),
+            Err(error) => tracing::debug!(%error, "closed a connection after an error"),
         }
     }
 }

@@ -1,16 +1,16 @@
-//! Deciding what a worker starts from, when its log may be damaged or missing.
+//! Decides from which state a worker starts, given that its log may be damaged or missing.
 //!
-//! | The log | Others can supply the rest | The worker |
+//! | The log is | Other workers can supply the rest if | The worker then |
 //! |---|---|---|
-//! | Intact, or with a torn tail | | resumes |
-//! | Damaged after a good prefix | The prefix names other members | resumes from the prefix, as an old disk |
-//! | Otherwise damaged, or missing | It has `--peers` | rejoins its own cluster under a new id |
-//! | Damaged or missing | No | refuses to start, and leaves the log and the table files as they are |
+//! | intact, or has a torn tail | | resumes |
+//! | damaged after a valid prefix | the prefix names other members | resumes from the prefix, and treats it as an old disk |
+//! | otherwise damaged, or missing | the worker has `--peers` | rejoins its own cluster under a new id |
+//! | damaged or missing | they cannot | refuses to start, and leaves the log and the replicas untouched |
 //!
-//! A worker deletes the files that the catalog does not list for it, and after the loss of a log the
-//! catalog may be wrong about that: other logs may be damaged too, and a new id is listed for nothing.
-//! So before such a worker starts, it *quarantines* its table files by hard-linking them into a folder
-//! from which nothing is ever deleted, beside a copy of the damaged log.
+//! A worker deletes the replicas that the catalog does not list for it. After the loss of a log, that could destroy
+//! data: other logs may be damaged too, and the catalog lists nothing for a new id. So such a worker first
+//! *quarantines* its replicas. It hard-links them into a folder from which it never deletes anything, together with
+//! a copy of the damaged log.
 
 use std::cell::OnceCell;
 use std::fs::{self, File};
@@ -30,7 +30,7 @@ use crate::salvage::LogImage;
 pub(crate) struct MarkedLog {
     file: LogFile,
     runtime_dir: PathBuf,
-    /// Opened once the worker has an id. It is None inside if there is no place for one.
+    /// The marker is opened once the worker has an id. The inner value is `None` if there is no safe place for it.
     marker: OnceCell<Option<RestartMarker>>,
 }
 
@@ -60,7 +60,7 @@ pub(crate) fn open_log(
 
     if contents.is_damaged {
         config.trust_disk = false;
-        // A sole member would elect itself, and take the prefix for the whole history.
+        // A sole member would elect itself, and would treat the prefix as the whole history.
         contents.saved.take_if(|saved| saved.committed_membership().len() == 1);
     }
     if let (None, Some(cluster)) = (&contents.saved, cluster) {
@@ -94,7 +94,7 @@ pub(crate) fn open_log(
     Ok((log, contents.saved))
 }
 
-/// The cluster that the log, the folder's mark and the table files name. They must not disagree.
+/// Returns the cluster that the log, the folder's marker and the replicas name. It fails if they disagree.
 fn cluster_of(
     layout: &DataFolderLayout,
     contents: &LogContents,
@@ -123,7 +123,8 @@ fn cannot_rejoin(cluster: ClusterId, contents: &LogContents) -> io::Error {
     ))
 }
 
-/// It may be repeated after a crash. The links take no space until the worker deletes its own.
+/// This is idempotent, so it can be repeated after a crash. The links take no space until the originals are
+/// deleted.
 fn quarantine(layout: &DataFolderLayout, contents: &LogContents, replicas: &[(ReplicaName, PathBuf)]) -> io::Result<()> {
     let folder = layout.quarantine();
     create_dir_durably(&layout.quarantined_files())?;

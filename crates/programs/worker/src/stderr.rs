@@ -1,7 +1,7 @@
-//! Log lines that never make their thread wait.
+//! Non-blocking logging to standard error.
 //!
-//! Standard error may be a file on a disk that hangs, or a pipe that nobody reads. A heartbeat must
-//! not wait for either, so lines go through a queue, and are dropped when it is full.
+//! Standard error may be a file on a hung disk, or a pipe that nobody reads. Heartbeats must not wait for either,
+//! so lines go through a bounded queue, and are dropped when it is full.
 
 use std::io::{self, Write};
 use std::sync::OnceLock;

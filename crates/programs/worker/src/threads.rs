@@ -1,8 +1,8 @@
-//! The threads that do the control plane's blocking work.
+//! The threads that do blocking work for the control plane: running attempts, writing the log and deleting data.
 //!
-//! Giving them work never waits, and each tells of its outcome with an [`ControlEvent`]. Their queues need
-//! no limits of their own, because the control plane starts one write at a time and one attempt for
-//! each slot, and asks only for the removal of things that exist.
+//! Submitting work never blocks, and results come back as [`Event`]s. The queues need no limits, because the
+//! control plane starts only one log write at a time and one attempt for each slot, and deletes only things that
+//! exist.
 
 use std::collections::HashMap;
 use std::io;
@@ -125,8 +125,8 @@ impl WorkerThreads {
         let shared = self.shared.clone();
         self.data_runtime.spawn(async move {
             match shared.store.fetch(&file).await {
-                Ok(()) => tracing::info!(file = %file.id, "fetched a copy"),
-                Err(error) => tracing::warn!(file = %file.id, %error, "could not fetch a copy"),
+                Ok(()) => tracing::info!(file = %file.id, "fetched a replica"),
+                Err(error) => tracing::warn!(file = %file.id, %error, "could not fetch a replica"),
             }
             send_event(&shared.events, ControlEvent::FetchEnded(file.id));
         });
@@ -151,10 +151,10 @@ impl Shared {
             let result = slot.run(&plan, plans, &task, &handle);
             match &result {
                 Ok(_) => {
-                    tracing::debug!(%job, %attempt, stage = task.stage.0, took = ?started.elapsed(), "sealed")
+                    tracing::debug!(%job, %attempt, stage = task.stage.0, took = ?started.elapsed(), "an attempt succeeded")
                 }
-                Err(TaskError::Cancelled) => tracing::debug!(%job, %attempt, "an attempt was called off"),
-                Err(TaskError::InputTooLarge { .. }) => tracing::debug!(%job, %attempt, "a task is handed back"),
+                Err(TaskError::Cancelled) => tracing::debug!(%job, %attempt, "an attempt was cancelled"),
+                Err(TaskError::InputTooLarge { .. }) => tracing::debug!(%job, %attempt, "a task is too large, and is returned to be split"),
                 Err(error) => tracing::warn!(%job, %attempt, %error, "an attempt failed"),
             }
             self.running.lock().remove(&(job, attempt));
@@ -188,14 +188,14 @@ impl Shared {
             CleanupTask::DeleteFiles(files) => {
                 for file in files {
                     if let Err(error) = self.store.delete(file) {
-                        tracing::warn!(%file, %error, "could not delete a copy");
+                        tracing::warn!(%file, %error, "could not delete a replica");
                     }
                 }
             }
         }
     }
 
-    /// A disk that cannot say how much room it has is taken to have none.
+    /// A disk that cannot report its free space is reported as full.
     fn report_vitals(&self) {
         let disk = self.store.disk_space().unwrap_or_default();
         let memory = self.executors.memory_usage();
@@ -211,8 +211,8 @@ impl Shared {
     }
 }
 
-/// A write that fails is tried until it works. Meanwhile consensus sees a stalled disk, the
-/// worker gives up its runs to make room, and the cluster goes on without it.
+/// A failed write is retried until it succeeds. Meanwhile consensus sees a stalled disk, the worker deletes its
+/// runs to free space, and the cluster continues without it.
 fn write_log(mut log: MarkedLog, writes: &Receiver<LogWrite>, events: &EventSender) {
     for write in writes {
         let mut failures = 0u64;

@@ -1,7 +1,7 @@
-//! Making a cluster's credentials.
+//! Generates a cluster's credentials.
 //!
-//! The authority's key signs three certificates and is never written down, so there is no secret from
-//! which more could be made. Nothing expires: a night's job must not fail on a date that nobody watched.
+//! A new certificate authority signs three certificates. Its key is never stored, so nobody can issue more. The
+//! certificates do not expire, because a nightly job must not fail on a date that nobody was watching.
 
 use std::fs::{DirBuilder, File};
 use std::io::Write;
@@ -19,9 +19,9 @@ use super::{AUTHORITY_FILE, CLIENT_FILE, GATEWAY_FILE, NODE_FILE, TOKEN_FILE, WO
 const PUBLIC: u32 = 0o644;
 const SECRET: u32 = 0o600;
 
-/// Fills a new or empty folder. `hosts` are the names and IP addresses by which the gateway is reached.
+/// Writes the credentials to a new or empty folder. `hosts` are the gateway's host names and IP addresses.
 pub fn generate(folder: &Path, hosts: &[String]) -> Result<(), Failure> {
-    // The gateway must not be able to pass for a worker, by name or by wildcard.
+    // The gateway must not be able to impersonate a worker, either by name or by wildcard.
     let is_host = |host: &str| {
         ServerName::try_from(host).is_ok() && !host.trim_end_matches('.').eq_ignore_ascii_case(WORKER_NAME)
     };
@@ -42,9 +42,9 @@ pub fn generate(folder: &Path, hosts: &[String]) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Each file's name, mode and text.
+/// Returns the name, the mode and the contents of each file.
 fn generate_files(hosts: &[String]) -> Result<[(&'static str, u32, String); 5], rcgen::Error> {
-    // Each authority has a name of its own, so that two can be trusted while one replaces the other.
+    // Each authority has a unique name, so that two can be trusted at once during a key rotation.
     let mut authority = named(&format!("Tidewater authority {}", random_hex::<4>()?), Vec::new())?;
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
@@ -66,7 +66,8 @@ fn generate_files(hosts: &[String]) -> Result<[(&'static str, u32, String); 5], 
     ])
 }
 
-/// A new leader shakes hands twice with every worker, and P-384 would take it several times as long.
+/// The curve is P-256. A new leader makes two handshakes with every worker, and P-384 would take several times
+/// longer.
 fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -1,15 +1,15 @@
-//! A folder of credentials, and the TLS settings that come of it.
+//! Loads a folder of credentials, and builds the mutual TLS configuration from it.
 //!
-//! | File          | Holds                                     | Lets its holder                     |
-//! |---------------|-------------------------------------------|-------------------------------------|
-//! | `ca.pem`      | the authorities to trust; no secret       | check the other end                 |
-//! | `node.pem`    | a key, and a certificate for [`WORKER`]   | be a worker, or a client            |
-//! | `client.pem`  | a key, and a certificate for anything else| run jobs, and read and write tables |
-//! | `gateway.pem` | a key, and a certificate for some hosts   | serve Flight SQL and the web page   |
-//! | `token`       | a random secret                           | use the gateway                     |
+//! | File          | Contents                                       | Allows its holder to                |
+//! |---------------|------------------------------------------------|-------------------------------------|
+//! | `ca.pem`      | the trusted authorities, and no secret         | verify the other end                |
+//! | `node.pem`    | a key, and a certificate for [`WORKER_NAME`]   | act as a worker or as a client      |
+//! | `client.pem`  | a key, and a certificate for any other name    | run jobs, and read and write tables |
+//! | `gateway.pem` | a key, and a certificate for some hosts        | serve Flight SQL and the web page   |
+//! | `token`       | a random secret                                | use the gateway                     |
 //!
-//! A certificate names a role and not a machine, so workers come and go with no new ones. Whoever is
-//! called must prove to be a worker, and a caller is a worker only if it proves the same.
+//! A certificate names a role instead of a machine, so adding a worker needs no new certificate. The accepting end
+//! must always prove that it is a worker. The connecting end is treated as a worker only if it proves the same.
 
 mod generate;
 
@@ -30,7 +30,7 @@ use tidewater_types::Failure;
 
 pub use generate::generate;
 
-/// The name in a worker's certificate. No host can have it.
+/// The name in a worker's certificate. The top-level domain `.invalid` is reserved, so no real host has this name.
 pub const WORKER_NAME: &str = "worker.tidewater.invalid";
 
 pub const AUTHORITY_FILE: &str = "ca.pem";
@@ -41,7 +41,7 @@ pub const TOKEN_FILE: &str = "token";
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
-/// What one process proves itself with, and whom it trusts. Clones share everything.
+/// The identity of one process, and the authorities that it trusts. Clones share the configuration.
 #[derive(Clone)]
 pub struct Credentials(Arc<Loaded>);
 
@@ -60,7 +60,7 @@ impl Credentials {
         Self::new(folder, NODE_FILE, chain, key)
     }
 
-    /// On a worker's machine, that worker's key will do.
+    /// Loads the client's key, or the worker's key if the folder has only that.
     pub fn for_client(folder: &Path) -> Result<Self, Failure> {
         let has = |name| folder.join(name).exists();
         let name = if has(NODE_FILE) && !has(CLIENT_FILE) { NODE_FILE } else { CLIENT_FILE };
@@ -86,7 +86,7 @@ impl Credentials {
                 .with_protocol_versions(&[&TLS13])?
                 .with_client_cert_verifier(client_verifier)
                 .with_single_cert(chain, key)?;
-            // A ticket from one worker is of no use with the next.
+            // Session resumption is off, because one worker's ticket is not valid at another.
             (client_config.resumption, server_config.send_tls13_tickets) = (Resumption::disabled(), 0);
             (client_config.enable_secret_extraction, server_config.enable_secret_extraction) = (true, true);
             Ok(Loaded { folder: folder.into(), client_config: client_config.into(), server_config: server_config.into() })
@@ -108,14 +108,14 @@ impl Credentials {
     }
 }
 
-/// Shows no key.
+/// The output contains no key.
 impl std::fmt::Debug for Credentials {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "the credentials in {}", self.0.folder.display())
     }
 }
 
-/// The gateway's callers are browsers and drivers, which show a token and no certificate.
+/// Returns the gateway's TLS configuration. Its clients are browsers and drivers, which authenticate with a token.
 pub fn gateway_config(folder: &Path) -> Result<ServerConfig, Failure> {
     let path = folder.join(GATEWAY_FILE);
     let (chain, key) = read_identity(&path)?;
@@ -125,7 +125,7 @@ pub fn gateway_config(folder: &Path) -> Result<ServerConfig, Failure> {
         .map_err(|error| unusable(&path, error))
 }
 
-/// Reads a file that holds a secret, unless every user of the machine could do the same.
+/// Reads a file that holds a secret. It fails if all users of the machine can read or write the file.
 pub fn read_secret(path: &Path) -> Result<Vec<u8>, Failure> {
     let (bytes, mode) = read(path)?;
     if mode & 0o006 != 0 {
@@ -136,7 +136,7 @@ pub fn read_secret(path: &Path) -> Result<Vec<u8>, Failure> {
 
 type Chain = Vec<CertificateDer<'static>>;
 
-/// The chain must have been verified, or be our own.
+/// Whether a certificate chain names a worker. The chain must have been verified, or be this process's own.
 pub(crate) fn is_worker(chain: &[CertificateDer]) -> bool {
     let parsed = chain.first().and_then(|certificate| ParsedCertificate::try_from(certificate).ok());
     parsed.is_some_and(|certificate| verify_server_name(&certificate, &worker_name()).is_ok())
@@ -146,7 +146,7 @@ fn worker_name() -> ServerName<'static> {
     WORKER_NAME.try_into().expect("a well-formed name")
 }
 
-/// The parser's own errors are not passed on, because they can quote the file.
+/// The parser's errors are not passed on, because they can quote the secret.
 fn read_identity(path: &Path) -> Result<(Chain, PrivateKeyDer<'static>), Failure> {
     let text = read_secret(path)?;
     match (CertificateDer::pem_slice_iter(&text).collect(), PrivateKeyDer::from_pem_slice(&text)) {
@@ -161,7 +161,7 @@ fn read_authorities(path: &Path) -> Result<RootCertStore, Failure> {
     if roots.is_empty() { Err(unusable(path, "it holds no certificate")) } else { Ok(roots) }
 }
 
-/// A file's bytes and its mode.
+/// Returns a file's contents and its mode.
 fn read(path: &Path) -> Result<(Vec<u8>, u32), Failure> {
     let reading = File::open(path).and_then(|file| {
         let (mut bytes, mode) = (Vec::new(), file.metadata()?.mode());

@@ -1,4 +1,4 @@
-//! Connections over loopback, with callers that behave and callers that do not.
+//! Tests of connections over loopback, with both correct and misbehaving peers.
 
 mod secured;
 

@@ -28,7 +28,8 @@ async fn refusal(caller: &Dialer, address: SocketAddr, service: Service) -> NetE
     error_kind(caller.connect_to(&address.to_string(), service).await)
 }
 
-/// Passes one connection on, and lets `tamper` see and change what the caller sends, with its offset.
+/// Proxies one connection. `tamper` can read and change each chunk that the connecting end sends, and is given its
+/// offset.
 async fn tap(to: SocketAddr, mut tamper: impl FnMut(usize, &mut [u8]) + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
@@ -37,7 +38,7 @@ async fn tap(to: SocketAddr, mut tamper: impl FnMut(usize, &mut [u8]) + Send + '
         far.set_nodelay(true)?;
         let ((mut from_caller, mut to_caller), (mut from_far, mut to_far)) = (near.split(), far.split());
         let forward = async {
-            // Few enough that every record arrives in pieces.
+            // The buffer is so small that every TLS record arrives in pieces.
             let (mut bytes, mut offset) = ([0; 7], 0);
             while let count @ 1.. = from_caller.read(&mut bytes).await? {
                 tamper(offset, &mut bytes[..count]);
@@ -131,7 +132,7 @@ async fn a_client_cannot_impersonate_a_worker() {
     }
     assert_eq!(*admitted.lock(), [Service::Client, Service::Store]);
 
-    // Nor can it stand at a worker's address, and the gateway's key is of no use at either end.
+    // A client cannot act as a listener either, and the gateway's key is accepted at neither end.
     let (_, impostor) = start(honest, echo);
     assert!(matches!(
         refusal(&worker(keys.path(), 2), impostor, Service::Store).await,

@@ -1,18 +1,19 @@
-//! The memory policy: how a worker's cap is divided, and how each part is divided again.
+//! The memory policy, which divides a worker's memory cap into a tree of budgets.
 //!
 //! ```text
-//! cap ─┬─ process, frames, serving, store                                    MemoryPlan
+//! cap ─┬─ process, frames, serving, store                                    WorkerBudget
 //!      ├─ runs ──── blocks, indexes, the eviction buffer                     RunBudget
 //!      └─ slots × task ─┬─ code, the query's overhead, working memory        TaskBudget
-//!                       └─ input, rows, tables, buffers, the result          Shares
+//!                       └─ input, rows, tables, buffers, the result          OperatorBudgets
 //!                            └─ batches, read-ahead, dictionaries            ScanBudget
 //! ```
 //!
-//! Every fraction that decides *who* gets memory is here. Other crates are handed a number of bytes, and keep within it
-//! by spilling. They also say what their own structures take, as `plan::Overhead` and `sql::ExpressionFootprint` do.
+//! Every fraction that decides which component gets memory is defined here. The other crates receive a number of
+//! bytes, and stay within it by spilling. They only report the sizes of their own data structures.
 //!
-//! The division is fixed, with three exceptions. Open jobs' plans take from the tasks. A large request from a client
-//! takes one slot's memory. And a task that has run out of memory twice takes that of the other slots and of the runs.
+//! The division is static, with three exceptions. The plans of open jobs reduce the tasks' budgets. A large request
+//! from a client borrows one slot's memory. A task that has run out of memory twice borrows the memory of the other
+//! slots and of the runs.
 
 mod runs;
 mod scan;

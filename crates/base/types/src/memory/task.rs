@@ -1,93 +1,94 @@
-//! How each kind of task divides its memory.
+//! The division of a task's memory among its operators, for each kind of task.
 
 use serde::{Deserialize, Serialize};
 
 use crate::ByteCount;
 
-/// For the values that expressions make from a slice of rows.
+/// Memory for the intermediate values that expressions compute from a slice of rows.
 const EXPRESSION_VALUE_BYTES: u64 = 4 << 20;
-/// For the code of HTTP and TLS, the trusted certificates, and the buffers of a map task's connections.
+/// Memory for the HTTP and TLS code, the trusted certificates and the buffers of a map task's S3 connections.
 const S3_CLIENT_BYTES: u64 = 8 << 20;
-/// Batches in flight, and the staging of a spill.
+/// Memory for the batches in flight and for staging a spill.
 const WORKING_BYTES: usize = 4 << 20;
 /// Fetching further ahead than this gains nothing.
 const MAX_FETCH_BYTES: usize = 24 << 20;
-/// Nor does a larger share for an input of ordinary width.
+/// A larger scan budget gains nothing for an input with a usual number of columns.
 const MAX_USUAL_INPUT_BYTES: usize = 96 << 20;
-/// A scan of this few columns leaves more for the buffer, whose size sets that of every block.
+/// A scan of at most this many columns leaves more memory for the shuffle buffer, whose size sets the block size.
 const NARROW_COLUMNS: usize = 8;
-/// A combiner that is not paying shows it only when it fills, so at the map it fills soon.
+/// A combiner finds out that it reduces nothing only when it is full, so a map task's combiner must fill early.
 const MAX_MAP_COMBINER_BYTES: usize = 64 << 20;
-/// What reading a column of Parquet takes, at most: two read buffers and a decompressor's window.
+/// The most that reading one Parquet column takes: two read buffers and a decompressor's window.
 const INPUT_COLUMN_BYTES: usize = 96 << 10;
-/// And what the scan sets aside for its batches, at most.
+/// The most that a scan reserves for its batches.
 const INPUT_BATCH_BYTES: usize = 5 << 19;
-/// [`WORKING_BYTES`] has room for batches of rows whose strings take up to this much.
+/// [`WORKING_BYTES`] is enough for batches of rows whose strings take up to this many bytes.
 const TYPICAL_ROW_BYTES: usize = 16 << 10;
-/// A longer row is in a batch, in its lanes, in a table that must take it, and in the batch and the block that
-/// leave the table. Some of those buffers grow by doubling.
+/// A longer row exists in several places at once: in the input batch, in its column vectors, in a hash table, and
+/// in the batch and the block that leave the table. Some of those buffers also grow by doubling.
 const LONG_ROW_COPIES: usize = 8;
 /// A result with more columns than this gets a larger writer. Its row groups would otherwise be very short.
 const WIDE_RESULT_COLUMNS: usize = 200;
 
-/// What a query takes from each of its tasks, whatever the data.
+/// The memory that a query needs in each of its tasks, whatever the data.
 #[derive(Clone, Copy, Debug)]
 pub struct QueryRequirements {
     pub has_expressions: bool,
-    /// The code of its expressions is resident while they run, and counts against the cap.
+    /// The machine code of the query's functions, which is resident while they run and counts against the cap.
     pub program_text: ByteCount,
     pub reads_s3: bool,
-    /// For its aggregates, keys, result columns and expressions.
+    /// Memory for the query's aggregates, keys, result columns and expressions.
     pub overhead: ByteCount,
 }
 
-/// What is known of a map task's input.
+/// The properties of a map task's input that affect its budgets.
 #[derive(Clone, Copy, Debug)]
 pub struct MapRequirements {
     pub columns: usize,
-    /// What the input's Parquet dictionaries were seen to take.
+    /// The size of the Parquet dictionaries in the planner's sample.
     pub dictionaries: ByteCount,
-    /// Whether it is expected to combine enough to deserve a large table.
+    /// Whether map-side combining is expected to reduce the data enough to justify a large hash table.
     pub combines: bool,
 }
 
-/// Bytes for each of a task's parts. Those that it does not have are zero.
+/// The budget of each of a task's operators, in bytes. An operator that the task lacks has a budget of zero.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OperatorBudgets {
-    /// The input's decoder, or transfers under way.
+    /// The scan's decoders, or the shuffle fetches in flight.
     pub input: usize,
-    /// Parquet dictionaries that are too large for `input`. One that spills costs more than a small buffer.
+    /// Parquet dictionaries that do not fit in `input`. Spilling a dictionary costs more than a smaller shuffle
+    /// buffer.
     pub dictionaries: usize,
-    /// Rows of some buckets, sorted finely enough that their values can be counted in the cache.
+    /// The rows of some buckets, in radix partitions that are small enough to aggregate in the processor's cache.
     pub rows: usize,
-    /// The table in which groups or pairs are completed...
+    /// The hash table in which groups or pairs are finished.
     pub table: usize,
-    /// ...and the buffer for what does not fit in it.
+    /// The buffer for records that do not fit in `table`.
     pub overflow: usize,
-    /// Combines records on their way out.
+    /// The combiner, which aggregates records before they enter the next exchange.
     pub combiner: usize,
-    /// Sorts the records of the task's run.
+    /// The shuffle buffer, which orders the records of the task's run by bucket.
     pub buffer: usize,
     /// The result's sorter, or its Parquet writer.
     pub result: usize,
-    /// More for the rows that the Parquet writer holds, if the result has many columns.
+    /// Extra memory for the rows that the Parquet writer buffers, if the result has many columns.
     pub wide_result: usize,
 }
 
-/// What a task has beside its [`FixedNeeds`].
+/// The memory that remains for a task after its [`QueryRequirements`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TaskBudget {
-    /// What it divides into [`Shares`]. It is lowered to leave room for long rows, and by a worker that has less, or
-    /// that retries a task which ran out of memory.
+    /// The memory that is divided into [`OperatorBudgets`]. It is lowered for long rows, on a worker with a smaller
+    /// cap, and for the retry of a task that ran out of memory.
     pub available: ByteCount,
-    /// What that was before it was lowered. The limits that would fail a job are taken from this.
+    /// The value of `available` before it was lowered. Limits that would fail a job are derived from this.
     full: ByteCount,
 }
 
 impl TaskBudget {
     pub const MIN: ByteCount = ByteCount::mib(1);
 
-    /// What the values that expressions compute for one slice of rows may take at any one time.
+    /// The most memory that the intermediate values of one slice of rows may take at once.
     pub const EXPRESSION_SLICE_BYTES: usize = 1 << 20;
 
     /// `task` is [`MemoryPlan::task`](crate::MemoryPlan::task), or less.
@@ -108,7 +109,7 @@ impl TaskBudget {
         ByteCount((task.0 / 2).min((task.0 / 3 * 2).saturating_sub(program_text.0)))
     }
 
-    /// What the kernel lets a task allocate, if its process may have this much `memory` in all.
+    /// Returns the limit that the kernel enforces on a task's allocations, if its process may use `memory` in all.
     pub fn allocation_limit(memory: ByteCount, program_text: ByteCount) -> ByteCount {
         ByteCount(memory.0 - program_text.0.min(memory.0 / 2))
     }
@@ -117,34 +118,34 @@ impl TaskBudget {
         Self { available: self.available.min(bytes), ..self }
     }
 
-    /// Leaves room for the passing copies of rows whose strings take `row_bytes`.
+    /// Reserves memory for the temporary copies of rows whose strings take `row_bytes`.
     pub fn reserve_for_long_rows(self, row_bytes: usize) -> Self {
         let copies = (LONG_ROW_COPIES * row_bytes.saturating_sub(TYPICAL_ROW_BYTES)) as u64;
         let available = ByteCount(self.available.0 - copies.min(self.available.0 / 2)).max(Self::MIN);
         Self { available, ..self }
     }
 
-    /// The most that one record's strings may take. Every buffer has room for one.
+    /// Returns the limit on the strings of one record. Every buffer can hold one such record.
     pub fn max_record(self) -> usize {
         (self.full.as_usize() / 16).min(self.available.as_usize() / 6)
     }
 
-    /// What the runs that a task reads back itself may keep in memory. Their indexes take most of it.
+    /// Returns the memory for runs that a task spills and reads back itself. Their indexes take most of it.
     pub fn temporary_runs(self) -> usize {
         self.available.as_usize() / 64
     }
 
-    /// What is enough to read so many columns, however large their pages are.
+    /// Returns a scan budget that suffices for this many columns, however large their pages are.
     pub fn sufficient_input(columns: usize) -> usize {
         columns * INPUT_COLUMN_BYTES + (columns * INPUT_COLUMN_BYTES / 8).min(INPUT_BATCH_BYTES)
     }
 
-    /// The most that a map task gives to reading a wide input.
+    /// Returns the largest scan budget that a map task can give to a wide input.
     pub fn max_input(self) -> usize {
         Self::from_bytes(self.full).percent(80)
     }
 
-    /// What is left for the parts beside the working memory.
+    /// Returns what remains for the operators after the working memory.
     fn usable(self) -> usize {
         let task = self.available.as_usize();
         task.saturating_sub(WORKING_BYTES).max(task / 2)
@@ -167,14 +168,14 @@ impl TaskBudget {
         let usual_input =
             self.percent(if requirements.columns <= NARROW_COLUMNS { 27 } else { 30 }).min(MAX_USUAL_INPUT_BYTES);
         let input = usual_input.max(Self::sufficient_input(requirements.columns).min(self.max_input()));
-        // A scan cannot do with less, so a task whose memory has been lowered takes it all from the other parts.
-        // Batches of many columns also need more than the usual working memory.
+        // A scan cannot work with less, so in a task whose budget was lowered the other operators bear the whole
+        // loss. Batches of many columns also need more than the usual working memory.
         let rest = usable.saturating_sub(input + (input - usual_input) / 4).max(usable / 10);
-        // The other parts shrink in proportion, to make way for a wide input.
+        // The other budgets shrink in proportion when the input is wide.
         let part = |percent| {
             (self.percent(percent) as u128 * rest as u128 / (usable - usual_input) as u128) as usize
         };
-        // Those that the sample missed may be a little larger, and the scan sets some of this aside.
+        // Dictionaries outside the sample may be somewhat larger, and the scan reserves part of this budget.
         let wanted = requirements.dictionaries.as_usize() / 4 * 5;
         let dictionaries = wanted.saturating_sub(input / 5).min(part(40));
         let combiner = if requirements.combines { part(45) - dictionaries / 2 } else { part(4) };
@@ -183,7 +184,8 @@ impl TaskBudget {
         OperatorBudgets { input, dictionaries, combiner, buffer, ..OperatorBudgets::default() }
     }
 
-    /// For a merge that writes mostly rows, which are not combined, or mostly pairs and partials.
+    /// Returns the budgets of a merge task. It writes either mostly rows, which cannot be combined, or mostly pairs
+    /// and partials.
     pub fn merge(self, writes_rows: bool) -> OperatorBudgets {
         // Decoding blocks and tracking many buckets take more than other tasks' working memory.
         let slack = self.percent(9);
@@ -197,13 +199,15 @@ impl TaskBudget {
         OperatorBudgets { input: self.percent(10).min(MAX_FETCH_BYTES), ..OperatorBudgets::default() }
     }
 
-    /// For a reduce whose input may have rows, or has only pairs and partials.
+    /// Returns the budgets of a task that counts distinct values. Its input may have rows, or only pairs and
+    /// partials.
     pub fn distinct(self, has_rows: bool) -> OperatorBudgets {
         let reduce = self.reduce();
         match has_rows {
-            // Short of the whole, since sorting a range again stages a second spill, beside the run's.
+            // The sum is below 100%, because repartitioning a range stages a second spill in addition to the run's.
             true => OperatorBudgets {
-                // A large task needs less than its tenth for fetching, and larger spans take fewer requests.
+                // A large task needs less than a tenth for fetching. Giving the rest to rows means fewer, larger
+                // requests.
                 rows: self.buffer(self.percent(49) - reduce.input),
                 table: self.percent(5),
                 overflow: self.buffer_percent(5),
@@ -221,7 +225,7 @@ impl TaskBudget {
         }
     }
 
-    /// For a reduce that completes groups, and writes them as the result.
+    /// Returns the budgets of a task that finishes groups and writes them as the result.
     pub fn group(self, result_columns: usize) -> OperatorBudgets {
         let wide_result = self.wide_result(result_columns);
         OperatorBudgets {
@@ -233,7 +237,7 @@ impl TaskBudget {
         }
     }
 
-    /// For one that sends them on to be sorted.
+    /// Returns the budgets of a task that finishes groups and sends them on to be sorted.
     pub fn group_to_order(self) -> OperatorBudgets {
         OperatorBudgets {
             table: self.percent(50),

@@ -1,29 +1,29 @@
-//! How a worker divides its memory.
+//! The top-level division of a worker's memory cap.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{ByteCount, Failure};
 
-/// A worker's one budget, divided up front. The parts add up to no more than the cap.
+/// The budgets of one worker, which are fixed at its start. Together they do not exceed the cap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerBudget {
-    /// Program text, stacks, consensus, the catalog, connections, and the allocator's slack.
+    /// Machine code, stacks, the Raft state, the catalog, connections and the allocator's fragmentation.
     pub process: ByteCount,
-    /// Large control messages, requests and replies, while they arrive or wait to be read. The largest is a
-    /// snapshot: the tables, the open jobs' plans, and under 1 MiB of all else.
+    /// Large control messages, requests and replies, while they are received or wait to be sent. The largest is a
+    /// Raft snapshot, which holds the catalog's tables, the open jobs' plans and under 1 MiB of other state.
     pub frames: ByteCount,
     /// Buffers for serving runs to peers.
     pub serving: ByteCount,
-    /// Buffers for taking, serving and repairing table files.
+    /// Buffers for receiving, serving and repairing replicas.
     pub store: ByteCount,
     /// The indexes of runs, and as many of their blocks as fit.
     pub runs: ByteCount,
     pub slots: u32,
-    /// The most that a task's process may allocate, with the buffers that the worker holds for it.
+    /// The most that one executor may allocate, including the buffers that the worker holds for it.
     pub task: ByteCount,
 }
 
-/// How many connections of each kind others may have open to a worker. [`MemoryPlan::process`] has room for them.
+/// The limit on inbound connections of each kind. [`WorkerBudget::process`] includes their memory.
 #[derive(Clone, Copy, Debug)]
 pub struct ConnectionLimits {
     pub peers: usize,
@@ -41,21 +41,21 @@ impl ConnectionLimits {
 }
 
 impl WorkerBudget {
-    /// Below this, the program itself leaves a task too little.
+    /// Below this cap, the program itself leaves too little for a task.
     pub const MIN_CAP: ByteCount = ByteCount::mib(48);
 
-    /// The most that large requests from clients take together while they arrive, and so the largest plan.
+    /// The limit on all large client requests that are being received at once. It also limits the size of a plan.
     pub const CLIENT_FRAMES: ByteCount = ByteCount::mib(4);
 
-    /// The most that large replies take together while they wait to be read. A larger one takes all of it.
+    /// The limit on all large replies that wait to be read. A reply above this size reserves the whole limit.
     pub const CLIENT_REPLIES: ByteCount = ByteCount::mib(2);
 
     /// The catalog must fit one snapshot message, whatever the cap. This is about 1.5 million files.
     pub const MAX_CATALOG_SIZE: ByteCount = ByteCount::mib(56);
 
-    /// A second task is started only when each can have this much.
+    /// A worker gets another slot only if every slot then has at least this much.
     const MIN_SHARED_TASK: u64 = 48 << 20;
-    /// Past this, a task gains less from more memory than runs do from staying off the disk.
+    /// Beyond this size, memory helps more by keeping runs off the disk than by enlarging a task.
     const MAX_USEFUL_TASK: u64 = 128 << 20;
 
     pub fn check_cap(cap: ByteCount) -> Result<(), Failure> {
@@ -68,67 +68,71 @@ impl WorkerBudget {
         Ok(())
     }
 
-    /// What the catalog's tables may take: about 70,000 files at 64 MiB.
+    /// Returns the limit on the catalog's tables. At a cap of 64 MiB that is about 70,000 files.
     pub fn max_catalog_size(cap: ByteCount) -> ByteCount {
         ByteCount(cap.0 / 24).min(Self::MAX_CATALOG_SIZE)
     }
 
-    /// The largest plan that a job may have: about 80,000 files at 64 MiB.
+    /// Returns the limit on a job's plan. At a cap of 64 MiB that is about 80,000 files.
     pub fn max_plan_size(cap: ByteCount) -> ByteCount {
         ByteCount(cap.0 / 32).min(Self::CLIENT_FRAMES)
     }
 
-    /// The most that a client's request may take once decoded. One this large is given a slot's memory.
+    /// Returns the limit on a decoded client request. A request this large borrows a slot's memory.
     pub fn max_request_size(cap: ByteCount) -> ByteCount {
         ByteCount(cap.0 / 3)
     }
 
-    /// Takes from the tasks what the open jobs' plans need, which are long when they list many files.
+    /// Moves the memory for the open jobs' plans out of the tasks' budgets. A plan is large if it lists many files.
     pub fn reserve_for_plans(self, plans: ByteCount) -> Self {
         /// A plan is held in the log, in the catalog and by its tasks, and twice more during a snapshot.
         const COPIES: u64 = 5;
-        /// `process` has this much room for them. They are charged in steps, so that few changes count.
+        /// The `process` budget includes this much for plans. The rest is charged in steps, so the budgets rarely
+        /// change.
         const FREE_BYTES: u64 = 1 << 20;
         const STEP: u64 = 256 << 10;
         self.take_from_tasks((COPIES * plans.0).saturating_sub(FREE_BYTES).next_multiple_of(STEP))
     }
 
-    /// Takes from the tasks what TLS needs, if it is in use: its code, and each connection's keys.
+    /// Moves the memory for TLS out of the tasks' budgets, if it is in use. It covers the code and each
+    /// connection's state.
     pub fn reserve_for_tls(self, is_encrypted: bool) -> Self {
         self.take_from_tasks(if is_encrypted { 4 << 20 } else { 0 })
     }
 
-    /// What a task divides among its buffers after it has run out of memory.
+    /// Returns the budget for the retry of a task that ran out of memory.
     pub fn reduced_task(&self) -> ByteCount {
         ByteCount(self.task.0 / 2)
     }
 
-    /// Whether the other slots and the runs have enough to be worth taking, for a task that needs more than its share.
+    /// Whether the other slots and the runs have enough memory to be worth lending to a task that needs more.
     pub fn has_memory_to_lend(&self) -> bool {
         self.slots > 1 || self.runs.0 > self.task.0 / 8
     }
 
-    /// The buffer through which a task passes data to and from its worker.
+    /// Returns the size of the shared buffer through which an executor and its worker exchange data.
     pub fn staging(&self) -> ByteCount {
         ByteCount((self.task.0 / 160).clamp(256 << 10, 4 << 20))
     }
 
-    /// Bounds what a broken executor can make its worker allocate. The largest calls list a task's buckets.
+    /// Returns the limit on a message from an executor, which bounds what a broken one can make its worker
+    /// allocate. The largest messages list a task's buckets.
     pub fn max_call_bytes(&self) -> usize {
         self.task.as_usize() / 8
     }
 
-    /// An executor that still has more than this allocated after a task, beside its spare pages, is replaced.
+    /// An executor is replaced if it still has more than this allocated after a task, not counting retained pages.
     pub fn max_leftover(&self) -> ByteCount {
         ByteCount(self.task.0 / 6)
     }
 
-    /// The free memory that a task's heap may keep. Returning pages to the kernel and faulting them in again is slow.
+    /// Returns how much free memory an executor's heap may keep. Returning pages and faulting them in again is
+    /// slow.
     pub fn retained_heap(&self) -> ByteCount {
         ByteCount((self.task.0 / 16).clamp(4 << 20, 64 << 20))
     }
 
-    /// Whether a task's memory is too small to leave free pages in its heap between tasks.
+    /// Whether the task budget is too small to keep free pages in the heap between tasks.
     pub fn is_tight(&self) -> bool {
         self.task < ByteCount::mib(100)
     }

@@ -268,7 +268,7 @@ fn a_job_that_cannot_succeed_names_the_cause() {
     };
     check(|worker| Some(Fault::Degrade(worker, Health::FullDisk)), "the disk is full");
     check(|worker| Some(Fault::Degrade(worker, Health::HungDisk)), "within its bound");
-    check(|worker| (worker > 1).then_some(Fault::Death { worker, silent: true }), "no copy of file");
+    check(|worker| (worker > 1).then_some(Fault::Death { worker, silent: true }), "no replica of file");
     check(|worker| Some(Fault::Drain(worker)), "no worker could take its tasks");
 }
 

@@ -366,7 +366,7 @@ fn a_cluster_that_one_machine_could_stop_says_so() {
     let mut machines = Machines::start(&["a", "a", "b"]);
     machines
         .run(&["cluster", "status"])
-        .ended_with(0, "without the label \"a\", 1 of 3 workers would be left");
+        .ended_with(0, "without the failure domain \"a\", 1 of 3 workers would be left");
     save(&machines, "t", 10).ended_with(0, WARNING);
     assert!(machines.stop(2).stderr.contains(WARNING));
 

@@ -88,7 +88,7 @@ fn a_job_can_be_followed_through_the_logs_by_its_id() {
     };
     tells(&workers, &good, "INFO", "job accepted");
     tells(&workers, &good, "INFO", "job running");
-    tells(&workers, &good, "DEBUG", "sealed");
+    tells(&workers, &good, "DEBUG", "an attempt succeeded");
     tells(&workers, &bad, "WARN", "an attempt failed");
     for log in [&workers as &dyn Fn() -> _, &|| lines(&gateway.log())] {
         tells(log, &good, "INFO", "job succeeded");
