@@ -1,4 +1,5 @@
-//! Clients. They use the real protocol, repeat whatever goes unanswered, and tell the ledger all.
+//! Simulated clients. They use the real protocol, retry unanswered requests, and record everything in the
+//! history.
 
 use std::time::Duration;
 
@@ -16,17 +17,17 @@ use crate::{InjectedBug, Poison, Invariant};
 
 pub const TABLES: [&str; 2] = ["routes", "depots"];
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1200);
-/// A leader that has been deposed goes on renewing leases until it finds out.
+/// A deposed leader keeps renewing leases until it learns that it was deposed.
 const LEASE_MARGIN: Duration = Duration::from_secs(5);
 
 pub struct Client {
     sim: Sim,
     leader: Option<usize>,
-    /// How many times the latest request has reached a worker, or may yet.
+    /// How many copies of the latest request have reached a worker, or still may.
     deliveries: usize,
 }
 
-/// A version that is open.
+/// A table version on which the client holds a lease.
 pub struct Opened {
     pub manifest: TableManifest,
     version: CatalogVersion,
@@ -53,7 +54,7 @@ impl Client {
         }
     }
 
-    /// Insists until a leader answers.
+    /// Retries a request until a leader answers it.
     pub async fn request(&mut self, request: ClientRequest) -> ClientReply {
         self.deliveries = 0;
         loop {
@@ -92,7 +93,7 @@ impl Client {
         if !self.submit(id, table).await {
             return;
         }
-        // A job outlives its client, who may also not know that it was accepted.
+        // A job keeps running after its client exits, and that client may not even know that it was accepted.
         if table.is_some() && self.sim.chance(0.1) {
             return;
         }
@@ -112,8 +113,8 @@ impl Client {
         }
     }
 
-    /// Each submission plans afresh, so a second one that ran would give another result. Says
-    /// whether the job is accepted.
+    /// Submits a job, and returns whether it was accepted. Each submission gets a new plan, so a second one
+    /// that ran would produce a different result.
     async fn submit(&mut self, id: JobId, save_as: Option<&str>) -> bool {
         let as_of = self.as_of().await;
         let input = if self.sim.chance(0.4) { self.open_table(TABLES[0]).await } else { None };
@@ -167,7 +168,7 @@ impl Client {
         reply == ClientReply::Done
     }
 
-    /// Another copy of the request that is still on its way may fare better.
+    /// Records a refusal. It is final only if no duplicate of the request can still be accepted.
     fn refused(&self, change: ChangeId, failure: &Failure, is_expected: bool) {
         let mut world = self.sim.world();
         world.count("requests refused", failure);
@@ -189,7 +190,7 @@ impl Client {
         report.map(|report| report.state)
     }
 
-    /// Gives nothing if the cluster has never heard of the job.
+    /// Returns `None` if the cluster does not know the job.
     pub async fn wait_for_end(&mut self, id: JobId) -> Option<JobState> {
         loop {
             match self.query_job(id, ClientRequest::Job(id)).await? {
@@ -199,7 +200,7 @@ impl Client {
         }
     }
 
-    /// Progress promises nothing, since a deposed leader may give it. Only an end is checked.
+    /// Only the job's end is checked. Progress carries no guarantee, because a deposed leader may report it.
     async fn watch(&mut self, id: JobId) {
         for _ in 0..5 {
             let asked = self.sim.now();
@@ -253,7 +254,8 @@ impl Client {
         }
     }
 
-    /// A slow reader must find its version whole, however often the table is replaced meanwhile.
+    /// A slow reader must find all the files of its version, however often the table is replaced in the
+    /// meantime.
     async fn read_files(&mut self, mut opened: Opened) {
         let renewals = if self.sim.chance(0.1) { 12 } else { 0 };
         for _ in 0..renewals {
@@ -288,9 +290,9 @@ impl Client {
             files.push(self.put_file(id, contents[files.len()], holders));
             self.sim.sleep(Duration::from_secs(1) / count).await;
         }
-        // A client that dies here leaves files that nobody will claim.
+        // A client that dies here leaves files that the cluster must clean up.
         if self.sim.chance(0.1) {
-            return self.sim.world().count("uploads forsaken", id);
+            return self.sim.world().count("uploads abandoned", id);
         }
         let change = self.sim.world().begin_change(id, Some(table.into()), Some(contents));
         let is_whole = files.iter().all(|file| file.holders.len() >= 2);
@@ -314,7 +316,8 @@ impl Client {
         }
     }
 
-    /// Lists the holders that took a copy, however few: it is for the cluster to refuse them.
+    /// Stores a file, and lists the holders that took a replica. If they are too few, the cluster must refuse
+    /// the file.
     fn put_file(&self, owner: JobId, content: Content, mut holders: Vec<WorkerId>) -> StoredFile {
         let mut world = self.sim.world();
         let id = world.new_file(owner, content, None);

@@ -1,4 +1,5 @@
-//! One run: found a cluster, keep it busy through its faults, let them end, and inspect what is left.
+//! Drives one simulation. It starts a cluster, runs clients during the faults, ends the faults, and inspects
+//! every disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,9 +14,9 @@ use crate::world::World;
 use crate::{Invariant, faults, slow};
 
 const FOUNDING_BOUND: Duration = Duration::from_secs(5);
-/// From the start of the last fault until all have been undone and every job has ended.
+/// The time limit from the start of the last fault until all faults are undone and every job has ended.
 const ENDING_BOUND: Duration = Duration::from_secs(300);
-/// From then until every copy is repaired, and every disk is tidy.
+/// The time limit from then until every replica is repaired and all garbage is deleted.
 const CLEANUP_BOUND: Duration = Duration::from_secs(120);
 
 pub async fn run_scenario(sim: Sim) {
@@ -59,7 +60,7 @@ pub async fn run_scenario(sim: Sim) {
     sim.world().faults.may_end = true;
     sim.until(|world| world.faults.active == 0).await;
     sim.world().faults.are_over = true;
-    sim.world().trace("the troubles are over");
+    sim.world().trace("all faults have ended");
     client.run_job(TABLES[1]).await;
     wait_for_every_job(&sim, &mut client).await;
     sim.world().jobs_have_ended = true;
@@ -83,7 +84,7 @@ async fn wait_for_every_job(sim: &Sim, client: &mut Client) {
     }
 }
 
-/// Looks at every machine, again and again, until nothing is amiss or the time is up.
+/// Inspects every machine repeatedly, until it finds no problem or the time limit passes.
 async fn inspect(sim: &Sim, client: &mut Client) {
     let deadline = sim.now() + CLEANUP_BOUND;
     loop {
@@ -127,12 +128,13 @@ impl World {
         })
     }
 
-    /// Every file is back to all its copies, where the manifest says, and no two share a domain.
+    /// Checks that a file has all its replicas, on the holders that the manifest lists, in different failure
+    /// domains.
     fn missing_copy(&self, file: &StoredFile) -> Option<String> {
-        let label = |at: usize| &self.machines[at].member.failure_domain;
-        let domains = self.present().map(label).collect::<BTreeSet<_>>().len();
+        let domain = |at: usize| &self.machines[at].member.failure_domain;
+        let domains = self.present().map(domain).collect::<BTreeSet<_>>().len();
         let holders = file.holders.iter().map(|holder| self.machine_of[holder]);
-        let intact: Vec<_> = holders.filter(|&at| self.has_intact_replica(at, file.id)).map(label).collect();
+        let intact: Vec<_> = holders.filter(|&at| self.has_intact_replica(at, file.id)).map(domain).collect();
         let is_lost = intact.is_empty() && self.history.files[&file.id].may_be_lost();
         let is_spread = intact.iter().collect::<BTreeSet<_>>().len() == intact.len();
         let is_whole = is_spread && intact.len() >= domains.min(COPIES.into());

@@ -1,8 +1,8 @@
-//! A model of the engine and the store: what a worker does when its control plane asks.
+//! A model of task execution and storage, which carries out the actions of a worker's control plane.
 //!
-//! A run's content is one number: the wrapping sum of a hash of each piece that went into it. A reduce
-//! task hashes its sum with its range, so a piece that is missing, doubled or read for the wrong range
-//! changes the result, whatever the coverage says.
+//! A run's content is one number: the wrapping sum of a hash of each piece that went into it. A reduce task
+//! hashes its sum together with its range. So a piece that is missing, duplicated or read for the wrong range
+//! changes the result, even if the coverage looks right.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -25,7 +25,7 @@ use crate::{InjectedBug, poison, slow};
 
 /// How long a connection waits without progress.
 const IO_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long a reader that was refused waits to hear that its source is lost.
+/// How long a reader whose connection was refused waits to be told that its source is lost.
 const LOSS_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL: Duration = Duration::from_millis(100);
 const SCRUB_EVERY_MS: u64 = 20_000;
@@ -39,7 +39,7 @@ pub enum Operation {
     },
     Fetch(StoredFile),
     Delete(Vec<FileId>),
-    /// Scrubs the copies, for as long as the process lives.
+    /// Verifies the replicas periodically, for as long as the process lives.
     Scrub,
     /// Measures the load, for as long as the process lives.
     MeasureLoad,
@@ -59,7 +59,7 @@ pub enum Reachability {
 }
 
 impl World {
-    /// What comes of asking a worker for data, from a machine or from a client.
+    /// Returns what happens when a machine, or a client if `from` is `None`, requests data from a worker.
     pub fn reachability(&self, from: Option<usize>, worker: WorkerId) -> Reachability {
         let Some(&to) = self.machine_of.get(&worker) else { return Reachability::Refused };
         let machine = &self.machines[to];
@@ -74,7 +74,7 @@ impl World {
         }
     }
 
-    /// Reading a damaged copy is how its holder finds out.
+    /// Returns whether the replica is intact. Its holder learns of corruption only through such a read.
     fn read_copy(&mut self, at: usize, file: FileId) -> bool {
         let is_intact = self.has_intact_replica(at, file);
         if !is_intact && self.machines[at].disk.files.contains_key(&file) {
@@ -111,19 +111,19 @@ struct WorkerThread {
     sim: Sim,
     pid: Pid,
     cancel: Rc<Cell<bool>>,
-    /// Whether its attempt has been told to wait for a redirect.
+    /// Whether the thread's attempt has been told to wait for a redirect.
     is_suspended: Cell<bool>,
 }
 
 impl WorkerThread {
     async fn write_log(&self) {
         self.use_disk().await;
-        // The log's ballast lets some writes through a full disk.
+        // The log reserves some disk space, so some of its writes succeed on a full disk.
         if self.sim.chance(0.2) {
             self.sim.until(|world| world.machines[self.pid.at].full == 0).await;
         }
         let mut world = self.sim.world();
-        let write = world.process(self.pid).writing.take().expect("it is what this was started for");
+        let write = world.process(self.pid).writing.take().expect("a write is pending");
         world.mark_write(self.pid.at, write.id());
         world.machines[self.pid.at].reported_write = Some(write.id());
         world.write_log(self.pid.at, write);
@@ -178,7 +178,7 @@ impl WorkerThread {
         let victims = self.sim.world().victims_of(self.pid.at, plan, task);
         if !victims.is_empty() {
             poison::crash(&self.sim, task.job, self.pid.at, &victims);
-            // This script belonged to one of those processes, and ends at its next wake-up.
+            // This task belonged to one of the crashed processes, and is dropped when it next wakes.
             self.sim.sleep(POLL).await;
         }
         let (covers, mut content) = match stage {
@@ -223,7 +223,7 @@ impl WorkerThread {
         Ok(TaskOutput::new(task, covers, files, stats))
     }
 
-    /// Hands an oversize task back.
+    /// Fails a task that is oversize, so that the scheduler splits it.
     fn check_size(&self, plan: &JobPlan, task: &TaskDescription) -> Result<(), TaskError> {
         let has_limit = task.max_input_bytes.is_some() && !task.sources.is_empty();
         let workers = self.sim.world().scenario.workers;
@@ -264,7 +264,7 @@ impl WorkerThread {
         Ok(workload::map(plan, &slices))
     }
 
-    /// Like the engine, it reports the coverage of the runs that it read, and refuses an overlap.
+    /// Reads a task's input runs. Like the real engine, it reports their coverage and rejects an overlap.
     async fn gather(&self, task: &TaskDescription) -> Result<(Coverage, Content), TaskError> {
         let (mut covers, mut content) = (Vec::new(), Content::default());
         let mut unread = task.sources.iter().cloned().collect();
@@ -348,7 +348,7 @@ impl WorkerThread {
         Ok(StoredFile { id, size: workload::FILE_SIZE, rows: content.rows, holders })
     }
 
-    /// Asks all the holders at once, and takes the first sound copy.
+    /// Asks all the holders at once, and takes the first intact replica.
     async fn find_copy(&self, file: FileId, holders: &[WorkerId]) -> Result<(), TaskError> {
         let deadline = self.sim.now() + IO_TIMEOUT;
         loop {
@@ -398,7 +398,7 @@ impl WorkerThread {
         world.reachability(Some(self.pid.at), peer)
     }
 
-    /// Half of a task's time.
+    /// Sleeps for about half of a task's duration.
     async fn work(&self, plan: &JobPlan) -> Result<(), TaskError> {
         let time = {
             let mut world = self.sim.world();
@@ -436,7 +436,7 @@ impl WorkerThread {
         if self.cancel.get() { Err(TaskError::Cancelled) } else { Ok(()) }
     }
 
-    /// A thread that is stuck on its disk cannot be called off.
+    /// Waits for the disk. A thread that is blocked on its disk cannot be cancelled.
     async fn use_disk(&self) {
         let is_slow = self.sim.world().machines[self.pid.at].slow > 0;
         self.sim.sleep_ms(if is_slow { 200..600 } else { 0..4 }).await;

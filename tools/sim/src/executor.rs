@@ -1,6 +1,7 @@
-//! Runs scripts on virtual time, so that a client, a fault or an attempt reads from top to bottom.
+//! A single-threaded async executor on virtual time, so that clients, faults and attempts are sequential
+//! code.
 //!
-//! A script that belongs to a process is frozen while the process is paused, and ends with it.
+//! A task that belongs to a process is frozen while the process is paused, and is dropped when it exits.
 
 use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
@@ -22,7 +23,7 @@ type SimTask = Pin<Box<dyn Future<Output = ()>>>;
 
 type Spawned = Vec<(Option<Pid>, SimTask)>;
 
-/// A script's handle on the world.
+/// A task's handle on the simulated world.
 #[derive(Clone)]
 pub struct Sim {
     world: Rc<RefCell<World>>,
@@ -30,7 +31,7 @@ pub struct Sim {
 }
 
 impl Sim {
-    /// Runs until `main` ends or a promise is broken.
+    /// Runs until `main` returns or an invariant is violated.
     pub fn run(world: World, main: impl AsyncFnOnce(Self) + 'static) -> Result<SimulationSummary, Violation> {
         let sim = Self { world: Rc::new(RefCell::new(world)), spawned: Rc::default() };
         let mut tasks = BTreeMap::new();
@@ -92,7 +93,7 @@ impl Sim {
         self.sleep(time).await;
     }
 
-    /// Looks for something whenever this script is woken, until `limit` has passed.
+    /// Calls `look` whenever this task is woken, until it returns a value or `limit` has passed.
     pub async fn wait_for<T>(
         &self,
         limit: Duration,
@@ -108,7 +109,8 @@ impl Sim {
         .await
     }
 
-    /// Looks five times a second. It has no limit, since the story has one for everything.
+    /// Polls the condition five times a second. There is no limit here, because the driver's watchdog has
+    /// one.
     pub async fn until(&self, mut condition: impl FnMut(&mut World) -> bool) {
         while !condition(&mut self.world()) {
             self.sleep(Duration::from_millis(200)).await;

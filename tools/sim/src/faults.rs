@@ -1,7 +1,7 @@
-//! Everything that goes wrong. Each fault is a script that does its harm, waits, and undoes it.
+//! Fault injection. Each fault is a task that causes its damage, waits, and undoes it.
 //!
-//! Faults stay within what the promises assume, and go right up to it: one old disk at a time, and
-//! never so many empty ones that the rest are not a majority.
+//! Faults go up to the limit of what Tidewater's guarantees assume, and not beyond. There is one old disk at
+//! a time, and the machines that still have their disks are always a majority.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,21 +25,22 @@ use crate::{Invariant, Rollback, FaultProfile};
 pub struct FaultState {
     /// How many faults are under way.
     pub active: usize,
-    /// Set once the cluster has no excuse left for failing a job.
+    /// Set once all faults have ended, after which no job may fail.
     pub are_over: bool,
-    /// Set once every job has ended, which is what a siege waits for.
+    /// Set once every job has ended. Lasting faults wait for this.
     pub may_end: bool,
     /// Every fault so far that may have kept a worker from answering a leader.
     silences: Vec<Silence>,
     /// How many faults each machine is a victim of.
     victims: BTreeMap<usize, u32>,
-    /// Whether a fault is under way that takes memories or members away. Only one is at a time.
+    /// Whether a fault that loses a disk's state or removes a member is under way. Only one such fault runs
+    /// at a time.
     is_losing_state: bool,
 }
 
 struct Silence {
     silenced: Vec<usize>,
-    /// The machines that could not hear them, unless none could.
+    /// The machines that could not receive from the silenced ones. `None` means all of them.
     towards: Option<Vec<usize>>,
     ended: Option<Duration>,
 }
@@ -62,17 +63,18 @@ enum Fault {
     OldDisk,
     Join,
     Drain,
-    /// For good.
+    /// The machine and its disk are lost and never return.
     PermanentLoss,
-    /// Of every machine.
+    /// Every machine loses power.
     Blackout,
-    /// An old disk, at the moment when it is a bare majority's only link to the latest commits.
+    /// A machine restarts with an old disk while it is the only member of a bare majority that had the latest
+    /// commits.
     OldDiskInQuorum,
 }
 
-/// With the name under which each is counted, in the order of the weather that brings them.
+/// The faults, with the names under which they are counted. Each profile uses one slice of this list.
 const FAULTS: [(Fault, &str); 19] = [
-    // From a siege on:
+    // With `LastingFaults`, `MinorityFaults` and `MajorityFaults`:
     (Fault::Crash, "crashes"),
     (Fault::PowerLoss, "power losses"),
     (Fault::Pause, "pauses"),
@@ -82,25 +84,26 @@ const FAULTS: [(Fault, &str); 19] = [
     (Fault::HungDisk, "hung disks"),
     (Fault::FullDisk, "full disks"),
     (Fault::SlowMachine, "slow machines"),
-    // From rough weather on:
-    (Fault::UnreliableNetwork, "spells of lost, late and repeated messages"),
+    // With `MinorityFaults` and `MajorityFaults`:
+    (Fault::UnreliableNetwork, "periods of lost, late and repeated messages"),
     (Fault::LostRuns, "lost or corrupt runs"),
     (Fault::CorruptReplica, "lost or corrupt copies"),
     (Fault::EmptyDisk, "empty disks"),
     (Fault::OldDisk, "old disks"),
     (Fault::Join, "joins"),
     (Fault::Drain, "drains"),
-    // In a storm:
+    // Only with `MajorityFaults`:
     (Fault::Blackout, "blackouts"),
-    (Fault::OldDiskInQuorum, "ambushes"),
-    // Only on a bad night:
-    (Fault::PermanentLoss, "destructions"),
+    (Fault::OldDiskInQuorum, "old disks in a bare majority"),
+    // Only with `BadNight`:
+    (Fault::PermanentLoss, "permanent losses"),
 ];
 
 /// A silent worker is declared dead within this time, or this long after a new leader is elected.
 pub const DEATH_BOUND: Duration = Duration::from_secs(5);
 
-/// Starts faults until the given time. Each run has its own few kinds, which then meet often.
+/// Starts faults until the given time. Each run draws a few kinds of fault, so that those kinds often
+/// overlap.
 pub async fn inject_faults(sim: Sim, until: Duration) {
     let (kinds, gap_ms) = {
         let world = &mut *sim.world();
@@ -138,7 +141,7 @@ impl Fault {
         matches!(self, Self::EmptyDisk | Self::OldDisk | Self::OldDiskInQuorum | Self::Drain)
     }
 
-    /// Whether its victims may be unable to answer the leader.
+    /// Whether the fault's victims may be unable to answer the leader.
     fn silences(self) -> bool {
         !matches!(self, Self::UnreliableNetwork | Self::SlowMachine | Self::LostRuns | Self::CorruptReplica | Self::Join)
     }
@@ -149,12 +152,12 @@ impl World {
         (0..self.machines.len()).filter(|&at| !self.machines[at].is_gone)
     }
 
-    /// Whether a majority may have been out of action, which excuses a refusal or a failure.
+    /// Whether a majority may have been unavailable, in which case a refusal or a failure is allowed.
     pub fn may_have_lost_majority(&self) -> bool {
         self.scenario.profile == FaultProfile::MajorityFaults && !self.faults.are_over
     }
 
-    /// Whether a fault may have kept this worker from answering whoever led at any time since then.
+    /// Whether a fault may have kept this worker from answering any of the leaders since `time`.
     pub fn was_silenced_since(&self, worker: WorkerId, time: Duration) -> bool {
         let (at, leader) = (self.machine_of[&worker], self.leader().map(|(at, _)| at));
         // A leader can decide something that only its successor commits.
@@ -168,15 +171,15 @@ impl World {
             })
     }
 
-    /// Where nothing goes wrong but deaths, nobody else may be taken for dead.
+    /// If the only faults are permanent losses, no other worker may be declared dead.
     pub fn check_death(&mut self, worker: WorkerId) {
         let is_clear = matches!(self.scenario.profile, FaultProfile::NoFaults | FaultProfile::BadNight);
         if is_clear && self.scenario.poison.is_none() && !self.machines[self.machine_of[&worker]].is_gone {
-            self.violate(Invariant::Ends, format!("{worker} is well, and was declared dead"));
+            self.violate(Invariant::Ends, format!("{worker} is healthy, and was declared dead"));
         }
     }
 
-    /// Chooses the victims, if the fault can be had just now.
+    /// Chooses the victims. Returns `None` if the fault is not allowed now.
     fn begin_fault(&mut self, fault: Fault) -> Option<Vec<usize>> {
         let mut candidates: Vec<usize> = self.present().collect();
         candidates.shuffle(&mut self.random);
@@ -185,7 +188,7 @@ impl World {
         {
             candidates.sort_by_key(|&at| at != leader);
         }
-        // Joiners may not vote yet, and a worker that is draining may soon not.
+        // A new worker may not be a voter yet, and a draining worker may soon stop being one.
         let voters = self.scenario.workers.min(candidates.len() - usize::from(self.faults.is_losing_state));
         let minority = if fault == Fault::PermanentLoss { self.scenario.workers - 1 } else { voters - 1 } / 2;
         let room = match (self.scenario.profile, fault) {
@@ -220,7 +223,7 @@ impl World {
         }
     }
 
-    /// Gives the keys with which to mend it.
+    /// Cuts the links, and returns the keys with which to heal them.
     fn cut(&mut self, senders: &[usize], receivers: &[usize], both_ways: bool) -> Vec<u64> {
         let ends = [(senders, receivers), (receivers, senders)];
         let mut cut = |(from, to): &(&[usize], &[usize])| {
@@ -334,7 +337,7 @@ async fn inject(sim: &Sim, fault: Fault, victims: &[usize]) {
     }
 }
 
-/// Asks workers to stop, and kills those that have not when a supervisor would.
+/// Asks workers to stop, and kills those that are still running when a supervisor would.
 async fn stop(sim: &Sim, victims: &[usize]) {
     let grace_ms = sim.world().random.random_range(0..8000);
     let pids: Vec<_> = sim.with(|world| victims.iter().filter_map(|&at| world.pid(at)).collect());
@@ -353,7 +356,8 @@ async fn stop(sim: &Sim, victims: &[usize]) {
     }
 }
 
-/// Mostly about as long as the cluster's own timeouts, and sometimes much longer or shorter.
+/// Waits for a fault's duration. It is usually close to the cluster's timeouts, and sometimes much longer or
+/// shorter.
 async fn wait_fault_duration(sim: &Sim) {
     if sim.with(|world| world.scenario.profile == FaultProfile::LastingFaults) {
         return sim.until(|world| world.faults.may_end).await;
@@ -375,7 +379,7 @@ async fn catch_up(sim: &Sim, victims: &[usize]) {
     sim.until(|world| victims.iter().all(|&at| world.is_full_member(at) || world.machines[at].is_gone)).await;
 }
 
-/// A disk as it was, and the memory of the machine that it was in.
+/// An earlier state of a disk, with the restart marker of its machine at that time.
 struct Backup(Disk, Marker);
 
 async fn back_up(sim: &Sim, at: usize) -> Backup {
@@ -391,7 +395,7 @@ async fn back_up(sim: &Sim, at: usize) -> Backup {
         if sim.chance(0.7) {
             catch_up(sim, &[at]).await;
         }
-        // Members that join now never hear of the copy's start.
+        // Members that join now never learn of the epoch that the copy began.
         if sim.chance(0.3) {
             let count = sim.world().random.random_range(1..=4);
             let joiners: Vec<usize> = (0..count).map(|_| sim.world().add_machine()).collect();
@@ -456,7 +460,7 @@ async fn partition(sim: &Sim, fault: Fault, victims: &[usize]) {
     sim.world().heal(&cuts);
 }
 
-/// Everyone must soon hear of these deaths. An operator may then remove one of the dead.
+/// Checks that every worker soon learns of these deaths. An operator may then remove one of the dead workers.
 async fn check_deaths_are_announced(sim: &Sim, victims: &[usize]) {
     let machine_of = sim.world().machine_of.clone();
     let dead: Vec<WorkerId> =
@@ -483,7 +487,7 @@ async fn old_disk_in_quorum(sim: &Sim, machines: &[usize]) {
     let link = machines[machines.len() / 2];
     let first_joiner = sim.with(|world| world.machines.len());
     let backup = back_up(sim, link).await;
-    // Any that joined meanwhile take the place of those who could tell that the disk is old.
+    // Workers that joined in the meantime replace those that could tell that the disk is old.
     let joiners = first_joiner..sim.with(|world| world.machines.len());
     let mut machines: Vec<_> = machines.iter().copied().filter(|&at| at != link).chain(joiners).collect();
     machines.insert(machines.len().div_ceil(2), link);

@@ -1,8 +1,8 @@
-//! What clients asked and were told, held against the promises as it comes in.
+//! The history of the clients' requests and replies, which is checked against the invariants as it grows.
 //!
-//! A table is a register. Each *change* to it (a job, an upload or a drop) takes effect at some moment
-//! after it was first sent and before anyone first saw it, and a read may give any change that is not
-//! known to have been followed by another before the read began.
+//! Each table must behave as a linearizable register (Herlihy and Wing, 1990). A *change* to it (a job, an
+//! upload or a drop) takes effect at some moment after it was first sent and before anyone first saw it. A
+//! read may return any change that is not known to have been followed by another before the read began.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,23 +26,23 @@ pub struct History {
 pub struct FileRecord {
     pub owner: JobId,
     content: Content,
-    /// For a file of a job's result. A range that was split has several.
+    /// For a file of a job's result, its range. A range that was split has several files.
     range: Option<u32>,
-    /// How many of its copies faults have destroyed, and the fewest that they have left.
+    /// How many replicas faults have destroyed. The next field is the fewest that they ever left.
     losses: usize,
     fewest_left: usize,
 }
 
 #[derive(Default)]
 pub struct JobRecord {
-    /// When a client was first told that it was accepted, and that it had ended.
+    /// When a client was first told that the job was accepted. The next field is the same for its end.
     accepted: Option<Duration>,
     ended: Option<(Duration, JobState)>,
     pub may_be_cancelled: bool,
     pub is_poisoned: bool,
-    /// How many of its attempts have crashed workers.
+    /// How many of the job's attempts have crashed workers.
     pub crashes: usize,
-    /// An attempt found no copy of its input within reach, through the faults' doing.
+    /// Whether faults made every replica of an input file unreachable for some attempt.
     lacked_input: bool,
 }
 
@@ -52,12 +52,12 @@ pub struct ChangeId(usize);
 struct Change {
     owner: JobId,
     table: Option<String>,
-    /// The contents of its files. A drop has none.
+    /// The contents of the change's files. It is `None` for a drop.
     expected: Option<Vec<Content>>,
     sent: Duration,
     seen: Option<Duration>,
     version: Option<CatalogVersion>,
-    /// Why it must never take effect.
+    /// The reason why the change must never take effect, if there is one.
     rejected_because: Option<&'static str>,
 }
 
@@ -80,7 +80,8 @@ impl Change {
 }
 
 impl FileRecord {
-    /// One loss is always survived. More are too, unless they came faster than repair.
+    /// A file must always survive one lost replica. It must survive more too, unless they were lost faster
+    /// than repair.
     pub fn may_be_lost(&self) -> bool {
         self.losses >= 2 && self.fewest_left <= 1
     }
@@ -103,13 +104,13 @@ impl World {
         id
     }
 
-    /// The failure domains in which a file has a sound copy.
+    /// Counts the failure domains in which a file has an intact replica.
     fn domains_of(&self, file: FileId) -> usize {
         let holders = (0..self.machines.len()).filter(|&at| self.has_intact_replica(at, file));
         holders.map(|at| &self.machines[at].member.failure_domain).collect::<BTreeSet<_>>().len()
     }
 
-    /// A fault has just destroyed a copy.
+    /// Records that a fault has just destroyed a replica.
     pub fn record_replica_loss(&mut self, file: FileId) {
         let left = self.domains_of(file);
         let record = self.history.files.get_mut(&file).expect("every file is in the ledger");
@@ -141,7 +142,7 @@ impl World {
         ChangeId(self.history.changes.len() - 1)
     }
 
-    /// A client has been told, or has seen for itself, that a change took effect.
+    /// Records that a client has been told, or has observed, that a change took effect.
     pub fn record_effect(&mut self, id: ChangeId) {
         let change = &mut self.history.changes[id.0];
         change.seen.get_or_insert(self.now);
@@ -165,7 +166,7 @@ impl World {
         self.history.jobs.entry(job).or_default().accepted.get_or_insert(self.now);
     }
 
-    /// The answer to a question about a job that was sent at `asked`.
+    /// Checks the reply to a request about a job, which was sent at `asked`.
     pub fn check_job(&mut self, id: JobId, asked: Duration, report: Option<&JobReport>) {
         let job = self.history.jobs.entry(id).or_default();
         let Some(report) = report else {
@@ -218,7 +219,7 @@ impl World {
                 self.check_failure_for_crashes(id, &failure.message)
             }
             FailureKind::Faults if job.lacked_input => self.count("jobs failed for lack of input", failure),
-            FailureKind::Faults if self.may_have_lost_majority() => self.count("jobs failed in a storm", failure),
+            FailureKind::Faults if self.may_have_lost_majority() => self.count("jobs failed without a majority", failure),
             FailureKind::Internal => {
                 self.violate(Invariant::Exact, format!("job {id} failed a check: {failure}"))
             }
@@ -226,7 +227,7 @@ impl World {
         }
     }
 
-    /// A client has opened a result, by its name or by its job.
+    /// Checks a result that a client has opened by its name or by its job.
     pub fn check_version(&mut self, version: CatalogVersion, manifest: &TableManifest) -> ChangeId {
         let id = ChangeId::of(manifest);
         let files: Vec<&FileRecord> = manifest.files.iter().map(|file| &self.history.files[&file.id]).collect();
@@ -249,7 +250,7 @@ impl World {
         id
     }
 
-    /// A read of a table, sent at `asked`, gave this change's result or found no table.
+    /// Checks that a read of a table, which was sent at `asked` and returned `found`, is linearizable.
     pub fn check_read(&mut self, table: &str, asked: Duration, found: Option<ChangeId>) {
         let changes = || self.history.changes.iter().filter(|change| change.table.as_deref() == Some(table));
         let earlier = || changes().filter(|change| change.seen.is_some_and(|seen| seen < asked));
@@ -267,7 +268,8 @@ impl World {
         }
     }
 
-    /// Some client may be reading these files, so each must be in two places but for the faults.
+    /// Checks that each file that a client may be reading is in two failure domains, unless faults explain
+    /// it.
     pub fn check_copies(&mut self, manifest: &TableManifest) {
         for file in &manifest.files {
             let (domains, record) = (self.domains_of(file.id), &self.history.files[&file.id]);

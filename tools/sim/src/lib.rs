@@ -1,21 +1,23 @@
-//! A whole cluster in one thread, on virtual time, with everything that can go wrong drawn from a seed.
+//! A deterministic simulator of a whole cluster, in the manner of FoundationDB's and TigerBeetle's. It runs
+//! in one thread on virtual time, and draws every fault from a seed.
 //!
-//! Each worker is the real [`tidewater_control::ControlPlane`], and so the real consensus and scheduling.
-//! Around it are models of what the worker's process would give it:
+//! Each worker runs the real [`tidewater_control::ControlPlane`], and so the real consensus and scheduler.
+//! The rest of the worker's process and its environment are models:
 //!
-//! - `world`, `machine` and `network` are the machines, their disks and the wires;
-//! - `marker` is what a machine's memory knows of its log, and checks that no old disk is taken for current;
-//! - `engine` runs attempts on runs with true contents, and keeps files;
-//! - `clients` submit, retry, cancel, upload, read and drop;
-//! - `faults` crash, pause, cut off, wipe and corrupt, and `poison` makes tasks crash their workers;
-//! - `slow` slows down processors, disks and links, and measures each worker's load;
-//! - `history` holds what clients were told against the promises, and `driver` plays one run from the
-//!   founding to a last inspection of every disk.
+//! - `world`, `machine` and `network` model the machines, their disks and their links.
+//! - `marker` models the restart marker, and checks that an old disk is never taken for a current one.
+//! - `engine` runs attempts on runs with checkable contents, and stores files.
+//! - `clients` submit, retry, cancel, upload, read and drop.
+//! - `faults` crashes, pauses, partitions, wipes and corrupts, and `poison` makes tasks crash their workers.
+//! - `slow` slows down processors, disks and links, and models each worker's load measurements.
+//! - `history` checks what clients were told against the invariants.
+//! - `driver` runs one scenario, from the start of the cluster to a last inspection of every disk.
 //!
-//! A check never takes the cluster's word for what it can work out itself. Results are compared with
-//! a reference, and copies are counted on the disks.
+//! The checks do not rely on the cluster's own reports. They compare results with a reference, and count
+//! replicas on the disks.
 //!
-//! Left out: the real engine, store and sockets, and memory. Tests with real processes cover those.
+//! The real engine, storage, sockets and memory limits are not simulated. Tests with real processes cover
+//! those.
 
 mod clients;
 mod engine;
@@ -41,15 +43,15 @@ pub use slow::SlowResources;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Invariant {
-    /// What is published is what the reference gives, whole.
+    /// A published result is complete, and equal to the reference.
     Exact,
-    /// What was confirmed stays confirmed, on two machines, and readers see the latest of it.
+    /// A confirmed result stays on two machines, and readers see the latest one.
     Saved,
     /// A job runs and is published at most once, and has one outcome.
     AtMostOnce,
-    /// Everything ends in bounded time, and a job fails only for a cause.
+    /// Everything ends in bounded time, and a job fails only when a fault explains it.
     Ends,
-    /// Nothing is left on a disk that nothing needs.
+    /// No disk keeps data that nothing needs.
     NoLeaks,
 }
 
@@ -61,13 +63,13 @@ pub struct Violation {
     pub detail: String,
 }
 
-/// What happened in a run that broke no promise.
+/// What happened in a run that violated no invariant.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SimulationSummary {
     pub virtual_time: Duration,
     /// A hash of every message between workers, and when it was sent.
     pub fingerprint: u64,
-    /// How often each kind of fault and outcome came up.
+    /// How often each kind of fault and outcome occurred.
     pub counts: BTreeMap<&'static str, u64>,
 }
 

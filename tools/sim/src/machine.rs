@@ -20,7 +20,7 @@ use crate::{InjectedBug, Invariant};
 /// How long the kernel may leave unsynced data in memory.
 const WRITE_BACK: Duration = Duration::from_secs(30);
 
-/// One life of one machine's process.
+/// Identifies one incarnation of one machine's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pid {
     pub at: usize,
@@ -36,21 +36,23 @@ pub struct Machine {
     pub reported_write: Option<WriteId>,
     /// Whether any process has been allowed to vote since this was last cleared.
     pub may_have_voted: bool,
-    /// Its disk lacks something that its worker has acted on, and no survey has made up for that yet.
+    /// Whether the disk lacks something that its worker has acted on, and no recovery query has made up for
+    /// that yet.
     pub is_disk_old: bool,
-    /// With no process, it still refuses connections unless it is off.
+    /// A machine without a process refuses connections. One that is off does not answer at all.
     pub is_off: bool,
-    /// It was drained or destroyed, and nothing starts it again.
+    /// Whether the machine was drained or destroyed, so that nothing starts it again.
     pub is_gone: bool,
-    /// How many faults of each kind it has at present.
+    /// This field and the next two count the faults of each kind that the machine has now.
     pub hung: u32,
     pub full: u32,
     pub slow: u32,
     /// The resource that works at a tenth of its rate at present.
     pub slow_resource: Option<Resource>,
-    /// How its last process ended, if the next one can tell that it crashed, and whether in a data thread.
+    /// The cause of the last process's crash, if the next process can see it, and whether it was in a data
+    /// thread.
     pub crash: Option<(CrashCause, bool)>,
-    /// What a power cut would put back, if it came before the given time.
+    /// The changes that a power cut would undo, each until the given time.
     unsynced: Vec<(Duration, Undo)>,
 }
 
@@ -77,12 +79,12 @@ pub struct Process {
     pid: Pid,
     started: Duration,
     timer: Duration,
-    /// While it is paused, what has been waiting for it.
+    /// While the process is paused, the events that are waiting for it.
     pub paused: Option<Vec<SimEvent>>,
-    /// The requests that it owes a reply, with when each came.
+    /// The requests that the process has not answered, each with its arrival time.
     pub call_ids: BTreeMap<CallId, (Call, Duration)>,
     pub writing: Option<LogWrite>,
-    /// With whether each has been called off.
+    /// The running attempts, each with its cancellation flag.
     pub attempts: BTreeMap<(JobId, AttemptId), Rc<Cell<bool>>>,
     pub runs: BTreeMap<(JobId, AttemptId), Run>,
     pub dead: BTreeSet<WorkerId>,
@@ -92,16 +94,16 @@ pub struct Process {
 }
 
 impl World {
-    /// Gives its address.
+    /// Adds a machine, and returns its address.
     pub fn add_machine(&mut self) -> usize {
         let at = self.machines.len();
         let (memory, cores) = if self.chance(0.25) { (512, 3) } else { (64, 1) };
-        let label = self.scenario.racks.map_or(at, |racks| at % racks).to_string();
+        let failure_domain = self.scenario.racks.map_or(at, |racks| at % racks).to_string();
         self.machines.push(Machine {
             member: Member {
                 id: WorkerId(0),
                 address: at.to_string(),
-                failure_domain: label,
+                failure_domain,
                 memory: ByteCount::mib(memory),
                 cores,
             },
@@ -128,20 +130,20 @@ impl World {
     }
 
     pub fn process(&mut self, pid: Pid) -> &mut Process {
-        self.machines[pid.at].process.as_mut().expect("a process's scripts end with it")
+        self.machines[pid.at].process.as_mut().expect("the tasks of a process end with it")
     }
 
     pub fn consensus(&self, at: usize) -> Option<&Consensus> {
         Some(self.machines[at].process.as_ref()?.control.consensus())
     }
 
-    /// The one with the latest term, if several think that they lead.
+    /// Returns the leader with the latest term, if several believe that they lead.
     pub fn leader(&self) -> Option<(usize, &Consensus)> {
         let all = (0..self.machines.len()).filter_map(|at| Some((at, self.consensus(at)?)));
         all.filter(|(_, it)| it.leader().is_some() && it.leader() == it.id()).max_by_key(|(_, it)| it.term())
     }
 
-    /// Whether a machine is a full member, by its own account and on its own disk.
+    /// Whether a machine is a voter that has caught up, both in its own view and on its own disk.
     pub fn is_full_member(&self, at: usize) -> bool {
         self.machines[at].process.as_ref().is_some_and(|process| {
             let (consensus, membership) = (process.control.consensus(), process.control.consensus().membership());
@@ -150,14 +152,14 @@ impl World {
         })
     }
 
-    /// Does nothing if it is running, or gone for good.
+    /// Starts a process, unless one is running or the machine is gone.
     pub fn start(&mut self, at: usize) {
         if self.machines[at].process.is_some() || self.machines[at].is_gone {
             return;
         }
         self.trace(format_args!("machine {at} starts"));
         let pid = Pid { at, incarnation: self.random.random() };
-        // A founder always has the same flags. Anyone else is told of the machines before it.
+        // A founder always has the same peers. A later machine lists all the machines before it.
         let peers = (0..at.max(self.scenario.workers)).map(|peer| peer.to_string()).collect();
         let mut config = ConsensusConfig::new(self.machines[at].member.clone(), peers, pid.incarnation);
         config.trust_disk = self.has_bug(InjectedBug::OldDiskVotes);
@@ -281,7 +283,7 @@ impl World {
         }
     }
 
-    /// Gives a running process an event, and does all that it then asks.
+    /// Delivers an event to a running process, and carries out all the actions that follow.
     pub fn deliver(&mut self, at: usize, event: ControlEvent) {
         let now = self.now;
         let Some(process) = &mut self.machines[at].process else { return };
@@ -362,9 +364,10 @@ impl World {
         }
     }
 
-    /// A drained machine is taken away with whatever it holds. Any other joins again.
+    /// Handles a worker's removal. A drained machine is taken away with its data, and any other machine
+    /// rejoins.
     fn retire(&mut self, at: usize, drained: bool) {
-        self.count(if drained { "workers drained" } else { "workers dismissed" }, at);
+        self.count(if drained { "workers drained" } else { "workers removed" }, at);
         self.kill(at);
         let machine = &mut self.machines[at];
         machine.disk.log = None;

@@ -14,7 +14,7 @@ pub struct Marker {
 }
 
 impl World {
-    /// What a starting process does with the marker. Returns whether it vouches for the log.
+    /// Compares the marker with the log, as a starting process does. Returns whether the log is current.
     pub fn confirm_log(&mut self, at: usize) -> bool {
         let trusts_boot = self.has_bug(InjectedBug::BootIdTrusted);
         let machine = &mut self.machines[at];
@@ -27,7 +27,7 @@ impl World {
         is_current
     }
 
-    /// Both slots, for a write that has completed.
+    /// Updates both slots for a write that has completed.
     pub fn mark_write(&mut self, at: usize, write: WriteId) {
         let lags = self.has_bug(InjectedBug::MarkerLags);
         let marker = &mut self.machines[at].marker;
@@ -48,7 +48,8 @@ impl World {
         }
     }
 
-    /// Called whenever a process has acted.
+    /// Checks that a worker with an old disk has not resumed its epoch. It is called whenever a process has
+    /// acted.
     pub fn check_voting_eligibility(&mut self, at: usize) {
         let Some(consensus) = self.consensus(at).filter(|it| it.id().is_some() && !it.is_recovering()) else {
             return;

@@ -1,4 +1,4 @@
-//! The wires. Left alone they keep order, like the connections that they stand for.
+//! The network. Without faults it keeps messages in order, like the TCP connections that it models.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,7 +15,7 @@ const LATEST_MS: u64 = 12_000;
 pub struct Network {
     /// Nothing from a machine in the first set reaches one in the second. Clients reach everyone.
     pub cuts: BTreeMap<u64, (BTreeSet<usize>, BTreeSet<usize>)>,
-    /// The chance of each of losing, repeating and holding back a message.
+    /// The probability that a message is lost, and also that it is duplicated, and that it is delayed.
     pub fault_rate: f64,
 }
 
@@ -38,7 +38,7 @@ impl World {
         }
     }
 
-    /// Makes something arrive once, or not at all, or twice. Says how many times it will.
+    /// Schedules an arrival once, twice or not at all. Returns the number of arrivals.
     pub fn transmit(&mut self, path: usize, arrival: impl Fn() -> SimEvent) -> usize {
         let fault_rate = self.network.fault_rate;
         let count = usize::from(!self.chance(fault_rate)) + usize::from(self.chance(fault_rate));

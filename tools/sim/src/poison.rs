@@ -1,4 +1,4 @@
-//! Jobs with a task that takes its worker down, and machines that crash by themselves.
+//! Jobs with a task that crashes its worker, and machines that crash by themselves.
 
 use std::time::Duration;
 
@@ -16,11 +16,11 @@ const POISONED_SHARE: f64 = 0.3;
 /// What one task of each poisoned job does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Poison {
-    /// It aborts its worker, which its supervisor restarts at once.
+    /// The task aborts its worker, which a supervisor restarts at once.
     Abort,
     /// Every map task aborts its worker.
     AbortEverywhere,
-    /// Its worker is killed for lack of memory, and a supervisor restarts it within a few seconds.
+    /// The task's worker is killed for lack of memory, and a supervisor restarts it within a few seconds.
     OutOfMemory,
     /// The last stage's requests abort every worker that holds one of its runs, and then its own.
     AbortPeers,
@@ -29,7 +29,7 @@ pub enum Poison {
 }
 
 impl World {
-    /// Draws nothing from the random source in a scenario without poison, whose seeds it must not change.
+    /// This draws no random numbers in a scenario without poison, so those scenarios keep their meaning.
     pub fn maybe_poison(&mut self, job: JobId) {
         if self.scenario.poison.is_some_and(|poison| poison != Poison::FaultyMachine)
             && self.chance(POISONED_SHARE)
@@ -38,7 +38,7 @@ impl World {
         }
     }
 
-    /// Called half way through each attempt. Returns the machines that crash there.
+    /// This is called halfway through each attempt. It returns the machines that crash at that point.
     pub fn victims_of(&mut self, at: usize, plan: &JobPlan, task: &TaskDescription) -> Vec<usize> {
         let is_poisoned = self.history.jobs.get(&task.job).is_some_and(|job| job.is_poisoned);
         let is_first = task.key().position == 0 && task.coverage.iter().next() == Some(0);
@@ -60,7 +60,7 @@ impl World {
         }
     }
 
-    /// Hands a new process the note that the last one left.
+    /// Returns the crash note that the previous process left, as an event for the new one.
     pub fn recover_crash_note(&mut self, at: usize) -> Option<ControlEvent> {
         let machine = &mut self.machines[at];
         let crash = machine.crash.take();
@@ -68,7 +68,7 @@ impl World {
         Some(ControlEvent::CrashNoteFound { note: machine.disk.crash_note.take()?, cause, in_data_thread })
     }
 
-    /// A poisoned job has failed for its crashes, or some other job has.
+    /// Checks a job that was failed for crashing workers. Only a poisoned job may be.
     pub fn check_failure_for_crashes(&mut self, id: JobId, message: &str) {
         let job = &self.history.jobs[&id];
         let what = match job.crashes {
@@ -84,8 +84,8 @@ impl World {
     }
 }
 
-/// Ends the processes of these machines on account of a job, and has them started again. All but
-/// `runner` were serving the task's requests.
+/// Crashes the processes of these machines because of a job, and restarts them. All but `runner` were serving
+/// the task's requests.
 pub fn crash(sim: &Sim, job: JobId, runner: usize, victims: &[usize]) {
     let mut world = sim.world();
     world.history.jobs.entry(job).or_default().crashes += 1;
@@ -105,7 +105,7 @@ pub fn crash(sim: &Sim, job: JobId, runner: usize, victims: &[usize]) {
             sim.sleep(Duration::from_millis(delay_ms)).await;
             let mut world = sim.world();
             world.faults.active -= 1;
-            // If it has lost power meanwhile, that fault restarts it.
+            // If the machine has lost power in the meantime, that fault restarts it.
             if !world.machines[at].is_off {
                 world.start(at);
             }

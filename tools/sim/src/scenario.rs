@@ -1,4 +1,4 @@
-//! What a seed stands for.
+//! The parameters of a simulation, and how a seed determines them.
 
 use std::time::Duration;
 
@@ -10,12 +10,12 @@ use tidewater_consensus::ClaimCheck;
 
 use crate::{Poison, SlowResources};
 
-/// How bad things get. Every promise is owed in all of them, but only a storm may fail a job whose
-/// input can be read.
+/// Which faults are injected. Every invariant must hold in every profile, but only `MajorityFaults` may fail
+/// a job whose input can be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultProfile {
     NoFaults,
-    /// Up to just under half of the machines go silent with their disks, for good.
+    /// Up to just under half of the machines fall silent permanently, and lose their disks.
     BadNight,
     /// Faults of every kind, on a minority of the machines at a time.
     MinorityFaults,
@@ -25,22 +25,22 @@ pub enum FaultProfile {
     MajorityFaults,
 }
 
-/// A mistake made on purpose, to show that the checks would catch it.
+/// A bug that is injected on purpose, to show that the checks would catch it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InjectedBug {
     /// A retried task adds one of its runs twice, though its coverage and row counts are right.
     RunCountedTwice,
     /// Writes to the log are reported durable while they are still in the page cache.
     LogNotSynced,
-    /// The same for the copies of files.
+    /// Replicas are reported durable while they are still in the page cache.
     CopyNotSynced,
-    /// A leader that is cut off takes silence for agreement.
+    /// A leader that is cut off treats silence as acknowledgement.
     StaleLeaderCommits,
-    /// A restarted worker votes without a survey.
+    /// A restarted worker votes without a recovery query.
     OldDiskVotes,
     /// Any log counts as current if the machine has not rebooted.
     BootIdTrusted,
-    /// The restart marker goes on vouching for the write before the last.
+    /// The restart marker still accepts the write before the last one.
     MarkerLags,
     /// A restarted worker's claim is confirmed without one of the checks.
     ClaimUnchecked(ClaimCheck),
@@ -56,9 +56,9 @@ pub enum InjectedBug {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rollback {
     AfterReboot,
-    /// Its folder is replaced while the machine keeps running.
+    /// The worker's folder is replaced while the machine keeps running.
     InPlace,
-    /// A copy of its folder runs on another machine, and then the original is started again.
+    /// A copy of the worker's folder runs on another machine, and then the original is started again.
     AfterCopy,
 }
 
@@ -69,9 +69,9 @@ pub struct Scenario {
     pub profile: FaultProfile,
     /// For how long faults and new jobs keep coming.
     pub length: Duration,
-    /// Into how many failure domains the machines are dealt. With none, each is its own.
+    /// The number of failure domains. With `None`, each machine is its own.
     pub racks: Option<usize>,
-    /// The one kind of fault to have, by the name under which it is counted.
+    /// Restricts the faults to one kind, given by the name under which it is counted.
     pub only: Option<&'static str>,
     /// Whether workers that would crash are asked to stop instead.
     pub stops_gracefully: bool,
@@ -84,7 +84,8 @@ pub struct Scenario {
     pub merges_on_reducers: bool,
     /// Whether tasks can be split. A few of each stage are then oversize.
     pub splits_tasks: bool,
-    /// Whose resources slow down, on top of the weather. With none, workers do not measure their load.
+    /// Which machines' resources slow down, in addition to the other faults. With `None`, workers do not
+    /// measure their load.
     pub slow_resources: Option<SlowResources>,
     pub bug: Option<InjectedBug>,
     /// Whether to print what happens.
@@ -92,7 +93,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    /// Small clusters meet the most corners for their cost, so most are small.
+    /// Most scenarios have small clusters, because those reach the most corner cases for their cost.
     pub fn from_seed(seed: u64) -> Self {
         let random = &mut SmallRng::seed_from_u64(seed);
         let workers = match seed {

@@ -1,12 +1,13 @@
 //! Slow processors, disks and links, and a model of what a worker measures of them.
 //!
-//! A slow resource makes every task that uses it ten times as long, on its own machine and on those that
-//! read from it or send it replicas. Healthy machines differ twofold. When nothing else goes wrong, the cluster
-//! must name the slow machine and its resource, name no other, move the leader off it, and take it back.
+//! A slow resource makes every task that uses it take ten times as long, on its own machine and on those that
+//! read from it or send it replicas. Healthy machines differ twofold. When there is no other fault, the
+//! cluster must identify the slow machine and its resource, identify no other, move the leadership off it,
+//! and clear it after it recovers.
 //!
-//! The meters are those of a cluster that shuffles all the time, and they do not show true rates. Queues give some
-//! healthy machines a small share for seconds on end, readers gather at one source, and a reader that waits measures
-//! no rate. Only a probe comes near a resource's capacity.
+//! The meters model a cluster that shuffles all the time, and they do not show true rates. Queueing gives
+//! some healthy machines a small share for several seconds, readers gather at one source, and a waiting
+//! reader measures no rate. Only a probe comes near a resource's capacity.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
@@ -26,11 +27,11 @@ use crate::{Invariant, FaultProfile};
 pub const SLOWDOWN: u64 = 10;
 const BASE_RATE: u64 = 1 << 20;
 const WINDOW: Duration = Duration::from_millis(500);
-/// How long the queues stay where they are.
+/// How long the pattern of queues stays the same.
 const QUEUE_PERIOD: Duration = Duration::from_secs(3);
-/// A machine whose slow resource has been saturated for this long must have been named.
+/// A machine whose slow resource has been saturated for this long must have been reported as slow.
 const DETECTION_BOUND: Duration = Duration::from_secs(4);
-/// Each relapse doubles the time that this takes, and a run has a few.
+/// The time limit for clearing a recovered worker. Each relapse doubles the time needed, and a run has a few.
 const RECOVERY_BOUND: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +70,7 @@ async fn check_detection(sim: &Sim, expected: Option<(usize, Resource)>) {
     let Some(named) = slow_machines(sim).await else { return };
     let mut world = sim.world();
     if named != Vec::from_iter(expected) {
-        return world.violate(Invariant::Ends, format!("{named:?} were named slow, and not {expected:?}"));
+        return world.violate(Invariant::Ends, format!("{named:?} were reported as slow, and not {expected:?}"));
     }
     let Some((at, resource)) = expected else { return };
     let what = match resource {

@@ -1,4 +1,4 @@
-//! Jobs of every shape, and the answer that one machine would give for each.
+//! Random job plans of every shape, and the reference result of each.
 
 use std::iter::Sum;
 use std::ops::{Add, Range};
@@ -39,7 +39,7 @@ impl Sum for Content {
 }
 
 impl Content {
-    /// What one of `ranges` reduce tasks makes of everything that went into its exchange.
+    /// Returns the output of one of `ranges` reduce tasks, given everything that went into its exchange.
     pub fn reduce(self, range: u32, ranges: u32) -> Self {
         let rows = (self.rows + u64::from(range)) / u64::from(ranges);
         Self { sum: xxh3_64_with_seed(&range.to_le_bytes(), self.sum), rows }
@@ -61,7 +61,7 @@ impl Content {
     }
 }
 
-/// The result's schema is different for every submission, so no two give the same answer.
+/// Returns the output of a map task. It depends on the result's schema, which differs for every submission.
 pub fn map(plan: &JobPlan, slices: &[FileSlice]) -> Content {
     let read = |slice: &FileSlice| {
         let place = u64::from(slice.file) << 40 | slice.bytes.start;

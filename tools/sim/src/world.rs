@@ -1,4 +1,4 @@
-//! The machines, and the one queue of everything that is going to happen to them.
+//! The simulated machines, and the queue of future events in the order of virtual time.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -29,7 +29,7 @@ pub enum SimEvent {
     Reply { call: Call, reply: Box<ClientReply> },
 }
 
-/// One try at one request, by the script that waits for its reply.
+/// One try of one request, with the task that waits for its reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Call(pub SimTaskId, pub u64);
 
@@ -37,9 +37,9 @@ pub struct World {
     pub scenario: Scenario,
     pub now: Duration,
     pub random: SmallRng,
-    /// A machine's address is its position.
+    /// A machine's address is its index here.
     pub machines: Vec<Machine>,
-    /// Where each id that was ever given lived.
+    /// The machine of every worker id that was ever assigned.
     pub machine_of: BTreeMap<WorkerId, usize>,
     /// When each leader was elected, and its machine.
     pub elections: Vec<(Duration, usize)>,
@@ -50,9 +50,9 @@ pub struct World {
     pub calls: BTreeMap<Call, Option<ClientReply>>,
     pub busy_clients: usize,
     pub jobs_have_ended: bool,
-    /// Work that processes have been given, for the executor to start.
+    /// The operations that processes have requested, and that the executor has yet to start.
     pub operations: Vec<(Pid, Operation)>,
-    /// The script that is being run.
+    /// The task that is being polled, and its process.
     pub running: (SimTaskId, Option<Pid>),
     pub violation: Option<Violation>,
     queue: BTreeMap<(Duration, u64), SimEvent>,
@@ -91,10 +91,11 @@ impl World {
         self.queue.insert((self.now + after, serial), sim_event);
     }
 
-    /// Moves on to the next happening. Gives the script that it wakes, and whether its process is gone.
+    /// Advances to the next event. Returns the task that it wakes, if any, and whether that task's process is
+    /// gone.
     pub fn step(&mut self) -> Option<(SimTaskId, bool)> {
         let ((now, _), sim_event) =
-            self.queue.pop_first().expect("the story is always waiting for something");
+            self.queue.pop_first().expect("the driver always has a pending timer");
         self.now = now;
         let place = match sim_event {
             SimEvent::Wake(_, Some(pid)) | SimEvent::Timeout(pid) => Some(pid.at),
@@ -148,7 +149,7 @@ impl World {
         self.fingerprint = xxh3_64_with_seed(bytes, self.fingerprint ^ self.now.as_nanos() as u64);
     }
 
-    /// Counts something that the tests want to see happen, and traces it.
+    /// Counts an occurrence that tests may assert on, and traces it.
     pub fn count(&mut self, what: &'static str, detail: impl Display) {
         *self.counts.entry(what).or_default() += 1;
         self.trace(format_args!("{what}: {detail}"));

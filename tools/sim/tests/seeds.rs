@@ -17,7 +17,7 @@ use std::{env, thread};
 use tidewater_consensus::ClaimCheck;
 use tidewater_sim::{InjectedBug, Poison, Invariant, Rollback, Scenario, SlowResources, SimulationSummary, FaultProfile, run};
 
-/// Does `each` for every seed, on all cores. A cluster of a thousand takes about 1.4 GB.
+/// Calls `each` for every seed, on all cores. A cluster of a thousand workers takes about 1.4 GB.
 fn for_seeds(seeds: Range<u64>, each: impl Fn(Scenario) + Sync) {
     let next = AtomicU64::new(seeds.start);
     let work = || {
@@ -57,7 +57,7 @@ fn every_seed_keeps_every_promise() {
     let (counts, failures) = (counts.into_inner().unwrap(), failures.into_inner().unwrap());
     counts.iter().for_each(|(what, count)| println!("{count:9} {what}"));
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
-    // A simulator in which little happens would pass too.
+    // A simulation in which little happens would pass too, so check that these cases occurred.
     for what in [
         "jobs succeeded",
         "jobs cancelled",
@@ -71,7 +71,8 @@ fn every_seed_keeps_every_promise() {
     }
 }
 
-/// The hardest lasting fault, since the leader hears from both ends of a link and blames neither.
+/// This is the hardest lasting fault, because the leader hears from both ends of a link and declares neither
+/// dead.
 #[test]
 fn jobs_end_while_links_stay_broken() {
     check(Scenario::from_seed(11670)).unwrap();
@@ -92,7 +93,7 @@ fn workers_that_are_asked_to_stop_keep_every_promise() {
     });
 }
 
-/// The ledger checks that every poisoned job fails for its crashes, and that no other job does.
+/// The history checks that every poisoned job fails for its crashes, and that no other job does.
 fn check_poison(poison: Poison, profile: FaultProfile) -> BTreeMap<&'static str, u64> {
     let counts = Mutex::new(BTreeMap::new());
     for_seeds(0..500, |scenario| {
@@ -102,7 +103,7 @@ fn check_poison(poison: Poison, profile: FaultProfile) -> BTreeMap<&'static str,
         summary.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
     });
     let counts = counts.into_inner().unwrap();
-    println!("{poison:?} in {profile:?} weather:");
+    println!("{poison:?} with {profile:?}:");
     for (what, count) in counts.iter().filter(|(what, _)| what.contains("crash") || what.starts_with("jobs"))
     {
         println!("{count:9} {what}");
@@ -190,7 +191,8 @@ fn split_tasks_keep_every_promise() {
     }
 }
 
-/// In calm weather the simulator also checks that the right workers are named, and taken back.
+/// Without other faults, the simulator also checks that the right workers are reported as slow, and later
+/// cleared.
 #[test]
 fn slow_links_disks_and_processors_keep_every_promise() {
     let counts = Mutex::new(BTreeMap::<_, u64>::new());
@@ -244,7 +246,7 @@ fn a_bare_majority_survives_any_restarts_of_its_processes() {
 
 /// Half of the seeds have only old disks, at the worst moment, and half have every other fault too.
 fn with_rollbacks(rollback: Rollback, scenario: Scenario) -> Scenario {
-    let only = scenario.seed.is_multiple_of(2).then_some("ambushes");
+    let only = scenario.seed.is_multiple_of(2).then_some("old disks in a bare majority");
     Scenario { workers: scenario.workers.min(30), profile: FaultProfile::MajorityFaults, only, rollback, ..scenario }
 }
 
@@ -283,7 +285,7 @@ fn a_seed_replays_exactly() {
     assert_ne!(run(Scenario::from_seed(1)), run(Scenario::from_seed(2)));
 }
 
-/// The bug must break `invariant`, in a seed that passes without it.
+/// Checks that the bug violates `invariant` in some seed that passes without it.
 fn check_caught(bug: InjectedBug, invariant: Invariant) {
     check_caught_in(bug, invariant, |scenario| scenario);
 }

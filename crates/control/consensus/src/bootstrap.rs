@@ -1,14 +1,16 @@
-//! A worker with an empty disk, until it is given an id.
+//! How a worker with an empty disk joins a cluster or founds one.
 //!
-//! It cannot know whether it is new or has lost a disk, so it never chooses an id itself. It knocks
-//! at its peers' addresses, is pointed to the leader, and is admitted under an id never used before.
+//! Such a worker cannot know whether it is new or has lost a disk, so it never chooses its own id. It sends
+//! join requests to its peers, is redirected to the leader, and is admitted under an id that has never been
+//! used.
 //!
-//! The founder, whose address is the least of its peers', creates a cluster only once every one of
-//! them has answered *this process* that it is blank too. A majority would not do: a founder that
-//! lost its disk, with peers that had yet to start, would found a second cluster beside the first.
+//! The *founder* is the worker whose address sorts first among its peers. It creates a cluster only after
+//! every peer has told this very process that its disk is empty too. A majority would not be enough: a
+//! founder that lost its disk, together with peers that had never started, would found a second cluster
+//! beside the first.
 //!
-//! A worker that has lost only its log still knows its cluster. It neither founds one nor counts as
-//! blank for a founder, and no other cluster admits it, since that cluster would delete its files.
+//! A worker that has lost only its log still knows its cluster's id. It does not found a cluster or count as
+//! empty for a founder. No other cluster admits it, because that cluster would delete its files.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,7 +25,7 @@ use crate::membership::{IncarnationId, MemberRecord};
 use crate::state::{HardState, ClusterId, NodeIdentity, LogPosition, PersistentState, Snapshot};
 use crate::{ConsensusConfig, Output, Membership};
 
-/// Knocks start this often, for a quick start, and slow down to [`MAX_JOIN_INTERVAL`].
+/// Join requests start at this interval, for a quick start, and back off to [`MAX_JOIN_INTERVAL`].
 const MIN_JOIN_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_JOIN_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -32,9 +34,9 @@ pub(crate) struct Bootstrap {
     random: SmallRng,
     started: Duration,
     next_join_request_at: Duration,
-    /// Where the latest answer said to knock.
+    /// The address to which the latest answer redirected this worker.
     seed_address: Option<String>,
-    /// At the founder, the peers that are known to be blank, by address.
+    /// At the founder, every peer by address, with its record once it has confirmed that its disk is empty.
     founders: Option<BTreeMap<String, Option<MemberRecord>>>,
     record: Option<PersistentState>,
 }
@@ -78,7 +80,8 @@ impl Bootstrap {
                 self.handle_founder_request(*request, output)
             }
             MessageBody::JoinChallenge { at, token } => {
-                // Without a token it is hearsay, and following it at once could go round in circles.
+                // A redirect without a token does not come from the leader. To follow a repeated one at once
+                // could loop.
                 if token.is_some() || self.seed_address.as_ref() != Some(&at) {
                     self.send_join_request(&at, token, output);
                 }
@@ -90,7 +93,7 @@ impl Bootstrap {
             MessageBody::Peer { to, payload: PeerMessage::RecoveryQuery(RecoveryQuery { round, .. }), .. } => {
                 self.send(&reply_to, MessageBody::NotAMember { round, id: to }, output);
             }
-            // The leader may be calling a seat that was given to this process.
+            // The leader may have admitted this process, and its acceptance may have been lost.
             MessageBody::Peer { payload: PeerMessage::Raft(_), .. } if self.seed_address.as_ref() == Some(&reply_to) => {
                 self.send_join_request(&reply_to, None, output);
             }
@@ -98,7 +101,7 @@ impl Bootstrap {
         }
     }
 
-    /// What to start from, once this worker has been admitted or can found the cluster.
+    /// Returns the state to start Raft from, once this worker has been admitted or can found the cluster.
     pub fn take_initial_state(&mut self) -> Option<(ConsensusConfig, PersistentState)> {
         let state = self.record.take().or_else(|| self.bootstrap_cluster())?;
         Some((self.config.clone(), state))

@@ -1,14 +1,17 @@
-//! Telling a restart of a worker's process from the return of an old disk.
+//! Recovery epochs, which tell a restart of a worker's process from the return of an old disk.
 //!
-//! An *incarnation* is a stretch of a worker's life in which it has forgotten nothing. It lasts across a restart
-//! if the machine's memory shows that the log is the last one written there (see [`crate::WriteId`]). Any other
-//! start begins a new incarnation, which is recorded on a recovery quorum before it may vote.
+//! A *recovery epoch* is a period in which a worker has forgotten nothing that it wrote to its log. An epoch
+//! continues across a restart if the machine's restart marker shows that the log is the last one written
+//! there (see [`crate::WriteId`]). Any other start begins a new epoch, which a recovery quorum records before
+//! the worker may vote.
 //!
-//! The machine's memory cannot know that a copy of the folder has run elsewhere meanwhile. But that copy began
-//! a new incarnation, and every majority has a member that recorded it. So a restarted worker only *claims* to
-//! continue its incarnation, and votes once a majority knows of no later one. The records are the crash vectors
-//! of Michael et al., "Recovering Shared Objects Without Stable Storage" (DISC 2017). They travel only with
-//! surveys, and not with every vote, because two processes with one id are assumed never to run at once.
+//! The restart marker cannot show that a copy of the data folder has run on another machine in the meantime.
+//! But that copy began a new epoch, and every majority has a member that recorded it. So a restarted worker
+//! only *claims* to continue its epoch, and votes once a majority knows of no later one.
+//!
+//! The records are the crash vectors of Michael et al., "Recovering Shared Objects Without Stable Storage"
+//! (DISC 2017), where an epoch is called an incarnation. They travel only with recovery queries, and not with
+//! every vote, because two processes with one id are assumed never to run at the same time.
 
 use std::collections::BTreeMap;
 
@@ -20,30 +23,30 @@ use crate::Membership;
 use crate::membership::IncarnationId;
 use crate::state::LogPosition;
 
-/// A later incarnation of a worker is greater. The default is the one in which it was admitted.
+/// A worker's later epochs compare greater. The default is the epoch in which the worker was admitted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct RecoveryEpoch {
-    /// It comes first, because later members may never have heard of the incarnations before their time.
+    /// This field is compared first, because newer members may not know the epochs from before they joined.
     membership_version: u64,
     number: u32,
     incarnation: IncarnationId,
 }
 
-/// What a worker that may vote keeps in its log, to carry on from after a restart of its process.
+/// What a voter keeps in its log so that its next process can continue the same epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ContinuityClaim {
     pub epoch: RecoveryEpoch,
-    /// The claim lapses when the members change. A majority of the new ones need not meet the quorum that
-    /// recorded a later incarnation.
+    /// The claim is valid only for this version of the membership. A majority of a later membership need not
+    /// intersect the quorum that recorded a later epoch.
     pub membership_version: u64,
     pub min_position: LogPosition,
 }
 
-/// The latest incarnation known of each worker that has had more than one.
+/// The latest known epoch of each worker that has had more than one.
 #[derive(Default)]
 pub(crate) struct CrashVector {
     latest: BTreeMap<WorkerId, RecoveryEpoch>,
-    /// The same, in one buffer that the disk and all messages share.
+    /// `latest` in encoded form. Log writes and messages share this buffer.
     encoded: Bytes,
 }
 
@@ -52,14 +55,14 @@ impl CrashVector {
         if entries.is_empty() {
             return Bytes::new();
         }
-        postcard::to_stdvec(entries).expect("incarnations are plain data").into()
+        postcard::to_stdvec(entries).expect("epochs can be encoded").into()
     }
 
     pub fn encoded(&self) -> &Bytes {
         &self.encoded
     }
 
-    /// Lets two workers find out that they know the same, without sending it.
+    /// Lets two workers find out that their vectors are equal without sending them.
     pub fn checksum(&self) -> u64 {
         xxhash_rust::xxh3::xxh3_64(&self.encoded)
     }
@@ -68,7 +71,7 @@ impl CrashVector {
         self.latest.get(&worker).copied().unwrap_or_default()
     }
 
-    /// The incarnation to record for a process that cannot continue an earlier one.
+    /// Returns the epoch to record for a process that cannot continue an earlier one.
     pub fn propose(&self, worker: WorkerId, incarnation: IncarnationId, membership: &Membership) -> RecoveryEpoch {
         let latest = self.latest(worker);
         if latest.incarnation == incarnation && latest.membership_version >= membership.version() {
@@ -78,7 +81,8 @@ impl CrashVector {
         RecoveryEpoch { membership_version, number: latest.number.saturating_add(1), incarnation }
     }
 
-    /// Takes in what [`Self::encode`] gave, and forgets former members. Returns whether anything changed.
+    /// Merges entries that [`Self::encode`] produced, and drops former members. Returns whether anything
+    /// changed.
     pub fn merge(&mut self, encoded: &[u8], membership: &Membership) -> bool {
         let mut has_changed = self.latest.extract_if(.., |&worker, _| membership.has_removed(worker)).count() > 0;
         let entries: Vec<(WorkerId, RecoveryEpoch)> = postcard::from_bytes(encoded).unwrap_or_default();

@@ -1,19 +1,21 @@
-//! A replicated log in which every worker votes, from one worker to a thousand.
+//! A replicated log in which every worker votes, for clusters of one worker to a thousand.
 //!
-//! Raft itself is `raft-rs`. This crate adds what a cluster of whole machines needs around it:
+//! The algorithm is Raft (Ongaro and Ousterhout, "In Search of an Understandable Consensus Algorithm", 2014),
+//! as implemented by `raft-rs`. This crate adds what a cluster of whole machines needs around it:
 //!
-//! - `bootstrap`: a worker with an empty disk founds a cluster or joins one, always under a fresh id.
-//! - `node::membership`: the leader admits, promotes and removes workers, in batches.
-//! - `node::election`: elections that stay quick and quiet at any size.
-//! - `node::query`: a restarted worker finds out what its disk may have forgotten.
-//! - `epoch`: a restart of only the process needs no more than a majority for that.
-//! - `node::leader`: proposals, confirmed reads, and when a leader must give way.
-//! - `node::flow_control`: large entries leave a few at a time, so that heartbeats do not wait behind them.
+//! - `bootstrap`: a worker with an empty disk founds a cluster or joins one, always under a new id.
+//! - `node::reconfiguration`: the leader admits, promotes and removes workers in batches.
+//! - `node::election`: election timers that keep elections short and cheap at any cluster size.
+//! - `node::recovery`: a restarted worker finds out what its disk may have lost before it votes.
+//! - `epoch`: if only the process restarted, a plain majority is enough for that recovery.
+//! - `node::leader`: proposals, linearizable reads, and the conditions on which a leader steps down.
+//! - `node::flow_control`: large entries go to a few followers at a time, so they do not delay heartbeats.
 //!
-//! There is no I/O and no clock. Messages, time and finished writes go in through `handle_*`;
-//! messages, writes and events come out through `poll_*`. The same inputs give the same outputs.
+//! The crate does no I/O and reads no clock. Messages, the time and completed writes go in through
+//! `handle_*`. Messages, writes and events come out through `poll_*`. The same inputs always produce the same
+//! outputs.
 //!
-//! Left out: forwarding of proposals, reads at followers, and peers that lie.
+//! It does not forward proposals, serve reads at followers, or tolerate Byzantine peers.
 
 mod bootstrap;
 mod epoch;
@@ -37,29 +39,30 @@ use node::RaftNode;
 pub use membership::Membership;
 pub use state::{PersistentState, LogWrite, WriteId};
 
-/// The largest command that may be proposed, and the most that may be uncommitted at once.
+/// The limit on one command, and on the total size of the uncommitted commands.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug)]
 pub struct ConsensusConfig {
-    /// This worker. Its id is ignored: the cluster gives it one.
+    /// This worker. The id in it is ignored, because the cluster assigns ids.
     pub me: Member,
-    /// Addresses to ask for admission. Workers that are listed in their own `peers` found a cluster
-    /// together if every one of them has an empty disk. With none, this worker founds one alone.
+    /// The addresses to send join requests to. Workers that are listed in their own `peers` found a cluster
+    /// together if all of them have empty disks. If the list is empty, this worker founds a cluster alone.
     pub peers: Vec<String>,
     /// The cluster that a worker with no log belonged to, if its disk still says so. Such a worker
     /// joins only that cluster, and never takes part in founding one.
     pub former_cluster: Option<u64>,
-    /// Must differ at every start, since it also tells this process from earlier ones.
+    /// The random seed. It must differ at every start, because it is also the id of this incarnation.
     pub seed: u64,
-    /// The operator's word that the disk is not an old copy, so that it may vote without a survey.
+    /// The operator asserts that the disk is not an old copy, so the worker may vote without a recovery
+    /// query.
     pub trust_disk: bool,
-    /// The machine's memory shows that the log ends with the last write that was reported durable here, or with
-    /// the one that was under way after it.
+    /// The restart marker shows that the log ends with the last write that was reported durable on this
+    /// machine, or with the write that followed it.
     pub is_log_current: bool,
     #[cfg(feature = "forgery")]
     pub omitted_check: Option<ClaimCheck>,
-    /// The log is folded into a snapshot once it has outgrown both this and the last snapshot.
+    /// The log is compacted into a snapshot once it is larger than both this and the last snapshot.
     pub snapshot_threshold: ByteCount,
 }
 
@@ -87,7 +90,7 @@ impl ConsensusConfig {
     }
 }
 
-/// The grounds on which a worker's claim to have forgotten nothing is rejected.
+/// The reasons for which a restarted worker's claim to have forgotten nothing is rejected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClaimCheck {
     LaterEpoch,
@@ -96,20 +99,21 @@ pub enum ClaimCheck {
 
 #[derive(Clone, Debug)]
 pub enum ConsensusEvent {
-    /// The first event: this worker's id, read from its disk or newly given.
+    /// This is always the first event. It carries this worker's id, which was read from its disk or newly
+    /// assigned.
     Joined(WorkerId),
-    /// The state must be replaced by this snapshot. A new cluster's empty state is never sent.
+    /// The caller must replace its state with this snapshot. A new cluster's empty state is never delivered.
     Restore(Bytes),
-    /// The next command of the log. After a restart, those since the snapshot come again.
+    /// The next committed command. After a restart, the commands since the last snapshot are delivered again.
     Committed { index: u64, command: Bytes },
-    /// The members, as of this point in the log.
+    /// The membership as of this point in the log.
     Membership(Arc<Membership>),
-    /// If the leader is this worker, every command of earlier terms has been delivered. Reads and
-    /// proposals that were under way end here, and the proposals may or may not be committed.
+    /// The term or the leader has changed. If the leader is this worker, every command of earlier terms has
+    /// been delivered. Pending reads are dropped, and pending proposals may or may not be committed.
     Leader { term: u64, leader: Option<WorkerId> },
-    /// This read and all before it may be answered from the state as it now is.
+    /// This read and all earlier ones may be answered from the current state.
     ReadConfirmed(ReadId),
-    /// This id is out of the cluster for good. To come back, start again with an empty disk.
+    /// This id has been removed permanently. The worker can rejoin only with an empty log.
     Removed,
 }
 
@@ -120,12 +124,12 @@ pub struct ReadId(u64);
 pub enum ConsensusError {
     #[error("this worker does not lead the cluster")]
     NotLeader,
-    /// Trying again soon can help, unless the command is over [`MAX_COMMAND_BYTES`].
-    #[error("the log cannot take this much now")]
+    /// A retry may succeed, unless the command is larger than [`MAX_COMMAND_BYTES`].
+    #[error("the replicated log is busy")]
     Busy,
 }
 
-/// One worker's part in the log. After any call, poll it until it has nothing more to give.
+/// One worker's instance of the replicated log. After any call, poll it until it returns nothing.
 pub struct Consensus {
     phase: Phase,
     output: Output,
@@ -143,7 +147,7 @@ struct Output {
 }
 
 impl Consensus {
-    /// `state` is what the disk holds, if anything.
+    /// `state` is what the disk holds, or `None` if the disk is empty.
     pub fn new(config: ConsensusConfig, state: Option<PersistentState>, now: Duration) -> Self {
         let mut output = Output::default();
         let phase = match state {
@@ -163,7 +167,8 @@ impl Consensus {
         self.process_ready(now);
     }
 
-    /// Does whatever is due. It may be called at any time, and must be by [`Self::poll_timeout`].
+    /// Runs the timers that are due. It may be called at any time, and must be called by
+    /// [`Self::poll_timeout`].
     pub fn handle_timeout(&mut self, now: Duration) {
         match &mut self.phase {
             Phase::Bootstrap(bootstrap) => bootstrap.handle_timeout(now, &mut self.output),
@@ -172,7 +177,8 @@ impl Consensus {
         self.process_ready(now);
     }
 
-    /// The last [`LogWrite`] is now durable. One that fails must be tried again, and never reported.
+    /// Reports that the last [`LogWrite`] is durable. The caller must retry a failed write, and never report
+    /// it.
     pub fn handle_written(&mut self, now: Duration) {
         if let Phase::Joined(node) = &mut self.phase {
             node.handle_written(now);
@@ -180,34 +186,36 @@ impl Consensus {
         self.process_ready(now);
     }
 
-    /// Appends a command to the log, and gives the index that it will have if it is committed.
+    /// Appends a command to the log. Returns the index that the command will have if it is committed.
     pub fn propose(&mut self, now: Duration, command: Bytes) -> Result<u64, ConsensusError> {
         self.as_leader(now, |node| node.propose(command))
     }
 
-    /// Appends an empty entry, and gives its index. A worker stores the commit index along with each write,
-    /// so a disk that holds this entry also records that all entries applied so far are committed.
+    /// Appends an empty entry and returns its index. A worker stores the commit index with each write, so a
+    /// disk that holds this entry also records that all the entries applied so far are committed.
     pub fn propose_barrier(&mut self, now: Duration) -> Result<u64, ConsensusError> {
         self.propose(now, Bytes::new())
     }
 
-    /// At the leader, the members that have fsynced the entry at `index`. None are given until it is applied.
+    /// At the leader, returns the members that have fsynced the entry at `index`. It is empty until that
+    /// entry is applied.
     pub fn members_holding(&self, index: u64) -> impl Iterator<Item = &Member> {
         self.node().into_iter().flat_map(move |node| node.members_holding(index))
     }
 
-    /// Starts a read that will see everything committed so far, by this leader or any other.
+    /// Starts a linearizable read, which will see everything that any leader has committed so far.
     pub fn read(&mut self, now: Duration) -> Result<ReadId, ConsensusError> {
         self.as_leader(now, RaftNode::read)
     }
 
-    /// Takes a worker out of the cluster, as soon as the rest can do without it. A new leader must
-    /// be asked again. A leader that is asked to remove itself hands over instead.
+    /// Removes a worker as soon as the others have a quorum without it. The request does not survive a change
+    /// of leader. A leader that is asked to remove itself transfers leadership instead.
     pub fn remove(&mut self, now: Duration, id: WorkerId) -> Result<(), ConsensusError> {
         self.as_leader(now, |node| node.remove(id))
     }
 
-    /// Tries to pass the lead to one of the willing. Ask again for as long as this worker leads.
+    /// Tries to transfer leadership to a worker that `is_allowed` accepts. Repeat the call while this worker
+    /// leads.
     pub fn transfer_leadership(&mut self, now: Duration, is_allowed: impl Fn(WorkerId) -> bool) -> Result<(), ConsensusError> {
         self.as_leader(now, |node| {
             node.transfer_leadership(is_allowed);
@@ -215,20 +223,20 @@ impl Consensus {
         })
     }
 
-    /// Says whether work is waiting on the leader, which is then replaced sooner if it falls silent. Every worker
-    /// should derive this from the replicated state, so that all agree.
+    /// Sets whether jobs depend on the leader, in which case a silent leader is replaced sooner. Every worker
+    /// should derive this from the replicated state, so that all of them agree.
     pub fn set_busy(&mut self, is_busy: bool) {
         if let Phase::Joined(node) = &mut self.phase {
             node.is_busy = is_busy;
         }
     }
 
-    /// At a leader that has just been elected, its predecessor, unless that one handed over.
+    /// At a newly elected leader, returns the previous leader if its silence caused the election.
     pub fn silent_predecessor(&self) -> Option<WorkerId> {
         self.node()?.silent_leader()
     }
 
-    /// Takes a snapshot if one is needed. `encode` gives the state with every event so far applied.
+    /// Takes a snapshot if one is needed. `encode` must return the state with every event so far applied.
     pub fn compact_if_due(&mut self, now: Duration, encode: impl FnOnce() -> Bytes) {
         if let Phase::Joined(node) = &mut self.phase
             && self.output.events.is_empty()
@@ -243,7 +251,7 @@ impl Consensus {
         self.output.transmits.pop_front()
     }
 
-    /// Gives nothing while a write is under way. Changes meanwhile go into the next one together.
+    /// Returns nothing while a write is in progress. The changes made in the meantime share the next write.
     pub fn poll_write(&mut self) -> Option<LogWrite> {
         match &mut self.phase {
             Phase::Bootstrap(_) => None,
@@ -266,7 +274,7 @@ impl Consensus {
         self.node().map(RaftNode::id)
     }
 
-    /// Drawn when the cluster was founded. It is known as soon as the id is.
+    /// The cluster's id, which the founder drew at random. It is known as soon as this worker's id is.
     pub fn cluster(&self) -> Option<u64> {
         self.node().map(RaftNode::cluster)
     }
@@ -283,27 +291,28 @@ impl Consensus {
         self.node().map_or(Membership::empty(), RaftNode::membership)
     }
 
-    /// Whether this worker has heard from a leader, and holds all that its disk may have forgotten.
+    /// Whether this worker has a leader, and holds every entry that its disk may have lost.
     pub fn is_caught_up(&self) -> bool {
         self.node().is_some_and(RaftNode::is_caught_up)
     }
 
-    /// Whether it has restarted with other memory or cores than the roster says, until the leader corrects that.
+    /// Whether this worker restarted with other memory or cores than the membership lists for it.
     pub fn has_outdated_resources(&self) -> bool {
         self.node().is_some_and(RaftNode::has_outdated_resources)
     }
 
-    /// Whether it has restarted, and too few have answered for it to know what its disk may have forgotten.
+    /// Whether this worker has restarted, and too few peers have answered to show what its disk may have
+    /// lost.
     pub fn is_recovering(&self) -> bool {
         self.node().is_some_and(RaftNode::is_recovering)
     }
 
-    /// Whether it has restarted, and may vote because a majority has confirmed that it forgot nothing.
+    /// Whether this worker has restarted, and may vote because a majority confirmed that it forgot nothing.
     pub fn has_resumed(&self) -> bool {
         self.node().is_some_and(RaftNode::has_resumed)
     }
 
-    /// Whether a write has been waiting so long that this worker has stopped following the log.
+    /// Whether a write has been pending for so long that this worker has stopped following the log.
     pub fn is_disk_stalled(&self, now: Duration) -> bool {
         self.node().is_some_and(|node| node.is_disk_stalled(now))
     }

@@ -1,4 +1,4 @@
-//! The log as Raft reads it: all in memory, and kept short by snapshots.
+//! The in-memory log that `raft-rs` reads through its `Storage` trait. Snapshots keep it short.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -11,17 +11,18 @@ use tidewater_types::WorkerId;
 use crate::Membership;
 use crate::state::{HardState, Entry, LogPosition, Snapshot};
 
-/// What an entry costs in memory beside its data.
+/// The bytes of memory that an entry takes in addition to its data.
 const ENTRY_OVERHEAD: usize = 128;
 
 pub(crate) struct Log {
-    /// As it was at the start. Raft reads it only then.
+    /// The hard state at startup, which is the only time that Raft reads it.
     hard_state: HardState,
     snapshot: Snapshot,
     snapshot_membership: Arc<Membership>,
-    /// Set when a joiner is waiting for a snapshot that has its seat in it.
+    /// Set when a new learner needs a snapshot, and the latest snapshot does not list it yet.
     snapshot_lacks_learner: Cell<bool>,
-    /// The place just before `entries`. It trails the snapshot, for peers that are a little behind.
+    /// The position just before `entries`. It is earlier than the snapshot, so that a follower that is
+    /// slightly behind can catch up from entries.
     base: LogPosition,
     entries: VecDeque<Entry>,
 }
@@ -30,7 +31,7 @@ pub(crate) fn memory_size(entry: &Entry) -> usize {
     entry.data.len() + ENTRY_OVERHEAD
 }
 
-/// Leaves the voters out: the receiver reads them from the roster inside.
+/// The result has no `ConfState`. The receiver rebuilds that from the membership inside the data.
 pub(crate) fn to_raft(snapshot: &Snapshot) -> eraftpb::Snapshot {
     let mut result = eraftpb::Snapshot { data: snapshot.data.clone(), ..Default::default() };
     result.mut_metadata().index = snapshot.at.index;
@@ -62,13 +63,13 @@ impl Log {
         self.entries.range(self.offset(index)..)
     }
 
-    /// Replaces whatever was at or after the entry's index.
+    /// Appends an entry, after dropping any entries at or after its index.
     pub fn append(&mut self, entry: Entry) {
         self.entries.truncate(self.offset(entry.at.index));
         self.entries.push_back(entry);
     }
 
-    /// Takes a snapshot of this log, and keeps up to `tail_bytes` of the entries that it covers.
+    /// Installs a snapshot of this log, and keeps up to `tail_bytes` of the entries that it covers.
     pub fn compact(&mut self, snapshot: Snapshot, membership: Arc<Membership>, tail_bytes: usize) {
         let mut covered: usize = self.entries.range(..self.offset(snapshot.at.index + 1)).map(memory_size).sum();
         while covered > tail_bytes
@@ -106,7 +107,7 @@ impl Storage for Log {
         if low <= self.base.index {
             return Err(StorageError::Compacted.into());
         }
-        // Raft wants at least one entry, however large.
+        // Raft requires at least one entry, even if it exceeds the limit.
         let (limit, mut size) = (max_size.into().unwrap_or(u64::MAX), 0);
         let fitting = self.entries_from(low).take_while(|entry| {
             size += memory_size(entry) as u64;
@@ -136,7 +137,7 @@ impl Storage for Log {
     }
 
     fn snapshot(&self, _: u64, to: u64) -> raft::Result<eraftpb::Snapshot> {
-        // Raft ignores a snapshot that leaves its receiver out.
+        // Raft ignores a snapshot whose configuration does not include the receiver.
         if WorkerId(to) > self.snapshot_membership.last_id() {
             self.snapshot_lacks_learner.set(true);
             return Err(StorageError::SnapshotTemporarilyUnavailable.into());

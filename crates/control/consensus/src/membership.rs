@@ -1,7 +1,8 @@
-//! The cluster's members. The roster changes only through the log, so it is the same everywhere.
+//! The cluster's members. They change only through the log, so every worker sees the same sequence of them.
 //!
-//! Every change is a joint consensus: [`MembershipChange::EnterJoint`] makes any number of changes at once, and
-//! until [`MembershipChange::LeaveJoint`] a decision needs a majority of the voters before it and of those after.
+//! Every change uses joint consensus (section 6 of the Raft paper). [`MembershipChange::EnterJoint`] makes
+//! any number of changes at once. Until [`MembershipChange::LeaveJoint`], a decision needs a majority of the
+//! old voters and a majority of the new ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
@@ -10,14 +11,14 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, Conf
 use serde::{Deserialize, Serialize};
 use tidewater_types::{Member, WorkerId};
 
-/// Tells one start of a process from every other.
+/// A random number that identifies one run of a worker's process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct IncarnationId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MemberRecord {
     pub member: Member,
-    /// The process that was admitted. No other may take this id with an empty disk.
+    /// The process that was admitted. No other process may take this id with an empty disk.
     pub incarnation: IncarnationId,
 }
 
@@ -25,18 +26,18 @@ pub(crate) struct MemberRecord {
 pub struct Membership {
     records: BTreeMap<WorkerId, MemberRecord>,
     voters: BTreeSet<WorkerId>,
-    /// The voters before a change that has yet to settle.
+    /// During joint consensus, the old voters. Otherwise it is empty.
     outgoing: BTreeSet<WorkerId>,
-    /// Seats that go when it settles.
+    /// The members that will be removed when joint consensus ends.
     leaving: BTreeSet<WorkerId>,
     last_id: u64,
-    /// The index of the entry that last changed it.
+    /// The index of the log entry that last changed the membership.
     version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum MembershipChange {
-    /// A seat with a new id is admitted without a vote. One with a known id replaces its details.
+    /// A record with a new id adds a learner. A record with a known id replaces that member's details.
     EnterJoint {
         records: Vec<MemberRecord>,
         promote: Vec<WorkerId>,
@@ -51,14 +52,15 @@ impl Membership {
         &EMPTY
     }
 
-    /// Only the founder votes at first, so it leads at once. The others are promoted like any joiner.
+    /// Only the founder votes at first, so it is elected at once. The others start as learners and are
+    /// promoted.
     pub(crate) fn bootstrap_cluster(founder: WorkerId, records: Vec<MemberRecord>) -> Self {
         let last_id = records.len() as u64;
         let records = records.into_iter().map(|record| (record.member.id, record)).collect();
         Self { records, voters: [founder].into(), last_id, version: 1, ..Self::default() }
     }
 
-    /// In the order of their ids.
+    /// Returns the members in the order of their ids, without those that are being removed.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.records.values().map(|record| &record.member).filter(|member| !self.leaving.contains(&member.id))
     }
@@ -67,7 +69,7 @@ impl Membership {
         self.record(id).filter(|_| !self.leaving.contains(&id)).map(|record| &record.member)
     }
 
-    /// A member that does not vote yet is still joining.
+    /// A member that is not a voter is a learner, which is still catching up.
     pub fn is_voter(&self, id: WorkerId) -> bool {
         self.voters.contains(&id)
     }
@@ -80,7 +82,7 @@ impl Membership {
         self.len() == 0
     }
 
-    /// Whether no change is half made.
+    /// Whether the cluster is not in joint consensus.
     pub fn is_stable(&self) -> bool {
         self.outgoing.is_empty()
     }
@@ -93,17 +95,17 @@ impl Membership {
         self.records.values().find(|record| record.incarnation == incarnation).map(|record| record.member.id)
     }
 
-    /// Everyone who takes part in the log, those who are leaving too.
+    /// Returns every worker that takes part in the log, including those that are being removed.
     pub(crate) fn records(&self) -> impl ExactSizeIterator<Item = &MemberRecord> {
         self.records.values()
     }
 
-    /// The sets of voters of which a decision needs a majority each.
+    /// Returns one set of voters, or two during joint consensus. A decision needs a majority of each.
     pub(crate) fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<WorkerId>> {
         [&self.voters, &self.outgoing].into_iter().filter(|voters| !voters.is_empty())
     }
 
-    /// Ids are given in order and never again, so this also serves as the cluster's clock.
+    /// Ids are assigned in order and never reused, so the last one also serves as a logical clock.
     pub(crate) fn last_id(&self) -> WorkerId {
         WorkerId(self.last_id)
     }
@@ -116,7 +118,8 @@ impl Membership {
         id <= self.last_id() && !self.records.contains_key(&id)
     }
 
-    /// Whether Raft would accept it. Only a roster read from outside could fail.
+    /// Whether Raft would accept this configuration. Only one that was decoded from a message or a disk can
+    /// fail.
     pub(crate) fn is_valid(&self) -> bool {
         let mut named = self.voters.iter().chain(&self.outgoing).chain(&self.leaving);
         !self.voters.is_empty()
@@ -125,7 +128,7 @@ impl Membership {
             && self.records.iter().all(|(&id, record)| id.0 != 0 && id == record.member.id)
     }
 
-    /// Makes the change, and gives the same change in Raft's terms.
+    /// Applies the change, and returns the same change in the form that `raft-rs` takes.
     pub(crate) fn apply(&mut self, index: u64, change: MembershipChange) -> ConfChangeV2 {
         let conf_change = change.to_raft(self);
         self.version = index;
@@ -166,7 +169,8 @@ impl MembershipChange {
         let step =
             |change_type, id: WorkerId| ConfChangeSingle { change_type, node_id: id.0, ..Default::default() };
         let admitted = records.iter().map(|record| record.member.id).filter(|id| *id > membership.last_id());
-        // Raft takes a change with no steps for the end of a joint consensus, and skips steps for id 0.
+        // `raft-rs` treats a change with no steps as the end of joint consensus. So a change that only
+        // updates details needs a step that does nothing, and `raft-rs` skips steps for id 0.
         let changes = [step(ConfChangeType::AddNode, WorkerId(0))]
             .into_iter()
             .chain(admitted.map(|id| step(ConfChangeType::AddLearnerNode, id)))

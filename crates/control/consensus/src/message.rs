@@ -1,8 +1,8 @@
-//! What workers say to each other about the log.
+//! The messages of the replicated log, and their encoding.
 //!
-//! Messages go to addresses, since a worker with an empty disk has no id. Any may be lost, late or
-//! repeated. Payloads follow the header as they are, so one entry sent to a thousand peers is in
-//! memory once.
+//! Messages are sent to addresses, because a worker with an empty disk has no id. Any message may be lost,
+//! delayed or duplicated. Payloads follow the header without being copied, so an entry that is sent to a
+//! thousand peers is in memory once.
 
 use std::mem;
 use std::time::Duration;
@@ -16,12 +16,12 @@ use crate::epoch::{ContinuityClaim, RecoveryEpoch};
 use crate::membership::IncarnationId;
 use crate::state::{ClusterId, Entry, NodeIdentity, LogPosition, Snapshot};
 
-/// The largest encoded message. Only a snapshot can come near it.
+/// The size limit of an encoded message. Only a snapshot can come near it.
 pub const MAX_CONSENSUS_MESSAGE_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Transmit {
-    /// An address.
+    /// The receiver's address.
     pub to: String,
     pub message: ConsensusMessage,
 }
@@ -34,9 +34,9 @@ pub struct ConsensusMessage {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum MessageBody {
-    /// Asks for a seat, or with an `identity` for its details to be brought up to date.
+    /// Asks to be admitted. With an `identity`, it asks for an existing member's details to be updated.
     JoinRequest(Box<JoinRequest>),
-    /// Asks for a knock that is known to be recent, to be sent to `at`.
+    /// Asks for another join request, to be sent to `at`. The token proves that the request is recent.
     JoinChallenge {
         at: String,
         token: Option<JoinToken>,
@@ -45,7 +45,7 @@ pub(crate) enum MessageBody {
         incarnation: IncarnationId,
         identity: NodeIdentity,
     },
-    /// The answer to a survey from an address at which `record` no longer is.
+    /// Answers a recovery query that was meant for `id`, when that worker no longer runs at this address.
     NotAMember {
         round: u64,
         id: WorkerId,
@@ -68,7 +68,7 @@ pub(crate) struct JoinRequest {
     pub token: Option<JoinToken>,
 }
 
-/// A knock that carries this was made after the process `issuer` had seen `last_id` admitted.
+/// A join request with this token was made after the process `issuer` had seen `last_id` admitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct JoinToken {
     pub issuer: IncarnationId,
@@ -78,27 +78,28 @@ pub(crate) struct JoinToken {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum PeerMessage {
     Raft(RaftMessage),
-    /// To a leader: I may not hold what you think I do, so find out again.
+    /// Tells the leader that the sender may have lost entries that it acknowledged, so it must be probed
+    /// again.
     ResetProgress {
         term: u64,
     },
-    /// You are better placed than I am to be elected.
+    /// Asks the receiver to start an election, because it is more likely to win than the sender.
     Campaign,
-    /// Your id is no longer in the roster.
+    /// Tells the receiver that its id has been removed from the membership.
     Removed,
-    /// I have restarted: please survey the cluster for me.
+    /// The sender has restarted, and asks the receiver to run a recovery query for it.
     RecoveryRequest(Requester),
     RecoveryQuery(RecoveryQuery),
     RecoveryResponse {
         round: u64,
         response: RecoveryResponse,
-        /// All that the sender knows, or none if the surveyor knows the same.
+        /// The sender's crash vector. It is empty if the coordinator's is the same.
         crash_vector: Bytes,
     },
     RecoveryResult {
         incarnation: IncarnationId,
         result: RecoveryResult,
-        /// All that the survey found.
+        /// The coordinator's crash vector, with all the responses merged into it.
         crash_vector: Bytes,
     },
 }
@@ -107,20 +108,20 @@ pub(crate) enum PeerMessage {
 pub(crate) struct RecoveryQuery {
     pub round: u64,
     pub commit: LogPosition,
-    /// Whoever needs a survey may ask the sender for one.
+    /// Whether workers that are recovering should send their requests to this coordinator.
     pub invite: bool,
-    /// To be recorded before the answer is sent.
+    /// The epochs that the receiver must make durable before it responds.
     pub new_epochs: Bytes,
-    /// Of all the incarnations that the sender knows, the new ones included.
+    /// The checksum of the sender's crash vector, including `new_epochs`.
     pub crash_vector_checksum: u64,
 }
 
-/// What is known of a worker's memory.
+/// What is known about whether a worker remembers its earlier votes and entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum RecoveryStatus {
-    /// It may have forgotten anything.
+    /// The worker may have forgotten anything.
     Unknown,
-    /// Its log is the last one that its machine wrote.
+    /// The worker's log is the last one that its machine wrote.
     Claimed(ContinuityClaim),
     Recovered,
 }
@@ -128,7 +129,7 @@ pub(crate) enum RecoveryStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Requester {
     pub incarnation: IncarnationId,
-    /// Whether every vote and acknowledgement from before its restart has expired.
+    /// Whether every vote and acknowledgement from before the restart has expired.
     pub has_waited_out_votes: bool,
     pub status: RecoveryStatus,
 }
@@ -139,7 +140,7 @@ pub(crate) struct RecoveryResponse {
     pub last: LogPosition,
     pub membership_version: u64,
     pub status: RecoveryStatus,
-    /// For how long this process has been running without leading. None while it leads.
+    /// How long this process has been running without being the leader. It is `None` at the leader.
     pub following_for: Option<Duration>,
 }
 
@@ -147,18 +148,18 @@ pub(crate) struct RecoveryResponse {
 pub(crate) enum RecoveryResult {
     ClaimConfirmed,
     ClaimRejected,
-    /// The most that the asker can have forgotten.
+    /// Upper bounds on the term and the log position that the requester can have forgotten.
     Bounds {
         term: u64,
         min_position: LogPosition,
-        /// The floor that the fewest answers that suffice would have given.
+        /// The `min_position` that the smallest sufficient set of responses would have produced.
         fallback_position: LogPosition,
-        /// What was recorded for it, if its standing was unknown.
+        /// The epoch that was recorded for the requester, if it had no claim.
         epoch: Option<RecoveryEpoch>,
     },
 }
 
-/// The kinds of Raft message that may come from a peer. A message's kind is its position here.
+/// The kinds of Raft message that a peer may send. On the wire, a kind is its index in this list.
 const KINDS: [MessageType; 10] = [
     MessageType::MsgAppend,
     MessageType::MsgAppendResponse,
@@ -178,7 +179,7 @@ pub(crate) struct RaftMessage {
     term: u64,
     at: LogPosition,
     commit: LogPosition,
-    /// For a refusal, where the logs might agree.
+    /// For a rejection, Raft's hint of where the two logs may agree.
     reject: Option<u64>,
     context: Bytes,
     entries: Vec<Entry>,
@@ -203,7 +204,7 @@ impl RaftMessage {
         })
     }
 
-    /// Gives nothing for a message that no peer would send, since Raft might panic on it.
+    /// Returns `None` for a message that no correct peer would send, because `raft-rs` might panic on it.
     pub fn into_raft(self, from: WorkerId, to: WorkerId) -> Option<eraftpb::Message> {
         let msg_type = *KINDS.get(usize::from(self.kind))?;
         let follows = |(offset, entry): (u64, &Entry)| {
@@ -242,7 +243,7 @@ impl RaftMessage {
 pub struct MalformedMessage;
 
 impl ConsensusMessage {
-    /// The parts of one frame: a small header, and payloads that are shared and not copied.
+    /// Returns the parts of one frame: a small header, and payloads that are shared and not copied.
     pub fn encode(&self) -> Vec<Bytes> {
         let mut bare = self.clone();
         let mut parts: Vec<Bytes> = bare.payloads().map(mem::take).collect();
@@ -283,10 +284,11 @@ impl ConsensusMessage {
 
 #[cfg(feature = "forgery")]
 impl ConsensusMessage {
-    /// What a follower would answer if it agreed with this message from a leader.
+    /// Builds the acknowledgement that a follower would send for this message. The simulator uses it to
+    /// inject a bug.
     pub fn forge_acknowledgement(self, reply_to: String) -> Option<Self> {
         let MessageBody::Peer { cluster, from, to, payload: PeerMessage::Raft(mut raft) } = self.body else { return None };
-        // The answer to an append or a heartbeat is the next kind in the list.
+        // In `KINDS`, the response to an append or a heartbeat directly follows it.
         raft.kind = [0, 2].contains(&raft.kind).then_some(raft.kind + 1)?;
         raft.at.index += mem::take(&mut raft.entries).len() as u64;
         Some(Self { reply_to, body: MessageBody::Peer { cluster, from: to, to: from, payload: PeerMessage::Raft(raft) } })

@@ -1,4 +1,5 @@
-//! What a worker keeps on its disk: who it is, what it has promised, a snapshot and the log after it.
+//! The state that a worker keeps on disk: its identity, Raft's hard state, a snapshot, and the entries after
+//! it.
 
 use bytes::Bytes;
 use raft::eraftpb::{self, EntryType};
@@ -9,7 +10,7 @@ use crate::Membership;
 use crate::epoch::ContinuityClaim;
 use crate::membership::IncarnationId;
 
-/// Drawn by the founder, so that two clusters that reuse addresses never mix.
+/// The founder draws this at random, so that two clusters that use the same addresses never mix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ClusterId(pub u64);
 
@@ -26,7 +27,7 @@ pub(crate) struct HardState {
     pub commit: u64,
 }
 
-/// A place in a log. Of two logs, the one that ends at the greater position is the more up to date.
+/// A term and an index. Of two logs, the one that ends at the greater position is the more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct LogPosition {
     pub term: u64,
@@ -36,7 +37,7 @@ pub(crate) struct LogPosition {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub at: LogPosition,
-    /// Whether `data` is a change to the roster. If not it is a command, or empty to open a term.
+    /// Whether `data` is a membership change. Otherwise it is a command, or is empty for a no-op entry.
     pub is_membership_change: bool,
     pub data: Bytes,
 }
@@ -59,7 +60,7 @@ impl From<Entry> for eraftpb::Entry {
     }
 }
 
-/// The roster and then the caller's state, in one buffer that the disk and every peer share.
+/// The encoded membership followed by the caller's state. Log writes and messages share the buffer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Snapshot {
     pub at: LogPosition,
@@ -68,44 +69,46 @@ pub(crate) struct Snapshot {
 
 impl Snapshot {
     pub fn pack(at: LogPosition, membership: &Membership, state_bytes: &[u8]) -> Self {
-        let membership = postcard::to_stdvec(membership).expect("a roster is plain data");
+        let membership = postcard::to_stdvec(membership).expect("a membership can be encoded");
         Self { at, data: [&membership, state_bytes].concat().into() }
     }
 
-    /// Gives nothing for the empty snapshot of a worker that has yet to be sent one.
+    /// Returns `None` for the empty snapshot of a worker that has not received one yet.
     pub fn unpack(&self) -> Option<(Membership, Bytes)> {
         let (membership, state_bytes) = postcard::take_from_bytes::<Membership>(&self.data).ok()?;
         membership.is_valid().then(|| (membership, self.data.slice_ref(state_bytes)))
     }
 }
 
-/// Tells one write from every other, and so one state of a log from every other.
+/// Identifies one write, and so one state of a log.
 ///
-/// To be able to set [`crate::ConsensusConfig::is_log_current`], keep two of these in the machine's memory, outside the
-/// process. Set the *pending* one before each write, and the *durable* one after it but before it is reported.
-/// A log is current if it ends with either. If one is torn by a kill, the other still matches.
+/// To set [`crate::ConsensusConfig::is_log_current`], keep two of these in a *restart marker*, which is in
+/// the machine's memory but outside the process. Set the *pending* id before each write. Set the *durable* id
+/// after the write, before reporting it. A log is current if it ends with either id. If a kill tears one of
+/// them, the other still matches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteId {
     pub(crate) incarnation: IncarnationId,
     pub(crate) serial: u64,
 }
 
-/// One change to the disk, to be made whole or not at all.
+/// One change to the persistent state. The caller must make it atomically.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogWrite {
     pub(crate) id: WriteId,
     pub(crate) identity: NodeIdentity,
     pub(crate) hard_state: HardState,
     pub(crate) claim: Option<ContinuityClaim>,
-    /// None if they have not changed.
+    /// It is `None` if the crash vector has not changed.
     pub(crate) crash_vector: Option<Bytes>,
     pub(crate) snapshot: Option<Snapshot>,
-    /// These replace any at or after the first one's index.
+    /// These replace any stored entries at or after the first one's index.
     pub(crate) entries: Vec<Entry>,
 }
 
 impl LogWrite {
-    /// Whether this write holds everything, so that all earlier ones can go. The first always does.
+    /// Whether this write holds the whole state, so that earlier writes can be deleted. The first write
+    /// always does.
     pub fn replaces_all(&self) -> bool {
         self.snapshot.is_some()
     }
@@ -123,7 +126,8 @@ impl LogWrite {
     }
 }
 
-/// The sum of a disk's writes. Any prefix of them will do: it is then an old disk.
+/// The result of applying a disk's writes in order. Any prefix of the writes is valid, and is treated as an
+/// old disk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PersistentState {
     pub(crate) last_write: WriteId,
@@ -136,7 +140,7 @@ pub struct PersistentState {
 }
 
 impl PersistentState {
-    /// What a disk that held `before` holds after `write`.
+    /// Returns the state after applying `write` to `before`.
     pub fn after(before: Option<Self>, write: LogWrite) -> Self {
         let LogWrite { id: last_write, identity, hard_state, claim, crash_vector, snapshot, entries: appended } =
             write;
@@ -153,7 +157,7 @@ impl PersistentState {
         Self { last_write, identity, hard_state, claim, crash_vector, snapshot, entries }
     }
 
-    /// What a worker starts from when it has just been given its id.
+    /// Returns the initial state of a worker that has just been assigned its id.
     pub(crate) fn new(identity: NodeIdentity, hard_state: HardState, snapshot: Snapshot) -> Self {
         let last_write = WriteId::default();
         Self {

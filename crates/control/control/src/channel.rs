@@ -1,14 +1,14 @@
-//! Each item once and in order, over messages that may be lost, late or repeated.
+//! Exactly-once, in-order delivery over messages that may be lost, delayed or duplicated.
 //!
-//! Items are numbered. The receiver takes only the next that it expects and acknowledges how far it
-//! has come; the sender goes back to the first unacknowledged item when it has waited too long.
+//! The protocol is go-back-N. Items are numbered, and the receiver accepts only the next one and acknowledges
+//! cumulatively. After a timeout the sender retransmits from the first unacknowledged item.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Acknowledgements wait for a tick when there is nothing to ride on, so this is several ticks.
+/// An acknowledgement waits for a tick if there is no item to send with it, so this is several ticks.
 const RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_ITEMS_IN_BATCH: usize = 32;
 const MAX_ITEMS_IN_FLIGHT: usize = 256;
@@ -27,14 +27,14 @@ impl<T> Default for Batch<T> {
     }
 }
 
-/// One end of a two-way channel, which sends `T`.
+/// One end of a two-way channel. This end sends items of type `T`.
 #[derive(Debug)]
 pub(crate) struct Channel<T> {
     unacknowledged: VecDeque<T>,
-    /// The number of the first of those.
+    /// The sequence number of the first unacknowledged item.
     first: u64,
     in_flight: usize,
-    /// How long the other end has acknowledged nothing while there was something to acknowledge.
+    /// How long items have been outstanding without any acknowledgement.
     stalled: Duration,
     since_resend: Duration,
     received: u64,
@@ -58,7 +58,7 @@ impl<T: Clone> Channel<T> {
         self.unacknowledged.push_back(item);
     }
 
-    /// The items of a batch that are new and next in order.
+    /// Processes a batch's acknowledgement, and returns its items that are new and next in order.
     pub fn receive<U>(&mut self, batch: Batch<U>) -> Vec<U> {
         let acknowledged =
             (batch.received.saturating_sub(self.first) as usize).min(self.unacknowledged.len());
@@ -78,7 +78,7 @@ impl<T: Clone> Channel<T> {
         fresh
     }
 
-    /// Lets time pass. Says whether to send a batch even if it holds no items.
+    /// Advances the retransmission timer. Returns whether a batch should be sent, even an empty one.
     pub fn tick(&mut self, elapsed: Duration) -> bool {
         if !self.unacknowledged.is_empty() {
             self.stalled += elapsed;
@@ -119,8 +119,7 @@ mod tests {
     use super::*;
 
     proptest! {
-        /// Each fate is how many times a batch is delivered, and how far back the network reaches
-        /// for an old one to deliver again.
+        /// Each pair says how many times a batch is delivered, and how many batches old the delivered one is.
         #[test]
         fn items_arrive_once_and_in_order(count in 0u32..700, deliveries_and_delays in prop::collection::vec((0..3, 0usize..9), 0..80)) {
             let (mut sender, mut receiver) = (Channel::new(), Channel::<()>::new());

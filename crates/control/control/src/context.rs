@@ -1,4 +1,4 @@
-//! What the roles share: the time, the log, the catalog, and a place to put their actions.
+//! The state that the leader and worker roles share: the time, the log, the catalog and the queue of actions.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -11,31 +11,31 @@ use crate::event::{ControlAction, CallId};
 use crate::message::{SessionMessage, Envelope, MessageKind, ControlMessage};
 use crate::protocol::{ClientReply, CatalogVersion};
 
-/// A running process is given an event every tick. A gap this long means that it was not running.
+/// A running process gets an event at every tick. A longer gap than this means that it was paused.
 const MAX_UNPAUSED_GAP: Duration = Duration::from_millis(500);
 
 pub(crate) struct ControlContext {
-    /// As the driver gave it.
+    /// The time as the driver gave it.
     pub now: Duration,
-    /// The same clock, but stopped while this process was paused. Silence and leases are measured by
-    /// it, so that a leader which wakes does not blame everyone else for its own absence.
+    /// A clock that stops while this process is paused. Timeouts and leases use it, so that a leader that
+    /// resumes from a pause does not declare every other worker dead.
     pub uptime: Duration,
-    /// Nobody's id, until this worker has joined.
+    /// This worker's id. It is 0 until the worker has joined.
     pub me: WorkerId,
     pub cluster: u64,
     pub term: u64,
     pub leader: Option<WorkerId>,
     pub consensus: Consensus,
     pub catalog: Catalog,
-    /// No wall clock is trusted, so each worker times each open job. Any later leader can then say how long it
-    /// has taken.
+    /// Wall clocks are not trusted, so every worker times every open job. Any later leader then knows the
+    /// job's age.
     job_clocks: BTreeMap<JobId, JobClock>,
     pub actions: VecDeque<ControlAction>,
-    /// Between the leader and the worker in its own process.
+    /// Messages between the leader role and the worker role of this process.
     pub loopback: VecDeque<Envelope>,
 }
 
-/// A job had this age at that time.
+/// The job's age was `age` at the time `at`.
 struct JobClock {
     age: Duration,
     at: Duration,
@@ -86,8 +86,8 @@ impl ControlContext {
         }
     }
 
-    /// Gives the position at which it will be applied, unless the leader changes first. Gives none if
-    /// the log cannot take it just now.
+    /// Returns the version at which the command will be applied, unless the leader changes first. Returns
+    /// `None` if the log is busy.
     pub fn propose(&mut self, command: &CatalogCommand) -> Option<CatalogVersion> {
         self.consensus.propose(self.now, crate::encode(command)).ok().map(CatalogVersion)
     }
@@ -101,7 +101,7 @@ impl ControlContext {
         self.job_clocks.get(&job).map_or(Duration::ZERO, |clock| clock.age + (self.now - clock.at))
     }
 
-    /// Times exactly the open jobs, each from no less than the age that the log records for it.
+    /// Keeps a clock for each open job, and advances any that is behind the age recorded in the log.
     pub fn update_job_clocks(&mut self) {
         let clock = |open: &OpenJob| JobClock { age: self.age(open.job.id).max(open.age), at: self.now };
         self.job_clocks = self.catalog.jobs.all_open().map(|open| (open.job.id, clock(open))).collect();

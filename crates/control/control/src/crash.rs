@@ -1,14 +1,14 @@
-//! Evidence against a task that takes its whole worker down. The scheduler holds the rule that it feeds.
+//! Evidence that a task crashes its whole worker. The scheduler decides when such evidence fails a job.
 //!
 //! Only a *crash* is evidence: the worker's process got a fatal signal such as SIGABRT or SIGSEGV, or the
 //! kernel killed it for lack of memory. Silence, a pause, a partition, a power loss, a lost disk and a plain
-//! SIGKILL are not, and never fail a job.
+//! SIGKILL are not evidence, and never fail a job.
 //!
-//! 1. A worker keeps a [`CrashNote`] of the tasks that it is running, where its next process will find it.
-//! 2. After a crash, whatever launched the worker restarts it, and it reports those tasks as *suspects*. The
-//!    leader puts the report in the log, so the job's [`CrashHistory`] outlives restarts and leaders.
-//! 3. A crash is *conclusive* if no other job can have caused it. So that the next one will be, a worker
-//!    runs no other job's tasks beside a suspect. The rest of the cluster carries on.
+//! 1. A worker writes a [`CrashNote`] that lists its running tasks, where its next process will find it.
+//! 2. After a crash, the supervisor restarts the worker, which reports those tasks as *suspects*. The leader
+//!    puts the report in the log, so the job's [`CrashHistory`] survives restarts and changes of leader.
+//! 3. A crash is *conclusive* if no other job can have caused it. To make the next crash conclusive, a worker
+//!    runs no other job's tasks beside a suspect. Other workers are not affected.
 
 use std::fmt;
 
@@ -17,13 +17,14 @@ use tidewater_types::{JobId, TaskKey, WorkerId};
 
 use crate::protocol::CatalogVersion;
 
-/// A job's history takes no new tasks beyond this many entries, and no entries beyond twice as many.
+/// A job's history accepts no new suspects beyond this many entries, and no entries at all beyond twice as
+/// many.
 const MAX_SUSPECTS: usize = 256;
 
-/// How a worker's process ended, for the endings that a task can cause.
+/// The ways in which a task can end a worker's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CrashCause {
-    /// SIGABRT, which is also how a panic and a failed allocation end.
+    /// SIGABRT. A panic and a failed allocation also end this way.
     Abort,
     /// Another fatal signal, such as SIGSEGV, by its number.
     Signal(i32),
@@ -57,7 +58,7 @@ pub(crate) struct CrashReport {
     pub is_conclusive: bool,
 }
 
-/// What a worker leaves for its next process.
+/// The record that a worker leaves for its next process.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CrashNote {
     pub incarnation: u64,

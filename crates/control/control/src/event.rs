@@ -1,4 +1,4 @@
-//! What a worker's surroundings tell it, and what it asks of them.
+//! The inputs and the outputs of the control plane. The *driver* is the code that exchanges them with it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,15 +15,15 @@ use crate::crash::CrashCause;
 use crate::message::{ControlMessage, WorkerResources};
 use crate::protocol::{ClientReply, ClientRequest};
 
-/// Pairs a request with its reply. The driver numbers them as it likes.
+/// Pairs a client's request with its reply. The driver chooses the numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
 
 #[derive(Debug)]
 pub enum ControlEvent {
-    /// The time that [`crate::ControlPlane::poll_timeout`] gave has come.
+    /// The time that [`crate::ControlPlane::poll_timeout`] returned has come.
     Timeout,
-    /// More messages have arrived than the caller has yet been able to hand over.
+    /// The driver has received more messages than it has been able to deliver.
     Backlog,
     Message(ControlMessage),
     /// The last [`ControlAction::WriteLog`] is fsynced.
@@ -32,40 +32,45 @@ pub enum ControlEvent {
         call_id: CallId,
         request: ClientRequest,
     },
-    /// Owed once for each [`ControlAction::StartAttempt`], even if the attempt was cancelled.
+    /// The driver must send this once for each [`ControlAction::StartAttempt`], even after a cancellation.
     AttemptEnded {
         job: JobId,
         attempt: AttemptId,
         result: Result<TaskOutput, TaskError>,
     },
-    /// A file is fsynced on this disk: found at the start, written, sent or fetched. `owner` is the job
-    /// or upload that made it.
+    /// A file is fsynced on this disk. It was found at startup, written, received or fetched. `owner` is the
+    /// job or upload that created it.
     FileStored {
         file: FileId,
         owner: JobId,
     },
     /// A stored file has failed its checksums. It stays until it is fetched again or deleted.
     FileCorrupted(FileId),
-    /// A file has been deleted, or has vanished.
+    /// A file has been deleted, or has been found missing.
     FileDeleted(FileId),
-    /// Owed once for each [`ControlAction::FetchReplica`], after [`ControlEvent::FileStored`] if it worked.
+    /// The driver must send this once for each [`ControlAction::FetchReplica`]. On success it follows
+    /// [`ControlEvent::FileStored`].
     FetchEnded(FileId),
     Resources(WorkerResources),
     /// The measurements of the window that has just ended.
     Load(WorkerLoad),
-    /// Owed once for each [`ControlAction::Probe`], in the unit of its measure's throughput.
+    /// The driver must send this once for each [`ControlAction::Probe`]. `rate` has the unit of the measure's
+    /// throughput.
     ProbeEnded {
         rate: u64,
     },
-    /// The previous process left this as its latest [`ControlAction::SaveCrashNote`]. Give it before any message.
+    /// The last note that the previous process saved with [`ControlAction::SaveCrashNote`]. Deliver it before
+    /// any message.
     CrashNoteFound {
         note: Bytes,
-        /// None unless the process is known to have crashed.
+        /// It is `None` unless the process is known to have crashed.
         cause: Option<CrashCause>,
-        /// The thread that crashed serves other workers, so a task elsewhere may have been the cause.
+        /// Whether the thread that crashed serves other workers, so that a remote task may have been the
+        /// cause.
         in_data_thread: bool,
     },
-    /// The process is to end, and to be started again. [`ControlAction::Stop`] comes within a second of `grace`.
+    /// Begins a graceful shutdown. [`ControlAction::Stop`] follows at most about a second after `grace` has
+    /// passed.
     Stop {
         grace: Duration,
     },
@@ -73,27 +78,27 @@ pub enum ControlEvent {
 
 #[derive(Debug)]
 pub enum ControlAction {
-    /// To an address. Best effort: it may be lost, late or repeated.
+    /// Send a message to an address. Delivery is best effort, so it may be lost, delayed or duplicated.
     Send {
         to: String,
         message: ControlMessage,
     },
-    /// Make this durable in the log, and then give [`ControlEvent::LogWritten`].
+    /// Make this write durable, and then deliver [`ControlEvent::LogWritten`].
     WriteLog(LogWrite),
-    /// Comes once for each [`ControlEvent::Request`], in bounded time.
+    /// Each [`ControlEvent::Request`] gets exactly one reply, in bounded time.
     Reply {
         call_id: CallId,
         reply: ClientReply,
     },
-    /// Run an attempt now. No more are under way at once than the worker has slots.
+    /// Run an attempt now. The number of running attempts never exceeds the worker's slots.
     StartAttempt {
         plan: Arc<JobPlan>,
-        /// The size of all the plans that this worker holds, for which the attempt must leave room.
+        /// The total size of the plans that this worker holds. The attempt must leave that much memory free.
         plans: ByteCount,
         task: TaskDescription,
     },
-    /// Keep this for the next process in place of the last note, without fsync. It comes before the
-    /// [`ControlAction::StartAttempt`] of what it lists.
+    /// Replace the crash note, without fsync. This precedes the [`ControlAction::StartAttempt`] of the tasks
+    /// that it lists.
     SaveCrashNote(Option<Bytes>),
     CancelAttempt {
         job: JobId,
@@ -109,23 +114,24 @@ pub enum ControlAction {
         job: JobId,
         attempt: AttemptId,
     },
-    /// Delete all of a job's runs. It comes again if an attempt of the job ends afterwards.
+    /// Delete all of a job's runs. This is repeated if an attempt of the job ends later.
     DropJob(JobId),
-    /// Copy a file to this disk from its `holders`, in place of any corrupt copy. One at a time.
+    /// Copy a file to this disk from its `holders`, replacing any corrupt replica. Only one fetch runs at a
+    /// time.
     FetchReplica(StoredFile),
-    /// Saturate a resource for a moment, and give [`ControlEvent::ProbeEnded`].
+    /// Saturate a resource briefly, and then deliver [`ControlEvent::ProbeEnded`].
     Probe(ResourceProbe),
-    /// Delete these stored files, and give [`ControlEvent::FileDeleted`] for each.
+    /// Delete these stored files, and deliver [`ControlEvent::FileDeleted`] for each.
     DeleteFiles(Vec<FileId>),
-    /// Where the input files of this worker's jobs now are, for all that have moved since their job was
-    /// planned. The plan cannot be corrected instead, because its splits depend on its holders.
+    /// The current holders of each input file of this worker's jobs that has moved since its job was planned.
+    /// The plan itself cannot be updated, because its splits depend on the holders that it lists.
     UpdateFileLocations(BTreeMap<FileId, Vec<WorkerId>>),
-    /// This worker's id, and its cluster's. It comes once, before any task or fetch.
+    /// The ids of this worker and of its cluster. This comes once, before any task or fetch.
     Joined {
         id: WorkerId,
         cluster: u64,
     },
-    /// The members have changed. A worker that has left is dead for good.
+    /// The membership has changed. A worker that has left never returns under the same id.
     Membership(Arc<Membership>),
     /// The leader has declared a worker dead, or has heard from it again. Data transfers with a dead
     /// worker should end at once, but [`ControlAction::Send`] must still try to reach it.
@@ -133,7 +139,7 @@ pub enum ControlAction {
         worker: WorkerId,
         alive: bool,
     },
-    /// After [`ControlEvent::Stop`], there is nothing more to wait for.
+    /// The graceful shutdown that [`ControlEvent::Stop`] began is complete, and the process may exit.
     Stop,
     /// This worker is no longer a member. Unless it has drained, it was removed or replaced in its
     /// absence, and may join again under a fresh id.

@@ -1,8 +1,8 @@
-//! Telling a retry of a request from another request that reuses its request id.
+//! Request fingerprints, which tell a retry from a different request that reuses its request id.
 //!
-//! Two tries of one request can have different plans: `now()` moves on, workers come and go, and the
-//! hash seed is random. So the client digests what the user asked for, and the catalog keeps those
-//! digests for as long as it remembers the id. They guard against mistakes, not against attacks.
+//! Two tries of one request can have different plans, because `now()` advances, workers join and leave, and
+//! the hash seed is random. So the client computes digests of what the user asked for, and the catalog keeps
+//! them for as long as it remembers the id. The digests guard against mistakes, not against attacks.
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::{Failure, JobId};
@@ -13,9 +13,9 @@ use crate::protocol::CatalogVersion;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestFingerprint {
     pub sql: u32,
-    /// The table to save, and the number of copies.
+    /// The name of the table to save, and its number of replicas.
     pub destination: u32,
-    /// The options that overrule the planner.
+    /// The options that override the planner.
     pub options: u32,
     /// The path or URL of the input, if it is not a cluster table.
     pub path: u32,
@@ -27,9 +27,9 @@ pub struct RequestFingerprint {
 pub enum InputFingerprint {
     /// Digests of the names, sizes and modification times or ETags of files.
     Files {
-        /// All the files at the path.
+        /// The digest of all the files at the path.
         listed: u64,
-        /// Those that are left after partition pruning.
+        /// The digest of the files that are left after partition pruning.
         read: u64,
     },
     Table(CatalogVersion),
@@ -73,7 +73,7 @@ impl InputFingerprint {
     /// Describes the change, if a new job could now give a different answer.
     fn change_to(self, now: Self, result: Option<CatalogVersion>) -> Option<&'static str> {
         match (self, now) {
-            // A script may clean up its input before it is retried, and there is no newer answer.
+            // A script may delete its input before it is retried, and then no newer answer exists.
             (_, Self::Absent) => None,
             (_, Self::Unreadable) => Some("read an input that can no longer be read"),
             // A filter on `now()` changes which files are read, and new partitions that the filter rules

@@ -1,7 +1,7 @@
 //! What workers remember of a job's past, so that its report survives a change of leader.
 //!
-//! None of this is in the log. The leader sends its running counts with every task, and each worker notes
-//! when it worked on each stage. A new leader is told both when it opens a session.
+//! None of this is in the log. The leader sends its running totals with every task, and each worker records
+//! when it worked on each stage. A worker sends both to a new leader when their session opens.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,16 +9,16 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{ByteCount, JobReport, StageId};
 
-/// What all of a job's leaders have handed out so far.
+/// The work that all of a job's leaders have assigned so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AttemptCounts {
     pub input_bytes: ByteCount,
-    /// Not counting the speculative ones.
+    /// This does not include speculative attempts.
     pub attempts: u64,
     pub speculative_attempts: u64,
 }
 
-/// For each stage, the job's age when its first attempt started and when its latest was sealed.
+/// For each stage, the job's age when its first attempt started and when its latest attempt succeeded.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Timeline(BTreeMap<StageId, (Duration, Duration)>);
 
@@ -31,8 +31,8 @@ impl AttemptCounts {
         }
     }
 
-    /// Nobody knows which attempts were lost with a leader. But once a job has succeeded, whatever was handed
-    /// out beyond its input and its tasks was redone.
+    /// Fills in the report's redone work. Nobody knows which attempts were lost with a leader. But once a job
+    /// has succeeded, any work that was assigned beyond its input and its tasks must have been redone.
     pub fn complete(self, report: &mut JobReport) {
         let redone = &mut report.redone;
         redone.speculative_attempts = redone.speculative_attempts.max(self.speculative_attempts);
@@ -52,7 +52,7 @@ impl Timeline {
         *last = age.max(*last);
     }
 
-    /// Takes from another timeline what happened before the job had this age.
+    /// Merges the part of another timeline that lies before the job had this age.
     pub fn merge_until(&mut self, other: Self, age: Duration) {
         for (stage, (first, last)) in other.0.into_iter().filter(|(_, (first, _))| *first < age) {
             self.record_activity(stage, first);
@@ -60,7 +60,8 @@ impl Timeline {
         }
     }
 
-    /// Extends the timeline of a report, which begins when its leader took over, back to the job's first task.
+    /// Extends a report's timeline, which starts when the current leader took over, back to the job's first
+    /// task.
     pub fn complete(&self, report: &mut JobReport) {
         let Some(origin) = self.0.values().map(|(first, _)| first.as_secs_f64()).reduce(f64::min) else {
             return;

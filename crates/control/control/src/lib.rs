@@ -1,16 +1,17 @@
-//! Everything that one worker decides, as a state machine with no I/O and no clock.
+//! The control plane of one worker, as a state machine that does no I/O and reads no clock.
 //!
 //! [`ControlEvent`]s and the time go in, and [`ControlAction`]s come out. The worker's process drives it with
-//! sockets, disks and threads, and the simulator with virtual ones, so both run the same decisions.
+//! real sockets, disks and threads, and the simulator with virtual ones, so both run the same logic.
 //!
-//! - `catalog` is the replicated state, and the only state here that outlives a restart.
-//! - `worker` is the role that every process has: it runs attempts and keeps files.
-//! - `leader` is the role that one process also has, for one term. It is built from the catalog and
-//!   from what workers say, and thrown away whole, so nothing can leak from one term into the next.
-//! - `crash` is the evidence by which a task that takes workers down fails its job.
-//! - `message` and `channel` are how those two talk, and [`protocol`] is how clients do.
+//! - `catalog` is the replicated state, and the only state here that survives a restart.
+//! - `worker` is the role that every process has. It runs attempts and keeps replicas.
+//! - `leader` is the role that one process also has, for one term. It is built from the catalog and from the
+//!   workers' reports, and is dropped as a whole, so nothing leaks from one term into the next.
+//! - `crash` collects the evidence by which a task that crashes workers fails its job.
+//! - `message` and `channel` carry the traffic between the two roles, and [`protocol`] is the client
+//!   protocol.
 //!
-//! Nothing waits for a tick that could be done at once: ticks are only for deadlines and tidying.
+//! Work that can be done at once never waits for a tick. Ticks are only for deadlines and cleanup.
 
 mod catalog;
 mod channel;
@@ -51,12 +52,14 @@ pub struct ControlPlane {
     leader: Option<Leader>,
     next_tick: Duration,
     last_tick_uptime: Duration,
-    /// Outlasts this worker's place in the catalog, to say why it was removed.
+    /// Whether this worker was draining. It is kept after the worker leaves the catalog, to report why it was
+    /// removed.
     draining: bool,
 }
 
 impl ControlPlane {
-    /// Give it [`ControlEvent::FileStored`] for each file on the disk, and [`ControlEvent::Resources`], before polling.
+    /// Before polling, deliver [`ControlEvent::FileStored`] for each file on the disk, and
+    /// [`ControlEvent::Resources`].
     pub fn new(config: ConsensusConfig, saved: Option<PersistentState>, now: Duration) -> Self {
         Self {
             worker: Worker::new(config.seed, config.me.slots()),
@@ -68,7 +71,7 @@ impl ControlPlane {
         }
     }
 
-    /// Handle all the events that are waiting before polling: what they cause then shares messages.
+    /// Deliver all the waiting events before polling, so that their effects are batched into fewer messages.
     pub fn handle(&mut self, now: Duration, event: ControlEvent) {
         self.cx.advance(now);
         let cx = &mut self.cx;
@@ -97,7 +100,7 @@ impl ControlPlane {
             ControlEvent::ProbeEnded { rate } => self.worker.record_probe(rate),
             ControlEvent::Stop { grace } => self.worker.begin_stop(cx, grace),
         }
-        // A deposed leader must be gone before the next event, which it would otherwise act on.
+        // A deposed leader role must be dropped before it can act on the next event.
         self.drain_log_events();
     }
 
@@ -108,17 +111,17 @@ impl ControlPlane {
         self.cx.actions.pop_front()
     }
 
-    /// When [`ControlEvent::Timeout`] is next due.
+    /// Returns when [`ControlEvent::Timeout`] is next due.
     pub fn poll_timeout(&self) -> Duration {
         self.next_tick.min(self.cx.consensus.poll_timeout())
     }
 
-    /// This worker's view of the log, to look at.
+    /// Returns this worker's view of the replicated log.
     pub fn consensus(&self) -> &Consensus {
         &self.cx.consensus
     }
 
-    /// Why this worker cannot be counted on for a vote just now, if it cannot.
+    /// Returns why this worker cannot be relied on to vote now, or `None` if it can.
     pub fn not_ready_reason(&self) -> Option<&'static str> {
         let consensus = &self.cx.consensus;
         if consensus.id().is_none() {
@@ -161,7 +164,7 @@ impl ControlPlane {
         }
     }
 
-    /// Lets the roles act on all that has happened, until they have nothing more to say to each other.
+    /// Runs both roles until they have no more messages for each other.
     fn run_until_idle(&mut self) {
         loop {
             self.drain_log_events();
@@ -185,7 +188,7 @@ impl ControlPlane {
         cx.actions.extend(cx.consensus.poll_write().map(ControlAction::WriteLog));
     }
 
-    /// Says whether the log had anything to tell.
+    /// Returns whether there were any events.
     fn drain_log_events(&mut self) -> bool {
         let mut any = false;
         while let Some(event) = self.cx.consensus.poll_event() {
@@ -268,14 +271,15 @@ impl ControlPlane {
 }
 
 fn encode(value: &impl Serialize) -> Bytes {
-    // Measured first, since a buffer that grew by doubling would briefly take three times the memory.
+    // The size is computed first, because a buffer that grows by doubling briefly takes three times the
+    // memory.
     let encoded = postcard::experimental::serialized_size(value)
         .and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)));
     encoded.expect("plain data of known length can be encoded").into()
 }
 
-/// The log is checksummed and written only by this code. To skip an entry would be to part ways with
-/// the other workers, so a worker that cannot read one must stop.
+/// The log is checksummed and only this code writes it. A worker that skipped an entry would diverge from the
+/// others, so one that cannot decode an entry must stop.
 fn decode_from_log<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> T {
     postcard::from_bytes(bytes).expect("the log was written by this version of Tidewater")
 }

@@ -1,10 +1,10 @@
-//! What workers say to each other.
+//! The messages between workers.
 //!
-//! Besides consensus, the only conversation is between the leader and each worker, within a
-//! *session*. The leader opens one when it first hears from a worker in its term, when the worker has
-//! restarted, and when it returns from the dead. Opening voids all that was under way: the worker
-//! calls off its attempts and tells what it has sealed. Within a session, orders and news arrive once
-//! and in order, so nothing above this layer thinks about lost or repeated messages.
+//! Apart from consensus, messages flow only between the leader and each worker, within a *session*. The
+//! leader opens one when it first hears from a worker in its term, when the worker has restarted, and when a
+//! dead worker returns. A new session voids all work in progress: the worker cancels its attempts and reports
+//! the output that it holds. Within a session, commands and events arrive exactly once and in order, so the
+//! code above this layer never handles lost or duplicated messages.
 
 use std::sync::Arc;
 
@@ -33,7 +33,8 @@ const CONSENSUS: &[u8] = b"c";
 const SESSION: &[u8] = b"s";
 
 impl ControlMessage {
-    /// The parts of one frame. Large ones are shared with the same message to other peers.
+    /// Returns the parts of one frame. Large parts are shared with the copies of this message for other
+    /// peers.
     pub fn encode(&self) -> Vec<Bytes> {
         match &self.0 {
             MessageKind::Consensus(message) => [CONSENSUS.into()].into_iter().chain(message.encode()).collect(),
@@ -51,7 +52,7 @@ impl ControlMessage {
     }
 }
 
-/// It is ignored unless the receiver is `to`, and agrees on the cluster and the term.
+/// The receiver ignores an envelope unless it is the worker `to`, and has the same cluster and term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
     pub cluster: u64,
@@ -65,7 +66,7 @@ pub(crate) struct Envelope {
 pub(crate) enum SessionMessage {
     CommandBatch(CommandBatch),
     Heartbeat(Heartbeat),
-    /// The worker whose process drew `incarnation` has been declared dead, as it wished.
+    /// The leader has declared this incarnation of a stopping worker dead, so it may exit.
     ShutdownAck {
         incarnation: u64,
     },
@@ -81,23 +82,23 @@ pub(crate) struct SessionId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CommandBatch {
     pub session_id: SessionId,
-    /// The life of the worker's process that they are meant for.
+    /// The incarnation of the worker that the commands are meant for.
     pub incarnation: u64,
     pub batch: Batch<WorkerCommand>,
 }
 
-/// A worker's news, and its heartbeat.
+/// A worker's heartbeat, which also carries its events.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
-    /// The latest that the worker knows of.
+    /// The latest session that the worker knows of.
     pub session_id: SessionId,
-    /// Drawn when the worker's process starts.
+    /// A random number that the worker's process draws when it starts.
     pub incarnation: u64,
-    /// It has seen its own promotion through, and so could vote if the leader died now.
+    /// Whether the worker has applied its own promotion, and so could vote if the leader died now.
     pub votes: bool,
     pub stopping: Option<ShutdownUrgency>,
     pub resources: WorkerResources,
-    /// None if it would be empty, as it is in most reports of a busy worker.
+    /// It is `None` if it would be empty, as in most heartbeats of a busy worker.
     pub health: Option<Box<HealthReport>>,
     pub batch: Batch<WorkerEvent>,
 }
@@ -106,11 +107,11 @@ pub(crate) struct Heartbeat {
 pub(crate) struct HealthReport {
     pub load: Option<WorkerLoad>,
     pub probed_rate: Option<u64>,
-    /// The latest [`WorkerCommand::Slow`], from whichever leader.
+    /// The latest [`WorkerCommand::Slow`] that the worker received from any leader.
     pub slowness: Option<Slowdown>,
 }
 
-/// When a worker that has been asked to stop wants to be let go.
+/// When a stopping worker wants the leader to release it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum ShutdownUrgency {
     WhenIdle,
@@ -119,14 +120,14 @@ pub(crate) enum ShutdownUrgency {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum WorkerCommand {
-    /// First in each session: all the workers that are declared dead.
+    /// The first command of each session. It lists all the workers that are declared dead.
     Open {
         down: Arc<[WorkerId]>,
     },
     Liveness {
         changes: Arc<[(WorkerId, bool)]>,
     },
-    /// The worker's catalog may not have reached `accepted` yet.
+    /// Runs a task. The worker's catalog may not have reached the version `accepted` yet.
     Run {
         task: Arc<TaskDescription>,
         accepted: CatalogVersion,
@@ -137,18 +138,20 @@ pub(crate) enum WorkerCommand {
     Redirect(JobId, AttemptId, Arc<[RunRedirect]>),
     Drop(JobId, AttemptId),
     ReplicaCheck(u64),
-    /// Answers [`WorkerEvent::VersionQuery`]: nothing later than `version` was committed when it was asked.
+    /// Answers [`WorkerEvent::VersionQuery`]. Nothing later than `version` was committed when the query was
+    /// sent.
     CurrentVersion {
         query_id: u64,
         version: CatalogVersion,
     },
-    /// The worker has been found slow, or with None, is no longer so.
+    /// The worker has been found slow. `None` means that it has recovered.
     Slow(Option<Slowdown>),
     Probe(ResourceProbe),
 }
 
 impl WorkerCommand {
-    /// About how much memory its list of runs takes. Nothing else in an order grows with the job.
+    /// Estimates the memory that the command's list of runs takes. Nothing else in a command grows with the
+    /// job.
     pub fn memory_size(&self) -> usize {
         let Self::Run { task, .. } = self else { return 0 };
         task.sources.iter().map(|source| size_of_val(source) + source.runs.heap_bytes()).sum()
@@ -157,7 +160,7 @@ impl WorkerCommand {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum WorkerEvent {
-    /// Work from before this session.
+    /// The output of an attempt that succeeded before this session.
     ExistingOutput {
         job: JobId,
         accepted: CatalogVersion,
@@ -169,11 +172,11 @@ pub(crate) enum WorkerEvent {
         counts: AttemptCounts,
         timeline: Timeline,
     },
-    /// Everything has been told. The attempts listed were called off but still fill slots.
+    /// The sync is complete. The listed attempts were cancelled but still occupy slots.
     Ready {
         stopping: Vec<(JobId, AttemptId)>,
     },
-    /// Comes once for each [`WorkerCommand::Run`], and for each attempt that was stopping.
+    /// This is sent once for each [`WorkerCommand::Run`], and for each attempt that `Ready` listed.
     Ended {
         job: JobId,
         attempt: AttemptId,
@@ -184,21 +187,21 @@ pub(crate) enum WorkerEvent {
     VersionQuery {
         query_id: u64,
     },
-    /// It has fsynced the copy that the move planned at this version asked of it.
+    /// The worker has fsynced the replica for the move that was planned at this version.
     Received {
         file: FileId,
         planned: CatalogVersion,
     },
-    /// All the files that it should hold, does not, and has failed to fetch.
+    /// All the files that the worker should hold, does not hold, and has failed to fetch.
     MissingReplicas(Vec<FileId>),
     /// An earlier process of this worker crashed while it ran tasks.
     Crashed(CrashReport),
 }
 
-/// A worker's room, as last measured.
+/// A worker's disk and memory, as last measured.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct WorkerResources {
-    /// Tells the file systems of one host apart, so that workers which share one do not each count it.
+    /// Identifies the file system on its host, so that one that several workers share is counted once.
     pub device: u64,
     pub free_disk: ByteCount,
     pub disk_size: ByteCount,

@@ -1,8 +1,8 @@
-//! What clients ask, and what they are told.
+//! The protocol between clients and the leader.
 //!
-//! Each request gets one reply. Only the leader serves; any other worker answers
-//! [`ClientReply::NotLeader`] at once, and so does a leader that loses its place while a request waits.
-//! That reply, like silence, leaves a change's outcome unknown. Every request may be sent again.
+//! Each request gets one reply. Only the leader serves requests. Any other worker answers
+//! [`ClientReply::NotLeader`] at once, and so does a leader that is deposed while a request waits. After that
+//! reply, as after a timeout, the outcome of a change is unknown. Every request is safe to retry.
 
 use std::time::Duration;
 
@@ -14,80 +14,80 @@ use tidewater_types::{
 
 pub use crate::fingerprint::{RequestFingerprint, InputFingerprint};
 
-/// How long an open version or an upload outlives its latest [`ClientRequest::Renew`] or
-/// [`ClientRequest::Upload`]. Renew about five times as often.
+/// How long an open version or an upload survives after its latest [`ClientRequest::Renew`] or
+/// [`ClientRequest::Upload`]. A client should renew about five times in this period.
 pub const LEASE_DURATION: Duration = Duration::from_secs(15);
 
-/// The longest that [`ClientRequest::Watch`] is held while its job goes on.
+/// The longest time that the leader holds a [`ClientRequest::Watch`] while the job is open.
 pub const WATCH_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// No request or reply is larger than this when encoded.
 pub const MAX_MESSAGE_BYTES: usize = WorkerBudget::CLIENT_FRAMES.0 as usize;
 
-/// A position in the replicated log. It names the version of a table that was published there.
+/// An index in the replicated log. It also identifies the version of a table that was published there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CatalogVersion(pub u64);
 
-/// One reader of one version. The client draws it at random.
+/// Identifies one reader of one version. The client draws it at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReaderId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "whatever queues a request boxes it")]
 pub enum ClientRequest {
-    /// Gives [`ClientReply::Cluster`].
+    /// Returns [`ClientReply::Cluster`].
     Cluster,
-    /// Gives [`ClientReply::Done`] once the job is accepted, now or earlier, whatever has become of it. It is
-    /// refused if a request with another [`RequestFingerprint`] has the id.
+    /// Returns [`ClientReply::Done`] once the job is accepted, now or earlier, whatever its outcome. It is
+    /// refused if a request with another [`RequestFingerprint`] has the same id.
     Submit(JobSubmission),
-    /// Gives [`ClientReply::Job`] at once.
+    /// Returns [`ClientReply::Job`] at once.
     Job(JobId),
-    /// Gives [`ClientReply::Job`] as soon as the job has ended, or after [`WATCH_TIMEOUT`]. The report lists
+    /// Returns [`ClientReply::Job`] as soon as the job has ended, or after [`WATCH_TIMEOUT`]. The report lists
     /// workers only once the job has ended.
     Watch(JobId),
-    /// Gives [`ClientReply::Jobs`].
+    /// Returns [`ClientReply::Jobs`].
     Jobs,
-    /// Gives [`ClientReply::Job`] once the job has ended, which it may have done by succeeding.
+    /// Cancels a job, and returns [`ClientReply::Job`] once it has ended. It may have succeeded first.
     Cancel(JobId),
-    /// Gives [`ClientReply::Tables`].
+    /// Returns [`ClientReply::Tables`].
     Tables,
-    /// Gives [`ClientReply::Opened`]. The version's files stay while `reader` renews its lease.
+    /// Returns [`ClientReply::Opened`]. The version's files stay while `reader` renews its lease.
     Open { what: ReadTarget, reader: ReaderId },
-    /// Gives [`ClientReply::Done`], or [`ClientReply::NotFound`] if the lease ran out and the files may be gone.
+    /// Returns [`ClientReply::Done`], or [`ClientReply::NotFound`] if the lease ran out and the files may be gone.
     Renew { version: CatalogVersion, reader: ReaderId },
-    /// Ends a lease early. Gives [`ClientReply::Done`].
+    /// Ends a lease early. Returns [`ClientReply::Done`].
     Close { version: CatalogVersion, reader: ReaderId },
-    /// Lets go of a job's unnamed result, which otherwise expires. Gives [`ClientReply::Done`].
+    /// Releases a job's unnamed result, which otherwise expires. Returns [`ClientReply::Done`].
     Release(JobId),
-    /// Gives [`ClientReply::Done`], or [`ClientReply::NotFound`]. `id` is drawn at random and `as_of` is as in
+    /// Returns [`ClientReply::Done`], or [`ClientReply::NotFound`]. `id` is drawn at random and `as_of` is as in
     /// [`JobSubmission::as_of`], so that a repeat cannot drop a newer table of the same name.
     DropTable { id: JobId, name: String, as_of: CatalogVersion },
-    /// Begins or renews an upload, and gives [`ClientReply::Copysets`] for the files numbered from
-    /// `first_file` on. Store no file under `id` before the first such reply.
+    /// Begins or renews an upload, and returns [`ClientReply::Copysets`] for the files numbered from
+    /// `first_file` on. The client must store no file under `id` before the first such reply.
     Upload(UploadRequest),
-    /// Makes an upload's files a table. Gives [`ClientReply::Done`].
+    /// Makes an upload's files a table. Returns [`ClientReply::Done`].
     Publish { id: JobId, name: String, manifest: TableManifest },
-    /// Gives up an upload early. Gives [`ClientReply::Done`].
+    /// Abandons an upload before its lease expires. Returns [`ClientReply::Done`].
     Abandon(JobId),
-    /// Moves a worker's copies away, lets its tasks end, and then removes it. Gives [`ClientReply::Done`]
-    /// once that has begun; it is over when the worker is no longer in [`ClusterStatus::workers`].
+    /// Moves a worker's replicas away, lets its tasks end, and then removes it. Returns [`ClientReply::Done`]
+    /// once the drain has begun. It is complete when the worker is no longer in [`ClusterStatus::workers`].
     Drain(WorkerId),
-    /// Removes a dead worker for good. Gives [`ClientReply::Done`].
+    /// Removes a dead worker permanently. Returns [`ClientReply::Done`].
     Remove(WorkerId),
-    /// Gives [`ClientReply::Jobs`] at once, for monitoring. It costs no round of messages to every worker, and
-    /// so may come from a leader that was deposed a moment ago.
+    /// Returns [`ClientReply::Jobs`] at once, for monitoring. The leader does not confirm its term with a
+    /// majority first, so the reply may come from a leader that has just been deposed.
     JobsUnconfirmed,
-    /// Asks whether this request has been accepted before, and submits nothing. Gives [`ClientReply::Done`] if
+    /// Asks whether this request has been accepted before, and submits nothing. Returns [`ClientReply::Done`] if
     /// it has, [`ClientReply::NotFound`] if the id is not known, and a refusal if another request has the id.
     CheckRetry { id: JobId, fingerprint: RequestFingerprint },
-    /// Gives [`ClientReply::SaveConfirmed`] once every table published so far would be recoverable after the loss
+    /// Returns [`ClientReply::SaveConfirmed`] once every table published so far would be recoverable after the loss
     /// of any one machine. Send it after a job or an upload has saved a table, before telling anyone so.
     ConfirmSave,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClientReply {
-    /// Ask this address, or with none, ask anyone again in a moment.
+    /// Retry at the address `leader`. If there is none, retry at any worker after a short delay.
     NotLeader {
         leader: Option<String>,
         /// This worker has restarted, and may not vote until more workers have compared logs with it.
@@ -118,11 +118,13 @@ pub struct JobSubmission {
     /// Present if `id` was derived from a request id. Such ids are remembered apart from the others,
     /// so that a stream of small queries cannot push them out.
     pub fingerprint: Option<Box<RequestFingerprint>>,
-    /// From [`ClusterStatus::as_of`], asked before the first try and the same in every retry. If the
-    /// cluster has forgotten any job accepted since, it refuses, because that job may be this one.
+    /// The value of [`ClusterStatus::as_of`] from before the first try. Every retry must use the same value.
+    /// If the cluster has forgotten any job accepted since then, it refuses, because that job may be this
+    /// one.
     pub as_of: CatalogVersion,
-    /// The version of the table that the plan reads, which must still be open. The job pins it.
-    /// To read all of it, list no files in the plan: every worker knows them, and the log is spared.
+    /// The version of the table that the plan reads, which must still be open. The job pins it. A plan that
+    /// reads the whole table should list no files, because every worker knows them and the log entry stays
+    /// small.
     pub reads: Option<CatalogVersion>,
     pub plan: JobPlan,
     pub label: JobMetadata,
@@ -131,21 +133,21 @@ pub struct JobSubmission {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadTarget {
     Table(String),
-    /// What a job or an upload produced, named or not.
+    /// The result of a job or an upload, whether or not it has a name.
     Result(JobId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UploadRequest {
-    /// Drawn at random. It takes a job's place as the owner of the files.
+    /// The client draws this at random. It owns the uploaded files, as a job owns its result.
     pub id: JobId,
     /// As in [`JobSubmission::as_of`].
     pub as_of: CatalogVersion,
     pub copies: u8,
-    /// About the size of one copy of the whole table, to check against free disk.
+    /// The approximate size of one replica of the whole table, which is checked against free disk.
     pub size: ByteCount,
     pub first_file: u64,
-    /// How many copysets to give: at most 4,096, and none for a mere renewal.
+    /// How many copysets to return. The limit is 4,096, and 0 only renews the lease.
     pub files: u32,
 }
 
@@ -172,18 +174,18 @@ pub struct WorkerStatus {
     pub free_disk: ByteCount,
     pub peak_rss: ByteCount,
     pub rss: ByteCount,
-    /// Of the file system that holds its data folder.
+    /// The size of the file system that holds the worker's data folder.
     pub disk_size: ByteCount,
     pub speeds: IoLimits,
-    /// Attempts that it is running, or has waiting.
+    /// The number of attempts that are running or queued on the worker.
     pub attempts: u32,
-    /// It has fallen silent, and jobs have begun to do without it.
+    /// Whether the worker has fallen silent, so that jobs have begun to redo its work.
     pub suspected: bool,
-    /// It has been found slow, and gets no tasks.
+    /// This is set if the worker has been found slow, and so gets no tasks.
     pub slowness: Option<Slowdown>,
-    /// A job does without it although it is alive, or did so lately.
+    /// This is set if a job excludes the worker although it is alive, or did so recently.
     pub exclusion: Option<ExclusionStatus>,
-    /// How long ago this leader declared it dead.
+    /// How long ago this leader declared the worker dead.
     pub down_for: Option<Duration>,
 }
 
@@ -191,16 +193,16 @@ pub struct WorkerStatus {
 pub struct ExclusionStatus {
     pub job: JobId,
     pub reason: String,
-    /// How long ago it was last in force. It ends with its job.
+    /// How long ago the exclusion was last in force. It ends with its job.
     pub ago: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum WorkerState {
-    /// It votes and takes work.
+    /// The worker votes and takes tasks.
     Up,
-    /// It is catching up, or a new leader has not heard from it yet.
+    /// The worker is catching up, or a new leader has not heard from it yet.
     Joining,
     Down,
 }
@@ -211,9 +213,9 @@ pub struct JobSummary {
     pub state: JobState,
     pub progress: f64,
     pub seconds: f64,
-    /// The start of its text.
+    /// The start of the SQL text.
     pub sql: String,
-    /// The table that it saves.
+    /// The table that the job saves.
     pub table: Option<String>,
     pub label: JobMetadata,
 }
@@ -225,6 +227,6 @@ pub struct TableSummary {
     pub rows: u64,
     pub bytes: ByteCount,
     pub files: u32,
-    /// The fewest copies that any of its files has on workers that are not down.
+    /// The fewest replicas that any file of the table has on workers that are not down.
     pub copies: u32,
 }

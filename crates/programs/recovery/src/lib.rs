@@ -43,7 +43,7 @@ pub fn recover(
     assemble(&mut folder, warnings).map_err(failed)
 }
 
-/// Gives a warning for each file of which these folders hold only corrupt copies.
+/// Returns a warning for each file of which these folders hold only corrupt replicas.
 fn collect(
     sources: &[DataFolder],
     output: &mut OutputFolder,

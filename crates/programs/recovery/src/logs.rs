@@ -1,4 +1,4 @@
-//! Choosing among the collected logs.
+//! Chooses which of the collected logs to replay.
 
 use tidewater_consensus::PersistentState;
 use tidewater_control::ReplayedCatalog;
@@ -46,7 +46,7 @@ impl CollectedLogs {
         self.most_up_to_date().map(|saved| ReplayedCatalog::new(saved, u64::MAX)).unwrap_or_default()
     }
 
-    /// The last members that are known of, and whether each one's log has been collected.
+    /// Returns the last known members, and the state of each one's collected log.
     pub fn workers(&self) -> Vec<WorkerLog> {
         let Some(membership) = self.furthest_committed().map(PersistentState::committed_membership) else { return Vec::new() };
         let describe = |member: &Member| {
@@ -55,7 +55,7 @@ impl CollectedLogs {
             WorkerLog {
                 id: member.id.to_string(),
                 address: member.address.clone(),
-                label: member.failure_domain.clone(),
+                failure_domain: member.failure_domain.clone(),
                 log: self.0.iter().filter(is_own).map(state).max().unwrap_or(LogState::Absent),
             }
         };

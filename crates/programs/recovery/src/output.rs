@@ -27,13 +27,13 @@ use crate::source::{DataFolder, Unreadable};
 
 const MARKER_PREFIX: &str = "tidewater-recovery-";
 const LOG_PREFIX: &str = "log-";
-/// For a log that must be treated as damaged whatever its checksums say.
+/// The prefix of a log that must be treated as damaged, even if its checksums are correct.
 const SUSPECT_LOG_PREFIX: &str = "log-suspect-";
 const TEMP_PREFIX: &str = ".draft-";
 /// The only file of a table with no rows, from which readers learn its columns.
 const EMPTY_PART: &str = "part-empty.parquet";
 const EMPTY_PART_WRITER_BYTES: usize = 1 << 20;
-/// File systems allow 255 bytes, of which a name that is cut short needs 17 for its hash.
+/// File systems allow 255 bytes in a name, and a truncated name needs 17 more for its hash.
 const MAX_FOLDER_NAME_BYTES: usize = 200;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,19 +46,19 @@ pub(crate) struct OutputFolder {
     root: PathBuf,
     cluster: ClusterId,
     files: BTreeMap<FileId, CollectedFile>,
-    /// The mark, locked so that runs which share the folder take turns.
+    /// The marker file. It is locked, so that runs that share the folder take turns.
     _lock: File,
 }
 
 struct CollectedFile {
     job: JobId,
     hash: u64,
-    /// False for a file from an earlier run, which may since have been copied badly.
+    /// This is false for a file from an earlier run, which may have been corrupted by a copy since.
     is_verified: bool,
 }
 
 impl OutputFolder {
-    /// Takes a folder that is new, empty, or an earlier recovery's of the same cluster as `sources`.
+    /// Opens a folder that is new, empty, or from an earlier recovery of the same cluster as `sources`.
     pub fn open(path: &Path, sources: &[DataFolder]) -> Result<Self, Failure> {
         let refuse = |why: String| Failure::invalid(format!("the output folder {} {why}", path.display()));
         let unusable = |error: io::Error| refuse(format!("cannot be used: {error}"));
@@ -111,7 +111,7 @@ impl OutputFolder {
         log.copy_to(&self.root.join("logs"), if is_suspect { SUSPECT_LOG_PREFIX } else { LOG_PREFIX })
     }
 
-    /// One that cannot be read is left out, with a warning.
+    /// Reads the collected logs. One that cannot be read is left out with a warning.
     pub fn logs(&self, warnings: &mut Vec<String>) -> io::Result<Vec<LogContents>> {
         let folder = self.root.join("logs");
         let mut logs = Vec::new();
@@ -183,7 +183,7 @@ impl OutputFolder {
         Ok(Some(format!("{} has changed since it was collected: collect it again", path.display())))
     }
 
-    /// Removes the tables of earlier runs. It stops at a folder with anything that could not be made again.
+    /// Removes the tables of earlier runs. It fails if a table's folder has a file that could not be rebuilt.
     pub fn clear_tables(&self) -> io::Result<()> {
         let is_replaceable =
             |name: &str| name == EMPTY_PART || parse_part_name(name).is_some_and(|id| self.has_file(id));
@@ -195,7 +195,7 @@ impl OutputFolder {
                         format!("{} is not among the collected files: move it away", path.display());
                     return Err(io::Error::other(message));
                 }
-                // Renamed first, so that a crash leaves no part of a table under its name.
+                // Rename the folder first, so that a crash cannot leave part of a table under its name.
                 let discarded = temp_builder(0o777).tempdir_in(&self.root)?;
                 fs::rename(table, discarded.path())?;
             }
@@ -203,7 +203,7 @@ impl OutputFolder {
         Ok(())
     }
 
-    /// Lays out a table, all of whose files have been collected, and gives its folder.
+    /// Creates the folder of a table whose files have all been collected, and returns its path.
     pub fn publish(&self, status: CommitStatus, name: &str, manifest: &TableManifest) -> io::Result<PathBuf> {
         let mut temp = temp_builder(0o777).tempdir_in(&self.root)?;
         for (position, file) in manifest.files.iter().enumerate() {
@@ -233,7 +233,7 @@ impl OutputFolder {
     }
 }
 
-/// Hashes what it passes on.
+/// A writer that hashes the bytes that pass through it.
 struct HashingWriter<W> {
     inner: W,
     hasher: Xxh3,

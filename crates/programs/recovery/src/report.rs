@@ -10,9 +10,9 @@ use tidewater_types::StoredFile;
 #[derive(Debug, Serialize)]
 pub struct RecoveryReport {
     pub cluster: String,
-    /// Whether the intact logs cover every label but one, so that no confirmed save can be missing from
-    /// them. It assumes that no data folder is an old backup, and that the cluster gained no worker after
-    /// those in `workers`. Neither can be detected.
+    /// Whether the intact logs cover every failure domain but one, so that no confirmed save can be missing
+    /// from them. This assumes that no data folder is an old backup, and that the cluster gained no worker
+    /// after those in `workers`. Recovery cannot check either assumption.
     pub has_every_confirmed_save: bool,
     pub workers: Vec<WorkerLog>,
     pub tables: Vec<RecoveredTable>,
@@ -26,14 +26,14 @@ pub struct RecoveryReport {
 pub struct WorkerLog {
     pub id: String,
     pub address: String,
-    pub label: String,
+    pub failure_domain: String,
     pub log: LogState,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LogState {
-    /// It was not among the data folders, or nothing of it could be read.
+    /// The log was not in any of the data folders, or none of it could be read.
     Absent,
     Damaged,
     Intact,
@@ -42,14 +42,14 @@ pub enum LogState {
 #[derive(Debug, Serialize)]
 pub struct RecoveredTable {
     pub name: String,
-    /// The index of the log entry that published it.
+    /// The index of the log entry that published the table.
     pub version: u64,
     /// False if a log has that entry, but none records whether it was committed.
     pub committed: bool,
     pub rows: u64,
     pub files: usize,
     pub missing_files: Vec<MissingFile>,
-    /// Its folder of Parquet files. None if any file is missing.
+    /// The table's folder of Parquet files. It is `None` if any file is missing.
     pub path: Option<PathBuf>,
 }
 
@@ -57,7 +57,7 @@ pub struct RecoveredTable {
 pub struct MissingFile {
     pub id: String,
     pub rows: u64,
-    /// The workers that last had a copy.
+    /// The workers that last had a replica.
     pub holders: Vec<String>,
 }
 
@@ -66,7 +66,7 @@ pub struct MissingFile {
 #[derive(Debug, Serialize)]
 pub struct UnlistedFiles {
     pub job: String,
-    /// Whether the logs show that it began.
+    /// Whether the logs show that the job began.
     pub was_running: bool,
     pub files: usize,
     pub path: PathBuf,
@@ -91,7 +91,7 @@ impl RecoveryReport {
         let lost_domains = count_domains(workers.iter().filter(|worker| worker.log != LogState::Intact));
         let mut report = Self {
             cluster: cluster.to_string(),
-            // A confirmed save is in logs under two labels, or under the only one that the cluster has.
+            // A confirmed save is in logs in two failure domains, or in the only one that the cluster has.
             has_every_confirmed_save: lost_domains < domains.min(2),
             workers,
             tables,
@@ -150,7 +150,7 @@ impl RecoveryReport {
 }
 
 fn count_domains<'a>(workers: impl Iterator<Item = &'a WorkerLog>) -> usize {
-    workers.map(|worker| &worker.label).collect::<BTreeSet<_>>().len()
+    workers.map(|worker| &worker.failure_domain).collect::<BTreeSet<_>>().len()
 }
 
 fn describe<'a>(workers: impl Iterator<Item = &'a WorkerLog>) -> String {

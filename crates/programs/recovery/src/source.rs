@@ -13,20 +13,20 @@ use tidewater_worker::{DataFolderLayout, LogImage};
 const BLOCK_BYTES: usize = 4 << 20;
 
 pub(crate) struct DataFolder {
-    /// With no symbolic links in it.
+    /// The canonical path, without symbolic links.
     pub path: PathBuf,
-    /// The cluster of each log and table file in it.
+    /// The cluster id of each log and table file in the folder.
     pub clusters: Vec<ClusterId>,
     pub logs: Vec<LogImage>,
-    /// Its worker has restarted from part of a damaged log, so the present log may look intact but be old.
-    /// A log that could be read only in part counts too.
+    /// Whether the worker has restarted from part of a damaged log, so that its current log may look intact
+    /// but be old. It is also set if a log could be read only in part.
     pub has_lost_a_log: bool,
     pub copies: Vec<(ReplicaName, PathBuf)>,
 }
 
 impl DataFolder {
-    /// Reads what can be read of each folder, with a warning for every part that cannot. Damage in one never
-    /// keeps the others from being used. It fails only if no folder has anything to offer.
+    /// Reads as much as possible of each folder, with a warning for every unreadable part. Damage in one
+    /// folder never prevents the use of the others. It fails only if nothing can be read in any folder.
     pub fn read_all(paths: &[PathBuf], warnings: &mut Vec<String>) -> Result<Vec<Self>, Failure> {
         let folders = Vec::from_iter(paths.iter().map(|path| Self::read(path, warnings)));
         if !folders.is_empty() && folders.iter().all(Self::is_empty) {
@@ -79,18 +79,18 @@ impl DataFolder {
     }
 }
 
-/// All the copies of one table file.
+/// All the replicas of one table file.
 pub(crate) struct FileReplicas {
     pub name: ReplicaName,
     pub paths: Vec<PathBuf>,
 }
 
-/// Says which copy could not be read, and why.
+/// A message that says which replica could not be read, and why.
 pub(crate) type Unreadable = String;
 
 impl FileReplicas {
-    /// Writes the file's bytes, taking each page from any copy in which its checksum verifies. The outer
-    /// error is the writer's, and the inner one says that some page is sound in no copy.
+    /// Writes the file's bytes, taking each page from any replica in which its checksum verifies. The outer
+    /// error is the writer's. The inner error means that some page is corrupt in every replica.
     pub fn write_to(&self, writer: &mut dyn Write) -> io::Result<Result<(), Unreadable>> {
         let opened: Vec<_> = self.paths.iter().map(|path| OfflineReplica::open(self.name, path)).collect();
         let mut buffer = PageBuffer::new(BLOCK_BYTES);

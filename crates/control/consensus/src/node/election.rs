@@ -1,15 +1,15 @@
-//! When to stand for election.
+//! Election timers, which decide when this worker campaigns.
 //!
-//! A candidate speaks to everyone, so in a large cluster only one should stand at a time. Each
-//! worker waits a random share of a window that grows with the cluster: the first to stand then does
-//! so about as soon among a thousand as among three, and whichever workers have died.
+//! A candidate sends a message to every worker, so in a large cluster only one should campaign at a time.
+//! Each worker waits for a random part of a window that grows with the cluster. The first campaign then
+//! starts about as soon among a thousand workers as among three, whichever workers have died.
 //!
-//! With a bare majority alive, only the longest log can win, and its own turn may be minutes away.
-//! So a candidate that is getting nowhere asks a worker that refused it to stand.
+//! If only a bare majority is alive, only the longest log can win, and that worker's own timer may be minutes
+//! away. So a pre-candidate that is not winning asks a worker that rejected it to campaign.
 //!
-//! While work waits on the leader, it sends heartbeats twice as often, and is replaced after half the silence.
-//! That applies only at workers whose heartbeats have lately been on time, and an election takes a majority of
-//! them. So a leader or a network that is overloaded gets the full [`ELECTION_TIMEOUT`] again.
+//! While jobs are open, the leader sends heartbeats twice as often, and followers use half the timeout. A
+//! follower does so only if recent heartbeats were on time, and an election needs a majority of such
+//! followers. So an overloaded leader or network gets the full [`ELECTION_TIMEOUT`] again.
 
 use std::time::Duration;
 
@@ -22,30 +22,31 @@ use super::{QUORUM_TIMEOUT, ELECTION_TIMEOUT, RaftNode};
 use crate::message::PeerMessage;
 use crate::state::LogPosition;
 
-/// The election timeout while work waits on the leader, and heartbeats are on time.
+/// The election timeout while jobs are open and heartbeats are on time.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(1);
 /// After a gap this long between heartbeats, [`BUSY_TIMEOUT`] is not used for [`CAUTION_PERIOD`].
 const LATE_HEARTBEAT: Duration = Duration::from_millis(700);
 const CAUTION_PERIOD: Duration = Duration::from_secs(30);
 const WINDOW_PER_WORKER: Duration = Duration::from_millis(200);
-/// Lets the leases of workers that heard the last heartbeat a little later run out too.
+/// An extra delay, so that the timeouts of workers that received the last heartbeat slightly later expire
+/// too.
 const ELECTION_MARGIN: Duration = Duration::from_millis(100);
-/// The time left to a candidate. It doubles with each term that passes without a leader, since the
-/// disks that votes wait for may be slow.
+/// How long a candidate is given to win. It doubles with each term that has no leader, because votes wait for
+/// disks that may be slow.
 const BASE_CANDIDATE_TIMEOUT: Duration = Duration::from_millis(400);
-/// How long a candidate that has been refused waits to see whether it wins all the same.
+/// How long a rejected pre-candidate waits to win anyway, before it asks the rejecter to campaign.
 const REJECTION_DELAY: Duration = Duration::from_millis(150);
 
 pub(super) struct Election {
     campaign_at: Duration,
-    /// When a leader was last heard, and its term.
+    /// When a message from a leader last arrived.
     leader_heard_at: Duration,
     leader_term: u64,
     last_leader: Option<WorkerId>,
-    /// After this much silence, this worker helps to replace that leader.
+    /// After the leader has been silent for this long, this worker votes to replace it.
     timeout: Duration,
     cautious_until: Duration,
-    /// The term in which this worker is a candidate, and since when.
+    /// The term in which this worker is a candidate, and when it became one.
     candidacy: Option<(u64, Duration)>,
     rejecter: Option<(WorkerId, Duration)>,
 }
@@ -108,12 +109,12 @@ impl RaftNode {
         self.campaign_after(self.election.timeout + ELECTION_MARGIN);
     }
 
-    /// The last other worker that was heard leading, if it has since been silent for the election timeout.
+    /// Returns the last leader other than this worker, if it has been silent for the election timeout.
     pub fn silent_leader(&self) -> Option<WorkerId> {
         self.election.last_leader.filter(|_| self.now >= self.election.leader_heard_at + self.election.timeout)
     }
 
-    /// A worker that has just backed a candidate leaves it the time to win.
+    /// After granting a vote, this worker postpones its own campaign so that the candidate has time to win.
     pub(super) fn record_vote(&mut self, answer: &Message) {
         let is_vote = [MessageType::MsgRequestPreVoteResponse, MessageType::MsgRequestVoteResponse];
         if is_vote.contains(&answer.msg_type) && !answer.reject {
@@ -127,9 +128,10 @@ impl RaftNode {
         }
     }
 
-    /// Says whether Raft may see this request for a vote.
+    /// Returns whether this vote request may be passed to Raft.
     pub(super) fn consider_candidate(&mut self, request: &Message) -> bool {
-        // Until a candidate turns up, a worker keeps reporting to a leader that it has only stopped hearing.
+        // A follower keeps a silent leader until a candidate appears, because that leader may still receive
+        // from it.
         if self.role() == StateRole::Follower && self.silent_leader().is_some() {
             self.raw_node.raft.leader_id = INVALID_ID;
         }
@@ -140,7 +142,8 @@ impl RaftNode {
         admitted
     }
 
-    /// Raft requires a new leader's whole log to be durable, and a stalled disk could not lead anyway.
+    /// `raft-rs` requires a new leader's whole log to be durable. A worker with a stalled disk could not lead
+    /// anyway.
     pub(super) fn may_campaign(&self) -> bool {
         self.raw_node.raft.promotable() && self.write_queue.is_idle() && self.eligibility.allows_voting_for(self.last())
     }
@@ -167,12 +170,12 @@ impl RaftNode {
         if self.may_campaign() {
             self.raw_node.campaign().expect("Raft never refuses to campaign");
         } else {
-            // If it is waiting in vain because it was removed, this is also how it finds out.
+            // If this worker has been removed, the answers to this query also tell it so.
             self.coordinate_recovery();
         }
     }
 
-    /// At a start, a leader may be about to be heard, or everyone may have started together.
+    /// Sets the first timer after a start. It is short, because all workers may have started together.
     pub(super) fn campaign_soon(&mut self) {
         self.campaign_after(Duration::ZERO);
         if self.membership.voter_sets().flatten().eq([&self.id()]) {

@@ -1,12 +1,14 @@
-//! Whether this worker may vote, and how a restarted one comes to.
+//! Whether this worker may vote, and how a restarted worker regains that right.
 //!
-//! An old copy of a disk passes every checksum, so no restarted worker can trust its own. It may have voted, or
-//! acknowledged entries, and not know it. Until a [survey](super::recovery) has given its verdict, it follows the
-//! log but lends no weight: it does not vote or stand, and its answers count towards no commit and no read.
+//! An old copy of a disk passes every checksum, so a restarted worker cannot trust its own. It may have voted
+//! or acknowledged entries that it no longer knows of. Until a [recovery query](super::recovery) returns a
+//! result, the worker follows the log but counts in no quorum: it does not vote or campaign, and its
+//! responses count towards no commit and no read.
 //!
-//! The verdict either confirms its [claim](crate::epoch) to have forgotten nothing, or bounds what it can
-//! have forgotten. In that case it acts as though it had voted in the greatest term that the survey found, and
-//! had held the longest log (its *floor*).
+//! The result either confirms the worker's [claim](crate::epoch) to have forgotten nothing, or bounds what it
+//! can have forgotten. In the second case the worker acts as if it had voted in the greatest term that the
+//! query found, and had held the longest log. The end of that log is its `min_position`: it votes for no
+//! shorter log.
 
 use std::time::Duration;
 
@@ -29,10 +31,10 @@ pub(super) enum VotingEligibility {
 pub(super) struct RecoveredState {
     epoch: RecoveryEpoch,
     min_position: LogPosition,
-    /// A lower floor, and the time from which it applies if there is no leader. The floor may be an entry that
-    /// was never committed, on workers that have since died and left too few for another survey.
+    /// A lower `min_position`, and the time from which it applies if there is still no leader. `min_position`
+    /// may be an uncommitted entry whose holders have since died, leaving too few workers for another query.
     fallback: Option<(LogPosition, Duration)>,
-    /// Whether it continues the incarnation of an earlier process.
+    /// Whether this process continues the epoch of an earlier one.
     is_resumed: bool,
 }
 
@@ -41,7 +43,7 @@ impl VotingEligibility {
         Self::Recovered(RecoveredState { epoch, ..RecoveredState::default() })
     }
 
-    /// Whether a log that ends at `last` is known to hold all that this worker helped to commit.
+    /// Whether a log that ends at `last` is known to hold every entry that this worker helped to commit.
     pub fn allows_voting_for(&self, last: LogPosition) -> bool {
         matches!(self, Self::Recovered(recovered) if last >= recovered.min_position)
     }
@@ -56,7 +58,8 @@ impl RaftNode {
         matches!(self.eligibility, VotingEligibility::Recovered(RecoveredState { is_resumed: true, .. }))
     }
 
-    /// Entries that are committed already are safe to acknowledge, and that is enough to catch up.
+    /// Limits a recovering worker's acknowledgements to committed entries. That is safe, and enough to catch
+    /// up.
     pub(super) fn withhold_support_while_recovering(&self, answer: &mut Message) {
         match answer.msg_type {
             _ if !self.is_recovering() => {}
@@ -68,7 +71,7 @@ impl RaftNode {
         }
     }
 
-    /// What the next process may claim, if the machine's memory vouches for its log.
+    /// Returns what the next process may claim, if the restart marker shows that its log is current.
     pub(super) fn claim(&self) -> Option<ContinuityClaim> {
         match self.eligibility {
             VotingEligibility::Recovering { claim, .. } => claim,
@@ -92,7 +95,7 @@ impl RaftNode {
         if incarnation != self.incarnation() {
             return;
         }
-        // An old disk has also forgotten which of the others' incarnations it recorded.
+        // An old disk has also lost the epochs that it recorded for other workers.
         self.merge_crash_vector(crash_vector);
         match (&mut self.eligibility, result) {
             (VotingEligibility::Recovering { claim, .. }, RecoveryResult::ClaimRejected) => *claim = None,

@@ -1,11 +1,12 @@
-//! Sending a large entry to a few followers at a time.
+//! Flow control for replication, which sends a large entry to a few followers at a time.
 //!
-//! An entry leaves by the leader's one link, once for each follower. If all the copies went at once,
-//! heartbeats and orders would queue behind every one of them, and none would arrive until nearly all
-//! had. So only a window's worth is on its way at a time, and each answer makes room for more. Nothing
-//! else waits for longer than the window takes, and a majority has the entry in half the time.
+//! The leader sends an entry over its one link, once for each follower. If all the copies were sent at once,
+//! heartbeats and commands would queue behind them, and no copy would arrive until nearly all had. So the
+//! bytes in flight are limited by a sliding window, and each acknowledgement makes room for more. No other
+//! message waits for longer than one window takes to send, and a majority has the entry in half the time.
 //!
-//! Raft takes an append that overtakes another for a loss, so a follower's appends wait together.
+//! Raft treats reordered appends as a loss, so all the appends for one follower are held and released
+//! together.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,30 +16,29 @@ use tidewater_types::WorkerId;
 
 use crate::message::Transmit;
 
-/// 40 ms of a gigabit link.
+/// A gigabit link sends this much in about 40 ms.
 const WINDOW_BYTES: usize = 4 << 20;
-/// Followers that are dead, or whose disks are slow, do not answer. Their bytes are taken to have left
-/// at this rate.
+/// Dead followers and those with slow disks do not acknowledge. Their bytes leave the window at this rate.
 const MIN_DRAIN_BYTES_PER_SECOND: f64 = (40 << 20) as f64;
-/// A message this small is not worth holding back: a thousand of them fit in the window.
+/// Messages up to this size are not held back, because a thousand of them fit in the window.
 const MAX_UNTHROTTLED_BYTES: usize = 4 << 10;
-/// More for one follower are dropped, as if lost.
+/// Further messages for the same follower are dropped. Raft treats them as lost.
 const MAX_HELD_PER_FOLLOWER: usize = 16;
 
 #[derive(Default)]
 pub(super) struct FlowControl {
     queue: VecDeque<WorkerId>,
     held: BTreeMap<WorkerId, Vec<(Payload, Transmit)>>,
-    /// Oldest first, and counting only the bytes that may not have left yet.
+    /// The unacknowledged payloads, oldest first. Each counts only the bytes that may still be on the link.
     in_flight: VecDeque<Payload>,
     drained_at: Duration,
 }
 
-/// What an append or a snapshot carries.
+/// The size and the log range of an append or a snapshot.
 #[derive(Clone, Copy)]
 pub(super) struct Payload {
     to: WorkerId,
-    /// Where in the log it begins. A snapshot begins at 0.
+    /// The index that precedes the first entry. It is 0 for a snapshot.
     after: u64,
     through: u64,
     bytes: usize,
@@ -58,7 +58,7 @@ impl Payload {
 }
 
 impl FlowControl {
-    /// Gives the message back if it may go at once.
+    /// Returns the message if it may be sent at once, and otherwise holds it.
     pub fn admit(&mut self, payload: Payload, transmit: Transmit) -> Option<Transmit> {
         if payload.bytes <= MAX_UNTHROTTLED_BYTES && !self.held.contains_key(&payload.to) {
             return Some(transmit);
@@ -67,7 +67,7 @@ impl FlowControl {
             self.queue.push_back(payload.to);
             Vec::with_capacity(1)
         });
-        // Raft repeats itself at every heartbeat to a follower that is behind.
+        // Raft resends the same append at every heartbeat to a follower that is behind.
         held.pop_if(|(last, _)| last.after == payload.after && last.bytes <= payload.bytes);
         if held.len() < MAX_HELD_PER_FOLLOWER {
             held.push((payload, transmit));
@@ -75,12 +75,12 @@ impl FlowControl {
         None
     }
 
-    /// A follower holds the log up to `index`.
+    /// Records that a follower holds the log up to `index`.
     pub fn acknowledge(&mut self, follower: WorkerId, index: u64) {
         self.in_flight.retain(|payload| payload.to != follower || payload.through > index);
     }
 
-    /// Gives the messages for which there is room now.
+    /// Returns the held messages that now fit in the window.
     pub fn release(&mut self, now: Duration) -> Vec<Transmit> {
         let mut left = ((now - self.drained_at).as_secs_f64() * MIN_DRAIN_BYTES_PER_SECOND) as usize;
         self.drained_at = now;

@@ -1,7 +1,8 @@
-//! Leading: proposals, confirmed reads, and knowing when to stop.
+//! The leader's role: proposals, linearizable reads, and stepping down.
 //!
-//! A leader gives up when a majority has gone quiet (Raft's own check), when an entry is not
-//! committed in time, or when its own disk has fallen behind the others'.
+//! Reads use the ReadIndex protocol (section 6.4 of Ongaro's dissertation), in batches. A leader steps down
+//! when a majority is silent (Raft's CheckQuorum) or when an entry is not committed in time. It transfers
+//! leadership when its own disk falls behind the others'.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,28 +18,28 @@ use super::flow_control::FlowControl;
 use super::{QUORUM_TIMEOUT, HEARTBEAT_TICKS, RaftNode, TICK};
 use crate::{ConsensusEvent, MAX_COMMAND_BYTES, ReadId, ConsensusError};
 
-/// A leader hands over once its disk has kept it this long from entries that others have committed.
+/// A leader transfers leadership if a write takes this long while the followers commit without it.
 const SLOW_DISK_TIMEOUT: Duration = Duration::from_secs(3);
-/// Each confirmation is a message to everyone, so they are spaced by this much for each worker.
+/// A ReadIndex round sends a message to every worker, so rounds are spaced by this much per worker.
 const READ_GAP_PER_WORKER: Duration = Duration::from_micros(100);
 const MAX_UNCOMMITTED_ENTRIES: u64 = 4096;
 
 pub(super) struct Leadership {
     term: u64,
     tick_at: Duration,
-    /// The log's last index at each time that it grew, until that is committed.
+    /// The log's last index and the time, for each append that has not been committed yet.
     uncommitted: VecDeque<(u64, Duration)>,
     reads: ReadIndexQueue,
     pub pending_changes: PendingChanges,
     pub flow_control: FlowControl,
 }
 
-/// One confirmation is under way at a time, and serves every read that came before it began.
+/// One ReadIndex round runs at a time. It serves every read that was requested before it began.
 #[derive(Default)]
 struct ReadIndexQueue {
     requested: ReadId,
     begun: ReadId,
-    /// With the index that must be applied before they are answered.
+    /// The last confirmed read, and the index that must be applied before it is answered.
     confirmed: Option<(ReadId, u64)>,
     answered: ReadId,
     begin_at: Duration,
@@ -57,7 +58,7 @@ impl Leadership {
 }
 
 impl RaftNode {
-    /// Whether it leads, and has applied everything that earlier leaders committed.
+    /// Whether this worker leads, and has applied everything that earlier leaders committed.
     pub fn is_leading(&self) -> bool {
         self.role() == StateRole::Leader && self.applied.term == self.term()
     }
@@ -70,7 +71,7 @@ impl RaftNode {
             self.record_leader_contact();
         }
         if let (Some(term), None) = (term, &self.leadership) {
-            // Reads are numbered from the term, so that one from an earlier term is never confirmed by mistake.
+            // Read ids include the term, so a late response from an earlier term cannot confirm a read.
             let first = ReadId(term << 32);
             self.leadership = Some(Leadership {
                 term,
@@ -84,7 +85,7 @@ impl RaftNode {
         }
     }
 
-    /// Does what the latest input has made possible.
+    /// Starts the membership change or the read that the latest input has made possible.
     pub(super) fn advance_leadership(&mut self) {
         if self.is_leading() {
             self.leave_joint_consensus();
@@ -107,7 +108,7 @@ impl RaftNode {
 
     pub(super) fn tick_leader(&mut self) {
         let Some(leadership) = self.leadership.as_mut().filter(|it| it.tick_at <= self.now) else { return };
-        // Ticks that were missed are not made up: peers would have had no time to answer them.
+        // Missed ticks are skipped, because peers would have had no time to answer them.
         leadership.tick_at = (leadership.tick_at + TICK).max(self.now + TICK / 2);
         self.raw_node.tick();
         if self.is_busy && self.raw_node.raft.heartbeat_elapsed() == HEARTBEAT_TICKS as usize / 2 {
@@ -123,7 +124,7 @@ impl RaftNode {
         }
     }
 
-    /// Asks a willing follower that has the whole log to take over at once.
+    /// Asks an allowed voter that holds every committed entry to take over at once.
     pub fn transfer_leadership(&mut self, is_allowed: impl Fn(WorkerId) -> bool) {
         let raft = &self.raw_node.raft;
         let is_eligible = |id: &WorkerId| {
@@ -194,7 +195,8 @@ impl RaftNode {
         }
     }
 
-    /// Raft never lowers its idea of what a peer holds, so a peer that has lost entries must say so.
+    /// `raft-rs` never lowers a follower's `matched` index, so a follower that has lost entries asks for a
+    /// reset.
     pub(super) fn handle_reset_progress(&mut self, peer: WorkerId, term: u64) {
         let last = self.last().index;
         if self.role() == StateRole::Leader

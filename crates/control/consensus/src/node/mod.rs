@@ -1,7 +1,7 @@
-//! A worker that has an id: Raft, and the guards on what goes into it and comes out.
+//! A worker that has an id. It wraps `raft-rs`, and checks the messages that enter and leave it.
 //!
-//! Raft is ticked only while it leads. Every other timer is kept here, from a seed, so that nothing
-//! depends on the library's own randomness.
+//! `raft-rs` is ticked only while it leads. Every other timer is kept here and drawn from the seed, so that
+//! no behaviour depends on the library's own random numbers.
 
 mod write_queue;
 mod election;
@@ -38,13 +38,13 @@ use crate::{ConsensusConfig, ConsensusEvent, MAX_COMMAND_BYTES, Output, Membersh
 const TICK: Duration = Duration::from_millis(100);
 const HEARTBEAT_TICKS: u32 = 5;
 const ELECTION_TICKS: u32 = 20;
-/// A worker follows a leader for this long after it last heard from it. See `election` for when it helps to
-/// replace that leader.
+/// A follower forgets its leader after this much silence. The `election` module may replace it sooner.
 const ELECTION_TIMEOUT: Duration = TICK.saturating_mul(ELECTION_TICKS);
-/// A candidacy is won, and an entry is committed, within this time or not by its author. So a vote
-/// or an acknowledgement is of no use to anyone this long after it was given, which surveys rely on.
+/// A candidate that has not won within this time steps down, and so does a leader that has not committed an
+/// entry. So nobody can use a vote or an acknowledgement that is older than this. Recovery relies on that.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(8);
-/// Senders missing from this worker's roster, which may be out of date, whose addresses are kept.
+/// How many addresses are kept for senders that are not in this worker's membership, which may be out of
+/// date.
 const MAX_UNKNOWN_PEERS: usize = 64;
 
 pub(crate) struct RaftNode {
@@ -53,11 +53,11 @@ pub(crate) struct RaftNode {
     now: Duration,
     random: SmallRng,
     raw_node: RawNode<Log>,
-    /// As of `applied`.
+    /// The membership as of `applied`.
     membership: Arc<Membership>,
     applied: LogPosition,
     applied_bytes_since_snapshot: usize,
-    /// The term and index of the latest acknowledgement that this process gave.
+    /// The term and index of the latest acknowledgement that this process sent.
     acknowledged: LogPosition,
     /// The term and leader of the latest [`ConsensusEvent::Leader`].
     announced: (u64, Option<WorkerId>),
@@ -74,12 +74,12 @@ pub(crate) struct RaftNode {
     recovery: RecoveryCoordinator,
     /// When this process started, or last stopped leading.
     following_since: Duration,
-    /// When it may next tell the cluster that the roster has its details wrong.
+    /// When this worker may next ask the leader to update its member record.
     next_join_request_at: Duration,
 }
 
 impl RaftNode {
-    /// A worker whose id was given to this very process, so that it has nothing to have forgotten.
+    /// Starts a worker whose id was assigned to this process, so it cannot have forgotten anything.
     pub fn fresh(config: ConsensusConfig, state: PersistentState, now: Duration, output: &mut Output) -> Self {
         let mut node = Self::new(config, state, VotingEligibility::recovered(RecoveryEpoch::default()), now, output);
         node.write_queue.rewrite(now);
@@ -113,12 +113,13 @@ impl RaftNode {
         let (membership, applied) = (Arc::new(membership), snapshot.at);
         let log = Log::new(hard_state, snapshot, membership.clone(), entries);
         let logger = slog::Logger::root(slog::Discard, slog::o!());
-        // Dropping a claim is not worth a write: the machine's memory cannot vouch for the log until the next.
+        // An invalid claim stays on disk until the next write. That is safe, because the restart marker
+        // cannot match the log before then.
         let claim = claim.filter(|_| config.is_log_current);
         let mut node = Self {
             write_queue: WriteQueue::new(hard_state, claim, IncarnationId(config.seed)),
             random: SmallRng::seed_from_u64(!config.seed),
-            raw_node: RawNode::new(&settings, log, &logger).expect("the settings and the roster are sound"),
+            raw_node: RawNode::new(&settings, log, &logger).expect("the settings and the membership are valid"),
             config,
             identity,
             now,
@@ -176,7 +177,7 @@ impl RaftNode {
         self.recovery.poll_timeout().into_iter().chain(self.join_request_deadline()).fold(role, Duration::min)
     }
 
-    /// Runs before every input, so that nothing expired is acted on even after a long pause.
+    /// This runs before every input, so that an expired vote or entry is never used, even after a long pause.
     pub fn advance_clock(&mut self, now: Duration) {
         self.now = self.now.max(now);
         self.expire_leadership();
@@ -251,15 +252,16 @@ impl RaftNode {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => self.consider_candidate(&message),
             MessageType::MsgTimeoutNow => self.may_campaign(),
             MessageType::MsgAppendResponse => term > self.term() || message.index <= self.last().index,
-            // A disk that has stopped must not let the log pile up in memory.
+            // Entries must not accumulate in memory behind a stalled disk.
             MessageType::MsgAppend | MessageType::MsgSnapshot => !self.write_queue.is_full(),
             _ => true,
         };
         if !admitted {
             return;
         }
-        // A heartbeat commits on the strength of what this id acknowledged, which an old disk may
-        // lack, or hold other entries in place of. Only this process's own word is good.
+        // A heartbeat's commit index relies on what this id has acknowledged. An old disk may lack those
+        // entries, or hold others at the same indexes. So commit only what this process has itself
+        // acknowledged.
         let held = if self.acknowledged.term == term { self.acknowledged.index } else { 0 };
         if kind == MessageType::MsgHeartbeat && message.commit > held {
             message.commit = held;
@@ -271,7 +273,7 @@ impl RaftNode {
         if let (MessageType::MsgAppendResponse, Some(leadership)) = (kind, &mut self.leadership) {
             leadership.flow_control.acknowledge(from, message.index);
         }
-        // Raft refuses only answers from workers that it does not know.
+        // `step` fails only for a response from a worker that Raft does not know.
         let _ = self.raw_node.step(message);
         if from_leader {
             self.record_leader_contact();
@@ -290,7 +292,7 @@ impl RaftNode {
         self.raw_node.on_persist_ready(ready);
     }
 
-    /// Works through everything that Raft has made of the latest input.
+    /// Processes every `Ready` that the latest input has produced.
     pub fn process_ready(&mut self, output: &mut Output) {
         loop {
             self.sync_role();
@@ -338,7 +340,7 @@ impl RaftNode {
     fn install(&mut self, snapshot: &eraftpb::Snapshot) {
         let at = LogPosition { term: snapshot.get_metadata().term, index: snapshot.get_metadata().index };
         let snapshot = Snapshot { at, data: snapshot.data.clone() };
-        let (membership, state_bytes) = snapshot.unpack().expect("it was unpacked on arrival");
+        let (membership, state_bytes) = snapshot.unpack().expect("the snapshot was validated on arrival");
         (self.membership, self.applied, self.applied_bytes_since_snapshot) = (Arc::new(membership), at, 0);
         *self.raw_node.mut_store() = Log::new(self.hard_state(), snapshot, self.membership.clone(), Vec::new());
         self.write_queue.rewrite(self.now);
@@ -358,14 +360,15 @@ impl RaftNode {
         self.applied = entry.at;
         self.applied_bytes_since_snapshot += log::memory_size(&entry);
         if entry.is_membership_change {
-            let change: MembershipChange = postcard::from_bytes(&entry.data).expect("a leader encoded it");
+            let change: MembershipChange = postcard::from_bytes(&entry.data).expect("a leader encoded the change");
             let change = Arc::make_mut(&mut self.membership).apply(entry.at.index, change);
-            self.raw_node.apply_conf_change(&change).expect("the leader made it for this roster");
-            // A worker may be elected after its removal was proposed, and Raft would go on leading.
+            self.raw_node.apply_conf_change(&change).expect("the leader made the change for this membership");
+            // A worker may be elected after its removal was proposed, and `raft-rs` would keep it as the
+            // leader.
             if self.membership.has_removed(self.id()) && self.role() != StateRole::Follower {
                 self.step_down();
             }
-            // After a restart it must not wait for the votes of workers that have since gone.
+            // Persist the commit index, so that after a restart this worker does not wait for removed voters.
             self.write_queue.record_commit(self.now, entry.at.index);
             self.events.push(ConsensusEvent::Membership(self.membership.clone()));
         } else if !entry.data.is_empty() {
@@ -373,7 +376,7 @@ impl RaftNode {
         }
     }
 
-    /// A snapshot is delivered at once, but Raft may hear that it is applied only once it is durable.
+    /// A snapshot is applied at once, but `raft-rs` may be told so only after the snapshot is durable.
     fn report_applied(&mut self) {
         if self.applied.index <= self.raw_node.raft.raft_log.persisted {
             self.raw_node.advance_apply_to(self.applied.index);
@@ -418,7 +421,7 @@ impl RaftNode {
             self.acknowledged = self.acknowledged.max(LogPosition { term: message.term, index: message.index });
         }
         if kind == MessageType::MsgSnapshot {
-            // If it is lost, the peer will refuse the next append and be sent it again.
+            // If the snapshot is lost, the peer rejects the next append, and Raft sends the snapshot again.
             self.raw_node.report_snapshot(to.0, SnapshotStatus::Finish);
         }
         self.record_vote(&message);
@@ -430,7 +433,8 @@ impl RaftNode {
             transmit = transmit.and_then(|transmit| leadership.flow_control.admit(size, transmit));
         }
         let Some(transmit) = transmit else { return };
-        // An answer to a heartbeat speaks only of the term, so a slow disk need not look like a death.
+        // A heartbeat response depends only on the term. It skips the write queue, so a slow disk does not
+        // look like a death.
         let needs_only_term = kind == MessageType::MsgHeartbeatResponse && !self.is_disk_stalled(self.now);
         self.enqueue(transmit, needs_only_term);
     }
@@ -441,7 +445,7 @@ impl RaftNode {
         }
     }
 
-    /// For a message that speaks of more than the term, even at a leader.
+    /// Sends a message after all pending writes, even at a leader.
     fn send_when_durable(&mut self, to: WorkerId, payload: PeerMessage) {
         if let Some(transmit) = self.address(to, payload) {
             self.write_queue.send_when_durable(transmit, &mut self.outbox);
@@ -465,8 +469,8 @@ impl RaftNode {
         Transmit { to, message: ConsensusMessage { reply_to: self.config.me.address.clone(), body } }
     }
 
-    /// Nothing leaves before the disk holds what it speaks of, which for a prompt message is only the
-    /// term. All of a leader's are prompt: it may replicate entries while it writes them.
+    /// Holds a message until the state that it depends on is durable. A leader's messages depend only on its
+    /// term, because it may replicate entries while it writes them (section 10.2.1 of Ongaro's dissertation).
     fn enqueue(&mut self, transmit: Transmit, needs_only_term: bool) {
         if (needs_only_term || self.role() == StateRole::Leader) && self.write_queue.holds_term(self.term()) {
             self.outbox.push(transmit);

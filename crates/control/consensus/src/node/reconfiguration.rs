@@ -1,8 +1,9 @@
 //! Admitting, promoting and removing workers.
 //!
-//! The leader gathers wishes and grants all that it can in one change, so a thousand joiners cost a
-//! few entries. A joiner gets a fresh id and no vote, and is promoted once it holds the log. A blank
-//! worker at a member's address is that member without its disk, so the old id is removed.
+//! The leader collects pending changes and makes as many as it can in one joint consensus, so a thousand
+//! joins cost only a few entries. A new worker gets a new id as a learner, and is promoted to a voter once it
+//! holds the log. A worker with an empty disk at a member's address is that member after losing its disk, so
+//! the old id is removed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,12 +18,12 @@ use crate::message::{MessageBody, JoinRequest, PeerMessage, JoinToken};
 use crate::membership::{MembershipChange, MemberRecord};
 use crate::state::NodeIdentity;
 
-/// More knocks than this wait for the next change.
+/// Join requests beyond this number are ignored, and their senders repeat them.
 const MAX_APPLICANTS: usize = 2048;
 
 #[derive(Default)]
 pub(super) struct PendingChanges {
-    /// By address.
+    /// The join requests, by the sender's address.
     applicants: BTreeMap<String, JoinRequest>,
     removals: BTreeSet<WorkerId>,
 }
@@ -67,7 +68,8 @@ impl RaftNode {
         }
     }
 
-    /// A late knock from a process long gone must not unseat the worker that has its address now.
+    /// A delayed request from a process that has exited must not displace the worker that now has its
+    /// address.
     fn is_recent(&self, request: &JoinRequest) -> bool {
         let mut occupants = self.membership.members().filter(|member| member.address == request.member.address);
         request
@@ -75,7 +77,7 @@ impl RaftNode {
             .is_some_and(|token| token.issuer == self.incarnation() && occupants.all(|it| it.id <= token.last_id))
     }
 
-    /// Tells a worker that it is out, once this disk could not forget it.
+    /// Tells a worker that it has been removed, once that removal is durable on this disk.
     pub(super) fn notify_removed(&mut self, id: WorkerId, address: String) {
         let transmit = self.transmit(address, self.body(id, PeerMessage::Removed));
         self.write_queue.send_when_durable(transmit, &mut self.outbox);
@@ -151,7 +153,7 @@ impl RaftNode {
         records
     }
 
-    /// Only a blank worker displaces another: two members may merely have swapped addresses.
+    /// Only a new worker displaces the member at its address. Two members may simply have swapped addresses.
     fn displaces(&self, record: &MemberRecord, id: WorkerId) -> bool {
         record.member.id > self.membership.last_id()
             && self.membership.member(id).is_some_and(|member| member.address == record.member.address)
@@ -181,12 +183,13 @@ impl RaftNode {
 
     fn propose_change(&mut self, change: &MembershipChange) {
         let encoded = postcard::to_stdvec(change).expect("a change is plain data");
-        // If the log is too busy, knocks are repeated and the rest is worked out afresh.
+        // If the log is busy, workers repeat their join requests and the next tick computes the change again.
         let _ = self.raw_node.propose_conf_change(encoded, change.to_raft(&self.membership));
     }
 
-    /// A worker may restart with another cap, label or address. One with no roster yet keeps
-    /// knocking too, in case it was removed before it ever heard from a leader.
+    /// A worker sends join requests while its member record is wrong, as after a restart with another memory
+    /// cap, failure domain or address. A worker with no membership yet sends them too, because it may have
+    /// been removed before any leader contacted it.
     pub(super) fn join_request_deadline(&self) -> Option<Duration> {
         (self.membership.member(self.id()) != Some(&self.config.me)).then_some(self.next_join_request_at)
     }
@@ -196,7 +199,8 @@ impl RaftNode {
         self.membership.member(me.id).is_some_and(|listed| (listed.memory, listed.cores) != (me.memory, me.cores))
     }
 
-    /// Spares a worker that is waiting for its correction the next knock at a random address.
+    /// Sends the request straight to a new leader, so that the worker need not wait for its next random
+    /// attempt.
     pub(super) fn update_own_record_at(&mut self, leader: WorkerId) {
         if let Some(leader) = self.membership.member(leader).filter(|_| self.has_outdated_resources()) {
             self.send_join_request(leader.address.clone(), None);

@@ -1,23 +1,26 @@
-//! Finding out what restarted workers may have forgotten.
+//! Recovery queries, which find out what restarted workers may have forgotten.
 //!
-//! A survey asks everyone for their term, the end of their log, and the incarnations that they know of.
+//! The protocol follows the recovery protocol of Viewstamped Replication (Liskov and Cowling, 2012, section
+//! 4.3). A coordinator asks every worker for its term, the end of its log, and its crash vector.
 //!
-//! A worker's [claim](crate::epoch) to have forgotten nothing is confirmed by a plain majority, itself
-//! included, of workers that have forgotten nothing either.
+//! A worker's [claim](crate::epoch) to have forgotten nothing is confirmed by a plain majority of workers
+//! that have forgotten nothing either, including itself.
 //!
-//! A worker with no claim needs a *recovery quorum*. Every majority that it was ever part of must have a truthful
-//! member among those who answer, and none may still be forming. That takes either:
+//! A worker with no claim needs a *recovery quorum*. Every majority that the worker was ever part of must
+//! have a member among the responders that remembers it, and no such majority may still be forming. That
+//! takes either:
 //!
-//! - an answer from every worker, where an address that now holds an empty disk has answered; or
-//! - answers from [`TOLERATED_STALE_DISKS`] more voters than it takes to meet every majority, all given after
-//!   the worker's earlier votes and acknowledgements have expired (see [`QUORUM_TIMEOUT`]).
+//! - a response from every worker, where an address that now has an empty disk counts as a response; or
+//! - responses from [`TOLERATED_STALE_DISKS`] more voters than it takes to intersect every majority, all sent
+//!   after the worker's earlier votes and acknowledgements have expired (see [`QUORUM_TIMEOUT`]).
 //!
-//! The second rule is a majority and one more of an odd number of voters, and a majority of an even
-//! number. So of three workers, one whose machine reboots while another is down cannot vote until that one
-//! is back, even if with an empty disk, or until the operator vouches for it.
+//! The second rule means a majority plus one of an odd number of voters, and a majority of an even number. So
+//! in a cluster of three, a worker that reboots while another is down cannot vote until that one returns (an
+//! empty disk will do), or until the operator passes `--trust-disk`.
 //!
-//! One worker surveys for all who ask it: the leader if there is one, else whoever's turn it is to
-//! stand. After a power cut that costs a few messages for each worker, not for each pair.
+//! One coordinator serves all requesters. It is the leader if there is one, and otherwise the worker whose
+//! election timer fires first. So recovery from a power cut costs a few messages per worker, not per pair of
+//! workers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,20 +36,20 @@ use crate::epoch::{ContinuityClaim, RecoveryEpoch, CrashVector};
 use crate::message::{Requester, RecoveryResponse, PeerMessage, RecoveryStatus, RecoveryQuery, RecoveryResult};
 use crate::state::LogPosition;
 
-/// How many of those who answer may have old disks, at the least. Each further answer adds one.
+/// How many responders may themselves have old disks. Each response beyond the quorum tolerates one more.
 const TOLERATED_STALE_DISKS: usize = 1;
-/// How long a survey waits for the last answers, and the least time between one worker's requests.
+/// How long a round waits for all responses before it decides with those that it has.
 const ROUND_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long it waits if it has too few.
+/// How long a round stays open if it has too few responses.
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(2);
 const MAX_REQUESTERS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct RecoveryCoordinator {
-    /// Those who asked since the round began, and so must wait for the next.
+    /// The requests that arrived after the current round began, and so must wait for the next.
     waiting: BTreeMap<WorkerId, Requester>,
     round: Option<RecoveryRound>,
-    /// When this worker may next ask another.
+    /// When this worker may next send a recovery request.
     next_request_at: Duration,
 }
 
@@ -54,13 +57,13 @@ struct RecoveryRound {
     id: u64,
     began: Duration,
     decide_at: Duration,
-    /// Those who have had no verdict yet.
+    /// The requesters that have no result yet.
     requesters: BTreeMap<WorkerId, Requester>,
-    /// What everyone was told to record for the askers that have no claim.
+    /// The epochs that every responder was told to record, for the requesters that have no claim.
     new_epochs: BTreeMap<WorkerId, RecoveryEpoch>,
-    /// With no report where the seat's address has lost its disk.
+    /// The responses. One is `None` if the member's address answered that the member is no longer there.
     answers: BTreeMap<WorkerId, Option<RecoveryResponse>>,
-    /// Whether any of those who answered may have led since the round began.
+    /// Whether any responder may have been the leader since the round began.
     may_have_leader: bool,
 }
 
@@ -85,8 +88,8 @@ fn recovery_quorum(voters: &BTreeSet<WorkerId>) -> usize {
 }
 
 impl RaftNode {
-    /// A worker with a floor asks too, if it keeps an election from being won: the floor may be an
-    /// entry that was never committed, on a worker that has since died. Any later verdict is as good.
+    /// A recovered worker also asks if its `min_position` blocks an election. That position may be an
+    /// uncommitted entry on a worker that has since died, and any later result is just as safe.
     pub(super) fn request_recovery(&mut self, coordinator: WorkerId) {
         if self.now >= self.recovery.next_request_at {
             self.recovery.next_request_at = self.now + ROUND_TIMEOUT / 2;
@@ -101,7 +104,7 @@ impl RaftNode {
         self.advance_recovery();
     }
 
-    /// Takes this worker's turn, when it cannot stand for election.
+    /// Runs a round in place of a campaign, when this worker's election timer fires and it may not campaign.
     pub(super) fn coordinate_recovery(&mut self) {
         if self.recovery.round.is_none() && !self.membership.is_empty() {
             self.begin_round(true);
@@ -155,7 +158,7 @@ impl RaftNode {
 
     pub(super) fn handle_recovery_query(&mut self, coordinator: WorkerId, query: RecoveryQuery) {
         let RecoveryQuery { round, commit, invite, new_epochs, crash_vector_checksum } = query;
-        // The longest log may belong to a worker that has yet to hear that its promotion was committed.
+        // The longest log may belong to a learner that does not know yet that its promotion was committed.
         if self.role() == StateRole::Follower && commit.term != 0 {
             self.raw_node.raft.raft_log.maybe_commit(commit.index, commit.term);
         }
@@ -189,7 +192,8 @@ impl RaftNode {
     }
 
     pub(super) fn advance_recovery(&mut self) {
-        // A record in an older round may have been forgotten by a worker that has recovered since.
+        // A round expires, because a responder may since have restarted, recovered, and lost the epochs that
+        // it recorded.
         if let Some(mut round) = self.recovery.round.take().filter(|round| self.now < round.began + QUORUM_TIMEOUT) {
             let records = || self.membership.records().map(|record| record.member.id);
             let is_complete =
@@ -206,9 +210,10 @@ impl RaftNode {
         }
     }
 
-    /// Gives the verdicts that the answers allow. Returns whether the round is over.
+    /// Sends the results that the responses allow. Returns whether the round is over.
     fn decide_round(&mut self, round: &mut RecoveryRound, is_complete: bool) -> bool {
-        // Majorities may have formed among voters that this worker has not heard of.
+        // If a responder has a newer membership, majorities may have formed among voters that this worker
+        // does not know.
         let best_informed = round.responses().max_by_key(|(_, response)| response.membership_version);
         if let Some((id, _)) =
             best_informed.filter(|(_, response)| response.membership_version > self.membership.version())
@@ -230,10 +235,11 @@ impl RaftNode {
                 (RecoveryStatus::Claimed(claim), _) => (can_confirm
                     && claim.membership_version <= self.membership.version())
                 .then_some(RecoveryResult::ClaimConfirmed),
-                // Somebody knew of a greater incarnation, which the next round's will exceed.
+                // A responder knew of a greater epoch. The next round proposes one that exceeds it.
                 _ if epoch.is_some_and(|it| it != self.crash_vector.latest(id)) => None,
                 (_, Some((term, min_position, fallback_position))) if is_complete || requester.has_waited_out_votes => {
-                    // A leader could still commit, with the asker's old acknowledgement, what few hold now.
+                    // A leader could still use the requester's old acknowledgement to commit an entry that
+                    // few hold now.
                     let fallback_position = if requester.has_waited_out_votes || !round.may_have_leader { fallback_position } else { min_position };
                     Some(RecoveryResult::Bounds { term, min_position, fallback_position, epoch })
                 }
@@ -252,7 +258,8 @@ impl RaftNode {
                 }
             }
         }
-        // With no leader, the longest log should stand as soon as nobody is left waiting.
+        // If there is no leader, the worker with the longest log should campaign once no requester is
+        // waiting.
         if has_served && !self.has_leader() && self.recovery.waiting.is_empty() {
             let longest =
                 self.voter_responses(round).max_by_key(|(id, response)| (response.last, *id == self.id()));
@@ -264,15 +271,16 @@ impl RaftNode {
         has_recovery_quorum || round.requesters.is_empty()
     }
 
-    /// A sole voter has nobody to check its disk but the workers that it may since have promoted.
+    /// This is false for a sole voter. It needs every member's response, because it may have promoted some of
+    /// them.
     fn holds_for_every_voter_set(&self, condition: impl Fn(&BTreeSet<WorkerId>) -> bool) -> bool {
         self.membership.voter_sets().any(|voters| voters.len() > 1) && self.membership.voter_sets().all(condition)
     }
 
-    /// Whether a majority has answered that remembers every incarnation that it has recorded.
+    /// Whether a majority has responded in which each worker remembers every epoch that it has recorded.
     ///
-    /// Workers with claims may vouch for each other. If the claims of some had lapsed, the first to lapse would
-    /// be known to another of them.
+    /// Workers with claims may confirm each other. If some of those claims were invalid, another of these
+    /// workers would know of the first one that became so.
     fn has_reliable_majority(&self, round: &RecoveryRound) -> bool {
         let is_reliable =
             |id: &&WorkerId| match round.answers.get(id).copied().flatten().map(|it| it.status) {
@@ -290,7 +298,8 @@ impl RaftNode {
             || (has_membership_changed && self.config.is_check_enabled(ClaimCheck::ChangedMembership))
     }
 
-    /// The greatest term, the longest log, and the longest log in the recovery quorum with the shortest ones.
+    /// Returns the greatest term, the longest log, and the longest log of the recovery quorum with the
+    /// shortest logs.
     fn bounds(&self, round: &RecoveryRound) -> (u64, LogPosition, LogPosition) {
         let term = round.responses().map(|(_, response)| response.term).max().unwrap_or(0);
         let min_position = self.voter_responses(round).map(|(_, response)| response.last).max().unwrap_or_default();
@@ -302,7 +311,8 @@ impl RaftNode {
         (term, min_position, self.membership.voter_sets().map(fallback_position).max().unwrap_or(min_position))
     }
 
-    /// A log that could not stand for election must not be one that candidates have to match.
+    /// Learners are left out, because they cannot campaign and so candidates must not be required to match
+    /// their logs.
     fn voter_responses(&self, round: &RecoveryRound) -> impl Iterator<Item = (WorkerId, RecoveryResponse)> {
         round.responses().filter(|(id, _)| self.membership.voter_sets().any(|voters| voters.contains(id)))
     }

@@ -1,7 +1,7 @@
-//! What is waiting for the disk, and the messages that are waiting behind it.
+//! The pending changes to the disk, and the messages that must wait for them.
 //!
-//! One write is under way at a time, and everything that changes meanwhile goes into the next. The
-//! caller is never blocked: a disk that stops only makes this worker fall silent.
+//! This is group commit: one write is in progress at a time, and all the changes made in the meantime share
+//! the next. The caller never blocks. If the disk stalls, this worker only stops sending messages.
 
 use std::time::Duration;
 
@@ -12,16 +12,16 @@ use crate::membership::IncarnationId;
 use crate::state::{HardState, Entry, NodeIdentity};
 use crate::{LogWrite, WriteId};
 
-/// Enough for a candidate to address a large cluster twice over. More are dropped, as if lost.
+/// This lets a candidate address a large cluster twice. Further messages are dropped, as if they were lost.
 const MAX_HELD_MESSAGES: usize = 4096;
-/// A follower takes no more entries while this much is waiting for its turn at the disk.
+/// A follower accepts no more entries while this many bytes are waiting for the next write.
 const MAX_WAITING_BYTES: usize = 1 << 20;
 
 pub(super) struct WriteQueue {
     durable: HardState,
-    /// The ballot of the latest write, or of the next if the term or vote has changed since.
+    /// The hard state of the latest write, or of the next one if the term or the vote has changed since.
     latest: HardState,
-    /// The same for the claim.
+    /// The claim that the next write will store.
     claim: Option<ContinuityClaim>,
     last_write: WriteId,
     writing: Option<WriteBatch>,
@@ -36,7 +36,7 @@ struct WriteBatch {
     has_crash_vector: bool,
     first_entry: Option<u64>,
     bytes: usize,
-    /// The latest of Raft's numbered outputs that is durable once this is.
+    /// The number of the last `Ready` that is durable once this batch is.
     ready: u64,
     held: Vec<Transmit>,
 }
@@ -65,7 +65,7 @@ impl WriteQueue {
         self.durable.term == term
     }
 
-    /// How long the oldest change has been waiting.
+    /// Returns how long the oldest pending change has been waiting.
     pub fn oldest_wait(&self, now: Duration) -> Duration {
         self.writing
             .as_ref()
@@ -73,7 +73,7 @@ impl WriteQueue {
             .map_or(Duration::ZERO, |batch| now.saturating_sub(batch.since))
     }
 
-    /// The commit index alone is not worth a write: a leader will tell it again.
+    /// A change of only the commit index causes no write, because a leader will send that index again.
     pub fn record_hard_state(&mut self, now: Duration, hard_state: HardState) {
         if (hard_state.term, hard_state.vote) != (self.latest.term, self.latest.vote) {
             self.latest = HardState { commit: self.latest.commit, ..hard_state };
@@ -107,7 +107,7 @@ impl WriteQueue {
         self.next(now).replaces_all = true;
     }
 
-    /// Says whether the output with this number is durable already.
+    /// Returns whether the `Ready` with this number is already durable.
     pub fn record_ready(&mut self, number: u64) -> bool {
         self.last_batch().map(|batch| batch.ready = number).is_none()
     }
@@ -149,7 +149,7 @@ impl WriteQueue {
         })
     }
 
-    /// Releases the messages that waited for it, and gives the number of the last durable output.
+    /// Releases the messages that waited for the write, and returns the number of the last durable `Ready`.
     pub fn finish_write(&mut self, outbox: &mut Vec<Transmit>) -> u64 {
         let batch = self.writing.take().expect("a write was under way");
         self.durable = batch.hard_state;

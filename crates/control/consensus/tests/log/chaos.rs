@@ -1,5 +1,5 @@
-//! Random faults, more of them at once than a cluster could work through. The harness checks that the
-//! log never forks; once the faults stop, the cluster must become whole again.
+//! Randomized fault tests, with more faults at once than a cluster can make progress through. The harness
+//! checks that the log never forks. After the faults stop, the cluster must become healthy again.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -13,7 +13,7 @@ struct Chaos {
     cluster: TestCluster,
     backups: Vec<Option<PersistentState>>,
     originals: Vec<Option<Original>>,
-    /// The one machine whose disk is old or empty and that has yet to catch up.
+    /// The one machine whose disk is old or empty and that has not caught up yet.
     stale_machine: Option<usize>,
 }
 
@@ -58,7 +58,8 @@ impl Chaos {
         }
     }
 
-    /// The first three machines always stay, to outvote a lost disk. Any other joins again.
+    /// Removes a worker, which then rejoins. The first three machines are never removed, so they can outvote
+    /// a lost disk.
     fn remove(&mut self) {
         let cluster = &mut self.cluster;
         let id = cluster
@@ -123,7 +124,7 @@ fn check(seed: u64, removes: bool, keeps_markers: bool) {
         }
     }
     (0..150).for_each(|_| chaos.work());
-    chaos.cluster.run_until("whole", ms(5000), TestCluster::is_healthy);
+    chaos.cluster.run_until("healthy", ms(5000), TestCluster::is_healthy);
     chaos.cluster.commit(ms(100));
 }
 

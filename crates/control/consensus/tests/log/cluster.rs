@@ -1,4 +1,4 @@
-//! A cluster of bare logs on virtual time, which checks agreement and reads as it runs.
+//! A cluster of consensus instances on virtual time. It checks agreement and linearizable reads as it runs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,16 +17,16 @@ pub const fn ms(count: u64) -> Duration {
 pub struct Machine {
     pub process: Option<Consensus>,
     pub disk: Option<PersistentState>,
-    /// The last write, if the machine remembers it.
+    /// The restart marker, which names the last write.
     pub marker: Option<WriteId>,
     pub write_time: Duration,
     pub paused_until: Duration,
     pub cores: u32,
-    /// The commands applied, each a number.
+    /// The applied commands. Each is a number.
     pub state: Vec<u64>,
     pub removed: bool,
     writing: Option<(Duration, LogWrite)>,
-    /// With the number of commands that anyone had applied when each began.
+    /// The pending reads, each with the number of commands that had been committed when it began.
     reads: Vec<(ReadId, usize)>,
 }
 
@@ -37,7 +37,7 @@ impl Machine {
     }
 }
 
-/// A machine that has been left idle while a copy of its folder runs at its address.
+/// The disk and the marker of a machine that is stopped while a copy of its folder runs at its address.
 pub type Original = (Option<PersistentState>, Option<WriteId>);
 
 pub struct TestCluster {
@@ -46,10 +46,10 @@ pub struct TestCluster {
     pub machines: Vec<Machine>,
     /// Pairs (from, to) whose messages are lost.
     pub cuts: BTreeSet<(usize, usize)>,
-    /// The chance of each of losing, repeating and long delaying a message.
+    /// The probability that a message is lost, and also that it is duplicated, and that it is delayed.
     pub network_fault_rate: f64,
     pub trust_disks: bool,
-    /// Whether only the process restarts at a start. If not, the machine reboots.
+    /// Whether a start restarts only the process. If not, it reboots the machine.
     pub keeps_markers: bool,
     pub committed: Vec<u64>,
     pub messages: u64,
@@ -61,7 +61,7 @@ pub struct TestCluster {
 }
 
 impl TestCluster {
-    /// Returns once every founder votes.
+    /// Starts a new cluster, and returns once every worker votes.
     pub fn bootstrap(size: usize, seed: u64) -> Self {
         let mut cluster = Self::switched_off(size, seed);
         (0..size).for_each(|index| cluster.start(index));
@@ -97,8 +97,8 @@ impl TestCluster {
     pub fn start(&mut self, index: usize) {
         self.kill(index);
         let machine = &mut self.machines[index];
-        let (address, label, cores) = (index.to_string(), String::new(), machine.cores);
-        let me = Member { id: WorkerId(0), address, failure_domain: label, memory: ByteCount::mib(64), cores };
+        let (address, failure_domain, cores) = (index.to_string(), String::new(), machine.cores);
+        let me = Member { id: WorkerId(0), address, failure_domain, memory: ByteCount::mib(64), cores };
         let peers = (0..self.founders).map(|index| index.to_string()).collect();
         let mut config = ConsensusConfig::new(me, peers, self.random.random());
         (config.trust_disk, config.snapshot_threshold) = (self.trust_disks, ByteCount::kib(2));
@@ -153,7 +153,7 @@ impl TestCluster {
         self.machines.iter().enumerate().filter_map(|(index, machine)| Some((index, machine.process.as_ref()?)))
     }
 
-    /// The one with the latest term, if several think that they lead.
+    /// Returns the leader with the latest term, if several believe that they lead.
     pub fn leader(&self) -> Option<usize> {
         let leaders = self.running().filter(|(_, it)| it.leader().is_some() && it.leader() == it.id());
         leaders.max_by_key(|(_, it)| it.term()).map(|(index, _)| index)
@@ -195,7 +195,7 @@ impl TestCluster {
         self.call(index, |_, _| ());
     }
 
-    /// How long it takes to commit a new command, if that happens within `limit`.
+    /// Returns how long it takes to commit a new command, if that happens within `limit`.
     pub fn try_commit(&mut self, limit: Duration) -> Option<Duration> {
         let (start, before, mut tried) = (self.now, self.commands, None);
         while self.committed.last().is_none_or(|last| *last <= before) {

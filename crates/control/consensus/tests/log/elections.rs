@@ -1,10 +1,10 @@
-//! Losing a leader. Times are virtual, with 10 ms for a message and for a write.
+//! Tests of leader failover. Times are virtual, and a message or a write takes 10 ms.
 
 use rand::seq::SliceRandom;
 
 use crate::cluster::{TestCluster, ms};
 
-/// The times from killing the leader and `others` more to the next commit, in order.
+/// Kills the leader and `others` more workers for each seed. Returns the sorted times until the next commit.
 fn failovers(size: usize, others: usize, seeds: u64) -> Vec<u128> {
     let failover = |seed| {
         let mut cluster = TestCluster::bootstrap(size, seed);
@@ -92,7 +92,7 @@ fn a_worker_that_receives_nothing_does_not_disrupt_the_leader() {
     cluster.cuts.extend((0..5).map(|other| (other, deaf)));
     cluster.run(ms(30_000));
     cluster.cuts.clear();
-    cluster.run_until("whole", ms(1000), TestCluster::is_healthy);
+    cluster.run_until("healthy", ms(1000), TestCluster::is_healthy);
     assert_eq!(cluster.process(leader).term(), term);
 }
 

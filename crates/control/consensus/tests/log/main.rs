@@ -1,4 +1,5 @@
-//! The log alone, on virtual time. `tidewater-sim` runs it again under the rest of the control plane.
+//! Tests of consensus alone, on virtual time. `tidewater-sim` tests it again with the rest of the control
+//! plane.
 
 mod chaos;
 mod cluster;

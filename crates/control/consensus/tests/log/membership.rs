@@ -1,4 +1,4 @@
-//! Founding, joining and leaving.
+//! Tests of founding a cluster, joining it and leaving it.
 
 use tidewater_types::WorkerId;
 
@@ -19,7 +19,7 @@ fn a_wiped_founder_joins_under_a_fresh_id() {
     let mut cluster = TestCluster::bootstrap(3, 1);
     cluster.commit(ms(100));
     cluster.restart_with(0, None);
-    cluster.run_until("whole", ms(5000), TestCluster::is_healthy);
+    cluster.run_until("healthy", ms(5000), TestCluster::is_healthy);
     assert_eq!(cluster.id(0), WorkerId(4));
     assert_eq!(cluster.machines[0].state, [1]);
 }
@@ -43,7 +43,7 @@ fn many_join_at_once_through_a_snapshot() {
     for _ in 0..200 {
         cluster.add();
     }
-    cluster.run_until("whole", ms(2000), TestCluster::is_healthy);
+    cluster.run_until("healthy", ms(2000), TestCluster::is_healthy);
 }
 
 #[test]

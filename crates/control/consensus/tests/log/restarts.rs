@@ -1,4 +1,4 @@
-//! Workers that come back with their own disk, an old copy of it, or none.
+//! Tests of workers that restart with their own disk, an old copy of it, or an empty one.
 
 use crate::cluster::{TestCluster, ms};
 
@@ -43,7 +43,7 @@ fn three_survive_a_power_cut_that_takes_a_disk_with_it() {
     cluster.machines[0].disk = None;
     (0..3).for_each(|index| cluster.start(index));
     cluster.commit(ms(3000));
-    cluster.run_until("whole", ms(3000), TestCluster::is_healthy);
+    cluster.run_until("healthy", ms(3000), TestCluster::is_healthy);
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn an_old_disk_catches_up_from_a_leader_that_thinks_it_holds_more() {
             cluster.commit(ms(100));
         }
         cluster.restart_with(1, old);
-        cluster.run_until("whole", ms(2000), TestCluster::is_healthy);
+        cluster.run_until("healthy", ms(2000), TestCluster::is_healthy);
     }
 }
 
@@ -110,7 +110,7 @@ fn an_old_disk_learns_of_its_removal_from_workers_that_it_never_knew() {
     let old = cluster.machines[0].disk.clone();
     for index in 0..3 {
         cluster.restart_with(index, None);
-        cluster.run_until("whole", ms(5000), TestCluster::is_healthy);
+        cluster.run_until("healthy", ms(5000), TestCluster::is_healthy);
     }
     cluster.restart_with(0, old);
     cluster.run_until("told", ms(2000), |cluster| cluster.machines[0].removed);
@@ -182,7 +182,7 @@ fn a_worker_that_has_rebooted_before_can_restart_in_a_bare_majority() {
 fn an_original_does_not_vote_away_what_its_copy_committed() {
     let mut cluster = with_markers(3);
     let original = cluster.run_copy_elsewhere(1);
-    cluster.run_until("whole", ms(2000), TestCluster::is_healthy);
+    cluster.run_until("healthy", ms(2000), TestCluster::is_healthy);
     cluster.isolate(2);
     cluster.commit(ms(1000));
     cluster.cuts.clear();
@@ -202,7 +202,7 @@ fn four_of_nine_die_before_the_election(mut cluster: TestCluster, holders: usize
     cut_power(&mut cluster);
     cluster.cuts.clear();
     (0..9).for_each(|index| cluster.start(index));
-    cluster.run_until("proven", ms(3000), |cluster| (4..9).all(|index| !cluster.process(index).is_recovering()));
+    cluster.run_until("recovered", ms(3000), |cluster| (4..9).all(|index| !cluster.process(index).is_recovering()));
     assert_eq!(cluster.leader(), None);
     (0..4).for_each(|index| cluster.kill(index));
     cluster.commit(ms(15_000));

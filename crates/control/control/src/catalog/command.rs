@@ -1,5 +1,5 @@
-//! The log's entries. A change to their encoding, or to the catalog's, needs a new format number in
-//! the `node` crate's `log_file`.
+//! The commands in the replicated log. A change to their encoding, or to the catalog's, needs a new format
+//! number in the log file.
 
 use std::time::Duration;
 
@@ -14,13 +14,13 @@ use super::{TableFile, ReplicaMove, TableVersion};
 use crate::crash::CrashReport;
 use crate::protocol::{RequestFingerprint, CatalogVersion};
 
-/// Clients repeat themselves, so each of these must be harmless the second time.
+/// Clients retry their requests, so every command must be idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CatalogCommand {
     Drain(WorkerId),
-    /// The job's own `plan` is empty, and the instalment completes it.
+    /// Accepts a job. Its `plan` field is empty, and the chunk completes the staged plan.
     Accept(NewJob, Chunk),
-    /// Part of a long plan or list of files, ahead of the entry that uses it.
+    /// Stores part of a long plan or file list ahead of the entry that uses it.
     StageChunk {
         id: JobId,
         chunk: Chunk,
@@ -40,7 +40,7 @@ pub(crate) enum CatalogCommand {
         schema: Bytes,
         files: Chunk,
     },
-    /// Gives up an upload, or a plan that has only partly arrived.
+    /// Abandons an upload, or a plan that has only partly arrived.
     Abandon(JobId),
     Drop {
         id: JobId,
@@ -49,12 +49,12 @@ pub(crate) enum CatalogCommand {
     },
     /// Retires a job's unnamed result.
     Release(JobId),
-    /// Lets the files of retired versions be deleted, unless a job has pinned them meanwhile.
+    /// Lets the files of retired versions be deleted, unless a job has pinned them in the meantime.
     Purge(Vec<CatalogVersion>),
     PlanMoves(Vec<ReplicaMove>),
-    /// Each file has reached the target of the move that was planned at that version.
+    /// Each file has reached the target of the move that was planned at the given version.
     FinishMoves(Vec<(FileId, CatalogVersion)>),
-    /// All that an open job has had to do again so far. It is only for the job's report.
+    /// Records the work that an open job has redone so far. Only the job's report uses it.
     RecordRedone {
         id: JobId,
         redone: RedoneReport,
@@ -64,7 +64,7 @@ pub(crate) enum CatalogCommand {
         worker: WorkerId,
         report: CrashReport,
     },
-    /// How long each open job has taken so far, so that its time bound outlives restarts.
+    /// Records how long each open job has taken so far, so that its time limit survives restarts.
     RecordAges(Vec<(JobId, Duration)>),
 }
 
@@ -74,18 +74,18 @@ pub(crate) struct NewJob {
     pub fingerprint: Option<Box<RequestFingerprint>>,
     pub as_of: CatalogVersion,
     pub reads: Option<CatalogVersion>,
-    /// The start of its text, for lists.
+    /// The start of the SQL text, for job lists.
     pub sql: String,
     pub label: JobMetadata,
     pub destination: OutputDestination,
     pub disk: ByteCount,
-    /// Left encoded until a worker has a task of it.
+    /// The plan stays encoded until a worker gets one of its tasks.
     pub plan: Bytes,
 }
 
 impl NewJob {
-    /// Fills in a plan that lists no files. Splits depend on who holds the files, and holders change, so
-    /// every worker must do this at the same place in the log.
+    /// Adds the table's files to a plan that lists none. Splits depend on the files' holders, which change
+    /// over time, so every worker must do this at the same position in the log.
     pub(super) fn list_files(&mut self, table: &TableVersion) {
         let mut plan: JobPlan = crate::decode_from_log(&self.plan);
         if plan.input.files.is_empty() {
@@ -102,24 +102,25 @@ impl NewJob {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct JobCompletion {
-    /// The result's schema, and the rest of its packed list of files.
+    /// On success, the result's schema and the last chunk of its packed file list.
     pub result: Result<(Bytes, Chunk), FailureKind>,
     pub progress: f64,
     pub seconds: f64,
     pub output: OutputReport,
-    /// Encoded: its SQL and about 300 bytes, and in a small cluster 10 to 20 for each worker.
+    /// The encoded report. It takes the SQL text and about 300 bytes, and in a small cluster 10 to 20 bytes
+    /// per worker.
     pub report: Bytes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Chunk {
-    /// How many of the bytes sent so far still stand.
+    /// How many of the bytes staged so far are kept. `bytes` follows them.
     pub kept: u32,
     pub bytes: Bytes,
 }
 
 impl Chunk {
-    /// Gives nothing if what it follows on from has been given up meanwhile.
+    /// Returns `None` if the staged bytes that this chunk continues have been abandoned.
     pub(super) fn add_to(self, staged: Option<Bytes>) -> Option<Bytes> {
         Some([staged.unwrap_or_default().get(..self.kept as usize)?, &self.bytes].concat().into())
     }

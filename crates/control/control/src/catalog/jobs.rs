@@ -1,10 +1,10 @@
-//! Jobs and uploads: those that are open, and a bounded memory of those that have ended.
+//! The open jobs and uploads, and a bounded record of those that have ended.
 //!
-//! An id that is open or remembered is never accepted again. The outcomes of the last
-//! [`MAX_NAMED_OUTCOMES`] jobs with a request id are remembered, however long ago they ran, and apart
-//! from them those of the last [`MAX_OTHER_OUTCOMES`] other jobs, uploads and drops. A retry is safe
-//! even beyond that, because it says when its first try began, and is refused if anything accepted
-//! since has been forgotten.
+//! An id that is open or remembered is never accepted again. The catalog remembers the outcomes of the last
+//! [`MAX_NAMED_OUTCOMES`] jobs that had a request id, however old they are. Separately it remembers the last
+//! [`MAX_OTHER_OUTCOMES`] other jobs, uploads and drops. A retry is safe even beyond those limits. It carries
+//! the catalog version from before its first try, and is refused if anything accepted since has been
+//! forgotten.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -34,13 +34,13 @@ pub(crate) type Outcome = Result<(), FailureKind>;
 pub(crate) struct Jobs {
     open: BTreeMap<JobId, OpenJob>,
     uploads: BTreeMap<JobId, OpenUpload>,
-    /// What has come in instalments: the plan of a job that is not known yet, or else a list of files.
+    /// The chunks received so far. They are a plan if the id is not open yet, and otherwise a file list.
     staged: BTreeMap<JobId, Bytes>,
-    /// Oldest first, as are the two below.
+    /// This queue and the next two are ordered oldest first.
     reports: VecDeque<EndedJob>,
     named: VecDeque<RememberedOutcome>,
     others: VecDeque<RememberedOutcome>,
-    /// The latest acceptance of anything that has been forgotten.
+    /// The latest version at which a job that is now forgotten was accepted.
     forgotten: CatalogVersion,
 }
 
@@ -50,7 +50,7 @@ pub(crate) struct OpenJob {
     pub job: NewJob,
     pub redone: RedoneReport,
     pub crashes: CrashHistory,
-    /// As last recorded.
+    /// The job's age as last recorded in the log.
     pub age: Duration,
 }
 
@@ -77,7 +77,7 @@ struct RememberedOutcome {
     id: JobId,
     accepted: CatalogVersion,
     outcome: Outcome,
-    /// A retry asks what its job made, however late it comes.
+    /// This is kept so that even a late retry can learn what its job produced.
     output: OutputReport,
     /// Present for a job with a request id. It is boxed so that the other entries stay small.
     fingerprint: Option<Box<RequestFingerprint>>,
@@ -98,7 +98,7 @@ impl Jobs {
         self.open.values()
     }
 
-    /// All that is given up if its client falls silent: uploads, and plans that have partly arrived.
+    /// Returns what is abandoned if its client falls silent: uploads, and plans that have partly arrived.
     pub fn unfinished(&self) -> impl Iterator<Item = JobId> {
         self.uploads.keys().copied().chain(self.arriving_plans().map(|(id, _)| id))
     }
@@ -116,7 +116,7 @@ impl Jobs {
         open.chain(self.arriving_plans().map(|(_, plan)| plan)).map(|plan| ByteCount(plan.len() as u64)).sum()
     }
 
-    /// Refuses a job that is not open, if there is no room for it or for a plan of this size.
+    /// Refuses a new job if the queue has no room for it or for a plan of this size.
     pub fn check_queue(&self, id: JobId, plan_bytes: usize) -> Result<(), Failure> {
         let others = self.plan_bytes().as_usize() - self.staged(id).len();
         if self.open.len() >= MAX_OPEN_JOBS || others + plan_bytes > MAX_OPEN_PLAN_BYTES {
@@ -128,7 +128,7 @@ impl Jobs {
         Ok(())
     }
 
-    /// The copies wanted by an upload that is open.
+    /// Returns the number of replicas that an open upload asked for.
     pub fn upload_copies(&self, id: JobId) -> Option<u8> {
         self.uploads.get(&id).map(|upload| upload.copies)
     }
@@ -145,7 +145,7 @@ impl Jobs {
         self.find_remembered(id).map(|entry| entry.output.clone())
     }
 
-    /// None unless this is a job with a request id that is open or remembered.
+    /// Returns `None` unless the job has a request id, and is open or remembered.
     pub fn fingerprint(&self, id: JobId) -> Option<RequestFingerprint> {
         match self.open(id) {
             Some(open) => open.job.fingerprint.as_deref().copied(),
@@ -157,7 +157,7 @@ impl Jobs {
         self.others.iter().rev().chain(self.named.iter().rev()).find(|entry| entry.id == id)
     }
 
-    /// What became of an upload that is not open.
+    /// Returns the outcome of an upload that is no longer open.
     pub fn published(&self, id: JobId) -> Result<(), Failure> {
         if self.outcome(id) == Some(Ok(())) { Ok(()) } else { Err(upload_ended(id)) }
     }
@@ -179,7 +179,7 @@ impl Jobs {
         self.open.values().any(|open| open.job.reads == Some(version))
     }
 
-    /// Checks that an id which is not known has truly not been accepted since `as_of`.
+    /// Fails if an unknown id might have been accepted since `as_of` and then forgotten.
     pub(super) fn check_not_forgotten(&self, id: JobId, as_of: CatalogVersion) -> Result<(), Failure> {
         if as_of < self.forgotten {
             let message = format!(
@@ -213,7 +213,7 @@ impl Jobs {
         }
     }
 
-    /// Takes what was sent ahead, and adds an instalment to it.
+    /// Removes the staged bytes, and returns them with the chunk appended.
     pub(super) fn complete(&mut self, id: JobId, last: Chunk) -> Option<Bytes> {
         last.add_to(self.staged.remove(&id))
     }
@@ -239,7 +239,7 @@ impl Jobs {
         concerned
     }
 
-    /// Gives the job, if it was open.
+    /// Returns the job, if it was open.
     pub(super) fn end(&mut self, id: JobId, ending: &JobCompletion) -> Option<NewJob> {
         let OpenJob { accepted, job, .. } = self.open.remove(&id)?;
         let outcome = ending.result.as_ref().map(|_| ()).map_err(|&kind| kind);
@@ -285,7 +285,7 @@ impl Jobs {
         }
     }
 
-    /// An upload or a drop.
+    /// Remembers the outcome of an upload or a drop.
     pub(super) fn remember_change(&mut self, id: JobId, accepted: CatalogVersion, outcome: Outcome) {
         self.remember(RememberedOutcome {
             id,

@@ -1,8 +1,8 @@
-//! A table's files as they travel in the log: about 17 bytes each.
+//! The packed form of a table's file list in the log, at about 17 bytes per file.
 //!
-//! Ids are random, and take their 8 bytes. Sizes and row counts are given as differences from the file
-//! before, and the holders as the digits of one number. Files are packed in order and one at a time, so
-//! two lists that begin alike also begin alike when packed.
+//! Ids are random, so each takes 8 bytes. Sizes and row counts are delta-encoded against the previous file,
+//! and the holders are the digits of one number. Files are packed one at a time in order, so two lists with a
+//! common prefix usually have a common prefix when packed.
 
 use std::iter;
 
@@ -11,11 +11,11 @@ use tidewater_types::{ByteCount, FileId, StoredFile, WorkerId};
 
 use super::MAX_REPLICAS;
 
-/// An id, the differences in size and in rows, and the holders.
+/// A file's id, its deltas of size and rows, and its holders.
 type Packed = ([u8; 8], i64, i64, u128);
 
 pub(crate) fn pack(files: &[StoredFile]) -> Bytes {
-    // No member has an id outside this range, and four of them fit in the number.
+    // Every member's id is in this range, so four of them fit in a `u128`.
     let is_possible = |id: &u64| (1..=u64::from(u32::MAX)).contains(id);
     let holders = |file: &'_ StoredFile| -> Vec<u64> {
         file.holders.iter().map(|id| id.0).filter(is_possible).take(MAX_REPLICAS).collect()

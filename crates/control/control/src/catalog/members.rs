@@ -1,4 +1,4 @@
-//! Who belongs to the cluster.
+//! The cluster's members, and which of them are draining.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,10 +12,10 @@ use crate::protocol::CatalogVersion;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Members {
-    /// Consensus keeps this in its own part of a snapshot.
+    /// This is not serialized, because consensus stores it in its own part of a snapshot.
     #[serde(skip)]
     membership: Option<Arc<Membership>>,
-    /// With when each began to.
+    /// The draining workers, each with the version at which it began to drain.
     draining: BTreeMap<WorkerId, CatalogVersion>,
 }
 
@@ -44,28 +44,29 @@ impl Members {
         self.draining.iter().map(|(&id, &since)| (id, since))
     }
 
-    /// Those that are not on their way out.
+    /// Returns the members that are not draining.
     pub fn active(&self) -> impl Iterator<Item = &Member> {
         self.iter().filter(|member| !self.is_draining(member.id))
     }
 
-    /// Refuses to save on several workers that all share a label. Only a lone worker may keep one copy.
+    /// Refuses a save if several workers all share one failure domain. Only a cluster of one may keep a
+    /// single replica.
     pub fn check_failure_domains(&self) -> Result<(), Failure> {
-        let Some(label) = only_domain(self.active()) else { return Ok(()) };
+        let Some(domain) = only_domain(self.active()) else { return Ok(()) };
         Err(refusal(format!(
-            "a saved table needs copies in two failure domains, and all the workers have the label \
-             \"{label}\": start each with a --failure-domain that names its machine or rack"
+            "a saved table needs replicas in two failure domains, and all the workers are in \
+             \"{domain}\": start each with a --failure-domain that names its machine or rack"
         )))
     }
 
-    /// Checks that each file is on members in two failure domains, unless there is only one worker.
+    /// Checks that each file has replicas in two failure domains, unless there is only one worker.
     pub fn check_replicas(&self, mut files: impl Iterator<Item = StoredFile>) -> Result<(), Failure> {
         self.check_failure_domains()?;
         let needed = domains(self.active()).clamp(1, 2);
         let reached = |file: &StoredFile| domains(file.holders.iter().filter_map(|&id| self.get(id)));
         let Some(file) = files.find(|file| reached(file) < needed) else { return Ok(()) };
         let message = format!(
-            "file {} has copies in {} failure domains, and is not saved with fewer than {needed}",
+            "file {} has replicas in {} failure domains, and is not saved with fewer than {needed}",
             file.id,
             reached(&file)
         );
@@ -85,11 +86,11 @@ impl Members {
             return Err(Failure::invalid(format!("{id} is the last worker: add another before draining it")));
         }
         if self.check_failure_domains().is_ok()
-            && let Some(label) = only_domain(self.active().filter(|member| member.id != id))
+            && let Some(domain) = only_domain(self.active().filter(|member| member.id != id))
         {
             return Err(refusal(format!(
-                "without {id}, all the workers would have the label \"{label}\", and tables would be left with \
-                 one copy: first add a worker with another --failure-domain"
+                "without {id}, all the workers would be in the failure domain \"{domain}\", and tables would be left with \
+                 one replica: first add a worker with another --failure-domain"
             )));
         }
         self.draining.entry(id).or_insert(at);
@@ -101,7 +102,7 @@ fn domains<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
     members.map(|member| &member.failure_domain).collect::<BTreeSet<_>>().len()
 }
 
-/// The label of these members, if there are several and they have no other.
+/// Returns the failure domain of these members, if there are several members and all share it.
 fn only_domain<'a>(mut members: impl Iterator<Item = &'a Member>) -> Option<&'a str> {
     let (first, second) = (members.next()?, members.next()?);
     (second.failure_domain == first.failure_domain && members.all(|member| member.failure_domain == first.failure_domain)).then_some(&first.failure_domain)

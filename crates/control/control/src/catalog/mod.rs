@@ -1,9 +1,9 @@
-//! The replicated state: members, jobs and tables.
+//! The replicated state machine, which holds members, jobs and tables.
 //!
-//! Every worker holds the whole catalog and changes it only by applying the log's [`CatalogCommand`]s in
-//! order. What a command does depends on nothing but the catalog, so the leader's checks before it
-//! proposes are a courtesy; the checks that keep promises are the ones here. A job that loses no
-//! worker costs two entries, and its tasks none.
+//! Every worker holds the whole catalog, and changes it only by applying the log's [`CatalogCommand`]s in
+//! order. A command's effect depends only on the catalog. The leader's checks before it proposes a command
+//! only refuse requests early, and the checks that guarantee correctness are the ones here. A short job that
+//! loses no worker costs two log entries, and its tasks cost none.
 
 mod command;
 mod jobs;
@@ -28,14 +28,14 @@ use crate::protocol::{RequestFingerprint, ClientReply, CatalogVersion};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Catalog {
-    /// The position of the last command applied.
+    /// The log index of the last command that was applied.
     pub version: CatalogVersion,
     pub members: Members,
     pub jobs: Jobs,
     pub tables: Tables,
 }
 
-/// What a command did, for the roles that act on it.
+/// The effects of a command that the leader and worker roles react to.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum CatalogChange {
     Draining(WorkerId),
@@ -53,7 +53,7 @@ pub(crate) enum CatalogChange {
 }
 
 impl Catalog {
-    /// Applies the command at log position `at`, and gives the reply for whoever asked for it.
+    /// Applies the command at log index `at`, and returns the reply for the client that requested it.
     pub fn apply(&mut self, at: CatalogVersion, command: CatalogCommand, changes: &mut Vec<CatalogChange>) -> ClientReply {
         self.version = at;
         if command.touches_files() {
@@ -115,7 +115,7 @@ impl Catalog {
         applied.map_or_else(ClientReply::Refused, |()| ClientReply::Done)
     }
 
-    /// Consensus decides who the members are, and says so in the order of the log.
+    /// Applies a membership change. Consensus delivers these in log order with the commands.
     pub fn set_membership(&mut self, membership: Arc<Membership>) {
         let someone_left = self.members.iter().any(|member| membership.member(member.id).is_none());
         self.members.set_membership(membership);
@@ -124,7 +124,7 @@ impl Catalog {
         }
     }
 
-    /// The files of an open job's input whose holders are no longer the ones in its plan.
+    /// Returns the input files of an open job that have holders which its plan does not list.
     pub fn moved_input(&self, job: JobId, plan: &JobPlan) -> Vec<(FileId, Vec<WorkerId>)> {
         let Some(table) = self.jobs.open(job).and_then(|open| self.tables.get(open.job.reads?)) else {
             return Vec::new();
@@ -139,7 +139,7 @@ impl Catalog {
         plan.input.files.iter().filter_map(moved).collect()
     }
 
-    /// Refuses when the tables have used up their share of the smallest worker's memory.
+    /// Refuses if the tables would exceed their budget on the worker with the smallest memory cap.
     pub fn check_memory_budget(&self, more_files: usize) -> Result<(), Failure> {
         let cap = self.members.smallest_cap();
         let room = WorkerBudget::max_catalog_size(cap);
@@ -152,7 +152,7 @@ impl Catalog {
         Ok(())
     }
 
-    /// Refuses a plan that would leave the smallest worker's tasks too little.
+    /// Refuses a plan that would leave too little memory for tasks on the smallest worker.
     pub fn check_plan(&self, plan: &[u8]) -> Result<(), Failure> {
         let (size, cap) = (ByteCount(plan.len() as u64), self.members.smallest_cap());
         let limit = WorkerBudget::max_plan_size(cap);
@@ -165,7 +165,8 @@ impl Catalog {
         Ok(())
     }
 
-    /// Whether this request has been accepted before. It fails if another request has its id.
+    /// Returns whether this request has been accepted before. It fails if a different request has the same
+    /// id.
     pub fn check_retry(&self, id: JobId, fingerprint: Option<&RequestFingerprint>) -> Result<bool, Failure> {
         match (self.jobs.fingerprint(id), fingerprint) {
             (Some(first), Some(retry)) => {
@@ -202,12 +203,13 @@ impl Catalog {
         Ok(())
     }
 
-    /// The first ending of a job is its only one, so nothing is published twice, or after a cancel.
+    /// Only the first end of a job has any effect, so a result is never published twice or after a
+    /// cancellation.
     fn end(&mut self, id: JobId, ending: JobCompletion, changes: &mut Vec<CatalogChange>) {
         let result = ending.result.clone().ok().map(|(schema, last)| (schema, self.jobs.complete(id, last)));
         let Some(job) = self.jobs.end(id, &ending) else { return };
         if let Some((schema, files)) = result {
-            let files = files.expect("what went ahead of an open job's end is never given up");
+            let files = files.expect("the staged chunks of an open job are never abandoned");
             let table = TableVersion::new(id, job.destination.replicas, schema, &files, &self.members);
             self.tables.publish(self.version, job.destination.table, table);
         }

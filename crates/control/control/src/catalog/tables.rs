@@ -1,8 +1,8 @@
-//! Every version of a table that may still be read, and where its files are.
+//! Every version of a table that may still be read, and the locations of its files.
 //!
-//! A version is published whole by one entry, and then changes only in who holds its files. When it is
-//! replaced, dropped or released it is *retired*: no new reader finds it by name, but its files stay
-//! until the leader, which knows the readers' leases, has it forgotten.
+//! One log entry publishes a whole version, and after that only the holders of its files change. A version
+//! that is replaced, dropped or released is *retired*. New readers cannot find it by name, but its files stay
+//! until the leader, which tracks the readers' leases, purges it.
 
 use std::collections::BTreeMap;
 
@@ -26,7 +26,7 @@ pub(crate) struct Tables {
 pub(crate) struct TableVersion {
     pub made_by: JobId,
     pub status: TableStatus,
-    /// How many copies of each file were asked for.
+    /// The number of replicas that each file should have.
     pub copies: u8,
     schema: Bytes,
     pub files: Box<[TableFile]>,
@@ -35,18 +35,18 @@ pub(crate) struct TableVersion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum TableStatus {
     Named,
-    /// A job's result that waits for its client.
+    /// A job's result that was not saved under a name, and waits for its client to read it.
     Unnamed,
     Retired,
 }
 
-/// A [`StoredFile`] in 40 bytes and no allocation, since every worker keeps every one.
+/// A [`StoredFile`] in 40 bytes with no allocation, because every worker keeps every file in memory.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TableFile {
     pub id: FileId,
     pub size: ByteCount,
     pub rows: u64,
-    /// Ids count up from 1, so they fit, and 0 is an empty place.
+    /// Worker ids count up from 1, so they fit in 32 bits. Unused elements are 0.
     holders: [u32; MAX_REPLICAS],
 }
 
@@ -56,12 +56,12 @@ pub(crate) struct FileRef {
     pub position: u32,
 }
 
-/// A copy on its way. It is in the catalog before a byte is sent, so that its target never takes it
-/// for garbage, and its target counts as a holder only once it has said that the copy is fsynced.
+/// A replica that is being created. The move is in the catalog before any data is sent, so the target never
+/// deletes the file as garbage. The target becomes a holder only after it reports that the file is fsynced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ReplicaMove {
     pub file: FileRef,
-    /// The holder whose place the target takes.
+    /// The holder that the target replaces, if any.
     pub from: Option<WorkerId>,
     pub to: WorkerId,
     pub planned: CatalogVersion,
@@ -151,7 +151,7 @@ impl Tables {
         self.moves.iter().map(|(&file, planned)| (file, planned))
     }
 
-    /// About how much memory all this takes, given that many more files.
+    /// Estimates the memory that the tables would take with `more_files` more files.
     pub fn footprint(&self, more_files: usize) -> ByteCount {
         let names = self.names.keys().map(|name| name.len() + size_of::<(String, CatalogVersion)>());
         let tables = self
@@ -170,7 +170,7 @@ impl Tables {
         self.versions.insert(version, table);
     }
 
-    /// Says whether there was such a table.
+    /// Returns whether a table had this name.
     pub(super) fn drop_name(&mut self, name: &str) -> bool {
         let table = self.names.remove(name).and_then(|version| self.versions.get_mut(&version));
         table.map(|table| table.status = TableStatus::Retired).is_some()
@@ -191,14 +191,14 @@ impl Tables {
         }
     }
 
-    /// Takes the place of any earlier move of the same file.
+    /// Records a move, which replaces any earlier move of the same file.
     pub(super) fn plan_move(&mut self, planned: ReplicaMove) {
         if let Some(file) = self.file(planned.file) {
             self.moves.insert(file.id, planned);
         }
     }
 
-    /// Gives the file's new holders, unless that move has been finished or superseded.
+    /// Returns the file's new holders, unless the move has already finished or been replaced.
     pub(super) fn finish_move(&mut self, id: FileId, planned: CatalogVersion) -> Option<Vec<WorkerId>> {
         let ReplicaMove { file, from, to, .. } = *self.moves.get(&id).filter(|it| it.planned == planned)?;
         self.moves.remove(&id);

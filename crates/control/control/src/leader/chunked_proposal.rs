@@ -1,26 +1,27 @@
-//! Putting a long list into the log a part at a time: a plan, an upload's files or a result's.
+//! Proposing a long plan or file list in chunks.
 //!
-//! Every entry leaves by the leader's one link, once for each worker, and one that took many seconds to
-//! commit would cost the leader its place. So a long list goes ahead of the entry that uses it, in
-//! instalments, each after the one before has been committed. They change nothing else. A fault can still
-//! change a result, or a client send another plan, so each says how much of what went before it stands.
+//! The leader sends every entry over its one link, once for each worker. An entry that took many seconds to
+//! commit would make it step down. So a long list is staged in chunks ahead of the entry that uses it, and
+//! each chunk is proposed after the previous one is committed. Staged chunks have no other effect. A fault
+//! can still change a result, and a client can send another plan, so each chunk says how many of the staged
+//! bytes to keep.
 
 use tidewater_types::JobId;
 
 use crate::catalog::{CatalogCommand, Chunk};
 use crate::context::ControlContext;
 
-/// To a thousand workers, this is half a second of a gigabit link.
+/// A gigabit link takes half a second to send this much to a thousand workers.
 const MAX_BYTES: usize = 48 << 10;
 
-/// The entry that must go next, unless what is left of `list` can go in the one that uses it.
+/// Returns the next chunk to propose, or `None` if the rest of `list` fits in the entry that uses it.
 pub(super) fn next(cx: &ControlContext, id: JobId, list: &[u8]) -> Option<CatalogCommand> {
     let kept = staged_prefix_len(cx, id, list);
     let bytes = list[kept..].get(..=MAX_BYTES)?[..MAX_BYTES].to_vec().into();
     Some(CatalogCommand::StageChunk { id, chunk: Chunk { kept: kept as u32, bytes } })
 }
 
-/// The instalment that completes a list. If the list is long, call it only when no other is on its way.
+/// Returns the chunk that completes a list. For a long list, call it only when no other chunk is pending.
 pub(super) fn last(cx: &ControlContext, id: JobId, list: &[u8]) -> Chunk {
     let kept = staged_prefix_len(cx, id, list);
     Chunk { kept: kept as u32, bytes: list[kept..].to_vec().into() }

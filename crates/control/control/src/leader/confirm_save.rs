@@ -1,11 +1,14 @@
 //! Confirming that a saved table's log entry, like its files, is on more than one machine.
 //!
-//! Raft commits an entry once a majority has it. If one label has a majority of the voters, that can be a
-//! single machine, whose loss would leave the table's files without a name. To make every commit wait for
-//! a second label would stop all jobs whenever that label is down. So only the confirmation of a save
-//! waits, until a barrier entry that follows the commit is fsynced under two labels. The barrier also makes
-//! those disks record the commit index, which tells recovery that the table was committed. So it is awaited
-//! in every cluster: until then, the leader may be the only worker that knows of the commit.
+//! Raft commits an entry once a majority has it. If one failure domain has a majority of the voters, that
+//! majority can be a single machine, whose loss would leave the table's files without a name. If every commit
+//! waited for a second failure domain, all jobs would stop whenever that domain is down. So only the
+//! confirmation of a save waits, until a barrier entry that follows the commit is fsynced in two failure
+//! domains.
+//!
+//! The barrier also makes those disks record the commit index, which tells `tidewater recover` that the table
+//! was committed. So every cluster waits for it. Until then, the leader may be the only worker that knows of
+//! the commit.
 
 use std::collections::BTreeSet;
 
@@ -22,7 +25,7 @@ pub(super) fn begin(cx: &mut ControlContext) -> RequestAction {
     }
 }
 
-/// Whether the barrier is fsynced under two labels, or under the only one that the cluster has.
+/// Whether the barrier is fsynced in two failure domains, or in the only one that the cluster has.
 pub(super) fn is_replicated(cx: &ControlContext, barrier: u64) -> bool {
     let needed = count_domains(cx.catalog.members.iter()).clamp(1, 2);
     count_domains(cx.consensus.members_holding(barrier)) >= needed

@@ -1,8 +1,8 @@
-//! Seeing off workers that have been asked to stop, and will be back.
+//! The leader's side of a graceful shutdown, for workers that are expected to restart.
 //!
-//! Such a worker gets no new tasks or copies. It still serves its runs, and is let go as soon as no job
-//! needs it, or when its time is up. It is then declared dead at once, so nobody waits out its silence.
-//! It stays a member, and keeps its copies. A leader that is to stop first hands over.
+//! A stopping worker gets no new tasks or replicas. It still serves its runs, and is released when no job
+//! needs it or when its grace period ends. The leader then declares it dead at once, so nobody waits for a
+//! timeout. It stays a member and keeps its replicas. A leader that is stopping transfers leadership first.
 
 use tidewater_types::WorkerId;
 
@@ -19,12 +19,12 @@ impl Leader {
         let is_active_voter = |id: WorkerId| self.sessions.get(id).is_some_and(|session| session.is_active() && session.votes);
         let has_active_voter = cx.catalog.members.iter().any(|member| is_active_voter(member.id));
         if has_active_voter && stopping.iter().any(|&(worker, _)| worker == cx.me) {
-            // If it is refused, this worker leads no more, which is as good.
+            // An error means that this worker no longer leads, which is the goal.
             let _ = cx.consensus.transfer_leadership(cx.now, is_active_voter);
             return;
         }
         for (worker, stopping) in stopping {
-            // When all are stopping, there is nobody to finish a job for which they might wait.
+            // If every worker is stopping, no job can finish, so there is no reason to wait.
             let may_stop = stopping == ShutdownUrgency::Now || !has_active_voter || !self.jobs.depends_on(worker);
             if may_stop && let Some(session) = self.sessions.release_stopping(cx, worker) {
                 self.handle_session_lost(cx, worker, &session);

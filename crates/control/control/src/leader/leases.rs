@@ -1,7 +1,7 @@
-//! Lets go of what nobody is using any more: retired versions, unfetched results and abandoned uploads.
+//! Leases, which let the leader clean up retired versions, unread results and abandoned uploads.
 //!
-//! Leases are the leader's alone and cost no log entries. A new leader cannot know who held one, so it
-//! acts as if everything had just been renewed.
+//! Only the leader tracks leases, so they cost no log entries. A new leader cannot know who held a lease, so
+//! it acts as if every lease had just been renewed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,22 +12,22 @@ use crate::catalog::{CatalogCommand, TableStatus, refusal};
 use crate::context::ControlContext;
 use crate::protocol::{LEASE_DURATION, ReaderId, CatalogVersion};
 
-/// Time for a job's own client to open a result that another job replaces straight away.
+/// This gives a job's client time to open a result that another job replaces immediately.
 const RETIRED_RETENTION: Duration = Duration::from_secs(2);
-/// How long an unnamed result waits for a reader, unless more than [`MAX_UNNAMED`] newer ones do.
+/// How long an unnamed result waits for a reader, unless more than [`MAX_UNNAMED`] newer ones are waiting.
 const UNNAMED_RETENTION: Duration = Duration::from_secs(600);
 const MAX_UNNAMED: usize = 256;
 const MAX_LEASES: usize = 4096;
 
 pub(super) struct Leases {
-    /// With when each runs out.
+    /// The readers' leases, each with its expiry time.
     readers: BTreeMap<(CatalogVersion, ReaderId), Duration>,
     uploads: BTreeMap<JobId, Duration>,
-    /// Versions up to this one may have readers from an earlier term, until that time.
+    /// Versions up to the first value may have readers from an earlier term, until the second value.
     inherited: (CatalogVersion, Duration),
-    /// Since when each version without a name has had its present standing.
+    /// For each unnamed or retired version, its status and when this leader first saw that status.
     noticed: BTreeMap<CatalogVersion, (TableStatus, Duration)>,
-    /// Proposed to be forgotten, so no lease can be given.
+    /// The versions whose purge has been proposed. They can get no new leases.
     forgetting: BTreeSet<CatalogVersion>,
 }
 
@@ -42,7 +42,7 @@ impl Leases {
         }
     }
 
-    /// Begins or renews a lease. Says whether the version is still there.
+    /// Begins or renews a lease. Returns whether the version still exists.
     pub fn hold(&mut self, cx: &ControlContext, version: CatalogVersion, reader: ReaderId) -> Result<bool, Failure> {
         if cx.catalog.tables.get(version).is_none() || self.forgetting.contains(&version) {
             return Ok(false);

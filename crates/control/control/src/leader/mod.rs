@@ -1,12 +1,12 @@
-//! The role that one process also has, for one term.
+//! The leader role, which one worker has for one term.
 //!
-//! A new leader knows only the catalog. It first *gathers*: every live worker reports as soon as it
-//! hears of the election, and tells what it has sealed. Gathering ends when all have, or after a moment
-//! if some have not. Neither a silent predecessor nor those that it had declared dead are waited for at all.
-//! Those that report late are taken in as they come.
+//! A new leader knows only the catalog, so it starts with a *sync*. Every live worker sends a heartbeat as
+//! soon as it learns of the election, and reports the task output that it holds. The sync ends when all have
+//! done so, or after a short timeout. It does not wait for a silent predecessor, or for workers that the
+//! predecessor had declared dead. Output that is reported later is still adopted.
 //!
-//! An event costs the leader work for the workers that it concerns, never for all of them. Only a tick,
-//! the start of a job and a change of members look at every worker.
+//! An event costs the leader work only for the workers that it concerns. Only a tick, the start of a job and
+//! a membership change visit every worker.
 
 mod confirm_save;
 mod graceful_shutdown;
@@ -47,20 +47,21 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Leader {
     sync_deadline: Option<Duration>,
-    /// Members that the last leader thought alive, and that have neither reported nor been declared dead.
+    /// The members that were alive under the previous leader, and have neither reported nor been declared
+    /// dead.
     expected: BTreeSet<WorkerId>,
     sessions: Sessions,
     jobs: JobManager,
     leases: Leases,
     repair: Repair,
     waiting: PendingRequests,
-    /// When each job or upload was first found not to fit.
+    /// When each job or upload was first found not to fit on the disks.
     short_of_disk: BTreeMap<JobId, Duration>,
-    /// Workers' questions about the current version: those that wait for a round of confirmation to
-    /// begin, and those of the round under way. All the workers share one.
+    /// The workers' queries for the current catalog version that wait for the next ReadIndex round. All share
+    /// one round.
     version_queries: Vec<VersionQuery>,
     confirming: Option<(ReadId, Vec<VersionQuery>)>,
-    /// Made when first needed after a change of members.
+    /// This cache is rebuilt when it is first needed after a membership change.
     placement: Option<ReplicaPlacement>,
     next_maintenance: Duration,
 }
@@ -72,7 +73,7 @@ struct VersionQuery {
 }
 
 impl Leader {
-    /// `down` are the workers that the last leader had declared dead.
+    /// `down` holds the workers that the previous leader had declared dead.
     pub fn new(cx: &ControlContext, down: &BTreeSet<WorkerId>) -> Self {
         let sync_deadline = cx.uptime + SYNC_TIMEOUT + SYNC_TIMEOUT_PER_MEMBER * cx.catalog.members.count() as u32;
         Self {
@@ -154,7 +155,7 @@ impl Leader {
         self.answer_removals(cx);
     }
 
-    /// A majority has confirmed, since `read` was asked for, that this worker leads.
+    /// Handles a majority's confirmation that this worker still led after `read` was requested.
     pub fn confirmed(&mut self, cx: &mut ControlContext, read: ReadId) {
         let answerable = self.confirming.take_if(|(round, _)| *round <= read);
         for VersionQuery { worker, session_id, query_id } in answerable.into_iter().flat_map(|(_, asked)| asked) {
@@ -166,7 +167,8 @@ impl Leader {
     }
 
     pub fn tick(&mut self, cx: &mut ControlContext, elapsed: Duration) {
-        // Those that died with the last leader have no session to lose, but their copies are gone too.
+        // Workers that died with the previous leader have no session to close, but their replicas need repair
+        // too.
         if self.sessions.awaits_anyone() {
             self.repair.mark_dirty();
         }
@@ -196,13 +198,14 @@ impl Leader {
         }
     }
 
-    /// Hands out tasks, ends the jobs that are done, and sends what is to be sent.
+    /// Assigns tasks, ends the jobs that are done, and sends the pending commands.
     pub fn flush(&mut self, cx: &mut ControlContext) {
         if self.sync_deadline.take_if(|until| cx.uptime >= *until || self.sessions.are_all_ready()).is_some() {
-            tracing::info!("has heard what the workers hold, and hands out tasks");
+            tracing::info!("synced with the workers, and starts to assign tasks");
             self.jobs.end_sync(cx, &self.sessions);
             self.jobs.sync_slow_workers(cx, &self.sessions);
-            // Whoever has been waiting must hear how far the jobs have come, and not that they are new.
+            // Start the jobs first, so that waiting clients see their real progress and not that of a new
+            // job.
             self.jobs.tick(cx, &self.sessions);
             self.jobs.advance(cx, &mut self.sessions);
             self.serve_deferred(cx);
@@ -247,7 +250,7 @@ impl Leader {
         }
     }
 
-    /// A worker's session is over, and with it everything that the worker ran or held for a job.
+    /// Handles the end of a worker's session. Jobs lose every attempt and run that the worker had.
     fn handle_session_lost(&mut self, cx: &ControlContext, worker: WorkerId, session: &sessions::Session) {
         self.repair.worker_lost(cx, worker);
         if session.is_up() {

@@ -21,7 +21,7 @@ use crate::protocol::CatalogVersion;
 const UNDERLOADED_PERCENT: u64 = 60;
 /// No holder gives up so much that it falls below this share.
 const MIN_DONOR_PERCENT: u64 = 90;
-/// The most moves that are under way to one worker, and the most workers that one pass plans for.
+/// The limit on moves in progress to one worker. The next constant limits the targets of one pass.
 const MAX_MOVES_TO_WORKER: usize = 64;
 const MAX_TARGETS: usize = 8;
 
@@ -42,7 +42,8 @@ struct TableLoad<'a> {
 }
 
 impl Rebalancer {
-    /// Call this only while every file has all its replicas. A move is planned, copied and confirmed as a repair is.
+    /// Call this only while every file has all its replicas. These moves are then carried out like those of
+    /// repair.
     pub fn plan(&mut self, cx: &ControlContext, sessions: &Sessions, placement: &ReplicaPlacement) -> Vec<ReplicaMove> {
         let tables = &cx.catalog.tables;
         let mut incoming = BTreeMap::<WorkerId, usize>::new();
@@ -84,7 +85,8 @@ impl<'a> TableLoad<'a> {
         Self { cx, sessions, version, table, bytes, mean }
     }
 
-    /// A table with only a few files for each worker cannot be even, and is left as it is.
+    /// Returns the workers to fill. A table with only a few files per worker cannot be balanced, and is left
+    /// alone.
     fn underloaded(&self, is_being_filled: impl Fn(WorkerId) -> bool) -> impl Iterator<Item = WorkerId> {
         const MIN_REPLICAS_PER_WORKER: usize = 4;
         let is_large = self.table.files.len() * usize::from(self.table.copies)
@@ -139,15 +141,16 @@ impl<'a> TableLoad<'a> {
         moves
     }
 
-    /// The holder outside the copyset that gives its replica up. It must stay fuller than the target, so moves cannot go in a circle.
+    /// Chooses the holder outside the copyset that gives up its replica. The donor must remain fuller than
+    /// the target, so moves cannot form a cycle.
     fn donor(&self, file: &TableFile, target: WorkerId, partners: &[WorkerId]) -> Option<WorkerId> {
-        let label = |worker| self.cx.catalog.members.get(worker).map(|member| &member.failure_domain);
+        let domain = |worker| self.cx.catalog.members.get(worker).map(|member| &member.failure_domain);
         let can_give = |&donor: &WorkerId| {
             let left = self.bytes.get(&donor).map_or(0, |held| held.saturating_sub(file.size.0));
             let others = || file.holders().filter(move |&holder| holder != donor);
             100 * left >= MIN_DONOR_PERCENT * self.mean
                 && left >= self.bytes[&target] + file.size.0
-                && others().all(|holder| label(holder) != label(target))
+                && others().all(|holder| domain(holder) != domain(target))
                 && !partners.contains(&donor)
         };
         file.holders().filter(can_give).max_by_key(|donor| self.bytes[donor])

@@ -1,8 +1,8 @@
-//! Finds new holders for the files of workers that are dead, draining, or unable to keep a copy.
+//! Re-replication of the files whose holders are dead, draining, or unable to keep a replica.
 //!
-//! A holder whose own copy is missing or corrupt fetches it again by itself, and the leader hears of it
-//! only if that fails. Here the leader only plans moves and confirms them. The targets do the copying,
-//! at a pace that yields to jobs. A holder is struck off only in the entry that adds its replacement.
+//! A holder whose own replica is missing or corrupt fetches it again by itself, and tells the leader only if
+//! that fails. The leader only plans moves and confirms them. The targets copy the data, throttled while jobs
+//! run. A holder is removed only by the log entry that adds its replacement.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -18,20 +18,21 @@ use crate::catalog::{CatalogCommand, TableFile, FileRef, MAX_REPLICAS, ReplicaMo
 use crate::context::ControlContext;
 use crate::protocol::CatalogVersion;
 
-/// While a file has two other copies, a dead holder has this long to come back with its own.
+/// While a file has two other replicas, repair waits this long for a dead holder to return.
 const DEAD_WORKER_REPAIR_DELAY: Duration = Duration::from_secs(10);
-/// One that stopped in good order is being restarted, perhaps with its machine, and has longer. So does one that
-/// died during a job, while that job runs: the disks that repair would read are those that the job waits for.
+/// Repair waits longer for a worker that shut down gracefully, because it is being restarted, perhaps with
+/// its machine. The same applies to a worker that died during a job that is still running, because repair
+/// would compete with that job for the same disks.
 const STOPPED_WORKER_REPAIR_DELAY: Duration = Duration::from_secs(300);
-/// A move whose target has failed to fetch the file is given to another after this long.
+/// A move whose target has failed to fetch the file is planned again after this long.
 const MOVE_RETRY_DELAY: Duration = Duration::from_secs(5);
-/// And one whose target has said nothing, after this long.
+/// A move whose target has reported nothing is planned again after this long.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_MOVES_IN_ENTRY: usize = 1024;
 const MAX_MOVES_TO_WORKER: usize = 32;
-/// A failed search for a target looks at every worker, so a survey gives up after this many.
+/// A failed search for a target visits every worker, so a pass stops after this many failures.
 const MAX_FAILED_SEARCHES: usize = 64;
-/// Copies leave this much of a disk for the log and for runs.
+/// Replicas leave this much of a disk free for the log and for runs.
 pub(super) const DISK_RESERVE: ByteCount = ByteCount::mib(16);
 
 pub(super) struct Repair {
@@ -39,18 +40,18 @@ pub(super) struct Repair {
     received: Vec<(FileId, CatalogVersion)>,
     /// When this leader first saw the moves that were planned at each version.
     planned_at: BTreeMap<CatalogVersion, Duration>,
-    /// Until this entry is applied, a survey would plan from holders and moves that are out of date.
+    /// No pass runs until this entry is applied, because it would plan from stale holders and moves.
     proposed: CatalogVersion,
-    /// The catalog's version when each worker was last lost. Jobs that were accepted by then were running.
+    /// The catalog version at which each worker was last lost. Jobs that were accepted by then were running.
     lost_at: BTreeMap<WorkerId, CatalogVersion>,
     rebalancer: Rebalancer,
 }
 
-/// What the leader knows of one file's copies.
+/// What the leader knows about one file's replicas.
 struct ReplicaHealth {
-    /// Holders that have their copy and are staying.
+    /// The holders that have their replica and are not draining.
     intact: Vec<WorkerId>,
-    /// Counts draining holders too.
+    /// The number of readable replicas, including those on draining holders.
     readable: usize,
     wanted: usize,
 }
@@ -85,13 +86,14 @@ impl Repair {
         if cx.catalog.version < self.proposed {
             return;
         }
-        // A target that has died since it spoke must not take a living holder's place.
+        // A target that has died since it reported must not replace a live holder.
         let tables = &cx.catalog.tables;
         self.received.retain(|&(file, _)| tables.move_of(file).is_some_and(|it| sessions.has_replica(it.to, file)));
         if mem::take(&mut self.has_changed) {
             self.propose_moves(cx, sessions, placement);
         }
-        // This comes last. A move that was planned from a file's old holders could give two replicas one label.
+        // Moves are finished after planning. Otherwise a move planned from a file's old holders could put two
+        // replicas in one failure domain.
         let finished = self.received.len().min(MAX_MOVES_IN_ENTRY * 8);
         if finished > 0
             && let Some(version) = cx.propose(&CatalogCommand::FinishMoves(self.received[..finished].to_vec()))
@@ -103,12 +105,12 @@ impl Repair {
 
     fn propose_moves(&mut self, cx: &mut ControlContext, sessions: &Sessions, placement: &ReplicaPlacement) {
         let mut moves = self.plan(cx, sessions, placement);
-        // Planning marks a change again for as long as any file lacks a replica.
+        // `plan` sets `has_changed` again while any file lacks a replica, so rebalancing waits for repair.
         if !self.has_changed && cx.catalog.jobs.all_open().next().is_none() {
             moves = self.rebalancer.plan(cx, sessions, placement);
         }
         if !moves.is_empty() {
-            tracing::info!(files = moves.len(), "planning copies");
+            tracing::info!(files = moves.len(), "planning replica moves");
             self.proposed = cx.propose(&CatalogCommand::PlanMoves(moves)).unwrap_or(self.proposed);
         }
     }
@@ -206,18 +208,18 @@ impl ReplicaHealth {
             has_room && !file.is_held_by(worker) && has_time(worker)
         };
         let to = placement.choose(&self.intact, self.intact.len() + 1, file.id.0, usable).pop()?;
-        let label = |worker| cx.catalog.members.get(worker).map(|member| &member.failure_domain);
+        let domain = |worker| cx.catalog.members.get(worker).map(|member| &member.failure_domain);
         let not_intact = || file.holders().filter(|holder| !self.intact.contains(holder));
         let is_full = file.holders().count() >= self.wanted;
         let least_useful =
             || not_intact().min_by_key(|&holder| sessions.has_replica(holder, file.id)).filter(|_| is_full);
-        let from = not_intact().find(|&holder| label(holder) == label(to)).or_else(least_useful);
+        let from = not_intact().find(|&holder| domain(holder) == domain(to)).or_else(least_useful);
         Some(ReplicaMove { file: at, from, to, planned: CatalogVersion::default() })
     }
 }
 
-/// Asks for each draining worker to be removed once no file, job or upload needs it. Consensus then
-/// waits until the rest can do without its vote.
+/// Asks consensus to remove each draining worker that no file, job or upload needs. Consensus then waits
+/// until the others have a quorum without it.
 pub(super) fn finish_drains(cx: &mut ControlContext, sessions: &Sessions, jobs: &JobManager, placement: &ReplicaPlacement) {
     let (members, tables) = (&cx.catalog.members, &cx.catalog.tables);
     let may_leave = |&(worker, since): &(WorkerId, CatalogVersion)| {
@@ -233,12 +235,12 @@ pub(super) fn finish_drains(cx: &mut ControlContext, sessions: &Sessions, jobs: 
     };
     let leaving: Vec<_> = members.draining().filter(may_leave).collect();
     for (worker, _) in leaving {
-        // If it is refused, the next round of chores tries again.
+        // After an error, the next maintenance pass tries again.
         let _ = cx.consensus.remove(cx.now, worker);
     }
 }
 
-/// Whether every holder is up and has said that it has no sound copy and cannot fetch one.
+/// Whether every holder is up, and has reported that it has no intact replica and cannot fetch one.
 fn is_lost(sessions: &Sessions, file: &TableFile) -> bool {
     file.holders().all(|holder| sessions.get(holder).is_some_and(|session| session.is_missing(file.id)))
 }

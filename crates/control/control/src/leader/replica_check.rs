@@ -1,7 +1,8 @@
-//! The last check before files are called saved: are two holders of each still there?
+//! The last check before files count as saved, which confirms that two holders of each file are still alive.
 //!
-//! A death takes seconds to be declared. Without this, a table could be confirmed in those seconds on
-//! the strength of copies that were already gone. It costs one round trip, and waits for no third copy.
+//! It takes seconds to declare a worker dead. Without this check, a save could be confirmed in that time
+//! although its replicas were already gone. The check costs one round trip, and does not wait for a third
+//! replica.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +12,7 @@ use super::sessions::Sessions;
 
 pub(super) struct ReplicaCheck {
     number: u64,
-    /// The distinct sets of holders that have not been seen to answer.
+    /// The distinct sets of holders that have not been confirmed yet.
     copysets: Vec<Vec<WorkerId>>,
 }
 

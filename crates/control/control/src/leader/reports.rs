@@ -1,4 +1,4 @@
-//! What the leader can say about jobs, tables and workers.
+//! Builds the leader's reports on jobs, tables and workers.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -14,21 +14,22 @@ use crate::catalog::{Catalog, JobCompletion, TableFile, listing};
 use crate::context::ControlContext;
 use crate::protocol::{ClusterStatus, JobSummary, TableSummary, WorkerState, WorkerStatus};
 
-/// A failure may quote a value from the input, and goes to every worker.
+/// Failure messages are truncated, because they may quote a value from the input and are sent to every
+/// worker.
 const MAX_FAILURE_BYTES: usize = 4096;
-/// A list of N workers in the log costs the leader's link N² rows, so a longer one is not replicated.
+/// Logging a list of N workers makes the leader send N² rows, so a list longer than this is not replicated.
 const MAX_WORKERS_LOGGED: usize = 64;
-/// The reports that are kept have a total size, so those of the many quick jobs leave their plans out.
+/// The retained reports share a size limit, so the reports of jobs shorter than this omit their plans.
 const MIN_SECONDS_TO_KEEP_PLAN: f64 = 1.0;
 const MAX_LIST_BYTES: usize = 256 << 10;
 
-/// The figures for each worker of the latest jobs, where they were too many for the log. They go
-/// with this leader's term, and the rest of each report stays.
+/// The per-worker figures of recent jobs that had too many workers for the log. They are lost when the leader
+/// changes, and the rest of each report is kept.
 #[derive(Default)]
 pub(super) struct WorkerLists(VecDeque<(JobId, Bytes)>);
 
 impl WorkerLists {
-    /// Takes a long list out of a report. Workers that moved no data are left out of it.
+    /// Moves a long list of workers out of a report. Workers that moved no data are dropped first.
     pub fn take_from(&mut self, id: JobId, report: &mut JobReport) {
         if report.workers.len() > MAX_WORKERS_LOGGED {
             report.workers.retain(|worker| worker.spilled_bytes.0 + worker.received_bytes.0 > 0);
@@ -50,7 +51,7 @@ impl WorkerLists {
     }
 }
 
-/// Completes a job's report, and packs it for the log with the result.
+/// Completes a job's report, and encodes it for the log together with the result.
 pub(super) fn ending(
     cx: &ControlContext,
     id: JobId,
@@ -76,7 +77,8 @@ pub(super) fn ending(
     JobCompletion { result, progress, seconds, output, report: crate::encode(&report) }
 }
 
-/// The report of a job that has ended, or just its outcome and output once the report is forgotten.
+/// Returns the report of an ended job. Once the report has been evicted, it has only the outcome and the
+/// output.
 pub(super) fn ended_job(catalog: &Catalog, id: JobId) -> Option<JobReport> {
     if catalog.jobs.is_open(id) {
         return None;
@@ -98,7 +100,7 @@ pub(super) fn ended_job(catalog: &Catalog, id: JobId) -> Option<JobReport> {
     })
 }
 
-/// Only an end that has been committed is logged: a proposal may come to nothing.
+/// Writes a job's end to the worker's log. Call it only after the commit, because a proposal may be lost.
 pub(super) fn log_end(catalog: &Catalog, id: JobId) {
     let Some(JobReport { error, seconds, input, output, .. }) = ended_job(catalog, id) else { return };
     match error {

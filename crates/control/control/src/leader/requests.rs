@@ -1,9 +1,9 @@
-//! Serving clients.
+//! How the leader serves each client request.
 //!
-//! A leader may have been deposed without knowing. So it answers at once only with what cannot go out
-//! of date (a job's end) or promises nothing (progress, who is up). A change is answered when its entry
-//! is applied. Anything else, and every refusal, is answered only after a majority has confirmed the
-//! leader's term, which makes reads linearizable.
+//! A leader may have been deposed without knowing it. So it replies at once only with facts that cannot
+//! change (the end of a job) or that carry no guarantee (progress, and which workers are up). A change is
+//! answered when its log entry is applied. Every other reply, including every refusal, waits until a majority
+//! has confirmed the leader's term, which makes reads linearizable.
 
 use std::time::Duration;
 
@@ -22,9 +22,9 @@ use crate::protocol::{ReadTarget, ReaderId, ClientReply, ClientRequest, JobSubmi
 
 const MAX_COPYSETS: u32 = 4096;
 const MAX_NAME_BYTES: usize = 255;
-/// Of a job's SQL, and of its request id.
+/// Job lists show at most this much of a job's SQL and of its request id.
 const MAX_LISTED_BYTES: usize = 120;
-/// A worker measures its disk every second, and reports within half of another.
+/// A worker measures its disk every second, and its next heartbeat follows within half a second.
 const MAX_RESOURCES_AGE: Duration = Duration::from_millis(1600);
 const SHORTAGE_RETENTION: Duration = Duration::from_secs(30);
 const MAX_SHORTAGES: usize = 256;
@@ -80,7 +80,8 @@ impl Leader {
         if cx.catalog.check_retry(id, fingerprint.as_deref())? {
             return Ok(RequestAction::Reply(ClientReply::Done));
         }
-        // An earlier try may yet be accepted, and then this one must not say that nothing ran.
+        // While an earlier try may still be accepted, this one must not be refused, because that would mean
+        // that nothing ran.
         if !self.waiting.is_submitting(id) {
             if let Some(table) = &plan.destination.table {
                 check_name(table)?;
@@ -95,7 +96,7 @@ impl Leader {
         }
         let encoded = crate::encode(plan);
         if chunked_proposal::is_long(&encoded) {
-            // Two tries may have different plans, whose instalments must not mix.
+            // Two tries may have different plans, and their chunks must not mix.
             if self.waiting.is_submitting(id) {
                 return Ok(RequestAction::Busy);
             }
@@ -121,7 +122,7 @@ impl Leader {
         Ok(propose(cx, &command, Some(id), None))
     }
 
-    /// Sends the list of files ahead if it is long, and then calls the roll of their holders.
+    /// Stages the file list if it is long, and then starts a replica check of the files' holders.
     fn publish(
         &mut self,
         cx: &mut ControlContext,
@@ -141,8 +142,9 @@ impl Leader {
         Ok(RequestAction::Wait(WaitFor::ReplicaCheck(call, id, Box::new(request.clone()))))
     }
 
-    /// Disk may have been freed since the workers last measured it. So a request that does not fit is
-    /// refused only once every figure is newer than its first try, and until then its client asks again.
+    /// Disk space may have been freed since the workers last measured it. So a request that does not fit is
+    /// refused only when every measurement is newer than its first try. Until then this returns false, and
+    /// the client retries.
     fn has_disk(&mut self, cx: &ControlContext, id: JobId, needed: ByteCount) -> Result<bool, Failure> {
         let Err(refusal) = self.jobs.check_disk(cx, &self.sessions, needed) else { return Ok(true) };
         self.short_of_disk.retain(|_, since| cx.uptime < *since + SHORTAGE_RETENTION);
@@ -217,7 +219,7 @@ impl Leader {
                 .get(worker)
                 .is_some_and(|session| session.is_active() && session.resources.free_disk > DISK_RESERVE)
         };
-        // Each upload starts at its own place, so that small tables do not all land on the same workers.
+        // Each upload starts at its own offset, so that small tables do not all land on the same workers.
         let serials = (0..u64::from(files.min(MAX_COPYSETS)))
             .map(|file| (id.0 >> 32).wrapping_add(first_file).wrapping_add(file));
         // A slow worker takes a replica only if no other can.
@@ -245,7 +247,7 @@ impl Leader {
         let mut only_here = tables.files().filter(|(_, _, file)| file.holders().eq([worker]));
         if let Some(name) = only_here.find_map(|(at, ..)| tables.name_of(at.version)) {
             return Err(refusal(format!(
-                "{worker} has the last copy of part of table {name}: bring it back, or drop the table first"
+                "{worker} has the last replica of part of table {name}: bring it back, or drop the table first"
             )));
         }
         Ok(cx.consensus.remove(cx.now, worker).map_or(RequestAction::Busy, |()| RequestAction::Wait(WaitFor::Removal(worker))))
@@ -266,7 +268,7 @@ fn check_name(name: &str) -> Result<(), Failure> {
 fn check_replicas(copies: u8) -> Result<(), Failure> {
     if !(1..=MAX_REPLICAS).contains(&copies.into()) {
         return Err(Failure::invalid(format!(
-            "a file can have from 1 to {MAX_REPLICAS} copies, not {copies}"
+            "a file can have from 1 to {MAX_REPLICAS} replicas, not {copies}"
         )));
     }
     Ok(())

@@ -1,4 +1,4 @@
-//! Requests that cannot be answered yet. Each waits for one thing, and has a deadline.
+//! Client requests that cannot be answered yet. Each waits for one condition, and has a deadline.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use crate::context::ControlContext;
 use crate::event::CallId;
 use crate::protocol::{ClientReply, ClientRequest, CatalogVersion, WATCH_TIMEOUT};
 
-/// After this, a client is told to try again.
+/// After this long, the client is told to try again.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_WAITING: usize = 1024;
 
@@ -24,7 +24,8 @@ pub(super) struct PendingRequests(BTreeMap<CallId, (WaitFor, Duration)>);
 pub(super) enum WaitFor {
     Sync(Box<ClientRequest>),
     Confirmation(ReadId, Box<ClientRequest>),
-    /// The job that it submits, if any, and a request to serve in place of a plain [`ClientReply::Done`].
+    /// Waits for a log entry. `submits` is the job that the entry submits, if any. `then` is a request to
+    /// serve next, in place of replying [`ClientReply::Done`].
     Entry {
         at: CatalogVersion,
         submits: Option<JobId>,
@@ -32,7 +33,7 @@ pub(super) enum WaitFor {
     },
     /// A [`ClientRequest::Publish`] of this upload.
     ReplicaCheck(ReplicaCheck, JobId, Box<ClientRequest>),
-    /// Answered with progress at its deadline.
+    /// Waits for the job to end, and is answered with its progress at the deadline.
     Watching(JobId),
     JobEnd(JobId),
     Removal(WorkerId),
@@ -40,13 +41,13 @@ pub(super) enum WaitFor {
     Barrier(u64),
 }
 
-/// What to do about a request.
+/// What the leader does next with a request.
 pub(super) enum RequestAction {
     Reply(ClientReply),
-    /// Reply so, if the leader's term has been confirmed since the request came.
+    /// Send this reply if the leader's term has been confirmed since the request arrived.
     IfCurrent(ClientReply),
     Wait(WaitFor),
-    /// The log cannot take it just now.
+    /// The request cannot be served now, so the client must retry.
     Busy,
 }
 
@@ -142,7 +143,8 @@ impl Leader {
                     report.workers = Vec::new();
                     cx.reply(call_id, ClientReply::Job(Box::new(report)));
                 }
-                // An earlier try may have been published. Once the upload has ended, the catalog can say.
+                // An earlier try may have published the upload. The catalog knows the outcome once the upload
+                // has ended.
                 WaitFor::ReplicaCheck(_, id, publish) => {
                     let action = propose(cx, &CatalogCommand::Abandon(id), None, Some(*publish));
                     self.apply_action(cx, call_id, action);
@@ -170,7 +172,7 @@ impl Leader {
     }
 
     fn wait(&mut self, cx: &ControlContext, call_id: CallId, wait: WaitFor) {
-        // Deadlines are looked at once a tick, so a watch is due a tick before it must be answered.
+        // Deadlines are checked once per tick, so a watch expires one tick before it must be answered.
         let timeout =
             if matches!(wait, WaitFor::Watching(_)) { WATCH_TIMEOUT - crate::TICK } else { REQUEST_TIMEOUT };
         self.waiting.0.insert(call_id, (wait, cx.uptime + timeout));

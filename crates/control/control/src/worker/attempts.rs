@@ -1,4 +1,4 @@
-//! This worker's slots, and the work that it has sealed.
+//! The attempts in this worker's slots, and the output of those that have succeeded.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -16,9 +16,10 @@ use crate::protocol::CatalogVersion;
 
 pub(super) struct Attempts {
     slots: usize,
-    /// For a slot, or for the catalog to hear of their job. The leader sends one beyond the slots.
+    /// The attempts that wait for a slot, or for the catalog to include their job. The leader sends one more
+    /// attempt than there are slots.
     waiting: VecDeque<WaitingAttempt>,
-    /// Each fills a slot until its thread is done, even if it was called off.
+    /// Each of these occupies a slot until the driver reports its end, even if it was cancelled.
     running: BTreeMap<(JobId, AttemptId), RunningAttempt>,
     jobs: BTreeMap<JobId, LocalJob>,
     relocations_are_stale: bool,
@@ -48,7 +49,8 @@ struct LocalJob {
     plan: Arc<JobPlan>,
     counts: AttemptCounts,
     timeline: Timeline,
-    /// Kept until the job ends, because it is all that a new leader can rebuild the job from.
+    /// The successful attempts. They are kept until the job ends, because a new leader rebuilds the job from
+    /// them.
     sealed: BTreeMap<AttemptId, Arc<TaskOutput>>,
 }
 
@@ -64,7 +66,7 @@ impl Attempts {
         }
     }
 
-    /// Calls off everything that an earlier session asked for, and tells what is here.
+    /// Cancels every attempt of the earlier session, and reports the output that this worker holds.
     pub fn begin_session(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>) {
         self.waiting.clear();
         self.cancel_running(cx, |_| true);
@@ -92,8 +94,8 @@ impl Attempts {
         running.map(|(&(job, _), it)| Suspect { job, accepted: it.accepted, task: it.key }).collect()
     }
 
-    /// Whether the next attempt must wait because it, or a running attempt of another job, is at a task that
-    /// a worker has crashed under.
+    /// Whether the next attempt must wait, because it would run beside another job's attempt and one of the
+    /// two tasks is suspected of crashing a worker.
     fn is_isolating(&self, cx: &ControlContext) -> bool {
         let is_suspect =
             |job, key| cx.catalog.jobs.open(job).is_some_and(|open| open.crashes.is_suspect(key));
@@ -181,7 +183,8 @@ impl Attempts {
         }
     }
 
-    /// The catalog, and not an order, ends a job here, so a worker that missed the end still tidies up.
+    /// A job ends here through the catalog and not through a command, so a worker that missed the end still
+    /// cleans up.
     pub fn drop_ended_jobs(&mut self, cx: &mut ControlContext) {
         let jobs = &cx.catalog.jobs;
         let has_ended =
@@ -194,8 +197,8 @@ impl Attempts {
         }
     }
 
-    /// Drops every job, and says whether there were any. It is for when the log cannot be written: this
-    /// worker will not hear of their ends, and their runs may be what fills the disk.
+    /// Drops every job, and returns whether there were any. This is used when the log cannot be written: the
+    /// worker will not learn that the jobs have ended, and their runs may be what fills the disk.
     pub fn drop_all_jobs(&mut self, cx: &mut ControlContext) -> bool {
         if self.jobs.is_empty() {
             return false;

@@ -1,4 +1,5 @@
-//! The worker's side of [`crate::crash`]: keeping the note current, and reporting what an earlier one says.
+//! The worker's side of [`crate::crash`]. It keeps the crash note current, and reports the previous process's
+//! note.
 
 use crate::channel::Channel;
 use crate::context::ControlContext;
@@ -6,7 +7,7 @@ use crate::crash::{CrashCause, CrashNote, CrashReport, Suspect};
 use crate::event::ControlAction;
 use crate::message::WorkerEvent;
 
-/// A worker that keeps crashing before its reports reach the log keeps only this many of the latest.
+/// A worker that keeps crashing before its reports reach the log keeps only this many of the latest reports.
 const MAX_UNREPORTED: usize = 4;
 
 pub(super) struct CrashReporter {
@@ -19,7 +20,7 @@ impl CrashReporter {
         Self { note: CrashNote { incarnation, ..CrashNote::default() }, has_changed: false }
     }
 
-    /// Takes over the note of the previous process. One that cannot be decoded is no evidence.
+    /// Reads the previous process's note. A note that cannot be decoded is ignored.
     pub fn recover(&mut self, note: &[u8], cause: Option<CrashCause>, in_data_thread: bool) {
         let Ok(CrashNote { incarnation, running, has_several_jobs, mut unreported }) = postcard::from_bytes(note)
         else {
@@ -34,7 +35,8 @@ impl CrashReporter {
         self.has_changed = true;
     }
 
-    /// A report is repeated in each session until it is in the log, since a leader may die with it.
+    /// Repeats each report in every session until it is in the log, because a leader may die before logging
+    /// it.
     pub fn begin_session(&self, events: &mut Channel<WorkerEvent>) {
         self.note.unreported.iter().cloned().for_each(|report| events.push(WorkerEvent::Crashed(report)));
     }

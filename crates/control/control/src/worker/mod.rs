@@ -1,4 +1,4 @@
-//! The role that every process has: do as the leader says, and tell it what happened.
+//! The worker role, which every process has. It carries out the leader's commands and reports events.
 
 mod attempts;
 mod crashes;
@@ -22,9 +22,11 @@ use crate::crash::CrashCause;
 use crate::event::ControlAction;
 use crate::message::{SessionMessage, HealthReport, WorkerEvent, WorkerCommand, CommandBatch, Heartbeat, SessionId, WorkerResources};
 
-/// A worker with no news reports this often, so six reports in a row must be lost for it to die.
+/// The heartbeat interval of an idle worker. Six consecutive heartbeats must be lost for it to be declared
+/// dead.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
-/// One that has work of a job is missed sooner, and two lost reports must not make it a suspect.
+/// The interval while the worker has a job. It is short enough that two lost heartbeats do not make it a
+/// suspect.
 const BUSY_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
 const URGENT_PAUSE_PERCENT: u8 = 50;
 
@@ -35,7 +37,7 @@ pub(crate) struct Worker {
     next_heartbeat: Duration,
     votes: bool,
     stop: Option<Stop>,
-    /// As the latest leader has it.
+    /// The workers that the latest leader has declared dead.
     pub down: BTreeSet<WorkerId>,
     attempts: Attempts,
     crashes: CrashReporter,
@@ -109,7 +111,7 @@ impl Worker {
         self.next_heartbeat = Duration::ZERO;
     }
 
-    /// A worker that keeps being paused may not be awake for its next heartbeat, so it reports at once.
+    /// A worker that keeps being paused may miss its next heartbeat, so it reports that at once.
     pub fn record_load(&mut self, load: WorkerLoad) {
         self.health.load = Some(load);
         if load.pauses.busy_percent >= URGENT_PAUSE_PERCENT {
@@ -147,7 +149,7 @@ impl Worker {
         self.next_heartbeat = Duration::ZERO;
     }
 
-    /// One that has never had a session has nothing to hand over, and nobody to tell.
+    /// Begins a graceful shutdown. A worker that has never had a session can stop at once.
     pub fn begin_stop(&mut self, cx: &mut ControlContext, grace: Duration) {
         let stop = self.stop.get_or_insert(Stop::new(cx.now));
         stop.shorten(cx.now, grace);
@@ -170,11 +172,11 @@ impl Worker {
             cx.act(ControlAction::Stop);
         }
         if cx.consensus.is_disk_stalled(cx.now) && self.attempts.drop_all_jobs(cx) {
-            // To the leader, a worker that has lost its runs is one that has restarted.
+            // A new incarnation tells the leader that this worker has lost its runs.
             (self.incarnation, self.session_id) = (self.incarnation.wrapping_add(1), SessionId::default());
         }
         if !self.is_in_session(cx) {
-            // The leader waits only briefly for its workers, so ask for a session at every tick.
+            // A new leader's sync is short, so ask for a session at every tick.
             self.next_heartbeat = Duration::ZERO;
             return;
         }
@@ -184,14 +186,15 @@ impl Worker {
         }
     }
 
-    /// Starts what can be started, and reports if there is news or it is time.
+    /// Starts the attempts that can start, and sends a heartbeat if one is due or there are new events.
     pub fn flush(&mut self, cx: &mut ControlContext) {
         let starting = self.attempts.start(cx, &mut self.channel);
         self.crashes.update(cx, self.attempts.suspects());
         cx.actions.extend(starting);
         self.reconciler.fetch_next(cx, &self.down);
-        // A worker whose disk hangs falls silent, so that its work is given to others. One that came back
-        // with less memory must not be given tasks, or have its failures judged, by what it used to have.
+        // A worker with a stalled disk sends no heartbeats, so that its work is reassigned. Nor does one that
+        // restarted with other resources, until its record is updated: its tasks would be sized by the old
+        // figures.
         let is_eligible = cx.consensus.is_caught_up()
             && !cx.consensus.has_outdated_resources()
             && !cx.consensus.is_disk_stalled(cx.now);
@@ -213,7 +216,8 @@ impl Worker {
         }
     }
 
-    /// Each measurement is reported once. The leader's verdict is repeated, so that it outlasts that leader.
+    /// Each measurement is reported once. The slow status is repeated, so that it survives a change of
+    /// leader.
     fn take_health_report(&mut self) -> Option<Box<HealthReport>> {
         let report = self.health;
         self.health = HealthReport { slowness: report.slowness, ..HealthReport::default() };

@@ -1,18 +1,19 @@
-//! Makes this disk agree with the catalog: fetches the files that it should hold, and deletes the rest.
+//! Reconciles this disk with the catalog. It fetches the replicas that the worker should hold, and deletes
+//! the rest.
 //!
-//! Nobody orders a deletion, because an order can arrive late. Each worker decides for itself, and
-//! deletes a file only when all of these hold:
+//! The leader never commands a deletion, because a command can arrive late. Each worker decides for itself,
+//! and deletes a file only when all of these conditions hold:
 //!
-//! 1. Its catalog has reached a version that the leader confirmed as current *after the file was seen
-//!    here*. Whatever caused the file is in the log before the file is written, so the catalog now knows
-//!    of it, however old this disk is and however far the log had lagged.
-//! 2. The job or upload that made the file has ended, so it can never publish it.
+//! 1. Its catalog has reached a version that the leader confirmed as current *after the file was seen here*.
+//!    Whatever creates a file is in the log before the file is written. So the catalog now knows of it,
+//!    however old this disk is and however far its log had lagged.
+//! 2. The job or upload that created the file has ended, so it can never publish the file.
 //! 3. No version of any table lists this worker as a holder of the file, or as the target of its move.
-//! 4. If a table has the file, two of its holders are up. A worker that returns under a new id is listed for
-//!    nothing, and yet its copy may be the last.
+//! 4. If a table has the file, two of its holders are up. A worker that returns under a new id is not listed
+//!    as a holder of anything, but its replica may be the last one.
 //!
-//! A later move may send the same file here again. It is fetched afresh once the deletion is done, and
-//! only then reported as received.
+//! A later move may send the same file here again. The file is then fetched anew after the deletion has
+//! finished, and only then is it reported as received.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -27,13 +28,14 @@ use crate::event::ControlAction;
 use crate::message::WorkerEvent;
 use crate::protocol::CatalogVersion;
 
-/// A sweep looks at every file in the catalog, so changes that come close together share one.
+/// A sweep visits every file in the catalog, so changes that come close together share one sweep.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(300);
 const FETCH_RETRY_DELAY: Duration = Duration::from_secs(5);
-/// While jobs run and two other copies are up, rest this many times as long as the last fetch took.
+/// While jobs run and two other replicas are up, the next fetch waits this many times as long as the last one
+/// took.
 const THROTTLE_FACTOR: u32 = 9;
-/// But no longer than the file would take at this rate. On a busy disk a small fetch is nearly all
-/// waiting, which took nothing from the jobs.
+/// The wait is no longer than the file would take at this rate. On a busy disk, a small fetch spends nearly
+/// all of its time in a queue, which takes nothing from the jobs.
 const MIN_THROTTLED_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 const MAX_THROTTLE_DELAY: Duration = Duration::from_secs(30);
 const MAX_QUEUED_FETCHES: usize = 256;
@@ -46,12 +48,12 @@ pub(crate) struct ReplicaReconciler {
     is_query_pending: bool,
     has_changed: bool,
     next_sweep: Duration,
-    /// The most urgent last.
+    /// The files to fetch, with the most urgent last.
     to_fetch: Vec<FileRef>,
-    /// The file being fetched, its size, and since when.
+    /// The file that is being fetched, its size, and when the fetch began.
     fetching: Option<(FileId, ByteCount, Duration)>,
     throttled_until: Duration,
-    /// Files that are wanted and could not be fetched, with when to try again.
+    /// The files that should be here and could not be fetched, each with the time of the next try.
     missing: BTreeMap<FileId, Duration>,
     reported_missing: Vec<FileId>,
     reported_received: BTreeSet<(FileId, CatalogVersion)>,
@@ -61,23 +63,24 @@ struct LocalFile {
     owner: JobId,
     state: FileState,
     is_intact: bool,
-    /// Set afresh by each sweep.
+    /// Whether the catalog lists this worker as a holder or a move's target. Each sweep recomputes it.
     is_listed: bool,
-    /// A table has this file, and too few of its holders are up. Also set afresh by each sweep.
+    /// Whether a table has this file and fewer than two of its holders are up. Each sweep recomputes it.
     is_under_replicated: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum FileState {
-    /// Its place in the order of arrival. The catalog may be too old to judge it.
+    /// The file arrived with this sequence number, and the catalog may be too old to know of it.
     New(u64),
-    /// A catalog of this version or later can judge it.
+    /// A catalog of this version or later knows whether the file is needed.
     Confirmed(CatalogVersion),
     Deleting,
 }
 
 impl LocalFile {
-    /// A file that is being deleted is fetched only afterwards, or the deletion could take the new copy.
+    /// A file that is being deleted is fetched only afterwards, because the deletion could remove the new
+    /// replica.
     fn needs_fetch(&self) -> bool {
         !self.is_intact && self.state != FileState::Deleting
     }
@@ -255,7 +258,7 @@ fn is_listed(cx: &ControlContext, file: &TableFile) -> bool {
     file.is_held_by(cx.me) || cx.catalog.tables.move_of(file.id).is_some_and(|planned| planned.to == cx.me)
 }
 
-/// How many other holders are up.
+/// Returns how many other holders of the file are up.
 fn sources(cx: &ControlContext, file: &TableFile, down: &BTreeSet<WorkerId>) -> usize {
     file.holders().filter(|holder| *holder != cx.me && !down.contains(holder)).count()
 }

@@ -1,17 +1,18 @@
-//! How long a worker that has been asked to stop waits to be let go.
+//! The worker's side of a graceful shutdown, which decides how long it waits for the leader to release it.
 
 use std::time::Duration;
 
 use crate::message::ShutdownUrgency;
 
-/// Once its grace is over, time for the leader to hear so and to tell the others.
+/// After the grace period, this gives the leader time to receive a last heartbeat and tell the other workers.
 const FINAL_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Longer than a handover. Past it there is no leader to wait for, as when the whole cluster is stopping.
+/// This is longer than a leadership transfer. After it there is no leader to wait for, as when the whole
+/// cluster stops.
 const NO_LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct Stop {
     grace_ends: Duration,
-    /// When it gives up on finding a leader to report to.
+    /// When the worker stops waiting for a leader to appear.
     no_leader_deadline: Duration,
     is_acknowledged: bool,
 }
@@ -25,7 +26,7 @@ impl Stop {
         self.grace_ends = self.grace_ends.min(now.saturating_add(grace));
     }
 
-    /// What to tell the leader, in a report that goes now.
+    /// Returns the urgency to put in a heartbeat that is being sent now.
     pub fn report(&mut self, now: Duration) -> ShutdownUrgency {
         self.no_leader_deadline = now + NO_LEADER_TIMEOUT;
         if now < self.grace_ends { ShutdownUrgency::WhenIdle } else { ShutdownUrgency::Now }

@@ -1,4 +1,4 @@
-//! What a client does, in as few words as a test can say it.
+//! Helpers that make client requests to a test cluster.
 
 use bytes::Bytes;
 use tidewater_control::protocol::{
@@ -58,7 +58,7 @@ impl TestCluster {
         self.replies[&call_id].clone()
     }
 
-    /// Asks whoever leads, until there is an answer.
+    /// Sends a request to the current leader, and retries until one answers.
     #[track_caller]
     pub fn request(&mut self, request: ClientRequest) -> ClientReply {
         for _ in 0..20 {

@@ -1,4 +1,4 @@
-//! A few workers, a network that takes a millisecond, and tasks that only take time.
+//! A small cluster on virtual time. A message takes a millisecond, and tasks take time but compute nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,7 +18,7 @@ pub const FREE_DISK: ByteCount = ByteCount::mib(1000);
 #[derive(Clone, Default)]
 pub struct Disk {
     pub log: Option<PersistentState>,
-    /// With each one's owner, and whether it is sound.
+    /// The stored files, each with its owner and whether it is intact.
     pub files: BTreeMap<FileId, (JobId, bool)>,
 }
 
@@ -31,13 +31,13 @@ pub struct Machine {
     pub known_dead: BTreeSet<WorkerId>,
     pub relocated: BTreeMap<FileId, Vec<WorkerId>>,
     pub removed: Option<bool>,
-    /// What is due waits until it wakes.
+    /// While this is set, the machine's pending events wait.
     pub is_paused: bool,
-    /// Messages to it are lost.
+    /// Whether messages to the machine are lost.
     pub drops_inbound: bool,
-    /// Its log cannot be written while it holds runs.
+    /// Whether the machine's log cannot be written while it holds runs.
     pub is_full: bool,
-    /// When all that it has sent will have left.
+    /// When the machine's link will have sent everything that is queued on it.
     link_free_at: Duration,
     due: BTreeMap<(Duration, u64), Pending>,
 }
@@ -53,17 +53,18 @@ pub struct TestCluster {
     pub now: Duration,
     pub machines: Vec<Machine>,
     pub replies: BTreeMap<CallId, ClientReply>,
-    /// Every attempt that has been started, and every death that any machine has been told of.
+    /// Every attempt that has been started. The next field has every death that any machine was told of.
     pub started: Vec<TaskDescription>,
     pub deaths: Vec<(usize, WorkerId)>,
-    /// Every so many messages, one is lost and the next comes twice, the second time late.
+    /// Once in this many messages, one is lost and the next is duplicated, with the duplicate delayed.
     pub network_fault_period: Option<u64>,
     /// How much longer each fetch takes than on an idle disk.
     pub fetch_delay: Duration,
     /// Whether a cancelled attempt stops at once. Otherwise it runs to its end.
     pub cancels_at_once: bool,
     pub bytes_sent: usize,
-    /// How long each byte holds up its sender's link, and the longest that any message has waited for one.
+    /// How long each byte occupies its sender's link. The next field is the longest wait of any message for a
+    /// link.
     pub byte_time: Duration,
     pub longest_wait: Duration,
     founders: usize,
@@ -90,7 +91,7 @@ impl TestCluster {
         self.machines[index] = Machine { disk: self.machines[index].disk.clone(), ..Machine::default() };
     }
 
-    /// Spares the leader.
+    /// Crashes two holders of a file, other than the leader.
     pub fn crash_two_holders(&mut self, file: FileId) {
         let holds =
             |&index: &usize| self.machines[index].disk.files.contains_key(&file) && self.leader() != Some(index);
@@ -100,8 +101,8 @@ impl TestCluster {
 
     pub fn restart(&mut self, index: usize) {
         self.crash(index);
-        let (address, label) = (address_of(index), format!("machine {index}"));
-        let me = Member { id: WorkerId(0), address, failure_domain: label, memory: ByteCount::mib(64), cores: 1 };
+        let (address, failure_domain) = (address_of(index), format!("machine {index}"));
+        let me = Member { id: WorkerId(0), address, failure_domain, memory: ByteCount::mib(64), cores: 1 };
         let mut config = ConsensusConfig::new(me, (0..self.founders).map(address_of).collect(), self.next_id());
         config.snapshot_threshold = ByteCount::kib(2);
         let Disk { log, files } = self.machines[index].disk.clone();
@@ -148,7 +149,7 @@ impl TestCluster {
         self.machines.iter().position(|it| it.disk.log.as_ref().is_some_and(|log| log.id() == id)).unwrap()
     }
 
-    /// The running machines with a sound copy.
+    /// Counts the running machines that have an intact replica.
     pub fn copies(&self, file: FileId) -> usize {
         let has = |it: &&Machine| it.control.is_some() && it.disk.files.get(&file).is_some_and(|held| held.1);
         self.machines.iter().filter(has).count()
@@ -171,12 +172,12 @@ impl TestCluster {
         (0..time.as_millis()).for_each(|_| self.step());
     }
 
-    /// Gives the time that it took.
+    /// Runs until the condition holds, and returns the time that it took.
     #[track_caller]
     pub fn run_until(&mut self, limit: Duration, mut condition: impl FnMut(&mut Self) -> bool) -> Duration {
         let start = self.now;
         while !condition(self) {
-            assert!(self.now - start < limit, "not so after {limit:?}");
+            assert!(self.now - start < limit, "the condition did not hold after {limit:?}");
             self.step();
         }
         self.now - start
@@ -348,7 +349,7 @@ fn address_of(index: usize) -> String {
     format!("host:{index}")
 }
 
-/// A plan's text is how many milliseconds each of its tasks takes.
+/// In these tests, a plan's SQL text is the number of milliseconds that each task takes.
 fn task_time(plan: &JobPlan) -> Duration {
     plan.sql.parse::<u32>().unwrap() * MS
 }

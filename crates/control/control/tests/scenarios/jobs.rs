@@ -1,4 +1,4 @@
-//! Jobs: their turns, their disk, and what they keep through lost workers and leaders.
+//! Tests of jobs: fair sharing, admission, and what survives the loss of workers and leaders.
 
 use std::collections::BTreeSet;
 
@@ -51,7 +51,7 @@ fn a_small_job_preempts_a_long_task_and_the_large_job_still_ends() {
     assert_eq!(cluster.finish(large).state, JobState::Succeeded);
 }
 
-/// Alone it takes 3 s, so a thirteenth of the slots would make that 39 s.
+/// The large job takes 3 s alone, so with a thirteenth of the slots it would take 39 s.
 #[test]
 fn a_large_job_gets_its_share_beside_more_small_jobs_than_there_are_slots() {
     let mut cluster = TestCluster::new(3);

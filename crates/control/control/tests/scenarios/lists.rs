@@ -1,4 +1,4 @@
-//! Long lists of files, which must neither tie up the leader's link nor fill a worker's memory.
+//! Tests of long file lists, which must neither saturate the leader's link nor fill a worker's memory.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use tidewater_types::{ByteCount, InputFile, FileLocation};
 use crate::client::plan;
 use crate::cluster::{MS, SECOND, TestCluster};
 
-/// 100 MB/s.
+/// The time per byte at 100 MB/s.
 const GIGABIT: Duration = Duration::from_nanos(10);
 
 /// A job over files with random names, which pack into about 30 bytes each.
@@ -47,7 +47,7 @@ fn a_long_list_arrives_whole_whenever_its_leader_dies() {
         let (id, mut manifest) = cluster.upload(4096);
         manifest.files.extend(cluster.upload(4096).1.files);
         let publish = ClientRequest::Publish { id, name: "scans".into(), manifest: manifest.clone() };
-        // The client that tries again has planned again, and differently.
+        // The retry was planned again, and has a different plan.
         let first = long_submission(&mut cluster, 8000);
         let second = JobSubmission { id: first.id, ..long_submission(&mut cluster, 9000) };
         let leader = cluster.leader().unwrap();

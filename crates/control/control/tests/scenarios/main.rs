@@ -1,5 +1,5 @@
-//! Scripted stories on virtual time, each about one rule. The simulator finds what nobody thought of;
-//! these say what is meant to happen, and how soon.
+//! Scripted scenarios on virtual time, each of which tests one rule. The simulator searches for unexpected
+//! failures, and these tests state what should happen and how soon.
 
 mod client;
 mod jobs;

@@ -1,4 +1,4 @@
-//! Workers that die, pause, join and leave.
+//! Tests of workers that die, pause, join and leave.
 
 use tidewater_control::protocol::{ClientReply, ClientRequest, WorkerState};
 

@@ -1,4 +1,4 @@
-//! A request id that comes again: with the same request, or with another.
+//! Tests of a request id that is used again, for the same request or for a different one.
 
 use tidewater_control::protocol::{RequestFingerprint, InputFingerprint, ClientReply, ClientRequest, JobSubmission};
 use tidewater_types::FailureKind;
@@ -22,7 +22,7 @@ fn submission(cluster: &mut TestCluster, fingerprint: RequestFingerprint, table:
     JobSubmission { fingerprint: Some(fingerprint.into()), ..cluster.submission(plan(4, 100, Some(table))) }
 }
 
-/// Asks in both ways, which must agree.
+/// Sends both a submission and a retry check, whose replies must agree.
 fn is_taken_for_a_retry(cluster: &mut TestCluster, first: &JobSubmission, fingerprint: RequestFingerprint) -> bool {
     let reply =
         cluster.request(ClientRequest::Submit(JobSubmission { fingerprint: Some(fingerprint.into()), ..first.clone() }));

@@ -1,4 +1,4 @@
-//! Workers that are asked to stop, as in a rolling restart.
+//! Tests of graceful shutdown, as in a rolling restart.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use crate::cluster::{MS, SECOND, TestCluster};
 
 const GRACE: Duration = Duration::from_secs(10);
 
-/// Gives the time that it took them all to go.
+/// Asks the machines to stop, and returns the time until all have exited.
 fn stop(cluster: &mut TestCluster, machines: &[usize]) -> Duration {
     machines.iter().for_each(|&index| cluster.inject(index, ControlEvent::Stop { grace: GRACE }));
     cluster.run_until(GRACE + 2 * SECOND, |cluster| machines.iter().all(|&index| cluster.machines[index].control.is_none()))

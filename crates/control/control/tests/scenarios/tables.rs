@@ -1,4 +1,4 @@
-//! Tables: their readers, their uploads, and the collection and repair of their files.
+//! Tests of tables: readers, uploads, garbage collection and repair.
 
 use std::collections::BTreeSet;
 

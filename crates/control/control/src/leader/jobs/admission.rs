@@ -1,6 +1,8 @@
-//! Whether a job is refused, queued or started, and how long it may stay open.
+//! Admission control, which decides whether a job is refused, queued or started, and how long it may stay
+//! open.
 //!
-//! Admission goes by disk. No job is refused for what running and just-ended jobs hold: they give it back.
+//! Admission depends on free disk. Space that running jobs and recently ended jobs hold counts as available,
+//! because they will release it.
 
 use std::time::Duration;
 
@@ -14,15 +16,16 @@ use crate::leader::sessions::Sessions;
 const MAX_RUNNING: usize = 32;
 /// A job that has been queued this long fails.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3600);
-/// For this long after a job's end, workers may still be removing its runs, or not yet have said so.
+/// For this long after a job ends, workers may still be deleting its runs, or may not have reported the space
+/// yet.
 const CLEANUP_PERIOD: Duration = Duration::from_secs(15);
-/// A job's age is logged each time that it has grown by half of the time that this process has been up, within
-/// these limits. So a lasting leader writes little, and leaders that keep restarting lose at most half of their time.
+/// A job's age is logged each time it has grown by half of this process's uptime, within these limits. So a
+/// stable leader writes few entries, and leaders that keep restarting lose at most half of the elapsed time.
 const MIN_AGE_STEP: Duration = Duration::from_secs(2);
 const MAX_AGE_STEP: Duration = Duration::from_secs(60);
 
 impl JobManager {
-    /// Refuses a job that would not fit even after the others have given their disk back.
+    /// Refuses a job that would not fit even after the other jobs have released their disk space.
     pub fn check_disk(&self, cx: &ControlContext, sessions: &Sessions, needed: ByteCount) -> Result<(), Failure> {
         let room = self.reclaimable_disk(cx, sessions).max(self.recent_reclaimable_disk(cx));
         if needed > room {
@@ -33,8 +36,8 @@ impl JobManager {
         Ok(())
     }
 
-    /// Starts the queued jobs that fit beside the running ones. A small job may pass a large one, but
-    /// the oldest always runs, so none is passed for ever.
+    /// Starts the queued jobs that fit beside the running ones. A small job may overtake a large one, but the
+    /// oldest job always runs, so none starves.
     pub(super) fn admit(&mut self, cx: &ControlContext, sessions: &Sessions) {
         let mut open: Vec<&OpenJob> = cx.catalog.jobs.all_open().collect();
         if open.len() == self.running.len() {
@@ -52,7 +55,8 @@ impl JobManager {
         }
     }
 
-    /// A schedule bounds a job under one leader. This bounds it under any number of them.
+    /// Returns a failure if the job has been open for too long. The scheduler's own limit restarts with each
+    /// leader, and this one does not.
     pub(super) fn overdue(&self, cx: &ControlContext, open: &OpenJob) -> Option<Failure> {
         let age = cx.age(open.job.id);
         let Some(job) = self.running.get(&open.job.id) else {
@@ -84,7 +88,7 @@ impl JobManager {
         self.queue_has_changed = true;
     }
 
-    /// The disk that will be free once the running jobs have given theirs back.
+    /// Estimates the disk space that will be free once the running jobs have released theirs.
     fn reclaimable_disk(&self, cx: &ControlContext, sessions: &Sessions) -> ByteCount {
         let in_use: f64 = self.running.values().map(|job| job.disk.0 as f64 * job.schedule.progress()).sum();
         ByteCount(sessions.free_disk(cx).0.saturating_add(in_use as u64))

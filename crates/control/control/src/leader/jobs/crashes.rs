@@ -1,4 +1,5 @@
-//! The leader's side of [`crate::crash`]: putting reports in the log, and passing them on to the schedules.
+//! The leader's side of [`crate::crash`]. It puts crash reports in the log, and passes them to the jobs'
+//! schedulers.
 
 use std::collections::BTreeSet;
 
@@ -18,20 +19,20 @@ impl JobManager {
         self.log_crashes(cx);
     }
 
-    /// A job's history of crashes has grown.
+    /// Handles a new entry in a job's crash history.
     pub fn crash_logged(&mut self, cx: &ControlContext, id: JobId) {
         if let Some((job, open)) = self.running.get_mut(&id).zip(cx.catalog.jobs.open(id)) {
             replay(cx, open, &mut job.schedule);
         }
     }
 
-    /// Proposes the reports, and keeps those that the log cannot take just now.
+    /// Proposes the pending reports, and keeps those that the log is too busy to take.
     pub(super) fn log_crashes(&mut self, cx: &mut ControlContext) {
         self.unlogged_crashes.retain(|command| cx.propose(command).is_none());
     }
 }
 
-/// Tells a job's schedule of all the crashes that the log holds for it.
+/// Passes all the crashes that the log holds for a job to its scheduler.
 pub(super) fn replay(cx: &ControlContext, open: &OpenJob, schedule: &mut JobScheduler) {
     let is_member = |worker| cx.catalog.members.get(worker).is_some();
     schedule.forget_crashes_of_former_members(is_member);

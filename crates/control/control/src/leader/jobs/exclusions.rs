@@ -1,4 +1,4 @@
-//! Which living workers jobs have excluded, and why, for the log and for `cluster status`.
+//! Tracks which live workers the jobs have excluded, and why, for the worker's log and for `cluster status`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use tidewater_types::{JobId, WorkerId};
 
 use crate::protocol::ExclusionStatus;
 
-/// An exclusion ends with its job, and its cause seldom does. So it is still shown for this long.
+/// An exclusion ends with its job, but its cause usually remains. So it is shown for this much longer.
 const EXCLUSION_RETENTION: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
@@ -20,7 +20,7 @@ struct Entry {
 }
 
 impl Exclusions {
-    /// Takes note of the exclusions that a job has in force now.
+    /// Records the exclusions that a job has in force now.
     pub fn sync(&mut self, job: JobId, schedule: &JobScheduler, now: Duration) {
         for (worker, exclusion) in schedule.excluded_workers() {
             let entry = Entry { reason: exclusion.reason.clone(), last_in_force: now };
@@ -44,7 +44,7 @@ impl Exclusions {
         self.0.retain(|&(worker, other), _| other == job || is_running(other) || !workers.contains(&worker));
     }
 
-    /// A worker that has restarted may have been repaired.
+    /// Drops a lost worker's exclusions, because it may have been repaired by the time it returns.
     pub fn forget(&mut self, worker: WorkerId) {
         self.0.retain(|&(other, _), _| other != worker);
     }

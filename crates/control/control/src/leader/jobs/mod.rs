@@ -1,9 +1,9 @@
-//! Which jobs run, whose task a free slot gets, and when a job is over.
+//! The leader's job manager. It decides which jobs run, which job gets a free slot, and when a job ends.
 //!
-//! Each running job has a [`JobScheduler`], which knows its tasks and nothing of other jobs. A free slot goes to
-//! the job with the fewest attempts under way, and jobs with equally few take turns. So every job gets a fair
-//! share of the slots, even when there are more jobs than slots. A job that waits long for its first slot
-//! preempts an attempt of a larger one.
+//! Each running job has its own scheduler, which knows nothing of other jobs. Slots are shared fairly: a free
+//! slot goes to the job with the fewest running attempts, and ties go to the job that was served least
+//! recently. That holds even when there are more jobs than slots. A job that has waited too long for its
+//! first slot preempts an attempt of a larger job.
 
 mod admission;
 mod crashes;
@@ -34,26 +34,26 @@ use crate::history::{AttemptCounts, Timeline};
 use crate::message::WorkerCommand;
 use crate::protocol::CatalogVersion;
 
-/// An entry is an fsync on every worker, so a job's losses are put in the log no more often than this.
+/// A log entry costs an fsync on every worker, so a job's redone work is recorded at most this often.
 const REDONE_RECORD_INTERVAL: Duration = Duration::from_secs(2);
 
-/// How long a job with tasks to run may have no slot at all before one is taken from another job.
+/// How long a job with runnable tasks may have no slot before it preempts another job.
 const PREEMPTION_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct JobManager {
     running: BTreeMap<JobId, RunningJob>,
-    /// Their ends have been proposed.
+    /// The jobs whose end has been proposed.
     ending: BTreeSet<JobId>,
-    /// Workers that may have room for a task, and a task to fill it.
+    /// The workers that may have a free slot and a task to fill it.
     offers: BTreeSet<WorkerId>,
     queue_has_changed: bool,
     has_synced: bool,
     pub worker_lists: WorkerLists,
     pub exclusions: Exclusions,
-    /// When a job ended, and the disk that will be free once its runs have been removed.
+    /// When a job last ended, and the disk space that will be free once its runs are deleted.
     last_cleanup: Option<(Duration, ByteCount)>,
-    /// Crash reports that the log could not take when they came.
+    /// Crash reports that the log was too busy to take when they arrived.
     unlogged_crashes: Vec<CatalogCommand>,
     /// The position of the latest [`CatalogCommand::RecordAges`].
     ages_logged_at: CatalogVersion,
@@ -88,19 +88,20 @@ impl JobManager {
             job.attempts =
                 job.attempts.saturating_sub(session.attempts.iter().filter(|(of, _)| of == id).count());
             job.update_schedule(|schedule| schedule.worker_lost(worker, cx.uptime));
-            // Its answer no longer counts, since the schedule has struck it from the result's holders.
+            // The check must start again, because the scheduler has removed this worker from the result's
+            // holders.
             job.replica_check = None;
         }
     }
 
-    /// A worker that the last leader thought alive has been declared dead without ever reporting.
+    /// Records the loss of a worker that was alive under the previous leader and never reported to this one.
     pub fn worker_missed(&mut self, worker: WorkerId) {
         for job in self.running.values_mut() {
             job.inherited.add(RedoneReport { lost_workers: vec![worker.to_string()], ..Default::default() });
         }
     }
 
-    /// Puts what lost workers have cost each job in the log, for the report of a later leader.
+    /// Logs the work that each job has redone for lost workers, so that a later leader can report it.
     fn record_redone(&mut self, cx: &mut ControlContext) {
         for (&id, job) in &mut self.running {
             job.timestamp_losses(id, cx.age(id));
@@ -129,15 +130,16 @@ impl JobManager {
         self.running.values_mut().for_each(|job| job.schedule.file_moved(file, holders, cx.uptime));
     }
 
-    /// A job with sealed work was admitted by an earlier leader, and does not queue again.
+    /// Adopts output from an earlier session. Its job was admitted then, so it does not queue again.
     pub fn adopt(&mut self, cx: &ControlContext, sessions: &Sessions, worker: WorkerId, id: JobId, sealed: TaskOutput) {
         if let Some(open) = cx.catalog.jobs.open(id) {
             self.start(cx, sessions, open).schedule.adopt(worker, sealed, cx.uptime);
         }
     }
 
-    /// Only now do the workers that have not reported count as lost. A file of a result is reported by its writer
-    /// alone, and would be given up if the holders of its other replicas were merely a moment later.
+    /// Marks the workers that have not reported as lost. This waits for the end of the sync, because only its
+    /// writer reports a result file, and the file would be discarded if its other holders reported a moment
+    /// later.
     pub fn end_sync(&mut self, cx: &ControlContext, sessions: &Sessions) {
         self.has_synced = true;
         for job in self.running.values_mut() {
@@ -152,7 +154,7 @@ impl JobManager {
     pub fn merge_history(&mut self, id: JobId, counts: AttemptCounts, timeline: Timeline) {
         let Some(job) = self.running.get_mut(&id) else { return };
         job.earlier_timeline.merge_until(timeline, job.timed_from);
-        // Once this leader has handed out a task, a worker's counts may include its own.
+        // After this leader has assigned a task, a worker's counts may include this leader's own attempts.
         if job.schedule.attempts_started() == 0 && counts.attempts > job.earlier_counts.attempts {
             job.earlier_counts = counts;
         }
@@ -179,7 +181,7 @@ impl JobManager {
         }
     }
 
-    /// Whether any job could miss this worker if it left now.
+    /// Whether any job could lose work if this worker left now.
     pub fn depends_on(&self, worker: WorkerId) -> bool {
         !self.ending.is_empty() || self.running.values().any(|job| job.schedule.needs_worker(worker))
     }
@@ -190,7 +192,7 @@ impl JobManager {
             .map_or((JobState::Queued, 0.0), |job| (JobState::Running, job.schedule.progress()))
     }
 
-    /// The report of a job that is open.
+    /// Returns the report of an open job.
     pub fn report(&self, cx: &ControlContext, sessions: &Sessions, id: JobId) -> JobReport {
         let mut report = self.running.get(&id).map(RunningJob::report).unwrap_or_default();
         (report.state, report.progress) = self.progress(id);
@@ -202,7 +204,7 @@ impl JobManager {
         report
     }
 
-    /// Proposes the end of an open job. Says whether an end, this or an earlier one, is on its way.
+    /// Proposes the end of an open job. Returns whether this end or an earlier one has been proposed.
     pub fn end(
         &mut self,
         cx: &mut ControlContext,
@@ -214,8 +216,8 @@ impl JobManager {
             return true;
         }
         // The members may have changed since the job was accepted.
-        let labels = if saves(cx, id) { cx.catalog.members.check_failure_domains() } else { Ok(()) };
-        let outcome = outcome.and_then(|finished| labels.and_then(|()| fits_in_log(finished)));
+        let domains = if saves(cx, id) { cx.catalog.members.check_failure_domains() } else { Ok(()) };
+        let outcome = outcome.and_then(|finished| domains.and_then(|()| fits_in_log(finished)));
         self.running.get(&id).inspect(|job| self.exclusions.sync(id, &job.schedule, cx.uptime));
         let mut report = self.report(cx, sessions, id);
         self.worker_lists.take_from(id, &mut report);
@@ -257,7 +259,7 @@ impl JobManager {
         }
     }
 
-    /// Does all that the latest events have made possible.
+    /// Admits jobs, assigns tasks to free slots, and ends the jobs that are done.
     pub fn advance(&mut self, cx: &mut ControlContext, sessions: &mut Sessions) {
         if mem::take(&mut self.queue_has_changed) {
             self.admit(cx, sessions);
@@ -340,8 +342,9 @@ impl JobManager {
         }
     }
 
-    /// Fills a worker's slots. A job that runs alone also keeps one task waiting there, to hide the round
-    /// trip; with several, that task would stand between a small job and the next free slot.
+    /// Fills a worker's slots. A job that runs alone also queues one extra task there, to hide the round
+    /// trip. With several jobs there is no extra task, because it would delay a small job that needs the next
+    /// free slot.
     fn fill(&mut self, cx: &ControlContext, sessions: &mut Sessions, worker: WorkerId) {
         let Some(slots) = cx.catalog.members.get(worker).map(|member| member.slots() as usize) else {
             return;
@@ -379,7 +382,7 @@ fn takes_no_tasks(cx: &ControlContext, worker: WorkerId) -> bool {
     members.is_draining(worker) || (worker == cx.me && members.count() >= MIN_WORKERS_FOR_DEDICATED_LEADER)
 }
 
-/// Half an entry is left for the report.
+/// The file list may take half of a log entry. The other half is for the report.
 fn fits_in_log(finished: CompletedJob) -> Result<CompletedJob, Failure> {
     if crate::encode(&finished.manifest).len() > MAX_COMMAND_BYTES / 2 {
         let files = finished.manifest.files.len();

@@ -1,4 +1,4 @@
-//! One running job: its schedule, what earlier leaders had lost of it, and the last steps before its end.
+//! One running job: its scheduler, its history under earlier leaders, and the last steps before it ends.
 
 use std::time::Duration;
 
@@ -16,26 +16,27 @@ use crate::protocol::CatalogVersion;
 
 pub(super) struct RunningJob {
     pub schedule: JobScheduler,
-    /// While a new leader gathers, the members that had not reported when the schedule was made.
+    /// During a new leader's sync, the members that had not reported when the scheduler was created.
     pub awaited: Vec<WorkerId>,
     pub accepted: CatalogVersion,
     pub disk: ByteCount,
     pub attempts: usize,
-    /// The latest instalment of its result's files.
+    /// The version of the latest chunk of the result's file list.
     pub last_chunk: CatalogVersion,
-    /// Between the success of a job that saves a table, and the proposal of its end.
+    /// This is set after a job that saves a table has succeeded, until its end is proposed.
     pub replica_check: Option<ReplicaCheck>,
-    /// What the schedule cannot know: earlier leaders' losses, and the workers that died with the last.
+    /// The losses that the scheduler cannot know of: those under earlier leaders, and workers that died with
+    /// the last one.
     pub inherited: RedoneReport,
     pub next_redone_record: Duration,
-    /// The job's age when its schedule was made.
+    /// The job's age when its scheduler was created.
     pub timed_from: Duration,
-    /// What earlier leaders had handed out, and when it ran, as the workers remember it.
+    /// The work that earlier leaders assigned, as the workers remember it.
     pub earlier_counts: AttemptCounts,
     pub earlier_timeline: Timeline,
-    /// When it was last given a slot, or else when it started.
+    /// When the job was last given a slot, or when it started if it has had none.
     pub served_at: Duration,
-    /// Since when it has had tasks to run, and no working attempt.
+    /// The time since which the job has had runnable tasks and no running attempt.
     pub starved_since: Option<Duration>,
     pub slow_workers: Vec<SlowWorkerReport>,
 }
@@ -75,7 +76,8 @@ impl RunningJob {
         })
     }
 
-    /// Until the end is proposed, a fault can still send a job back to work.
+    /// Applies a change to the scheduler. Until the end is proposed, a fault can still make a finished job
+    /// run again.
     pub fn update_schedule(&mut self, change: impl FnOnce(&mut JobScheduler)) {
         self.schedule.update_uncommitted(change);
         self.replica_check = self.replica_check.take().filter(|_| self.schedule.outcome().is_some());

@@ -1,4 +1,4 @@
-//! Telling each job which workers are slow, and noting them for its report.
+//! Tells each job's scheduler which workers are slow, and records them for the job's report.
 
 use tidewater_types::SlowWorkerReport;
 
@@ -7,7 +7,7 @@ use super::running::RunningJob;
 use crate::context::ControlContext;
 use crate::leader::sessions::Sessions;
 
-/// A report goes into the log, so a job that meets ever more slow workers lists only the first.
+/// The report goes into the log, so it lists only this many slow workers.
 const MAX_REPORTED_SLOW_WORKERS: usize = 64;
 
 impl JobManager {

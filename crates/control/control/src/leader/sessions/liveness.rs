@@ -1,4 +1,4 @@
-//! From silence to suspicion, and from suspicion to a death that is declared once, to everyone.
+//! The failure detector. A silent worker is first suspected and then declared dead, once, to every worker.
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -11,23 +11,25 @@ use super::{Session, Sessions};
 use crate::context::ControlContext;
 use crate::message::{SessionMessage, WorkerCommand};
 
-/// A worker is dead when it has sent nothing, or acknowledged nothing, for this long.
+/// A worker is declared dead when it has sent nothing, or acknowledged nothing, for this long.
 pub(super) const DEATH_TIMEOUT: Duration = Duration::from_secs(3);
-/// The election has already taken much of [`DEATH_TIMEOUT`], so a new leader allows only this much
-/// beyond its gathering. If that proves hasty, the worker's sealed work is still taken when it reports.
+/// The election has already used much of [`DEATH_TIMEOUT`], so a new leader waits only this long after its
+/// sync. If the worker was merely late, its output is still adopted when it reports.
 pub(super) const DEATH_TIMEOUT_AFTER_SYNC: Duration = Duration::from_millis(700);
-/// A leader with reports still to read may be the cause of a silence, which then counts this much slower.
+/// A leader with unread heartbeats may itself cause a silence, so silence then accumulates this many times
+/// slower.
 const BACKLOG_SLOWDOWN: u32 = 8;
-/// After this much silence, jobs begin to do without a worker. That is cheap to undo, unlike a death.
+/// After this much silence, jobs start to redo a worker's tasks. Unlike a declared death, that is cheap to
+/// undo.
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
-/// When more than one in this many are late at once, the leader or the network is the likelier cause.
+/// If more than one worker in this many is late at once, the leader or the network is the more likely cause.
 const WORKERS_PER_LATE_WORKER: usize = 16;
 const LATE_HEARTBEAT: Duration = Duration::from_millis(700);
-/// After a mistake, nobody is suspected for this long.
+/// After a wrong suspicion, no worker is suspected for this long.
 const SUSPICION_COOLDOWN: Duration = Duration::from_secs(10);
 
 impl Sessions {
-    /// Updates the suspects, and gives those that have been heard from after all.
+    /// Updates the suspects, and returns those that are no longer silent.
     pub fn review_suspects(&mut self, cx: &ControlContext) -> Vec<WorkerId> {
         let silent_for = |time| {
             let is_silent = move |session: &Session| session.is_ready() && cx.uptime - session.last_heartbeat_at >= time;
@@ -54,7 +56,7 @@ impl Sessions {
         self.suspects.iter().copied()
     }
 
-    /// Declares deaths and returns. Gives the sessions that have ended.
+    /// Declares silent workers dead, and returning workers alive. Returns the sessions that have ended.
     pub fn tick(&mut self, cx: &ControlContext, elapsed: Duration) -> Vec<(WorkerId, Session)> {
         let mut dead: Vec<_> =
             self.awaited.extract_if(.., |_, at| cx.uptime >= *at).map(|(id, _)| id).collect();
@@ -78,7 +80,7 @@ impl Sessions {
         ended
     }
 
-    /// Declares a stopping worker dead, and tells it so. Gives its session.
+    /// Declares a stopping worker dead, and tells it that it may exit. Returns its session.
     pub fn release_stopping(&mut self, cx: &mut ControlContext, worker: WorkerId) -> Option<Session> {
         let session = self.close(worker)?;
         self.stopped.insert(worker);
@@ -112,7 +114,7 @@ impl Sessions {
         }
     }
 
-    /// Whether workers and clients are told that it is dead.
+    /// Whether workers and clients are told that this worker is dead.
     pub fn is_reported_dead(&self, worker: WorkerId) -> bool {
         self.down.contains_key(&worker) || self.presumed_dead.contains(&worker)
     }

@@ -1,7 +1,7 @@
-//! The leader's session with each worker, and the one opinion on who is dead.
+//! The leader's session with each worker, and the cluster's single view of which workers are dead.
 //!
-//! Every member either has a session, or has not been heard from yet, or is down. Only this module
-//! moves a worker between those, and it tells every other worker, in at most one order a tick.
+//! Every member either has a session, is still awaited, or is down. Only this module moves a worker between
+//! those states. It broadcasts the changes of one tick in one command.
 
 mod liveness;
 
@@ -17,74 +17,75 @@ use crate::channel::Channel;
 use crate::context::ControlContext;
 use crate::message::{SessionMessage, WorkerEvent, WorkerCommand, CommandBatch, Heartbeat, SessionId, ShutdownUrgency, WorkerResources};
 
-/// When a stage begins, every worker is sent a task at once, and each may name thousands of runs. No more
-/// are handed out while this much waits to be acknowledged.
+/// When a stage begins, every worker is sent a task at once, and each task may list thousands of runs. No
+/// more tasks are assigned while this many bytes are unacknowledged.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 3 << 20;
 
 #[derive(Default)]
 pub(super) struct Sessions {
     sessions: BTreeMap<WorkerId, Session>,
-    /// With when to declare each dead.
+    /// The members that have not reported yet, each with the time at which it is declared dead.
     awaited: BTreeMap<WorkerId, Duration>,
-    /// Those of them that the last leader had declared dead. They stay so to others until they speak.
+    /// The awaited members that the previous leader had declared dead. Others see them as dead until they
+    /// report.
     presumed_dead: BTreeSet<WorkerId>,
-    /// The last leader, if its silence caused the election.
+    /// The previous leader, if its silence caused the election.
     predecessor: Option<WorkerId>,
-    /// With when each was declared dead.
+    /// The dead members, each with the time at which it was declared dead.
     down: BTreeMap<WorkerId, Duration>,
-    /// Those of them that stopped in good order, and are expected back.
+    /// The dead members that shut down gracefully, and are expected to return.
     stopped: BTreeSet<WorkerId>,
-    /// Workers that are down and have spoken. They return at the next tick, together.
+    /// The dead members that have sent a heartbeat. They are declared alive together at the next tick.
     returning: BTreeMap<WorkerId, u64>,
-    /// Reports have been left unread since the last tick.
+    /// Whether the driver has reported undelivered messages since the last tick.
     pub has_backlog: bool,
     pub slow: SlowWorkers,
     suspects: BTreeSet<WorkerId>,
     suspicion_cooldown_until: Duration,
-    /// Those with something to send.
+    /// The workers to which a batch must be sent.
     due: BTreeSet<WorkerId>,
     sessions_opened: u64,
     replica_checks: u64,
     ready: usize,
-    /// The sum over all sessions.
+    /// The sum of `memory_size` over all sessions.
     memory_size: usize,
 }
 
 pub(super) struct Session {
     pub session_id: SessionId,
     incarnation: u64,
-    /// That of the worker's life before, whose last words may still be on their way.
+    /// The worker's previous incarnation, whose heartbeats may still arrive.
     previous_incarnation: Option<u64>,
     channel: Channel<WorkerCommand>,
-    /// Of the orders that it has not acknowledged.
+    /// The memory that the unacknowledged commands take.
     memory_size: usize,
     last_heartbeat_at: Duration,
     phase: Phase,
-    /// The latest roll call that it has answered, or that came before its session.
+    /// The latest replica check that the worker has answered, or that began before this session.
     pub last_replica_check: u64,
     pub votes: bool,
     stop: Option<ShutdownUrgency>,
     pub resources: WorkerResources,
-    /// Ordered in this session, and not yet ended.
+    /// The attempts that were started in this session and have not ended.
     pub attempts: BTreeSet<(JobId, AttemptId)>,
-    /// From an earlier session, and still filling slots.
+    /// The cancelled attempts from an earlier session that still occupy slots.
     pub stopping: BTreeSet<(JobId, AttemptId)>,
-    /// In order.
+    /// The files that the worker should hold and cannot fetch, sorted by id.
     missing: Vec<FileId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
-    /// It has been heard, but may not be able to hear.
+    /// The worker's heartbeats arrive, but it has not yet shown that it receives commands.
     Opening,
-    /// It is telling what it holds.
+    /// The worker is reporting the output that it holds.
     Syncing,
     Ready,
 }
 
 pub(super) enum HeartbeatOutcome {
     Nothing,
-    /// The worker's process is a new one. This was the old one's session.
+    /// The worker has restarted. This is the session of its previous process.
     Restarted(Box<Session>),
     Events {
         is_first: bool,
@@ -101,7 +102,7 @@ impl Session {
         self.phase == Phase::Ready
     }
 
-    /// Whether it may be given something new to keep.
+    /// Whether the worker is ready and not stopping, so that it may be given new replicas.
     pub fn is_active(&self) -> bool {
         self.is_ready() && self.stop.is_none()
     }
@@ -135,13 +136,13 @@ impl Sessions {
         self.get(worker).is_some_and(|session| session.stop.is_some())
     }
 
-    /// Those that want to stop, once they have told what they hold or can wait no longer.
+    /// Returns the stopping workers that have finished their sync or can wait no longer.
     pub fn stopping(&self) -> impl Iterator<Item = (WorkerId, ShutdownUrgency)> {
         let urgency = |session: &Session| session.stop.filter(|&stop| session.is_ready() || stop == ShutdownUrgency::Now);
         self.sessions.iter().filter_map(move |(&worker, session)| Some((worker, urgency(session)?)))
     }
 
-    /// Whether a holder's copy is believed to be there to read.
+    /// Whether a holder's replica is believed to be readable.
     pub fn has_replica(&self, holder: WorkerId, file: FileId) -> bool {
         !self.down.contains_key(&holder) && self.get(holder).is_none_or(|session| !session.is_missing(file))
     }
@@ -155,7 +156,7 @@ impl Sessions {
         self.memory_size < MAX_UNACKNOWLEDGED_BYTES
     }
 
-    /// Whether every member has told what it holds, other than those that are probably dead.
+    /// Whether every member has finished its sync, apart from those that are probably dead.
     pub fn are_all_ready(&self) -> bool {
         let is_probably_dead =
             |&worker| self.presumed_dead.contains(&worker) || self.predecessor == Some(worker);
@@ -180,7 +181,7 @@ impl Sessions {
         }
     }
 
-    /// Gives the number of the roll call.
+    /// Sends a replica check to these workers, and returns its number.
     pub fn start_replica_check(&mut self, workers: impl IntoIterator<Item = WorkerId>) -> u64 {
         self.replica_checks += 1;
         workers.into_iter().for_each(|worker| self.send(worker, WorkerCommand::ReplicaCheck(self.replica_checks)));
@@ -238,14 +239,14 @@ impl Sessions {
         let events = session.channel.receive(report.batch);
         let left = session.channel.unacknowledged().map(WorkerCommand::memory_size).sum();
         self.memory_size -= mem::replace(&mut session.memory_size, left) - left;
-        // A worker with much to tell cannot go on until it is acknowledged.
+        // A syncing worker is acknowledged at once, because it cannot send more than one window until then.
         if session.channel.has_unsent() || (!session.is_ready() && !events.is_empty()) {
             self.due.insert(worker);
         }
         HeartbeatOutcome::Events { is_first, events }
     }
 
-    /// Gives the sessions of the workers that have left.
+    /// Applies a membership change, and returns the sessions of the workers that have left.
     pub fn sync_membership(&mut self, cx: &ControlContext) -> Vec<(WorkerId, Session)> {
         let members = &cx.catalog.members;
         self.awaited.retain(|&worker, _| members.get(worker).is_some());

@@ -1,12 +1,14 @@
-//! Telling a slow worker from an overloaded cluster, by a controlled experiment.
+//! Detects slow workers with a controlled experiment, which tells them from an overloaded cluster.
 //!
-//! 1. A passive sign, from [`super::meters`], in two windows in a row makes a worker a *suspect*.
-//! 2. In a *trial*, the suspect and two healthy *controls* run the same probe at the same time. Each saturates the
-//!    resource and reports its whole throughput, which does not depend on how much else is queued there.
+//! 1. A passive *symptom* (see [`super::meters`]) in two consecutive windows makes a worker a *suspect*.
+//! 2. In a *trial*, the suspect and two healthy *controls* run the same probe at the same time. Each
+//!    saturates the resource and reports its total throughput, which does not depend on what else is queued
+//!    there.
 //! 3. The suspect is slow if both controls reach four times its throughput.
 //!
-//! Many suspects at once mean overload, and none is tried. A slow worker goes on probing, and two good probes in
-//! a row clear it. Each relapse doubles the time before it can be cleared, in case probes are easier than work.
+//! Many suspects at once indicate overload, so then no trial starts. A slow worker keeps probing, and two
+//! consecutive good probes clear it. Each relapse doubles the time before it can be cleared, in case the
+//! probe is easier than real work.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -20,29 +22,32 @@ use crate::message::WorkerCommand;
 const SYMPTOMS_FOR_TRIAL: u8 = 2;
 const CONTROLS: usize = 2;
 const SLOW_FACTOR: u64 = 4;
-/// A probe stops at this many times the suspect's throughput. So a suspect is acquitted if its probe triples that,
-/// since the resource was then not the limit.
+/// A probe is limited to this many times the suspect's throughput. So a suspect passes if its probe triples
+/// that throughput, which shows that the resource was not its limit.
 const PROBE_FACTOR: u64 = 3 * SLOW_FACTOR;
 /// A probe of a link has this many peers, so that no busy peer limits it.
 const LINK_PROBE_PEERS: usize = 8;
-/// At most one worker in this many is suspected or slow at a time, but one always can be.
+/// At most one worker in this many may be suspected or slow at a time. One worker always may.
 const WORKERS_PER_SLOW_WORKER: usize = 4;
-/// Probes add to an overload. So there is one trial at a time for this many workers, and a pause after an acquittal.
+/// Probes add to an overload. So only one trial runs at a time per this many workers, and trials pause after
+/// a suspect passes.
 const WORKERS_PER_TRIAL: usize = 32;
 const PAUSE_AFTER_PASSED_TRIAL: Duration = Duration::from_secs(1);
-/// For this long, a worker that keeps up with the last controls is no suspect.
+/// For this long after a trial, a worker that keeps up with its controls is not suspected.
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(30);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Between a slow worker's probes, and after an acquittal. Repeated acquittals make it up to four times as long.
+/// The interval between a slow worker's probes. A suspect that passes is left alone for as long, and for up
+/// to four times as long if it keeps passing.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// A probe is good if it reaches the controls' rate divided by this.
 const RECOVERED_FACTOR: u64 = 3;
 const GOOD_PROBES_TO_RECOVER: u8 = 2;
 const MIN_SLOW_TIME: Duration = Duration::from_secs(4);
-/// A verdict ends after this long whatever the probes say, because the whole cluster may have slowed down.
+/// A worker is cleared after this long whatever its probes show, because the whole cluster may have slowed
+/// down.
 const MAX_SLOW_TIME: Duration = Duration::from_secs(600);
 
-/// Every worker that has a session with this leader.
+/// The detector's state for every worker that has a session with this leader.
 #[derive(Default)]
 pub struct SlowWorkers {
     meters: Meters,
@@ -52,7 +57,7 @@ pub struct SlowWorkers {
     next_trial: Duration,
     /// For each measure, the rate at which the latest controls were saturated, and when.
     capacities: [Option<(u64, Duration)>; LoadMetric::ALL.len()],
-    /// Workers take turns as controls and peers, so that no one of them spoils every probe.
+    /// Workers take turns as controls and peers, so that one bad worker cannot distort every probe.
     turn: usize,
     commands: Vec<(WorkerId, WorkerCommand)>,
 }
@@ -60,15 +65,15 @@ pub struct SlowWorkers {
 #[derive(Default)]
 struct History {
     has_new_load: bool,
-    /// The latest sign against it, and in how many windows in a row there has been one.
+    /// The worker's latest symptom, and the number of consecutive windows that have had one.
     symptom: Option<(LoadMetric, u8)>,
-    /// Until then it owes the result of a probe.
+    /// Until this time, the result of a probe is expected.
     probing_until: Duration,
     next_probe: Duration,
-    /// For each measure, so that an acquittal by one does not hide a fault that another shows.
+    /// This is kept per measure, so that passing one trial does not hide a fault that another measure shows.
     passed_until: [Duration; LoadMetric::ALL.len()],
     passed_trials: u32,
-    /// Whether it has lost a trial while its present sign has lasted.
+    /// Whether the worker has failed a trial since its current symptom began.
     has_failed_trial: bool,
     relapses: u32,
     cleared_at: Option<Duration>,
@@ -97,7 +102,7 @@ impl SlowWorkers {
         self.slow.iter().map(|(&worker, status)| (worker, status.slowness))
     }
 
-    /// `slowness` is the verdict that the worker has from an earlier session.
+    /// `slowness` is what a leader found in an earlier session of the worker.
     pub fn begin_session(
         &mut self,
         worker: WorkerId,
@@ -134,7 +139,8 @@ impl SlowWorkers {
         }
     }
 
-    /// Acts on what has been recorded since the last review. Returns probes to run, and changes of verdict.
+    /// Acts on what has been recorded since the last review. Returns commands that start probes or announce
+    /// changes.
     pub(in crate::leader) fn review(&mut self, now: Duration) -> Vec<(WorkerId, WorkerCommand)> {
         let is_over =
             |trial: &mut ProbeTrial| now >= trial.deadline || trial.results.iter().all(|(_, it)| it.is_some());
@@ -183,7 +189,7 @@ impl SlowWorkers {
 
     fn begin_trial(&mut self, suspect: WorkerId, measure: LoadMetric, summary: &Summary, now: Duration) {
         let mut max_rate = self.meters.throughput(suspect, measure, now).saturating_mul(PROBE_FACTOR);
-        // A disk or a processor that does next to nothing while it is busy still has to match the others.
+        // A disk or a processor that does almost nothing while it is busy must still match the median.
         if measure.resource() != Resource::Link {
             max_rate = max_rate.max(summary.median_rates[measure as usize].unwrap_or(0));
         }
@@ -230,9 +236,9 @@ impl SlowWorkers {
             return;
         }
         let serving_bytes_per_second = match measure {
-            // Every request may have to wait out a pause, however little it asks for.
+            // Every request may have to wait for a pause to end, however small it is.
             LoadMetric::Pauses => 0,
-            // Whatever the cause is may limit serving too, so only what it is seen to send can be counted on.
+            // The cause may limit serving too, so only the observed sending rate can be relied on.
             LoadMetric::Processor | LoadMetric::Inbound => {
                 self.meters.load(suspect, now).map_or(0, |load| load.sent_bytes_per_second)
             }
@@ -303,7 +309,8 @@ impl SlowWorkers {
         now < self.workers[&worker].probing_until || in_trial.any(|&(other, _)| other == worker)
     }
 
-    /// The workers that report, have no sign against them, and do not share the resource with this one.
+    /// Returns the workers that report their load, have no symptom, and do not share the resource with this
+    /// one.
     fn healthy_peers(&mut self, worker: WorkerId, measure: LoadMetric, now: Duration) -> Vec<WorkerId> {
         let is_healthy = |&(&peer, history): &(&WorkerId, &History)| {
             history.symptom.is_none()

@@ -1,6 +1,6 @@
-//! Each worker's latest measurements, and the passive signs in them that it may be slow.
+//! Each worker's latest measurements, and the passive *symptoms* in them that it may be slow.
 //!
-//! Queues distort all of these signs, so they only ever make a worker a suspect.
+//! Queueing distorts all of these symptoms, so they only make a worker a suspect.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use tidewater_types::{WorkerLoad, LoadMetric, WorkerId};
 
-/// A saturated resource is a sign if its rate is under the median divided by this.
+/// A saturated resource is a symptom if its rate is below the median divided by this.
 const SUSPECT_FACTOR: u64 = 3;
 const SATURATED_PERCENT: u8 = 70;
-/// A disk that keeps the processor busier than this is not holding its own worker back by much.
+/// If the processor is busier than this, a slow disk is not holding its own worker back by much.
 const MAX_STARVED_PROCESSOR_PERCENT: u8 = 40;
 const MIN_WAITING_READERS: usize = 2;
-/// How long a load describes the present, and how long a rate is still compared with.
+/// How long a load report counts as current. The next constant is how long a rate counts towards the median.
 const LOAD_LIFETIME: Duration = Duration::from_millis(1200);
 const RATE_LIFETIME: Duration = Duration::from_secs(60);
 
@@ -30,7 +30,7 @@ struct Meter {
     rates: [Option<(u64, Duration)>; LoadMetric::ALL.len()],
 }
 
-/// What one review works out once for all workers.
+/// The cluster-wide figures that one review computes once.
 pub struct Summary {
     pub median_rates: [Option<u64>; LoadMetric::ALL.len()],
     /// The workers that many readers are waiting for.
@@ -78,7 +78,7 @@ impl Meters {
         Summary { median_rates: LoadMetric::ALL.map(median), awaited: waiting_readers.into_keys().collect() }
     }
 
-    /// The measures by which a worker seems to be held back, or to hold others back.
+    /// Returns the measures by which a worker seems to be held back, or to hold others back.
     pub fn symptoms(&self, worker: WorkerId, summary: &Summary, now: Duration) -> impl Iterator<Item = LoadMetric> {
         let load = self.load(worker, now).copied().unwrap_or_default();
         let is_awaited = summary.awaited.contains(&worker);
@@ -94,7 +94,7 @@ impl Meters {
                     (is_awaited || load.processor.busy_percent <= MAX_STARVED_PROCESSOR_PERCENT)
                         && is_saturated_and_low()
                 }
-                // A link that carries nothing is cut, or its peers are dead. Timeouts deal with both.
+                // A link that carries nothing is cut, or its peers are dead. Timeouts handle both cases.
                 LoadMetric::Inbound => usage.throughput > 0 && is_saturated_and_low(),
                 // Readers that wait for one source measure no rate, so there is nothing to compare it with.
                 LoadMetric::Outbound => usage.throughput > 0 && is_awaited,
@@ -102,14 +102,14 @@ impl Meters {
         })
     }
 
-    /// The latest throughput of a worker's resource, with that of the workers that share it.
+    /// Returns the latest throughput of a worker's resource, including that of the workers that share it.
     pub fn throughput(&self, worker: WorkerId, measure: LoadMetric, now: Duration) -> u64 {
         let own = self.load(worker, now).map_or(0, |load| measure.usage_in(load).throughput);
         self.machine_rate(worker, measure, own, now)
     }
 
-    /// A worker's `rate`, allowing for the workers that it competes with. Their bytes add up. The rate of a
-    /// processor is that of one slot, so there the best of them counts.
+    /// Converts a worker's `rate` to that of the shared resource. Byte rates add up. A processor's rate is
+    /// that of one slot, so the highest among the workers counts.
     pub fn machine_rate(&self, worker: WorkerId, measure: LoadMetric, rate: u64, now: Duration) -> u64 {
         let loads = self.sharers(worker, measure).filter_map(|other| self.load(other, now));
         let combine = if measure == LoadMetric::Processor { u64::max } else { u64::saturating_add };

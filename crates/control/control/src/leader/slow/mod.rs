@@ -1,7 +1,8 @@
-//! Acting on slow workers, which `detector` finds.
+//! The leader's response to the slow workers that `detector` finds.
 //!
 //! A slow worker stays a member, votes, and keeps its replicas. Jobs give it no tasks and no new replicas,
-//! and recompute its runs if that is faster than fetching them. A leader that is slow itself hands over.
+//! and recompute its runs if that is faster than fetching them. A leader that is itself slow transfers
+//! leadership.
 
 mod detector;
 mod meters;
@@ -16,7 +17,7 @@ use crate::context::ControlContext;
 use crate::message::HealthReport;
 
 impl Leader {
-    /// `is_first` says that this is the first report of the worker's session.
+    /// `is_first` says whether this is the first heartbeat of the worker's session.
     pub(super) fn handle_health_report(
         &mut self,
         cx: &ControlContext,
@@ -49,7 +50,7 @@ impl Leader {
                 let is_active = sessions.get(id).is_some_and(|session| session.is_active() && session.votes);
                 is_active && sessions.slow.get(id).is_none() && !cx.catalog.members.is_draining(id)
             };
-            // If it is refused, this worker leads no more, which is as good.
+            // An error means that this worker no longer leads, which is the goal.
             let _ = cx.consensus.transfer_leadership(cx.now, is_eligible);
         }
     }

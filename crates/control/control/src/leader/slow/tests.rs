@@ -1,4 +1,4 @@
-//! The detector, given loads and the results of probes by hand.
+//! Tests of the detector, with hand-written loads and probe results.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ struct TestCluster {
     slow: SlowWorkers,
     size: u64,
     now: Duration,
-    /// What each worker's probe finds.
+    /// The rate that each worker's probe measures.
     capacity: fn(u64) -> u64,
     probes: usize,
 }
@@ -28,7 +28,7 @@ impl TestCluster {
         Self { slow, size, now: Duration::ZERO, capacity, probes: 0 }
     }
 
-    /// Returns the workers that are slow after this many windows. A probe takes one.
+    /// Returns the workers that are slow after this many windows. A probe takes one window.
     fn run(&mut self, windows: u32, load_of: impl Fn(u64) -> WorkerLoad) -> Vec<(u64, LoadMetric)> {
         for _ in 0..windows {
             self.now += WINDOW;
@@ -52,8 +52,8 @@ fn usage(busy_percent: u8, rate: u64) -> Utilization {
     Utilization { busy_percent, rate: Some(rate), throughput: rate * u64::from(busy_percent) / 100 }
 }
 
-/// The loads when each worker's resource is saturated at `rate`. Readers wait for the first worker, and so
-/// measure no rate themselves.
+/// Returns the loads when each worker's resource is saturated at `rate`. For outbound links, readers wait for
+/// the first worker and so measure no rate themselves.
 fn saturated(measure: LoadMetric, rate: fn(u64) -> u64) -> impl Fn(u64) -> WorkerLoad {
     move |id| {
         let usage = usage(100, rate(id));
