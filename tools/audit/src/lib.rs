@@ -13,9 +13,9 @@
 //! replayed. The simulator provides deterministic replay.
 
 pub mod check;
-pub mod process_tree;
 pub mod history;
 pub mod nemesis;
+pub mod process_tree;
 pub mod testbed;
 pub mod trial;
 pub mod workload;

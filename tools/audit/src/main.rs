@@ -12,11 +12,11 @@ use clap::Parser;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tidewater_audit::check::{CheckReport, check};
-use tidewater_audit::history::{self, HistoryEvent, Fault, Recorder, now};
+use tidewater_audit::history::{self, Fault, HistoryEvent, Recorder, now};
 use tidewater_audit::nemesis::Episode;
 use tidewater_audit::testbed::TestbedOptions;
 use tidewater_audit::trial::Trial;
-use tidewater_audit::workload::{CallRecorder, WorkloadOptions, ServiceOptions, ClusterTarget, Workload};
+use tidewater_audit::workload::{CallRecorder, ClusterTarget, ServiceOptions, Workload, WorkloadOptions};
 
 /// Check Tidewater's promises on real processes. Exits with 1 if one was broken
 #[derive(Parser)]
@@ -84,7 +84,12 @@ fn main() -> io::Result<ExitCode> {
         }
         Command::Clients { history, cluster, shared, program, host, services, load } => {
             let (command_prefix, program) = (Vec::new(), program.canonicalize()?);
-            clients(&history, ClusterTarget { command_prefix, host, program, addresses: cluster, services }, load, &shared)?
+            clients(
+                &history,
+                ClusterTarget { command_prefix, host, program, addresses: cluster, services },
+                load,
+                &shared,
+            )?
         }
         Command::Share { folder, load } => return load.write_shared(&folder).map(|_| ExitCode::SUCCESS),
         Command::Injected { history, fault, addresses } => {
@@ -98,7 +103,13 @@ fn main() -> io::Result<ExitCode> {
     Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn soak(folder: &Path, seconds: u64, slow_workers: bool, layout: &TestbedOptions, load: WorkloadOptions) -> io::Result<CheckReport> {
+fn soak(
+    folder: &Path,
+    seconds: u64,
+    slow_workers: bool,
+    layout: &TestbedOptions,
+    load: WorkloadOptions,
+) -> io::Result<CheckReport> {
     fs::create_dir(folder)?;
     let (trial, began) = (Trial::start(layout, load, folder)?, Instant::now());
     let mut random = StdRng::seed_from_u64(load.seed);
@@ -114,7 +125,12 @@ fn soak(folder: &Path, seconds: u64, slow_workers: bool, layout: &TestbedOptions
     trial.run_episodes(episodes.inspect(|episode| eprintln!("{} {episode:?}", now())))
 }
 
-fn clients(history: &Path, target: ClusterTarget, load: WorkloadOptions, shared: &Path) -> io::Result<CheckReport> {
+fn clients(
+    history: &Path,
+    target: ClusterTarget,
+    load: WorkloadOptions,
+    shared: &Path,
+) -> io::Result<CheckReport> {
     let scratch = tempfile::tempdir()?;
     let workload = Workload::prepare(CallRecorder::new(target, scratch.path(), history)?, load, shared)?;
     eprintln!("The inputs are stored, and the clients are starting.");

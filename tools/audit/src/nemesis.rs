@@ -13,8 +13,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::check::{DEATH_BOUND_MS, DEATH_SLACK_MS};
-use crate::history::{HistoryEvent, Fault, Observation, WorkerEntry, now};
-use crate::testbed::{BitFlip, Testbed, Signal};
+use crate::history::{Fault, HistoryEvent, Observation, WorkerEntry, now};
+use crate::testbed::{BitFlip, Signal, Testbed};
 use crate::wait_until;
 use crate::workload::{CALL_TIMEOUT, CallRecorder, DEFAULT_COPIES, LEADER_TIMEOUT, Workload};
 
@@ -110,7 +110,8 @@ impl Episode {
         while faults.len() < count {
             let fault = *choices.choose(random).expect("not empty");
             let clashes = |other: &Fault| {
-                (fault.damages_disk() && other.damages_disk()) || (fault, *other) == (Fault::Join, Fault::Join)
+                (fault.damages_disk() && other.damages_disk())
+                    || (fault, *other) == (Fault::Join, Fault::Join)
             };
             if !faults.iter().any(clashes) {
                 faults.push(fault);
@@ -132,7 +133,13 @@ pub struct Nemesis<'a> {
 impl<'a> Nemesis<'a> {
     pub fn new(testbed: &'a mut Testbed, workload: &'a Workload, seed: u64) -> io::Result<Self> {
         testbed.running().into_iter().try_for_each(|machine| testbed.back_up(machine))?;
-        Ok(Self { testbed, workload, random: StdRng::seed_from_u64(seed), injected: Vec::new(), flips: Vec::new() })
+        Ok(Self {
+            testbed,
+            workload,
+            random: StdRng::seed_from_u64(seed),
+            injected: Vec::new(),
+            flips: Vec::new(),
+        })
     }
 
     /// Runs an episode, and returns whether the cluster recovered from it.
@@ -213,7 +220,11 @@ impl<'a> Nemesis<'a> {
         machines.iter().try_for_each(|&machine| self.testbed.ask_to_stop(machine))?;
         let (testbed, history, mut outcome) = (&mut *self.testbed, &self.workload.caller.history, Ok(()));
         let gone = |worker: &str| {
-            history.record(&HistoryEvent::Fault { at: now(), fault: Fault::Stop, workers: vec![worker.into()] })
+            history.record(&HistoryEvent::Fault {
+                at: now(),
+                fault: Fault::Stop,
+                workers: vec![worker.into()],
+            })
         };
         wait_until(STOP_TIMEOUT + Duration::from_millis(DEATH_SLACK_MS), || {
             let ended: Vec<_> =
@@ -224,13 +235,16 @@ impl<'a> Nemesis<'a> {
         outcome?;
         testbed.kill(&machines)?;
         machines.into_iter().map(|machine| testbed.address(machine)).try_for_each(|worker| {
-            history.record_observation(Observation::IgnoredSigterm { worker: worker.into() }).and_then(|()| gone(worker))
+            history
+                .record_observation(Observation::IgnoredSigterm { worker: worker.into() })
+                .and_then(|()| gone(worker))
         })
     }
 
     fn cut(&mut self, fault: Fault, machine: usize) -> io::Result<()> {
         // A worker with another fault may still be the leader, so it must be on the far side of the cut.
-        let near = self.machines_with(&[Fault::Partition, Fault::Isolate, Fault::DropOutbound, Fault::DropInbound]);
+        let near =
+            self.machines_with(&[Fault::Partition, Fault::Isolate, Fault::DropOutbound, Fault::DropInbound]);
         let is_far = |host: &usize| *host != machine && !near.contains(host);
         let mut others: Vec<usize> = (0..self.testbed.founders()).filter(is_far).collect();
         match fault {
@@ -291,7 +305,8 @@ impl<'a> Nemesis<'a> {
         }
         for machine in self.machines_with(&[Fault::KillExecutors]) {
             if self.random.random_bool(EXECUTOR_KILL_CHANCE) {
-                let workers = vec![self.testbed.address(machine).into(); self.testbed.kill_executors(machine)];
+                let workers =
+                    vec![self.testbed.address(machine).into(); self.testbed.kill_executors(machine)];
                 let event = HistoryEvent::Fault { at: now(), fault: Fault::KillExecutors, workers };
                 self.workload.caller.history.record(&event)?;
             }
@@ -366,13 +381,20 @@ impl<'a> Nemesis<'a> {
         if !repaired {
             let files =
                 short.into_iter().chain(self.flips.iter().map(|flip| flip.path.display().to_string()));
-            self.workload.caller.history.record_observation(Observation::Unrepaired { files: files.collect() })?;
+            self.workload
+                .caller
+                .history
+                .record_observation(Observation::Unrepaired { files: files.collect() })?;
         }
         Ok(repaired)
     }
 
     fn machines_with(&self, faults: &[Fault]) -> Vec<usize> {
-        self.injected.iter().filter(|(fault, _)| faults.contains(fault)).map(|&(_, machine)| machine).collect()
+        self.injected
+            .iter()
+            .filter(|(fault, _)| faults.contains(fault))
+            .map(|&(_, machine)| machine)
+            .collect()
     }
 }
 

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use crate::check::{CheckReport, check};
 use crate::history::{self, Observation};
 use crate::nemesis::{Episode, Nemesis, RECOVERY_TIMEOUT, await_recovery};
-use crate::testbed::{TestbedOptions, Testbed};
+use crate::testbed::{Testbed, TestbedOptions};
 use crate::wait_until;
-use crate::workload::{CallRecorder, WorkloadOptions, Workload};
+use crate::workload::{CallRecorder, Workload, WorkloadOptions};
 
 pub struct Trial {
     pub testbed: Testbed,
@@ -64,10 +64,17 @@ impl Trial {
         let (kept, testbed, mut files) = (self.workload.clear()?, &self.testbed, Vec::new());
         let is_left_over = |path: &PathBuf| !kept.iter().any(|job| path.to_string_lossy().contains(job));
         let is_clear = wait_until(RECOVERY_TIMEOUT, || {
-            let on = |machine| testbed.copies(machine).into_iter().filter(is_left_over).chain(testbed.runs(machine));
-            files = testbed.running().into_iter().flat_map(on).map(|path| path.display().to_string()).collect();
+            let on = |machine| {
+                testbed.copies(machine).into_iter().filter(is_left_over).chain(testbed.runs(machine))
+            };
+            files =
+                testbed.running().into_iter().flat_map(on).map(|path| path.display().to_string()).collect();
             files.is_empty()
         });
-        if is_clear { Ok(()) } else { self.workload.caller.history.record_observation(Observation::Leftovers { files }) }
+        if is_clear {
+            Ok(())
+        } else {
+            self.workload.caller.history.record_observation(Observation::Leftovers { files })
+        }
     }
 }

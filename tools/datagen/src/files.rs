@@ -12,7 +12,7 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 
-use crate::generator::{Generator, DatasetSpec, ORDINARY_DEPOTS, customer_id, depot_name, route_id};
+use crate::generator::{DatasetSpec, Generator, ORDINARY_DEPOTS, customer_id, depot_name, route_id};
 
 const BATCH_ROWS: u64 = 4096;
 /// A row group is held in memory until it ends: about 3.5 MB of pages.

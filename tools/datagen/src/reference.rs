@@ -11,7 +11,8 @@ use std::thread;
 
 use crate::ResultDigest;
 use crate::generator::{
-    LEGS_PER_DEPOT, LEGS_PER_ROUTE, Generator, DatasetSpec, ORDINARY_DEPOTS, ROUTES, customer_id, depot_name, route_id,
+    DatasetSpec, Generator, LEGS_PER_DEPOT, LEGS_PER_ROUTE, ORDINARY_DEPOTS, ROUTES, customer_id, depot_name,
+    route_id,
 };
 
 /// A dataset whose row count is not a multiple of eight has more than eight legs.
@@ -58,7 +59,13 @@ impl Totals {
         self.shipments += other.shipments;
     }
 
-    fn digest(&self, route: Option<i32>, depot: Option<&str>, customer: Option<i64>, level: i64) -> ResultDigest {
+    fn digest(
+        &self,
+        route: Option<i32>,
+        depot: Option<&str>,
+        customer: Option<i64>,
+        level: i64,
+    ) -> ResultDigest {
         if self.scans == 0 {
             return ResultDigest::default();
         }
@@ -190,6 +197,9 @@ fn aggregate_shipments(generator: &Generator, small_customers: &SmallCustomers) 
     thread::scope(|scope| {
         let others: Vec<_> = (1..threads).map(|_| scope.spawn(work)).collect();
         let mine = work();
-        others.into_iter().map(|other| other.join().expect("no thread panics")).fold(mine, ThreadTotals::merge)
+        others
+            .into_iter()
+            .map(|other| other.join().expect("no thread panics"))
+            .fold(mine, ThreadTotals::merge)
     })
 }

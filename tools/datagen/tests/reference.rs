@@ -6,7 +6,7 @@ use std::process::Command;
 
 use arrow::array::{AsArray, RecordBatch};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use tidewater_datagen::{ResultDigest, DatasetSpec, ROLLUP};
+use tidewater_datagen::{DatasetSpec, ROLLUP, ResultDigest};
 
 /// Runs a query over a dataset's files in DuckDB.
 fn duckdb(dataset: &DatasetSpec, query: &str) -> Vec<RecordBatch> {

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use tidewater_consensus::ConsensusConfig;
-use tidewater_control::protocol::{ReadTarget, ReaderId, ClientReply, ClientRequest, JobSubmission, UploadRequest, CatalogVersion};
-use tidewater_control::{ControlAction, ControlPlane, ControlEvent, ControlMessage, CallId, WorkerResources};
+use tidewater_control::protocol::{
+    CatalogVersion, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest,
+};
+use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
 use tidewater_types::*;
 
 use crate::encode;
@@ -31,7 +33,8 @@ impl Cluster {
             let me = Member { id: WorkerId(0), address, failure_domain: label, memory: MEMORY_CAP, cores: 1 };
             let config = ConsensusConfig::new(me, (0..3).map(|peer| peer.to_string()).collect(), at);
             let mut control = ControlPlane::new(config, None, Duration::ZERO);
-            let vitals = WorkerResources { device: at, free_disk: ByteCount(1 << 40), ..WorkerResources::default() };
+            let vitals =
+                WorkerResources { device: at, free_disk: ByteCount(1 << 40), ..WorkerResources::default() };
             control.handle(Duration::ZERO, ControlEvent::Resources(vitals));
             control
         };
@@ -92,8 +95,14 @@ pub fn serve(conversation: &[u8]) {
 
 pub fn conversations() -> Vec<Vec<u8>> {
     let (id, as_of, reader) = (JobId(1), CatalogVersion(0), ReaderId(1));
-    let upload =
-        ClientRequest::Upload(UploadRequest { id, as_of, copies: 3, size: ByteCount(9), first_file: 0, files: 2 });
+    let upload = ClientRequest::Upload(UploadRequest {
+        id,
+        as_of,
+        copies: 3,
+        size: ByteCount(9),
+        first_file: 0,
+        files: 2,
+    });
     let put = [upload, ClientRequest::Publish { id, name: "t".into(), manifest: manifest() }];
     let open = ClientRequest::Open { what: ReadTarget::Table("t".into()), reader };
     let read = (4..12).map(|version| submit(version, Some(CatalogVersion(version)), Vec::new()));
@@ -101,8 +110,17 @@ pub fn conversations() -> Vec<Vec<u8>> {
     let path = file(FileLocation::Path { path: "/t".into(), modified_ns: 1 });
     let stored = file(FileLocation::Stored { id: FileId(1), holders: vec![WorkerId(1), WorkerId(2)] });
     let job = JobId(2);
-    let asked = [ClientRequest::Watch(job), ClientRequest::Open { what: ReadTarget::Result(job), reader }, ClientRequest::Jobs];
-    let ended = [ClientRequest::Cancel(job), ClientRequest::Release(job), ClientRequest::Abandon(id), ClientRequest::Cluster];
+    let asked = [
+        ClientRequest::Watch(job),
+        ClientRequest::Open { what: ReadTarget::Result(job), reader },
+        ClientRequest::Jobs,
+    ];
+    let ended = [
+        ClientRequest::Cancel(job),
+        ClientRequest::Release(job),
+        ClientRequest::Abandon(id),
+        ClientRequest::Cluster,
+    ];
     let dropped = [ClientRequest::DropTable { id: JobId(3), name: "t".into(), as_of }, ClientRequest::Tables];
     let leaving = [ClientRequest::Drain(WorkerId(1)), ClientRequest::Remove(WorkerId(2))];
     let conversations: [Vec<ClientRequest>; 3] = [
@@ -156,7 +174,8 @@ pub fn decode(frame: &[u8]) {
         let again = message.encode().concat();
         assert_eq!(ControlMessage::decode(again.clone().into()).map(|it| it.encode().concat()), Some(again));
     }
-    let _ = (decode_untrusted::<ClientRequest>(frame, MEMORY_CAP), postcard::from_bytes::<ClientReply>(frame));
+    let _ =
+        (decode_untrusted::<ClientRequest>(frame, MEMORY_CAP), postcard::from_bytes::<ClientReply>(frame));
 }
 
 /// One frame of each size.

@@ -18,7 +18,9 @@ use arrow::datatypes::{DataType, Int64Type};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
 use parquet::basic::Type;
-use tidewater_datasource::{PathOpener, PruningFn, InputTable, cast_to_schema, build_input, resolve_table, scan};
+use tidewater_datasource::{
+    InputTable, PathOpener, PruningFn, build_input, cast_to_schema, resolve_table, scan,
+};
 use tidewater_types::{ByteCount, InputFormat, InputSplits};
 
 /// A few bytes can stand for billions of rows, so longer columns of fuzzed files are not compared.
@@ -127,8 +129,10 @@ fn read_column(
     predicate: Option<Box<PruningFn<'static>>>,
 ) -> Result<ArrayRef, String> {
     let schema = Arc::new(source.schema.project(&[column]).expect("a column of the file"));
-    let input = build_input(source, ByteCount::mib(1 << 20), &PathOpener).map_err(|failure| failure.message)?;
-    let mut batches = scan(&input, InputSplits::new(&input).get(&input, 0), schema.clone(), 0, Arc::new(PathOpener));
+    let input =
+        build_input(source, ByteCount::mib(1 << 20), &PathOpener).map_err(|failure| failure.message)?;
+    let mut batches =
+        scan(&input, InputSplits::new(&input).get(&input, 0), schema.clone(), 0, Arc::new(PathOpener));
     if let Some(predicate) = predicate {
         batches = batches.with_pruning(predicate);
     }

@@ -6,10 +6,10 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use tidewater_record::{
-    BATCH_BYTES, BATCH_ROWS, ColumnarBatch, RowBlock, Codebook, WordDictionary, RowDecoder, ColumnVector, HashPartitioner, Preset,
-    PresetFields, RecordKindId, hash_vectors,
+    BATCH_BYTES, BATCH_ROWS, Codebook, ColumnVector, ColumnarBatch, HashPartitioner, Preset, PresetFields,
+    RecordKindId, RowBlock, RowDecoder, WordDictionary, hash_vectors,
 };
-use tidewater_run::{BlockReader, Buckets, Run, RunMemory, RunWriter, ChecksumSeed};
+use tidewater_run::{BlockReader, Buckets, ChecksumSeed, Run, RunMemory, RunWriter};
 use tidewater_types::{AttemptId, JobId, TaskError};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -55,7 +55,8 @@ fn preset_batch(kind: RecordKindId, first: i64, rows: usize) -> ColumnarBatch {
 pub fn write(path: &Path, memory: usize, rows: i64) -> Run {
     let buckets = Buckets::all(BUCKETS);
     let mut buffer = HashPartitioner::new(buckets.clone(), 64 << 10, CODEBOOK.clone());
-    let mut writer = RunWriter::local(path.into(), ChecksumSeed::new(JOB, ATTEMPT), buckets, RunMemory::new(memory));
+    let mut writer =
+        RunWriter::local(path.into(), ChecksumSeed::new(JOB, ATTEMPT), buckets, RunMemory::new(memory));
     let strings = ColumnVector::strings((0..rows as usize).map(|row| &b"Larkspur"[..row % 9]));
     for (kind, step, last) in
         [(0, 1, ColumnVector::ZERO), (0, 1000, strings), (1, i64::MAX / 999, ColumnVector::Constant(5))]
@@ -74,7 +75,8 @@ pub fn write(path: &Path, memory: usize, rows: i64) -> Run {
 fn write_preset(kind: RecordKindId) -> Run {
     let buckets = Buckets::all(BUCKETS);
     let mut buffer = HashPartitioner::new(buckets.clone(), 64 << 10, CODEBOOK.clone());
-    let mut writer = RunWriter::local("".into(), ChecksumSeed::new(JOB, ATTEMPT), buckets, RunMemory::new(1 << 20));
+    let mut writer =
+        RunWriter::local("".into(), ChecksumSeed::new(JOB, ATTEMPT), buckets, RunMemory::new(1 << 20));
     let batch = preset_batch(kind, 1 << 20, 60);
     let mut hashes = Vec::new();
     CODEBOOK.preset(kind).expect("a preset").hash(&batch, &mut hashes);

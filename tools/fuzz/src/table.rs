@@ -9,8 +9,10 @@ use arrow::datatypes::{DataType, TimeUnit};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterVersion};
-use tidewater_datasource::{PathOpener, cast_to_schema, build_input, decode_schema, encode_schema, resolve_table};
-use tidewater_types::{ByteCount, FileId, TableManifest, InputSplits, StoredFile, WorkerId};
+use tidewater_datasource::{
+    PathOpener, build_input, cast_to_schema, decode_schema, encode_schema, resolve_table,
+};
+use tidewater_types::{ByteCount, FileId, InputSplits, StoredFile, TableManifest, WorkerId};
 
 use crate::encode;
 

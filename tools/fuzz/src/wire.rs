@@ -10,8 +10,10 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
 use tempfile::TempDir;
-use tidewater_rpc::{IncomingConnection, Credentials, Dialer, PeerIdentity, RpcListener, Service, credentials};
-use tidewater_shuffle::{StoredRun, RunStore};
+use tidewater_rpc::{
+    Credentials, Dialer, IncomingConnection, PeerIdentity, RpcListener, Service, credentials,
+};
+use tidewater_shuffle::{RunStore, StoredRun};
 use tidewater_storage::{ReplicaStore, ReplicaStoreConfig};
 use tidewater_types::{ByteCount, Coverage, FileId, StageId};
 use tokio::runtime::Runtime;

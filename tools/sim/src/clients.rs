@@ -5,15 +5,18 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tidewater_control::protocol::{LEASE_DURATION, ReadTarget, ReaderId, ClientReply, ClientRequest, JobSubmission, UploadRequest, CatalogVersion};
-use tidewater_types::{ByteCount, Failure, JobId, JobState, TableManifest, StoredFile, WorkerId};
+use tidewater_control::protocol::{
+    CatalogVersion, ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, ReadTarget, ReaderId,
+    UploadRequest,
+};
+use tidewater_types::{ByteCount, Failure, JobId, JobState, StoredFile, TableManifest, WorkerId};
 
 use crate::engine::Reachability;
 use crate::executor::Sim;
 use crate::history::ChangeId;
 use crate::workload::{self, COPIES, Content, FILE_SIZE};
 use crate::world::{Call, SimEvent};
-use crate::{InjectedBug, Poison, Invariant};
+use crate::{InjectedBug, Invariant, Poison};
 
 pub const TABLES: [&str; 2] = ["routes", "depots"];
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -82,7 +85,9 @@ impl Client {
     }
 
     async fn as_of(&mut self) -> CatalogVersion {
-        let ClientReply::Cluster(cluster) = self.request(ClientRequest::Cluster).await else { panic!("the wrong reply") };
+        let ClientReply::Cluster(cluster) = self.request(ClientRequest::Cluster).await else {
+            panic!("the wrong reply")
+        };
         cluster.as_of
     }
 
@@ -239,7 +244,9 @@ impl Client {
 
     async fn open(&mut self, what: ReadTarget) -> Option<(Opened, ChangeId)> {
         let (asked, reader) = (self.sim.now(), ReaderId(self.sim.world().random.random()));
-        let ClientReply::Opened { version, manifest } = self.request(ClientRequest::Open { what, reader }).await else {
+        let ClientReply::Opened { version, manifest } =
+            self.request(ClientRequest::Open { what, reader }).await
+        else {
             return None;
         };
         let change = self.sim.world().check_version(version, &manifest);
@@ -283,7 +290,9 @@ impl Client {
         let began = self.sim.now();
         let size = ByteCount(FILE_SIZE.0 * u64::from(count));
         let upload = UploadRequest { id, as_of, copies: COPIES, size, first_file: 0, files: count };
-        let ClientReply::Copysets(copysets) = self.request(ClientRequest::Upload(upload)).await else { return };
+        let ClientReply::Copysets(copysets) = self.request(ClientRequest::Upload(upload)).await else {
+            return;
+        };
         let (mut files, mut contents) = (Vec::new(), Vec::new());
         for holders in copysets {
             contents.push(Content { sum: self.sim.world().random.random(), rows: 1 });

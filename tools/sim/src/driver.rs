@@ -105,8 +105,10 @@ async fn inspect(sim: &Sim, client: &mut Client) {
 
 impl World {
     fn problem(&self, files: &[StoredFile]) -> Option<(Invariant, String)> {
-        let ends =
-            self.membership_problem().or_else(|| self.unfinished_work()).map(|problem| (Invariant::Ends, problem));
+        let ends = self
+            .membership_problem()
+            .or_else(|| self.unfinished_work())
+            .map(|problem| (Invariant::Ends, problem));
         ends.or_else(|| Some((Invariant::Saved, files.iter().find_map(|file| self.missing_copy(file))?)))
             .or_else(|| Some((Invariant::NoLeaks, self.leaked_data(files)?)))
     }
@@ -123,7 +125,8 @@ impl World {
         self.machines.iter().enumerate().find_map(|(at, machine)| {
             let process = machine.process.as_ref()?;
             let attempt = process.attempts.keys().next().map(|attempt| format!("attempt {attempt:?}"));
-            let request = process.call_ids.values().next().map(|(_, came)| format!("a request from {came:?}"));
+            let request =
+                process.call_ids.values().next().map(|(_, came)| format!("a request from {came:?}"));
             Some(format!("on machine {at}, {} has not ended", attempt.or(request)?))
         })
     }

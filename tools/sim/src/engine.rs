@@ -13,8 +13,9 @@ use std::time::Duration;
 use rand::Rng;
 use tidewater_control::ControlEvent;
 use tidewater_types::{
-    ByteCount, Coverage, Failure, FileId, Fragment, JobPlan, FileLocation, ResourceProbe, HashRanges, Resource, TaskOutput,
-    RunSource, SourceList, InputSplits, StageKind, StoredFile, TaskDescription, TaskError, TaskStats, WorkerId,
+    ByteCount, Coverage, Failure, FileId, FileLocation, Fragment, HashRanges, InputSplits, JobPlan, Resource,
+    ResourceProbe, RunSource, SourceList, StageKind, StoredFile, TaskDescription, TaskError, TaskOutput,
+    TaskStats, WorkerId,
 };
 
 use crate::executor::Sim;
@@ -280,7 +281,10 @@ impl WorkerThread {
                 }
                 covers.push(run.covers.clone());
                 content = content + run.content;
-                if world.has_bug(InjectedBug::RunCountedTwice) && id.term != task.attempt.term && covers.len() == 1 {
+                if world.has_bug(InjectedBug::RunCountedTwice)
+                    && id.term != task.attempt.term
+                    && covers.len() == 1
+                {
                     content = content + Content { rows: 0, ..run.content };
                 }
             }
@@ -413,12 +417,14 @@ impl WorkerThread {
 
     /// Adds the time that slow resources cost a task: this machine's, and those of the peers that it uses.
     async fn wait_for_slow_resources(&self, plan: &JobPlan, task: &TaskDescription) -> Result<(), TaskError> {
-        let peers = task.sources.iter().map(|source| source.holder).chain(task.replica_targets.iter().copied());
+        let peers =
+            task.sources.iter().map(|source| source.holder).chain(task.replica_targets.iter().copied());
         let peers: Vec<WorkerId> = peers.collect();
         let is_slowed = |world: &World| {
             let own = world.machines[self.pid.at].slow_resource;
-            let is_slow =
-                |peer| world.machine_of.get(peer).is_some_and(|&at| world.machines[at].slow_resource.is_some());
+            let is_slow = |peer| {
+                world.machine_of.get(peer).is_some_and(|&at| world.machines[at].slow_resource.is_some())
+            };
             own.is_some_and(|resource| resource != Resource::Link || !peers.is_empty())
                 || peers.iter().any(is_slow)
         };

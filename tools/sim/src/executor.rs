@@ -53,10 +53,7 @@ impl Sim {
             }
             let Some((id, is_orphan)) = sim.world().step() else { continue };
             let context = &mut Context::from_waker(Waker::noop());
-            if tasks
-                .get_mut(&id)
-                .is_some_and(|task| is_orphan || task.as_mut().poll(context).is_ready())
-            {
+            if tasks.get_mut(&id).is_some_and(|task| is_orphan || task.as_mut().poll(context).is_ready()) {
                 tasks.remove(&id);
             }
         }

@@ -19,7 +19,7 @@ use crate::executor::Sim;
 use crate::machine::{Disk, Machine, Process};
 use crate::marker::Marker;
 use crate::world::World;
-use crate::{Invariant, Rollback, FaultProfile};
+use crate::{FaultProfile, Invariant, Rollback};
 
 #[derive(Default)]
 pub struct FaultState {
@@ -114,9 +114,15 @@ pub async fn inject_faults(sim: Sim, until: Duration) {
             }
             FaultProfile::NoFaults => return,
             FaultProfile::BadNight => FAULTS[18..].to_vec(),
-            FaultProfile::LastingFaults => FAULTS[..9].choose_multiple(&mut world.random, count).copied().collect(),
-            FaultProfile::MinorityFaults => FAULTS[..16].choose_multiple(&mut world.random, count).copied().collect(),
-            FaultProfile::MajorityFaults => FAULTS[..18].choose_multiple(&mut world.random, count).copied().collect(),
+            FaultProfile::LastingFaults => {
+                FAULTS[..9].choose_multiple(&mut world.random, count).copied().collect()
+            }
+            FaultProfile::MinorityFaults => {
+                FAULTS[..16].choose_multiple(&mut world.random, count).copied().collect()
+            }
+            FaultProfile::MajorityFaults => {
+                FAULTS[..18].choose_multiple(&mut world.random, count).copied().collect()
+            }
         };
         (kinds, world.random.random_range(1000..8000))
     };
@@ -143,7 +149,10 @@ impl Fault {
 
     /// Whether the fault's victims may be unable to answer the leader.
     fn silences(self) -> bool {
-        !matches!(self, Self::UnreliableNetwork | Self::SlowMachine | Self::LostRuns | Self::CorruptReplica | Self::Join)
+        !matches!(
+            self,
+            Self::UnreliableNetwork | Self::SlowMachine | Self::LostRuns | Self::CorruptReplica | Self::Join
+        )
     }
 }
 
@@ -201,7 +210,11 @@ impl World {
             _ if room == 0 || (fault.loses_state() && self.faults.is_losing_state) => return None,
             Fault::Drain if candidates.len() <= 3 || self.scenario.racks.is_some() => return None,
             Fault::Blackout | Fault::OldDiskInQuorum => room,
-            Fault::OldDisk | Fault::Drain | Fault::Join | Fault::CorruptReplica | Fault::UnreliableNetwork => 1,
+            Fault::OldDisk
+            | Fault::Drain
+            | Fault::Join
+            | Fault::CorruptReplica
+            | Fault::UnreliableNetwork => 1,
             _ => *[1, 1, room, self.random.random_range(1..=room)].choose(&mut self.random)?,
         };
         candidates.truncate(count);
@@ -216,9 +229,7 @@ impl World {
         self.faults.active -= 1;
         self.faults.is_losing_state &= !fault.loses_state();
         if fault != Fault::PermanentLoss {
-            victims
-                .iter()
-                .for_each(|at| _ = self.faults.victims.entry(*at).and_modify(|count| *count -= 1));
+            victims.iter().for_each(|at| _ = self.faults.victims.entry(*at).and_modify(|count| *count -= 1));
             self.faults.victims.retain(|_, count| *count > 0);
         }
     }
@@ -478,7 +489,9 @@ async fn check_deaths_are_announced(sim: &Sim, victims: &[usize]) {
     if !sim.with(|world| world.machines.iter().flat_map(|machine| &machine.process).all(knows)) {
         sim.world().violate(Invariant::Ends, format!("not everyone has heard that {dead:?} died"));
     }
-    if sim.chance(0.3) && Client::new(sim.clone()).request(ClientRequest::Remove(dead[0])).await == ClientReply::Done {
+    if sim.chance(0.3)
+        && Client::new(sim.clone()).request(ClientRequest::Remove(dead[0])).await == ClientReply::Done
+    {
         sim.world().count("dead workers removed", dead[0]);
     }
 }

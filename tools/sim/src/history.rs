@@ -100,7 +100,9 @@ impl History {
 impl World {
     pub fn new_file(&mut self, owner: JobId, content: Content, range: Option<u32>) -> FileId {
         let id = FileId(self.random.random());
-        self.history.files.insert(id, FileRecord { owner, content, range, losses: 0, fewest_left: usize::MAX });
+        self.history
+            .files
+            .insert(id, FileRecord { owner, content, range, losses: 0, fewest_left: usize::MAX });
         id
     }
 
@@ -199,13 +201,17 @@ impl World {
                 self.count(what, id);
             }
         }
-        let changes = (0..).zip(&self.history.changes).filter(|(_, it)| it.owner == id && it.rejected_because.is_none());
+        let changes = (0..)
+            .zip(&self.history.changes)
+            .filter(|(_, it)| it.owner == id && it.rejected_because.is_none());
         let changes: Vec<ChangeId> = changes.map(|(at, _)| ChangeId(at)).collect();
         let Some(failure) = &report.error else {
             self.count("jobs succeeded", id);
             assert!(!self.history.jobs[&id].is_poisoned, "a poisoned task never ends");
             return match changes[..] {
-                [] => self.violate(Invariant::AtMostOnce, format!("job {id} was refused, and then succeeded")),
+                [] => {
+                    self.violate(Invariant::AtMostOnce, format!("job {id} was refused, and then succeeded"))
+                }
                 [only] => self.record_effect(only),
                 _ => {}
             };
@@ -219,7 +225,9 @@ impl World {
                 self.check_failure_for_crashes(id, &failure.message)
             }
             FailureKind::Faults if job.lacked_input => self.count("jobs failed for lack of input", failure),
-            FailureKind::Faults if self.may_have_lost_majority() => self.count("jobs failed without a majority", failure),
+            FailureKind::Faults if self.may_have_lost_majority() => {
+                self.count("jobs failed without a majority", failure)
+            }
             FailureKind::Internal => {
                 self.violate(Invariant::Exact, format!("job {id} failed a check: {failure}"))
             }
@@ -230,7 +238,8 @@ impl World {
     /// Checks a result that a client has opened by its name or by its job.
     pub fn check_version(&mut self, version: CatalogVersion, manifest: &TableManifest) -> ChangeId {
         let id = ChangeId::of(manifest);
-        let files: Vec<&FileRecord> = manifest.files.iter().map(|file| &self.history.files[&file.id]).collect();
+        let files: Vec<&FileRecord> =
+            manifest.files.iter().map(|file| &self.history.files[&file.id]).collect();
         let ranges = files.chunk_by(|a, b| a.range.is_some() && a.range == b.range);
         let contents: Vec<Content> =
             ranges.map(|files| files.iter().map(|file| file.content).sum()).collect();
@@ -238,12 +247,16 @@ impl World {
         let (owner, is_exact) = (change.owner, change.expected.as_ref() == Some(&contents));
         let is_first_sight = change.version.is_none();
         if *change.version.get_or_insert(version) != version {
-            self.violate(Invariant::AtMostOnce, format!("the result of {owner} was published at two versions"));
+            self.violate(
+                Invariant::AtMostOnce,
+                format!("the result of {owner} was published at two versions"),
+            );
         }
         if !is_exact {
             self.violate(Invariant::Exact, format!("the result of {owner} differs from the reference"));
         }
-        if is_first_sight && self.history.changes.iter().filter(|it| it.version == Some(version)).count() > 1 {
+        if is_first_sight && self.history.changes.iter().filter(|it| it.version == Some(version)).count() > 1
+        {
             self.violate(Invariant::Saved, format!("two results were published at {version:?}"));
         }
         self.record_effect(id);
@@ -264,7 +277,10 @@ impl World {
             }
         };
         if !is_linearizable {
-            self.violate(Invariant::Saved, format!("a read of {table} gave {found:?}, which was out of date"));
+            self.violate(
+                Invariant::Saved,
+                format!("a read of {table} gave {found:?}, which was out of date"),
+            );
         }
     }
 
@@ -274,7 +290,8 @@ impl World {
         for file in &manifest.files {
             let (domains, record) = (self.domains_of(file.id), &self.history.files[&file.id]);
             if domains + record.losses.min(1) < 2 && !record.may_be_lost() {
-                let detail = format!("file {} is in {domains} places after {} losses", file.id, record.losses);
+                let detail =
+                    format!("file {} is in {domains} places after {} losses", file.id, record.losses);
                 self.violate(Invariant::Saved, detail);
             }
         }

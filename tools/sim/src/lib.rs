@@ -20,6 +20,7 @@
 //! those.
 
 mod clients;
+mod driver;
 mod engine;
 mod executor;
 mod faults;
@@ -30,7 +31,6 @@ mod network;
 mod poison;
 mod scenario;
 mod slow;
-mod driver;
 mod workload;
 mod world;
 
@@ -38,7 +38,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use poison::Poison;
-pub use scenario::{InjectedBug, Rollback, Scenario, FaultProfile};
+pub use scenario::{FaultProfile, InjectedBug, Rollback, Scenario};
 pub use slow::SlowResources;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

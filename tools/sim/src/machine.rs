@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::Rng;
-use tidewater_consensus::{ConsensusConfig, Consensus, PersistentState, LogWrite, WriteId};
-use tidewater_control::{ControlAction, ControlPlane, CrashCause, ControlEvent, CallId, WorkerResources};
+use tidewater_consensus::{Consensus, ConsensusConfig, LogWrite, PersistentState, WriteId};
+use tidewater_control::{CallId, ControlAction, ControlEvent, ControlPlane, CrashCause, WorkerResources};
 use tidewater_types::{AttemptId, ByteCount, FileId, JobId, Member, Resource, RunRedirect, WorkerId};
 
 use crate::engine::{Operation, Run};
@@ -146,7 +146,8 @@ impl World {
     /// Whether a machine is a voter that has caught up, both in its own view and on its own disk.
     pub fn is_full_member(&self, at: usize) -> bool {
         self.machines[at].process.as_ref().is_some_and(|process| {
-            let (consensus, membership) = (process.control.consensus(), process.control.consensus().membership());
+            let (consensus, membership) =
+                (process.control.consensus(), process.control.consensus().membership());
             let votes = membership.is_stable() && consensus.id().is_some_and(|id| membership.is_voter(id));
             votes && consensus.is_caught_up() && process.writing.is_none()
         })
@@ -272,7 +273,14 @@ impl World {
 
     pub fn report_resources(&mut self, at: usize) {
         let free_disk = ByteCount::mib(if self.machines[at].full > 0 { 0 } else { 10_000 });
-        self.deliver(at, ControlEvent::Resources(WorkerResources { free_disk, peak_rss: ByteCount::mib(40), ..WorkerResources::default() }));
+        self.deliver(
+            at,
+            ControlEvent::Resources(WorkerResources {
+                free_disk,
+                peak_rss: ByteCount::mib(40),
+                ..WorkerResources::default()
+            }),
+        );
     }
 
     pub fn fire_timer(&mut self, pid: Pid) {
@@ -318,7 +326,9 @@ impl World {
         let keeps_runs = self.has_bug(InjectedBug::RunsKept);
         let process = self.process(pid);
         match action {
-            ControlAction::Send { to, message } => self.send(pid.at, to.parse().expect("an address"), &message),
+            ControlAction::Send { to, message } => {
+                self.send(pid.at, to.parse().expect("an address"), &message)
+            }
             ControlAction::WriteLog(write) => {
                 assert!(process.writing.replace(write).is_none(), "one write at a time");
                 self.operations.push((pid, Operation::WriteLog));
@@ -332,7 +342,10 @@ impl World {
                 let is_new = process.attempts.insert((task.job, task.attempt), cancel.clone()).is_none();
                 let count = process.attempts.len();
                 if !is_new || count > self.machines[pid.at].member.slots() as usize {
-                    self.violate(Invariant::AtMostOnce, format!("machine {} was given too many attempts", pid.at));
+                    self.violate(
+                        Invariant::AtMostOnce,
+                        format!("machine {} was given too many attempts", pid.at),
+                    );
                 }
                 self.operations.push((pid, Operation::Attempt { plan, task, cancel }));
             }

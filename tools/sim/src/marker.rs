@@ -18,7 +18,9 @@ impl World {
     pub fn confirm_log(&mut self, at: usize) -> bool {
         let trusts_boot = self.has_bug(InjectedBug::BootIdTrusted);
         let machine = &mut self.machines[at];
-        let Some(last_write) = machine.disk.log.as_ref().map(PersistentState::last_write) else { return false };
+        let Some(last_write) = machine.disk.log.as_ref().map(PersistentState::last_write) else {
+            return false;
+        };
         let slots = [machine.marker.durable, machine.marker.pending];
         let is_current = slots.contains(&Some(last_write)) || (trusts_boot && slots != [None; 2]);
         if is_current {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_control::{CrashCause, ControlEvent};
+use tidewater_control::{ControlEvent, CrashCause};
 use tidewater_types::{JobId, JobPlan, TaskDescription};
 
 use crate::Invariant;

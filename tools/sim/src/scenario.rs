@@ -104,7 +104,8 @@ impl Scenario {
         };
         let profile = match random.random_range(0..20) {
             _ if workers == 1000 => {
-                [FaultProfile::BadNight, FaultProfile::MajorityFaults, FaultProfile::LastingFaults][seed as usize / 3400 % 3]
+                [FaultProfile::BadNight, FaultProfile::MajorityFaults, FaultProfile::LastingFaults]
+                    [seed as usize / 3400 % 3]
             }
             0 => FaultProfile::NoFaults,
             1..=3 => FaultProfile::BadNight,

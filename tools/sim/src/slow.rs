@@ -16,13 +16,13 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tidewater_control::ControlEvent;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
-use tidewater_types::{WorkerLoad, ResourceProbe, Resource, Utilization};
+use tidewater_types::{Resource, ResourceProbe, Utilization, WorkerLoad};
 
 use crate::clients::Client;
 use crate::executor::Sim;
 use crate::machine::Pid;
 use crate::world::World;
-use crate::{Invariant, FaultProfile};
+use crate::{FaultProfile, Invariant};
 
 pub const SLOWDOWN: u64 = 10;
 const BASE_RATE: u64 = 1 << 20;
@@ -70,7 +70,8 @@ async fn check_detection(sim: &Sim, expected: Option<(usize, Resource)>) {
     let Some(named) = slow_machines(sim).await else { return };
     let mut world = sim.world();
     if named != Vec::from_iter(expected) {
-        return world.violate(Invariant::Ends, format!("{named:?} were reported as slow, and not {expected:?}"));
+        return world
+            .violate(Invariant::Ends, format!("{named:?} were reported as slow, and not {expected:?}"));
     }
     let Some((at, resource)) = expected else { return };
     let what = match resource {
@@ -97,7 +98,9 @@ async fn check_recovery(sim: &Sim) {
 }
 
 async fn slow_machines(sim: &Sim) -> Option<Vec<(usize, Resource)>> {
-    let ClientReply::Cluster(cluster) = Client::new(sim.clone()).request(ClientRequest::Cluster).await else { return None };
+    let ClientReply::Cluster(cluster) = Client::new(sim.clone()).request(ClientRequest::Cluster).await else {
+        return None;
+    };
     let slow = cluster.workers.iter().filter_map(|worker| Some((worker.member.id, worker.slowness?)));
     Some(slow.map(|(id, slowness)| (sim.world().machine_of[&id], slowness.metric.resource())).collect())
 }

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tidewater_types::{
-    ByteCount, OutputDestination, Exchange, InputFormat, JobInput, InputFile, JobPlan, MergeLevel, FileLocation, TableManifest,
-    Partitioning, FileSlice, InputSplits, TaskDescription,
+    ByteCount, Exchange, FileLocation, FileSlice, InputFile, InputFormat, InputSplits, JobInput, JobPlan,
+    MergeLevel, OutputDestination, Partitioning, TableManifest, TaskDescription,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -135,7 +135,8 @@ pub fn plan(
             vec![(path, ByteCount(FILE_SIZE.0 * u64::from(random.random_range(1..=2 * size))))]
         }
     };
-    let files = files.into_iter().map(|(location, size)| InputFile { location, size, split_offsets: Vec::new() });
+    let files =
+        files.into_iter().map(|(location, size)| InputFile { location, size, split_offsets: Vec::new() });
     JobPlan {
         sql: "SELECT 1".into(),
         input: JobInput {
@@ -150,7 +151,11 @@ pub fn plan(
         estimates: Default::default(),
         destination: OutputDestination { table: save_as, replicas: COPIES },
         grouping_sets: random.random_range(1..=3),
-        peak_disk: if random.random_bool(0.2) { ByteCount::mib(6_000 * workers as u64) } else { SMALL_JOB_DISK },
+        peak_disk: if random.random_bool(0.2) {
+            ByteCount::mib(6_000 * workers as u64)
+        } else {
+            SMALL_JOB_DISK
+        },
     }
 }
 
@@ -158,7 +163,8 @@ pub fn plan(
 fn exchange(random: &mut SmallRng, workers: u32) -> Exchange {
     let side = workers.isqrt().max(2);
     let shape = random.random_range(0..4);
-    let mut level = |parts| MergeLevel { parts, fan_in: side, batch_pieces: random.random_range(2..=4) * side };
+    let mut level =
+        |parts| MergeLevel { parts, fan_in: side, batch_pieces: random.random_range(2..=4) * side };
     let (ranges, merges) = match shape {
         0 if workers <= 200 => (workers + 1, vec![]),
         1 => (1, vec![level(1), level(1)]),

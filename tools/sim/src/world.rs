@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidewater_control::protocol::{ClientReply, ClientRequest};
-use tidewater_control::{ControlEvent, ControlMessage, CallId};
+use tidewater_control::{CallId, ControlEvent, ControlMessage};
 use tidewater_types::WorkerId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -94,8 +94,7 @@ impl World {
     /// Advances to the next event. Returns the task that it wakes, if any, and whether that task's process is
     /// gone.
     pub fn step(&mut self) -> Option<(SimTaskId, bool)> {
-        let ((now, _), sim_event) =
-            self.queue.pop_first().expect("the driver always has a pending timer");
+        let ((now, _), sim_event) = self.queue.pop_first().expect("the driver always has a pending timer");
         self.now = now;
         let place = match sim_event {
             SimEvent::Wake(_, Some(pid)) | SimEvent::Timeout(pid) => Some(pid.at),
@@ -113,7 +112,10 @@ impl World {
             }
             SimEvent::Timeout(pid) => self.fire_timer(pid),
             SimEvent::Frame { to, frame } => {
-                self.deliver(to, ControlEvent::Message(ControlMessage::decode(frame).expect("frames are never damaged")));
+                self.deliver(
+                    to,
+                    ControlEvent::Message(ControlMessage::decode(frame).expect("frames are never damaged")),
+                );
             }
             SimEvent::Request { to, call, request } => {
                 let call_id = CallId(self.next_serial());
@@ -166,8 +168,11 @@ impl World {
     }
 
     pub fn outcome(&mut self) -> Result<SimulationSummary, Violation> {
-        let summary =
-            SimulationSummary { virtual_time: self.now, fingerprint: self.fingerprint, counts: self.counts.clone() };
+        let summary = SimulationSummary {
+            virtual_time: self.now,
+            fingerprint: self.fingerprint,
+            counts: self.counts.clone(),
+        };
         self.violation.take().map_or(Ok(summary), Err)
     }
 }

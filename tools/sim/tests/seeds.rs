@@ -15,7 +15,9 @@ use std::time::Duration;
 use std::{env, thread};
 
 use tidewater_consensus::ClaimCheck;
-use tidewater_sim::{InjectedBug, Poison, Invariant, Rollback, Scenario, SlowResources, SimulationSummary, FaultProfile, run};
+use tidewater_sim::{
+    FaultProfile, InjectedBug, Invariant, Poison, Rollback, Scenario, SimulationSummary, SlowResources, run,
+};
 
 /// Calls `each` for every seed, on all cores. A cluster of a thousand workers takes about 1.4 GB.
 fn for_seeds(seeds: Range<u64>, each: impl Fn(Scenario) + Sync) {
@@ -78,7 +80,8 @@ fn jobs_end_while_links_stay_broken() {
     check(Scenario::from_seed(11670)).unwrap();
     for_seeds(0..1000, |scenario| {
         let (workers, only) = (3 + scenario.seed as usize % 28, Some("broken links"));
-        check(Scenario { workers, profile: FaultProfile::LastingFaults, only, racks: None, ..scenario }).unwrap();
+        check(Scenario { workers, profile: FaultProfile::LastingFaults, only, racks: None, ..scenario })
+            .unwrap();
     });
 }
 
@@ -88,7 +91,9 @@ fn workers_that_are_asked_to_stop_keep_every_promise() {
         let scenario = Scenario { stops_gracefully: true, workers: scenario.workers.min(30), ..scenario };
         check(scenario).unwrap();
         let counts =
-            check(Scenario { only: Some("crashes"), profile: FaultProfile::MinorityFaults, ..scenario }).unwrap().counts;
+            check(Scenario { only: Some("crashes"), profile: FaultProfile::MinorityFaults, ..scenario })
+                .unwrap()
+                .counts;
         assert!(!counts.contains_key("workers killed after their grace"), "seed {}", scenario.seed);
     });
 }
@@ -247,7 +252,13 @@ fn a_bare_majority_survives_any_restarts_of_its_processes() {
 /// Half of the seeds have only old disks, at the worst moment, and half have every other fault too.
 fn with_rollbacks(rollback: Rollback, scenario: Scenario) -> Scenario {
     let only = scenario.seed.is_multiple_of(2).then_some("old disks in a bare majority");
-    Scenario { workers: scenario.workers.min(30), profile: FaultProfile::MajorityFaults, only, rollback, ..scenario }
+    Scenario {
+        workers: scenario.workers.min(30),
+        profile: FaultProfile::MajorityFaults,
+        only,
+        rollback,
+        ..scenario
+    }
 }
 
 #[test]

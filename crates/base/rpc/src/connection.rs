@@ -16,12 +16,12 @@ use tidewater_types::WorkerId;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::limiter::{LastActive, grace_expired_under_contention};
 use crate::dialer::Pinger;
 use crate::directory::{Directory, wait_until_dead};
+use crate::limiter::{LastActive, grace_expired_under_contention};
 use crate::rate_limit::TrafficMeter;
 use crate::socket::Transport;
-use crate::{NetError, Service, NetErrorKind};
+use crate::{NetError, NetErrorKind, Service};
 
 /// The default time for which a call waits for progress. The leader declares a worker dead sooner than this, so the
 /// timeout expires only if the link between two live workers is cut.
@@ -232,7 +232,8 @@ impl Connection {
     }
 
     pub async fn send_message<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), NetError> {
-        let bytes = postcard::to_stdvec(message).map_err(|error| NetErrorKind::from(error).with(self.peer()))?;
+        let bytes =
+            postcard::to_stdvec(message).map_err(|error| NetErrorKind::from(error).with(self.peer()))?;
         self.send(&[&bytes]).await
     }
 
@@ -300,7 +301,11 @@ impl Connection {
 
     /// Receives a request's body, as the last step. It fails if the sender is slow while others wait for the
     /// memory.
-    pub async fn receive_reserved(&mut self, size: usize, semaphores: &[&Semaphore]) -> Result<Bytes, NetError> {
+    pub async fn receive_reserved(
+        &mut self,
+        size: usize,
+        semaphores: &[&Semaphore],
+    ) -> Result<Bytes, NetError> {
         self.watchdog.reset();
         if size <= SMALL_FRAME_BYTES {
             return self.receive_rest(size).await;

@@ -16,9 +16,9 @@ use tokio::time::{Instant, sleep};
 use crate::connection::IDLE_TIMEOUT;
 use crate::directory::{Directory, wait_until_dead};
 use crate::hello::Hello;
-use crate::rate_limit::{TrafficMeter, RateLimiter};
+use crate::rate_limit::{RateLimiter, TrafficMeter};
 use crate::socket::Transport;
-use crate::{Connection, Credentials, PeerIdentity, NO_WORKER, NetError, IO_TIMEOUT, Service, NetErrorKind};
+use crate::{Connection, Credentials, IO_TIMEOUT, NO_WORKER, NetError, NetErrorKind, PeerIdentity, Service};
 
 /// The pool can hold a connection to every worker of the largest cluster. Readers visit their sources in a cycle,
 /// so a smaller pool would evict each connection just before its next use.
@@ -56,7 +56,11 @@ impl Dialer {
     }
 
     /// With credentials, every outbound and inbound connection is authenticated and encrypted.
-    pub fn with_credentials(me: PeerIdentity, rate: Option<ByteCount>, credentials: Option<Credentials>) -> Self {
+    pub fn with_credentials(
+        me: PeerIdentity,
+        rate: Option<ByteCount>,
+        credentials: Option<Credentials>,
+    ) -> Self {
         let directory = watch::Sender::new(Directory { me, addresses: HashMap::new(), dead: HashSet::new() });
         Self(Arc::new(Shared {
             directory,
@@ -173,8 +177,12 @@ impl Dialer {
     }
 
     /// Connects as a client to a worker of any cluster, and returns that worker's identity for the caller to check.
-    pub async fn connect_to_any_cluster(&self, address: &str) -> Result<(Connection, PeerIdentity), NetError> {
-        self.dial(address, Hello { service: Service::Client, from: PeerIdentity::UNKNOWN, to: NO_WORKER }).await
+    pub async fn connect_to_any_cluster(
+        &self,
+        address: &str,
+    ) -> Result<(Connection, PeerIdentity), NetError> {
+        self.dial(address, Hello { service: Service::Client, from: PeerIdentity::UNKNOWN, to: NO_WORKER })
+            .await
     }
 
     async fn dial(&self, address: &str, hello: Hello) -> Result<(Connection, PeerIdentity), NetError> {
@@ -196,10 +204,14 @@ impl Dialer {
 
     pub(crate) fn wrap(&self, stream: Transport, service: Service, peer: WorkerId) -> Connection {
         let meters = [0, 1].map(|direction| match service.is_data() {
-            true => TrafficMeter::new(self.0.rate_limiters[direction].clone(), Some(self.0.totals[direction].clone())),
+            true => TrafficMeter::new(
+                self.0.rate_limiters[direction].clone(),
+                Some(self.0.totals[direction].clone()),
+            ),
             false => TrafficMeter::new(None, None),
         });
-        let pinger = (service.is_data() && peer != NO_WORKER).then(|| Pinger(Arc::downgrade(&self.0), service));
+        let pinger =
+            (service.is_data() && peer != NO_WORKER).then(|| Pinger(Arc::downgrade(&self.0), service));
         Connection::new(stream, service, peer, self.watch_for(service), pinger, meters)
     }
 

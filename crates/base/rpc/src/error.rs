@@ -77,7 +77,11 @@ impl NetErrorKind {
     pub fn is_mismatch(&self) -> bool {
         matches!(
             self,
-            Self::VersionMismatch { .. } | Self::CredentialsRequired | Self::PeerHasNoCredentials | Self::Untrusted(_) | Self::Forbidden
+            Self::VersionMismatch { .. }
+                | Self::CredentialsRequired
+                | Self::PeerHasNoCredentials
+                | Self::Untrusted(_)
+                | Self::Forbidden
         )
     }
 

@@ -122,7 +122,8 @@ impl Hello {
             _ => *Service::ALL.get(usize::from(kind)).ok_or(NetErrorKind::BadProtocol)?,
         };
         let mut rest = &read_exactly::<24>(stream, |_| Ok(())).await?[..];
-        let from = PeerIdentity { cluster: ClusterId(rest.get_u64_le()), worker: WorkerId(rest.get_u64_le()) };
+        let from =
+            PeerIdentity { cluster: ClusterId(rest.get_u64_le()), worker: WorkerId(rest.get_u64_le()) };
         Ok(Self { service, from, to: WorkerId(rest.get_u64_le()) })
     }
 
@@ -150,7 +151,11 @@ impl Hello {
 
     /// Performs the listener's half of the exchange, and returns the hello of an accepted peer. A TLS handshake
     /// holds one of `handshake_permits`.
-    pub async fn accept(stream: &mut Transport, dialer: &Dialer, handshake_permits: &Semaphore) -> Result<Self, NetErrorKind> {
+    pub async fn accept(
+        stream: &mut Transport,
+        dialer: &Dialer,
+        handshake_permits: &Semaphore,
+    ) -> Result<Self, NetErrorKind> {
         let answer = || Self { service: Service::Client, from: dialer.identity(), to: NO_WORKER };
         let kind = match (read_preface(stream).await, dialer.credentials()) {
             (Ok(SECURED), Some(credentials)) => {
@@ -158,8 +163,12 @@ impl Hello {
                 Box::pin(secure(stream, credentials, handshake_permits)).await?;
                 read_preface(stream).await?
             }
-            (Ok(SECURED), None) => return refuse(stream, &answer().encode(), NetErrorKind::CredentialsRequired).await,
-            (Ok(_), Some(_)) => return refuse(stream, &preface(SECURED), NetErrorKind::PeerHasNoCredentials).await,
+            (Ok(SECURED), None) => {
+                return refuse(stream, &answer().encode(), NetErrorKind::CredentialsRequired).await;
+            }
+            (Ok(_), Some(_)) => {
+                return refuse(stream, &preface(SECURED), NetErrorKind::PeerHasNoCredentials).await;
+            }
             (Err(version @ NetErrorKind::VersionMismatch { .. }), Some(_)) => {
                 return refuse(stream, &preface(SECURED), version).await;
             }
@@ -181,7 +190,11 @@ impl Hello {
     }
 }
 
-async fn secure(stream: &mut Transport, credentials: &Credentials, handshake_permits: &Semaphore) -> Result<(), NetErrorKind> {
+async fn secure(
+    stream: &mut Transport,
+    credentials: &Credentials,
+    handshake_permits: &Semaphore,
+) -> Result<(), NetErrorKind> {
     stream.wait_for_input().await;
     let _permit = handshake_permits.acquire().await.map_err(io::Error::other)?;
     let (mut tls, contended) = (credentials.server_session()?, [handshake_permits]);
@@ -196,7 +209,11 @@ async fn secure(stream: &mut Transport, credentials: &Credentials, handshake_per
 }
 
 /// Sends a reply from which the peer can tell why it is refused, and returns the error.
-async fn refuse<T>(stream: &mut Transport, reply: &[u8], error_kind: NetErrorKind) -> Result<T, NetErrorKind> {
+async fn refuse<T>(
+    stream: &mut Transport,
+    reply: &[u8],
+    error_kind: NetErrorKind,
+) -> Result<T, NetErrorKind> {
     stream.write_all(reply).await?;
     Err(error_kind)
 }

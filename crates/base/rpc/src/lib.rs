@@ -13,11 +13,11 @@
 
 mod connection;
 pub mod credentials;
-mod limiter;
 mod dialer;
 mod directory;
 mod error;
 mod hello;
+mod limiter;
 mod listener;
 mod rate_limit;
 mod socket;
@@ -25,8 +25,8 @@ mod tls;
 
 pub use connection::{Connection, IO_TIMEOUT, SMALL_FRAME_BYTES};
 pub use credentials::Credentials;
-pub use limiter::{ConnectionLimiter, LogThrottle};
 pub use dialer::Dialer;
 pub use error::{NetError, NetErrorKind};
-pub use hello::{ClusterId, PeerIdentity, NO_WORKER, Service};
+pub use hello::{ClusterId, NO_WORKER, PeerIdentity, Service};
+pub use limiter::{ConnectionLimiter, LogThrottle};
 pub use listener::{IncomingConnection, RpcListener};

@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
 
-use crate::{IncomingConnection, Connection};
+use crate::{Connection, IncomingConnection};
 
 /// The time for which a peer may hold a resource that others are waiting for.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
@@ -49,8 +49,12 @@ impl ConnectionLimiter {
     }
 
     /// Serves a connection on `runtime`, until it ends or is evicted.
-    pub fn admit<F>(&self, incoming: IncomingConnection, runtime: &Handle, serve: impl FnOnce(Connection) -> F)
-    where
+    pub fn admit<F>(
+        &self,
+        incoming: IncomingConnection,
+        runtime: &Handle,
+        serve: impl FnOnce(Connection) -> F,
+    ) where
         F: Future<Output = ()> + Send + 'static,
     {
         let _inside = runtime.enter();

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::hello::Hello;
 use crate::socket::{DetachedTransport, Transport};
-use crate::{Connection, Dialer, IO_TIMEOUT, LogThrottle, Service, NetErrorKind};
+use crate::{Connection, Dialer, IO_TIMEOUT, LogThrottle, NetErrorKind, Service};
 
 /// After an election, every worker of the largest cluster may connect at once.
 const BACKLOG: i32 = 4096;
@@ -78,7 +78,8 @@ impl RpcListener {
             if pending.len() == MAX_PENDING_HELLOS {
                 pending.pop_front().inspect(|oldest| oldest.abort());
             }
-            let (dialer, admit, handshake_permits) = (dialer.clone(), admit.clone(), handshake_permits.clone());
+            let (dialer, admit, handshake_permits) =
+                (dialer.clone(), admit.clone(), handshake_permits.clone());
             pending.push_back(tokio::spawn(async move {
                 static WARNING: LogThrottle = LogThrottle::new();
                 match accept_hello(stream, dialer, &handshake_permits).await {
@@ -93,7 +94,11 @@ impl RpcListener {
     }
 }
 
-async fn accept_hello(tcp: TcpStream, dialer: Dialer, handshake_permits: &Semaphore) -> Result<IncomingConnection, NetErrorKind> {
+async fn accept_hello(
+    tcp: TcpStream,
+    dialer: Dialer,
+    handshake_permits: &Semaphore,
+) -> Result<IncomingConnection, NetErrorKind> {
     let mut stream = Transport::plain(tcp)?;
     let accepting = timeout(IO_TIMEOUT, Hello::accept(&mut stream, &dialer, handshake_permits));
     let hello = accepting.await.unwrap_or(Err(NetErrorKind::TimedOut(IO_TIMEOUT)))?;

@@ -36,7 +36,10 @@ pub fn disk_space(folder: &Path) -> io::Result<DiskSpace> {
             return Err(io::Error::last_os_error());
         }
         let stats = stats.assume_init();
-        Ok(DiskSpace { free_bytes: stats.f_bavail * stats.f_frsize, size_bytes: stats.f_blocks * stats.f_frsize })
+        Ok(DiskSpace {
+            free_bytes: stats.f_bavail * stats.f_frsize,
+            size_bytes: stats.f_blocks * stats.f_frsize,
+        })
     }
 }
 

@@ -72,7 +72,8 @@ impl FreeList {
 
     /// Extends a mapping in place, if enough retained pages follow it.
     pub fn extend(&mut self, mapping: &mut Mapping, extra: usize) -> bool {
-        let found = self.fitting(extra, mapping.is_huge).find(|(_, retained)| mapping.is_followed_by(retained));
+        let found =
+            self.fitting(extra, mapping.is_huge).find(|(_, retained)| mapping.is_followed_by(retained));
         let Some((index, _)) = found else { return false };
         mapping.join(self.take_from(index, extra));
         true
@@ -140,7 +141,8 @@ mod tests {
     use crate::ALIGN;
 
     fn free_list_of(pages: &[usize], ceiling_pages: usize) -> FreeList {
-        let mut free_list = FreeList { max_retained_bytes: 100 * ALIGN, ceiling: ceiling_pages * ALIGN, ..FreeList::new() };
+        let mut free_list =
+            FreeList { max_retained_bytes: 100 * ALIGN, ceiling: ceiling_pages * ALIGN, ..FreeList::new() };
         let mappings = Vec::from_iter(pages.iter().map(|pages| Mapping::new(pages * ALIGN, false)));
         mappings.iter().for_each(|mapping| free_list.evict_for(mapping.len));
         mappings.into_iter().for_each(|mapping| drop(free_list.insert(mapping)));
@@ -154,7 +156,8 @@ mod tests {
     #[test]
     fn a_mapping_is_split_for_smaller_requests_and_joined_again() {
         let mut free_list = free_list_of(&[50, 20], 0);
-        let [mut first, second, third] = [5, 12, 10].map(|pages| free_list.take(pages * ALIGN, false).unwrap());
+        let [mut first, second, third] =
+            [5, 12, 10].map(|pages| free_list.take(pages * ALIGN, false).unwrap());
         assert_eq!(retained_pages(&free_list), [40, 3]);
         assert!(free_list.take(41 * ALIGN, false).is_none() && free_list.take(ALIGN, true).is_none());
         assert!(!free_list.extend(&mut first, ALIGN));

@@ -5,29 +5,29 @@
 //! ([`MemoryPool`]), and files bypass the page cache ([`DirectFile`]). Nearly all of Tidewater's `unsafe` system
 //! calls are in this crate.
 
-mod memory_pool;
 mod cancel;
 mod cgroup;
 pub mod child;
 pub mod crash;
 mod disk_meter;
 mod file;
+mod free_list;
+mod memory_pool;
 mod page_pool;
 mod pages;
 pub mod process;
-mod uring;
 mod scratch;
 mod shared;
-mod free_list;
+mod uring;
 
-pub use memory_pool::{MemoryPool, MemoryReservation};
 pub use cancel::CancellationToken;
 pub use cgroup::available_memory;
 pub use disk_meter::{DISK_METER_BYTES, DiskStats};
 pub use file::{ALIGN, DirectFile, DiskSpace, align_down, align_up, disk_space};
+pub use free_list::{release_retained_pages, retain_free_pages, retained_page_bytes};
+pub use memory_pool::{MemoryPool, MemoryReservation};
 pub use page_pool::{PAGE_BYTES, Page, PagePool, PagePoolReservation};
 pub use pages::{HUGE_PAGE, PageBuffer, Slab, prefetch};
-pub use uring::{DirectRead, check_io_uring, read_batch};
 pub use scratch::{BlockChecksums, ScratchFile};
 pub use shared::{SharedMemory, SharedSlice};
-pub use free_list::{retain_free_pages, release_retained_pages, retained_page_bytes};
+pub use uring::{DirectRead, check_io_uring, read_batch};

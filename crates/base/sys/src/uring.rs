@@ -25,7 +25,8 @@ thread_local! {
 /// Opens a ring and passes one empty operation through it, because a seccomp filter may allow
 /// `io_uring_setup` and still deny `io_uring_enter`.
 fn open_ring() -> io::Result<IoUring> {
-    let mut ring = IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(QUEUE_DEPTH as u32)?;
+    let mut ring =
+        IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(QUEUE_DEPTH as u32)?;
     // SAFETY: the operation refers to no buffer and no file.
     unsafe { ring.submission().push(&opcode::Nop::new().build()) }.expect("an empty queue");
     complete(&mut ring, 1, |_| {})?;
@@ -65,7 +66,8 @@ pub fn read_batch(reads: &mut [DirectRead]) -> Vec<io::Result<Range<usize>>> {
             *slot = None;
         }
     });
-    let outcome = |(read, filled): (&mut DirectRead, usize)| match DirectFile::position_in_buffer(&read.bytes) {
+    let outcome = |(read, filled): (&mut DirectRead, usize)| match DirectFile::position_in_buffer(&read.bytes)
+    {
         position if position.end <= filled => Ok(position),
         // A short or failed read is repeated with `pread`, which either completes it or reports the error.
         _ => read.file.read(read.bytes.clone(), read.buffer),

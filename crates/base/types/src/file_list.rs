@@ -83,7 +83,8 @@ impl FileList {
     }
 
     pub(crate) fn starting_at(&self, file: u32) -> impl Iterator<Item = InputFile> + '_ {
-        let before = &self.restart_points[..self.restart_points.partition_point(|point| point.file <= file as usize)];
+        let before =
+            &self.restart_points[..self.restart_points.partition_point(|point| point.file <= file as usize)];
         let mut cursor = before.last().cloned().unwrap_or_default();
         while cursor.file < file as usize && cursor.advance(&self.packed).is_some() {}
         std::iter::from_fn(move || cursor.advance(&self.packed).and_then(|()| cursor.decode()))

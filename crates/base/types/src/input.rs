@@ -121,10 +121,13 @@ impl InputSplits {
         let (mut count, mut filled, mut holders) = (0u32, 0, Vec::new());
         for (index, file) in (0..).zip(input.files.iter()) {
             let splits = match input.format {
-                InputFormat::Parquet => ((file.size.0 + target / 2) / target).clamp(1, u32::MAX.into()) as u32,
+                InputFormat::Parquet => {
+                    ((file.size.0 + target / 2) / target).clamp(1, u32::MAX.into()) as u32
+                }
                 InputFormat::Csv => file.split_offsets.len() as u32 + 1,
             };
-            let cost = file.size.0 + if file.is_object_store() { OBJECT_OPEN_COST_BYTES } else { OPEN_COST_BYTES };
+            let cost =
+                file.size.0 + if file.is_object_store() { OBJECT_OPEN_COST_BYTES } else { OPEN_COST_BYTES };
             let joins = |group: &&mut FileGroup| {
                 (splits, group.splits) == (1, 1)
                     && filled + cost <= target
@@ -186,8 +189,10 @@ impl JobInput {
     pub fn check(&self) -> Result<(), Failure> {
         let is_valid = |file: InputFile| {
             let ends = [0].into_iter().chain(file.split_offsets.iter().copied()).chain([file.size.0]);
-            let has_valid_offsets = ends.is_sorted() && (self.format == InputFormat::Csv || file.split_offsets.is_empty());
-            let location_bytes = postcard::experimental::serialized_size(&file.location).unwrap_or(usize::MAX);
+            let has_valid_offsets =
+                ends.is_sorted() && (self.format == InputFormat::Csv || file.split_offsets.is_empty());
+            let location_bytes =
+                postcard::experimental::serialized_size(&file.location).unwrap_or(usize::MAX);
             has_valid_offsets
                 && file.size <= MAX_FILE_SIZE
                 && location_bytes.max(size_of_val(file.holders())) <= MAX_LOCATION_BYTES

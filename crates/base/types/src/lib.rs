@@ -14,6 +14,7 @@ mod fragment;
 mod hot_keys;
 mod ids;
 mod input;
+mod io_limits;
 mod load;
 mod member;
 mod memory;
@@ -21,7 +22,6 @@ mod plan;
 mod quorum;
 mod report;
 mod run_set;
-mod io_limits;
 mod table;
 mod task;
 mod units;
@@ -33,22 +33,26 @@ pub use file_list::FileList;
 pub use fragment::{Fragment, Partitioning};
 pub use hot_keys::HotKeyTracker;
 pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};
-pub use input::{PartitionColumns, InputFormat, JobInput, InputFile, MAX_FILE_SIZE, FileLocation, FileSlice, Split, InputSplits};
-pub use load::{WorkerLoad, LoadMetric, ResourceProbe, Resource, Slowdown, Utilization};
+pub use input::{
+    FileLocation, FileSlice, InputFile, InputFormat, InputSplits, JobInput, MAX_FILE_SIZE, PartitionColumns,
+    Split,
+};
+pub use io_limits::IoLimits;
+pub use load::{LoadMetric, Resource, ResourceProbe, Slowdown, Utilization, WorkerLoad};
 pub use member::{MIN_WORKERS_FOR_DEDICATED_LEADER, Member};
 pub use memory::{
-    ConnectionLimits, QueryRequirements, MapRequirements, WorkerBudget, RunBudget, ScanBudget, OperatorBudgets, TaskBudget,
+    ConnectionLimits, MapRequirements, OperatorBudgets, QueryRequirements, RunBudget, ScanBudget, TaskBudget,
+    WorkerBudget,
 };
-pub use plan::{OutputDestination, Exchange, PlanEstimates, JobPlan, MergeLevel, StageKind};
+pub use plan::{Exchange, JobPlan, MergeLevel, OutputDestination, PlanEstimates, StageKind};
 pub use quorum::QuorumRisk;
 pub use report::{
-    ExchangeCoverageReport, ExcludedWorkerReport, HotKey, InputReport, JobMetadata, JobReport, JobState, OutputReport,
-    PrunedReport, CoverageReport, RedoneReport, ShuffleReport, SlowWorkerReport, StageReport, TaskReport,
-    WorkerReport,
+    CoverageReport, ExchangeCoverageReport, ExcludedWorkerReport, HotKey, InputReport, JobMetadata,
+    JobReport, JobState, OutputReport, PrunedReport, RedoneReport, ShuffleReport, SlowWorkerReport,
+    StageReport, TaskReport, WorkerReport,
 };
 pub use run_set::RunSet;
-pub use io_limits::IoLimits;
-pub use table::{TableManifest, StoredFile};
-pub use task::{RunRedirect, TaskOutput, RunSource, SourceList, TaskDescription, TaskKey, TaskStats};
+pub use table::{StoredFile, TableManifest};
+pub use task::{RunRedirect, RunSource, SourceList, TaskDescription, TaskKey, TaskOutput, TaskStats};
 pub use units::{ByteCount, HashRanges};
 pub use untrusted::{DECODE_LIMIT_EXCEEDED, decode_untrusted};

@@ -83,7 +83,9 @@ impl LoadMetric {
             Self::Disk => load.disk,
             Self::Inbound => load.inbound,
             // A sender cannot tell how busy its link is, because the kernel's buffers hide that.
-            Self::Outbound => Utilization { throughput: load.sent_bytes_per_second, ..Utilization::default() },
+            Self::Outbound => {
+                Utilization { throughput: load.sent_bytes_per_second, ..Utilization::default() }
+            }
         }
     }
 }

@@ -24,7 +24,8 @@ impl QuorumRisk {
             *counts.entry(&member.failure_domain).or_default() += 1;
         }
         let workers = counts.values().sum();
-        let (failure_domain, workers_in_domain) = counts.into_iter().find(|(_, count)| 2 * count >= workers)?;
+        let (failure_domain, workers_in_domain) =
+            counts.into_iter().find(|(_, count)| 2 * count >= workers)?;
         Some(Self { failure_domain: failure_domain.into(), workers_in_domain, workers })
     }
 }

@@ -65,7 +65,8 @@ impl JobReport {
 
     /// Estimates the remaining time of a running job.
     pub fn seconds_left(&self) -> Option<f64> {
-        let can_estimate = self.state == JobState::Running && self.progress >= Self::MIN_PROGRESS_FOR_ESTIMATE;
+        let can_estimate =
+            self.state == JobState::Running && self.progress >= Self::MIN_PROGRESS_FOR_ESTIMATE;
         can_estimate.then(|| self.seconds * (1.0 - self.progress) / self.progress)
     }
 }

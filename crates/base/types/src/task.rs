@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttemptId, ByteCount, Coverage, Fragment, HotKeyTracker, JobId, HashRanges, RunSet, StageKind, StageId, StoredFile,
-    WorkerId,
+    AttemptId, ByteCount, Coverage, Fragment, HashRanges, HotKeyTracker, JobId, RunSet, StageId, StageKind,
+    StoredFile, WorkerId,
 };
 
 /// Describes one attempt of one task.

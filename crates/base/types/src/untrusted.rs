@@ -18,7 +18,11 @@ pub const DECODE_LIMIT_EXCEEDED: postcard::Error = postcard::Error::SerializeBuf
 
 /// Decodes a message, unless the result could take more than about `memory`, not counting its strings.
 pub fn decode_untrusted<T: DeserializeOwned>(bytes: &[u8], memory: ByteCount) -> postcard::Result<T> {
-    let input = LimitedInput { bytes: Slice::new(bytes), values_left: memory.0 / BYTES_PER_VALUE, base: stack_pointer() };
+    let input = LimitedInput {
+        bytes: Slice::new(bytes),
+        values_left: memory.0 / BYTES_PER_VALUE,
+        base: stack_pointer(),
+    };
     T::deserialize(&mut postcard::Deserializer::from_flavor(input))
 }
 
@@ -41,8 +45,13 @@ impl<'a> Flavor<'a> for LimitedInput<'a> {
     fn pop(&mut self) -> postcard::Result<u8> {
         let byte = self.bytes.pop()?;
         // Only the last byte of a varint has its top bit clear, so this counts values.
-        self.values_left = self.values_left.checked_sub(u64::from(byte < 0x80)).ok_or(DECODE_LIMIT_EXCEEDED)?;
-        if stack_pointer().abs_diff(self.base) > MAX_STACK_BYTES { Err(DECODE_LIMIT_EXCEEDED) } else { Ok(byte) }
+        self.values_left =
+            self.values_left.checked_sub(u64::from(byte < 0x80)).ok_or(DECODE_LIMIT_EXCEEDED)?;
+        if stack_pointer().abs_diff(self.base) > MAX_STACK_BYTES {
+            Err(DECODE_LIMIT_EXCEEDED)
+        } else {
+            Ok(byte)
+        }
     }
 
     fn size_hint(&self) -> Option<usize> {

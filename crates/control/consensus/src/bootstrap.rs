@@ -20,10 +20,12 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tidewater_types::{Member, WorkerId};
 
-use crate::message::{MessageBody, JoinRequest, ConsensusMessage, PeerMessage, RecoveryQuery, JoinToken, Transmit};
 use crate::membership::{IncarnationId, MemberRecord};
-use crate::state::{HardState, ClusterId, NodeIdentity, LogPosition, PersistentState, Snapshot};
-use crate::{ConsensusConfig, Output, Membership};
+use crate::message::{
+    ConsensusMessage, JoinRequest, JoinToken, MessageBody, PeerMessage, RecoveryQuery, Transmit,
+};
+use crate::state::{ClusterId, HardState, LogPosition, NodeIdentity, PersistentState, Snapshot};
+use crate::{ConsensusConfig, Membership, Output};
 
 /// Join requests start at this interval, for a quick start, and back off to [`MAX_JOIN_INTERVAL`].
 const MIN_JOIN_INTERVAL: Duration = Duration::from_millis(50);
@@ -51,7 +53,10 @@ impl Bootstrap {
         let is_founder = seed_address.as_ref() == Some(&me) && config.former_cluster.is_none();
         let founders = is_founder.then(|| {
             let mut founders: BTreeMap<_, _> = config.peers.iter().map(|peer| (peer.clone(), None)).collect();
-            founders.insert(me, Some(MemberRecord { member: config.me.clone(), incarnation: IncarnationId(config.seed) }));
+            founders.insert(
+                me,
+                Some(MemberRecord { member: config.me.clone(), incarnation: IncarnationId(config.seed) }),
+            );
             founders
         });
         let random = SmallRng::seed_from_u64(config.seed);
@@ -66,17 +71,32 @@ impl Bootstrap {
         if now < self.next_join_request_at {
             return;
         }
-        self.next_join_request_at = now + ((now - self.started) / 4).clamp(MIN_JOIN_INTERVAL, MAX_JOIN_INTERVAL);
-        let random_peer =
-            self.config.peers.choose(&mut self.random).filter(|peer| Some(*peer) != self.seed_address.as_ref());
-        for seed_address in self.seed_address.iter().chain(random_peer).filter(|seed_address| **seed_address != self.config.me.address) {
+        self.next_join_request_at =
+            now + ((now - self.started) / 4).clamp(MIN_JOIN_INTERVAL, MAX_JOIN_INTERVAL);
+        let random_peer = self
+            .config
+            .peers
+            .choose(&mut self.random)
+            .filter(|peer| Some(*peer) != self.seed_address.as_ref());
+        for seed_address in self
+            .seed_address
+            .iter()
+            .chain(random_peer)
+            .filter(|seed_address| **seed_address != self.config.me.address)
+        {
             self.send_join_request(seed_address, None, output);
         }
     }
 
-    pub fn handle_message(&mut self, ConsensusMessage { reply_to, body }: ConsensusMessage, output: &mut Output) {
+    pub fn handle_message(
+        &mut self,
+        ConsensusMessage { reply_to, body }: ConsensusMessage,
+        output: &mut Output,
+    ) {
         match body {
-            MessageBody::JoinRequest(request) if request.identity.is_none() && request.former_cluster.is_none() => {
+            MessageBody::JoinRequest(request)
+                if request.identity.is_none() && request.former_cluster.is_none() =>
+            {
                 self.handle_founder_request(*request, output)
             }
             MessageBody::JoinChallenge { at, token } => {
@@ -87,14 +107,22 @@ impl Bootstrap {
                 }
                 self.seed_address = Some(at);
             }
-            MessageBody::JoinAccepted { incarnation, identity } if incarnation == self.incarnation() && identity.id.0 != 0 => {
+            MessageBody::JoinAccepted { incarnation, identity }
+                if incarnation == self.incarnation() && identity.id.0 != 0 =>
+            {
                 self.record = Some(PersistentState::new(identity, HardState::default(), Snapshot::default()));
             }
-            MessageBody::Peer { to, payload: PeerMessage::RecoveryQuery(RecoveryQuery { round, .. }), .. } => {
+            MessageBody::Peer {
+                to,
+                payload: PeerMessage::RecoveryQuery(RecoveryQuery { round, .. }),
+                ..
+            } => {
                 self.send(&reply_to, MessageBody::NotAMember { round, id: to }, output);
             }
             // The leader may have admitted this process, and its acceptance may have been lost.
-            MessageBody::Peer { payload: PeerMessage::Raft(_), .. } if self.seed_address.as_ref() == Some(&reply_to) => {
+            MessageBody::Peer { payload: PeerMessage::Raft(_), .. }
+                if self.seed_address.as_ref() == Some(&reply_to) =>
+            {
                 self.send_join_request(&reply_to, None, output);
             }
             _ => {}
@@ -115,7 +143,8 @@ impl Bootstrap {
         if request.token == Some(token) {
             *slot = Some(MemberRecord { member: request.member, incarnation: request.incarnation });
         } else if slot.as_ref().is_none_or(|record| record.incarnation != request.incarnation) {
-            let challenge = MessageBody::JoinChallenge { at: self.config.me.address.clone(), token: Some(token) };
+            let challenge =
+                MessageBody::JoinChallenge { at: self.config.me.address.clone(), token: Some(token) };
             self.send(&request.member.address, challenge, output);
         }
     }
@@ -123,14 +152,20 @@ impl Bootstrap {
     fn bootstrap_cluster(&mut self) -> Option<PersistentState> {
         let founders = self.founders.as_mut().filter(|all| all.values().all(Option::is_some))?;
         let listed = self.config.peers.iter().filter_map(|peer| founders.remove(peer).flatten());
-        let number =
-            |(id, record): (u64, MemberRecord)| MemberRecord { member: Member { id: WorkerId(id), ..record.member }, ..record };
+        let number = |(id, record): (u64, MemberRecord)| MemberRecord {
+            member: Member { id: WorkerId(id), ..record.member },
+            ..record
+        };
         let records: Vec<MemberRecord> = (1..).zip(listed).map(number).collect();
         let id = records.iter().find(|record| record.member.address == self.config.me.address)?.member.id;
         Some(PersistentState::new(
             NodeIdentity { cluster: ClusterId(self.random.random()), id },
             HardState { term: 1, vote: 0, commit: 1 },
-            Snapshot::pack(LogPosition { term: 1, index: 1 }, &Membership::bootstrap_cluster(id, records), &[]),
+            Snapshot::pack(
+                LogPosition { term: 1, index: 1 },
+                &Membership::bootstrap_cluster(id, records),
+                &[],
+            ),
         ))
     }
 

@@ -72,7 +72,12 @@ impl CrashVector {
     }
 
     /// Returns the epoch to record for a process that cannot continue an earlier one.
-    pub fn propose(&self, worker: WorkerId, incarnation: IncarnationId, membership: &Membership) -> RecoveryEpoch {
+    pub fn propose(
+        &self,
+        worker: WorkerId,
+        incarnation: IncarnationId,
+        membership: &Membership,
+    ) -> RecoveryEpoch {
         let latest = self.latest(worker);
         if latest.incarnation == incarnation && latest.membership_version >= membership.version() {
             return latest;
@@ -84,7 +89,8 @@ impl CrashVector {
     /// Merges entries that [`Self::encode`] produced, and drops former members. Returns whether anything
     /// changed.
     pub fn merge(&mut self, encoded: &[u8], membership: &Membership) -> bool {
-        let mut has_changed = self.latest.extract_if(.., |&worker, _| membership.has_removed(worker)).count() > 0;
+        let mut has_changed =
+            self.latest.extract_if(.., |&worker, _| membership.has_removed(worker)).count() > 0;
         let entries: Vec<(WorkerId, RecoveryEpoch)> = postcard::from_bytes(encoded).unwrap_or_default();
         for (worker, epoch) in entries {
             if epoch > self.latest(worker) && !membership.has_removed(worker) {

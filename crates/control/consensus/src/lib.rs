@@ -20,10 +20,10 @@
 mod bootstrap;
 mod epoch;
 mod log;
-mod message;
-mod replay;
-mod node;
 mod membership;
+mod message;
+mod node;
+mod replay;
 mod state;
 
 use std::collections::VecDeque;
@@ -34,10 +34,10 @@ use bytes::Bytes;
 use tidewater_types::{ByteCount, Member, WorkerId};
 
 use bootstrap::Bootstrap;
-pub use message::{MalformedMessage, MAX_CONSENSUS_MESSAGE_BYTES, ConsensusMessage, Transmit};
-use node::RaftNode;
 pub use membership::Membership;
-pub use state::{PersistentState, LogWrite, WriteId};
+pub use message::{ConsensusMessage, MAX_CONSENSUS_MESSAGE_BYTES, MalformedMessage, Transmit};
+use node::RaftNode;
+pub use state::{LogWrite, PersistentState, WriteId};
 
 /// The limit on one command, and on the total size of the uncommitted commands.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
@@ -216,7 +216,11 @@ impl Consensus {
 
     /// Tries to transfer leadership to a worker that `is_allowed` accepts. Repeat the call while this worker
     /// leads.
-    pub fn transfer_leadership(&mut self, now: Duration, is_allowed: impl Fn(WorkerId) -> bool) -> Result<(), ConsensusError> {
+    pub fn transfer_leadership(
+        &mut self,
+        now: Duration,
+        is_allowed: impl Fn(WorkerId) -> bool,
+    ) -> Result<(), ConsensusError> {
         self.as_leader(now, |node| {
             node.transfer_leadership(is_allowed);
             Ok(())

@@ -9,7 +9,7 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use tidewater_types::WorkerId;
 
 use crate::Membership;
-use crate::state::{HardState, Entry, LogPosition, Snapshot};
+use crate::state::{Entry, HardState, LogPosition, Snapshot};
 
 /// The bytes of memory that an entry takes in addition to its data.
 const ENTRY_OVERHEAD: usize = 128;
@@ -40,7 +40,12 @@ pub(crate) fn to_raft(snapshot: &Snapshot) -> eraftpb::Snapshot {
 }
 
 impl Log {
-    pub fn new(hard_state: HardState, snapshot: Snapshot, membership: Arc<Membership>, entries: Vec<Entry>) -> Self {
+    pub fn new(
+        hard_state: HardState,
+        snapshot: Snapshot,
+        membership: Arc<Membership>,
+        entries: Vec<Entry>,
+    ) -> Self {
         Self {
             hard_state,
             base: snapshot.at,
@@ -71,7 +76,8 @@ impl Log {
 
     /// Installs a snapshot of this log, and keeps up to `tail_bytes` of the entries that it covers.
     pub fn compact(&mut self, snapshot: Snapshot, membership: Arc<Membership>, tail_bytes: usize) {
-        let mut covered: usize = self.entries.range(..self.offset(snapshot.at.index + 1)).map(memory_size).sum();
+        let mut covered: usize =
+            self.entries.range(..self.offset(snapshot.at.index + 1)).map(memory_size).sum();
         while covered > tail_bytes
             && let Some(entry) = self.entries.pop_front()
         {

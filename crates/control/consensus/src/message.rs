@@ -14,7 +14,7 @@ use tidewater_types::{Member, WorkerId};
 
 use crate::epoch::{ContinuityClaim, RecoveryEpoch};
 use crate::membership::IncarnationId;
-use crate::state::{ClusterId, Entry, NodeIdentity, LogPosition, Snapshot};
+use crate::state::{ClusterId, Entry, LogPosition, NodeIdentity, Snapshot};
 
 /// The size limit of an encoded message. Only a snapshot can come near it.
 pub const MAX_CONSENSUS_MESSAGE_BYTES: usize = 64 << 20;
@@ -267,9 +267,13 @@ impl ConsensusMessage {
     fn payloads(&mut self) -> impl Iterator<Item = &mut Bytes> {
         let (raft, crash_vector) = match &mut self.body {
             MessageBody::Peer { payload: PeerMessage::Raft(raft), .. } => (Some(raft), None),
-            MessageBody::Peer { payload: PeerMessage::RecoveryQuery(query), .. } => (None, Some(&mut query.new_epochs)),
+            MessageBody::Peer { payload: PeerMessage::RecoveryQuery(query), .. } => {
+                (None, Some(&mut query.new_epochs))
+            }
             MessageBody::Peer {
-                payload: PeerMessage::RecoveryResponse { crash_vector, .. } | PeerMessage::RecoveryResult { crash_vector, .. },
+                payload:
+                    PeerMessage::RecoveryResponse { crash_vector, .. }
+                    | PeerMessage::RecoveryResult { crash_vector, .. },
                 ..
             } => (None, Some(crash_vector)),
             _ => (None, None),
@@ -287,11 +291,16 @@ impl ConsensusMessage {
     /// Builds the acknowledgement that a follower would send for this message. The simulator uses it to
     /// inject a bug.
     pub fn forge_acknowledgement(self, reply_to: String) -> Option<Self> {
-        let MessageBody::Peer { cluster, from, to, payload: PeerMessage::Raft(mut raft) } = self.body else { return None };
+        let MessageBody::Peer { cluster, from, to, payload: PeerMessage::Raft(mut raft) } = self.body else {
+            return None;
+        };
         // In `KINDS`, the response to an append or a heartbeat directly follows it.
         raft.kind = [0, 2].contains(&raft.kind).then_some(raft.kind + 1)?;
         raft.at.index += mem::take(&mut raft.entries).len() as u64;
-        Some(Self { reply_to, body: MessageBody::Peer { cluster, from: to, to: from, payload: PeerMessage::Raft(raft) } })
+        Some(Self {
+            reply_to,
+            body: MessageBody::Peer { cluster, from: to, to: from, payload: PeerMessage::Raft(raft) },
+        })
     }
 }
 

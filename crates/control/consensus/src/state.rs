@@ -46,7 +46,11 @@ impl From<&eraftpb::Entry> for Entry {
     fn from(entry: &eraftpb::Entry) -> Self {
         let is_membership_change = entry.entry_type != EntryType::EntryNormal;
         let data = if is_membership_change { &entry.context } else { &entry.data };
-        Self { at: LogPosition { term: entry.term, index: entry.index }, is_membership_change, data: data.clone() }
+        Self {
+            at: LogPosition { term: entry.term, index: entry.index },
+            is_membership_change,
+            data: data.clone(),
+        }
     }
 }
 
@@ -142,8 +146,15 @@ pub struct PersistentState {
 impl PersistentState {
     /// Returns the state after applying `write` to `before`.
     pub fn after(before: Option<Self>, write: LogWrite) -> Self {
-        let LogWrite { id: last_write, identity, hard_state, claim, crash_vector, snapshot, entries: appended } =
-            write;
+        let LogWrite {
+            id: last_write,
+            identity,
+            hard_state,
+            claim,
+            crash_vector,
+            snapshot,
+            entries: appended,
+        } = write;
         let crash_vector =
             crash_vector.or_else(|| Some(before.as_ref()?.crash_vector.clone())).unwrap_or_default();
         let (snapshot, mut entries) = match (snapshot, before) {

@@ -7,9 +7,9 @@ use tidewater_consensus::{Consensus, ReadId};
 use tidewater_types::{JobId, WorkerId};
 
 use crate::catalog::{Catalog, CatalogCommand, OpenJob};
-use crate::event::{ControlAction, CallId};
-use crate::message::{SessionMessage, Envelope, MessageKind, ControlMessage};
-use crate::protocol::{ClientReply, CatalogVersion};
+use crate::event::{CallId, ControlAction};
+use crate::message::{ControlMessage, Envelope, MessageKind, SessionMessage};
+use crate::protocol::{CatalogVersion, ClientReply};
 
 /// A running process gets an event at every tick. A longer gap than this means that it was paused.
 const MAX_UNPAUSED_GAP: Duration = Duration::from_millis(500);
@@ -82,7 +82,10 @@ impl ControlContext {
         if to == self.me {
             self.loopback.push_back(envelope);
         } else if let Some(member) = self.catalog.members.get(to) {
-            self.act(ControlAction::Send { to: member.address.clone(), message: ControlMessage(MessageKind::Session(envelope)) });
+            self.act(ControlAction::Send {
+                to: member.address.clone(),
+                message: ControlMessage(MessageKind::Session(envelope)),
+            });
         }
     }
 

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_consensus::{Membership, LogWrite};
+use tidewater_consensus::{LogWrite, Membership};
 use tidewater_types::{
-    AttemptId, ByteCount, FileId, JobId, JobPlan, WorkerLoad, ResourceProbe, RunRedirect, TaskOutput, StoredFile, TaskDescription, TaskError,
-    WorkerId,
+    AttemptId, ByteCount, FileId, JobId, JobPlan, ResourceProbe, RunRedirect, StoredFile, TaskDescription,
+    TaskError, TaskOutput, WorkerId, WorkerLoad,
 };
 
 use crate::crash::CrashCause;

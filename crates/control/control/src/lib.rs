@@ -30,16 +30,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
-use tidewater_consensus::{ConsensusConfig, Consensus, ConsensusEvent, PersistentState};
+use tidewater_consensus::{Consensus, ConsensusConfig, ConsensusEvent, PersistentState};
 use tidewater_types::WorkerId;
 
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
 pub use crate::crash::CrashCause;
-pub use crate::event::{ControlAction, ControlEvent, CallId};
+pub use crate::event::{CallId, ControlAction, ControlEvent};
 use crate::leader::Leader;
-use crate::message::{SessionMessage, Envelope, MessageKind};
 pub use crate::message::{ControlMessage, WorkerResources};
+use crate::message::{Envelope, MessageKind, SessionMessage};
 use crate::protocol::CatalogVersion;
 pub use crate::replay::ReplayedCatalog;
 use crate::worker::Worker;
@@ -77,7 +77,9 @@ impl ControlPlane {
         let cx = &mut self.cx;
         match event {
             ControlEvent::Timeout => self.handle_timeout(),
-            ControlEvent::Message(ControlMessage(MessageKind::Consensus(message))) => cx.consensus.handle_message(cx.now, message),
+            ControlEvent::Message(ControlMessage(MessageKind::Consensus(message))) => {
+                cx.consensus.handle_message(cx.now, message)
+            }
             ControlEvent::Message(ControlMessage(MessageKind::Session(envelope))) => self.deliver(envelope),
             ControlEvent::Backlog => self.leader.iter_mut().for_each(Leader::record_backlog),
             ControlEvent::LogWritten => cx.consensus.handle_written(cx.now),
@@ -183,7 +185,10 @@ impl ControlPlane {
         cx.consensus.set_busy(cx.catalog.jobs.all_open().next().is_some());
         cx.consensus.compact_if_due(cx.now, || encode(&cx.catalog));
         while let Some(transmit) = cx.consensus.poll_transmit() {
-            cx.act(ControlAction::Send { to: transmit.to, message: ControlMessage(MessageKind::Consensus(transmit.message)) });
+            cx.act(ControlAction::Send {
+                to: transmit.to,
+                message: ControlMessage(MessageKind::Consensus(transmit.message)),
+            });
         }
         cx.actions.extend(cx.consensus.poll_write().map(ControlAction::WriteLog));
     }
@@ -239,7 +244,9 @@ impl ControlPlane {
         let reply = cx.catalog.apply(at, decode_from_log(command), &mut changes);
         for change in &changes {
             match *change {
-                CatalogChange::JobAccepted(_) | CatalogChange::JobEnded(_) | CatalogChange::JobsAged => cx.update_job_clocks(),
+                CatalogChange::JobAccepted(_) | CatalogChange::JobEnded(_) | CatalogChange::JobsAged => {
+                    cx.update_job_clocks()
+                }
                 CatalogChange::Draining(id) => self.draining |= id == cx.me,
                 CatalogChange::Files | CatalogChange::FileMoved { .. } | CatalogChange::CrashLogged(_) => {}
             }

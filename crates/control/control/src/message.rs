@@ -11,8 +11,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{
-    AttemptId, ByteCount, FileId, JobId, WorkerLoad, ResourceProbe, RunRedirect, TaskOutput, Slowdown, IoLimits, TaskDescription, TaskError,
-    WorkerId,
+    AttemptId, ByteCount, FileId, IoLimits, JobId, ResourceProbe, RunRedirect, Slowdown, TaskDescription,
+    TaskError, TaskOutput, WorkerId, WorkerLoad,
 };
 
 use crate::channel::Batch;
@@ -37,14 +37,18 @@ impl ControlMessage {
     /// peers.
     pub fn encode(&self) -> Vec<Bytes> {
         match &self.0 {
-            MessageKind::Consensus(message) => [CONSENSUS.into()].into_iter().chain(message.encode()).collect(),
+            MessageKind::Consensus(message) => {
+                [CONSENSUS.into()].into_iter().chain(message.encode()).collect()
+            }
             MessageKind::Session(envelope) => vec![SESSION.into(), crate::encode(envelope)],
         }
     }
 
     pub fn decode(frame: Bytes) -> Option<Self> {
         let kind = match frame.get(..1)? {
-            CONSENSUS => MessageKind::Consensus(tidewater_consensus::ConsensusMessage::decode(frame.slice(1..)).ok()?),
+            CONSENSUS => {
+                MessageKind::Consensus(tidewater_consensus::ConsensusMessage::decode(frame.slice(1..)).ok()?)
+            }
             SESSION => MessageKind::Session(postcard::from_bytes(&frame[1..]).ok()?),
             _ => return None,
         };

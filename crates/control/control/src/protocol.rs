@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::{
-    ByteCount, Failure, JobId, JobMetadata, JobPlan, JobReport, JobState, TableManifest, Member, WorkerBudget,
-    QuorumRisk, Slowdown, IoLimits, WorkerId,
+    ByteCount, Failure, IoLimits, JobId, JobMetadata, JobPlan, JobReport, JobState, Member, QuorumRisk,
+    Slowdown, TableManifest, WorkerBudget, WorkerId,
 };
 
-pub use crate::fingerprint::{RequestFingerprint, InputFingerprint};
+pub use crate::fingerprint::{InputFingerprint, RequestFingerprint};
 
 /// How long an open version or an upload survives after its latest [`ClientRequest::Renew`] or
 /// [`ClientRequest::Upload`]. A client should renew about five times in this period.

@@ -40,7 +40,12 @@ pub enum AdoptionDecision {
 }
 
 impl Adoption {
-    pub fn consider(&mut self, execution: &Execution, holder: WorkerIdx, sealed: &TaskOutput) -> AdoptionDecision {
+    pub fn consider(
+        &mut self,
+        execution: &Execution,
+        holder: WorkerIdx,
+        sealed: &TaskOutput,
+    ) -> AdoptionDecision {
         let graph = &execution.graph;
         if sealed.fragment.is_some() {
             return consider_fragment(graph, holder, sealed);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{ByteCount, JobId, JobPlan, InputSplits};
+use tidewater_types::{ByteCount, InputSplits, JobId, JobPlan};
 
 use crate::graph::{TaskGraph, TaskId};
 

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_types::{FileId, InputFile, FileLocation, WorkerId};
+use tidewater_types::{FileId, FileLocation, InputFile, WorkerId};
 
 use crate::adoption::Adoption;
 use crate::containers::{TaskQueue, splitmix64};
@@ -39,7 +39,13 @@ struct SubgridMember {
 
 impl GroupLayout {
     /// Forms every stage's groups from the workers that are usable now.
-    pub fn form_groups(&mut self, job: &JobInfo, execution: &mut Execution, adoption: &Adoption, now: Duration) {
+    pub fn form_groups(
+        &mut self,
+        job: &JobInfo,
+        execution: &mut Execution,
+        adoption: &Adoption,
+        now: Duration,
+    ) {
         for (split, file) in job.splits.starts(&job.plan.input) {
             let group = self.map_group(execution, file.as_ref().map_or(&[], InputFile::holders), now);
             execution.graph[0].split_groups.push((split, group));
@@ -205,7 +211,8 @@ fn form_stage_groups(
             formed.next_groups = vec![0; width];
             for (slice, &owner) in formed.owners.iter().enumerate() {
                 let worker = formed.members.get(owner as usize).map(|member| member.worker);
-                next_subgrids[part * width + slice].push(SubgridMember { worker, from: Some((group, slice)) });
+                next_subgrids[part * width + slice]
+                    .push(SubgridMember { worker, from: Some((group, slice)) });
             }
         }
     }

@@ -33,8 +33,8 @@
 
 mod adoption;
 mod balance;
-mod containers;
 mod connections;
+mod containers;
 mod crashes;
 mod dispatch;
 mod exclusion;
@@ -58,9 +58,9 @@ use std::time::Duration;
 
 pub use placement::ReplicaPlacement;
 use tidewater_types::{
-    AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobPlan, JobReport, TableManifest, Member,
-    WorkerBudget, CoverageReport, RedoneReport, RunRedirect, TaskOutput, StageId, TaskDescription, TaskError, TaskKey, TaskStats,
-    WorkerId,
+    AttemptId, ByteCount, CoverageReport, Failure, FailureKind, FileId, JobId, JobPlan, JobReport, Member,
+    RedoneReport, RunRedirect, StageId, TableManifest, TaskDescription, TaskError, TaskKey, TaskOutput,
+    TaskStats, WorkerBudget, WorkerId,
 };
 
 use crate::adoption::{Adoption, AdoptionDecision};
@@ -90,7 +90,7 @@ pub enum SchedulerAction {
     /// time of the loss, and tells the attempt to wait for the replacements.
     Redirect(WorkerId, AttemptId, Arc<[RunRedirect]>),
     /// Delete this attempt's run and the record of it. This action never names a file of the result.
-DropRun(WorkerId, AttemptId),
+    DropRun(WorkerId, AttemptId),
 }
 
 /// The result of a job that has passed every check and is ready to commit.
@@ -397,7 +397,13 @@ impl JobScheduler {
         }
     }
 
-    fn start_attempt(&mut self, task: TaskId, worker: WorkerIdx, is_queued: bool, now: Duration) -> TaskDescription {
+    fn start_attempt(
+        &mut self,
+        task: TaskId,
+        worker: WorkerIdx,
+        is_queued: bool,
+        now: Duration,
+    ) -> TaskDescription {
         let execution = &mut self.execution;
         let mut copies = Vec::new();
         if execution.graph.writes_result(task) {

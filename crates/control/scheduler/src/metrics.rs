@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_types::{
-    self as model, ByteCount, ExchangeCoverageReport, Failure, HotKeyTracker, JobInput, InputReport, JobReport, OutputReport,
-    PrunedReport, CoverageReport, RedoneReport, ShuffleReport, StageReport, TaskReport, TaskStats, WorkerReport,
+    self as model, ByteCount, CoverageReport, ExchangeCoverageReport, Failure, HotKeyTracker, InputReport,
+    JobInput, JobReport, OutputReport, PrunedReport, RedoneReport, ShuffleReport, StageReport, TaskReport,
+    TaskStats, WorkerReport,
 };
 
 use crate::connections::ConnectionSet;

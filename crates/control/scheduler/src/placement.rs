@@ -43,7 +43,9 @@ struct CopysetMember {
 
 impl ReplicaPlacement {
     pub fn new<'a>(members: impl IntoIterator<Item = &'a Member>) -> Self {
-        Self::from_failure_domains(members.into_iter().map(|member| (member.id, member.failure_domain.as_str())).collect())
+        Self::from_failure_domains(
+            members.into_iter().map(|member| (member.id, member.failure_domain.as_str())).collect(),
+        )
     }
 
     pub(crate) fn from_failure_domains(domain_names: BTreeMap<WorkerId, &str>) -> Self {
@@ -96,8 +98,11 @@ impl ReplicaPlacement {
                 taken.iter().all(|&other| self.members[other].domain != holder.domain) && usable(holder.id)
             };
             let partners = taken.iter().flat_map(|&at| {
-                let permutations = (0..PERMUTATIONS).map(move |step| (first_permutation % PERMUTATIONS + step) % PERMUTATIONS);
-                permutations.flat_map(move |permutation| self.members[at].partners[permutation].map(|other| other as usize))
+                let permutations = (0..PERMUTATIONS)
+                    .map(move |step| (first_permutation % PERMUTATIONS + step) % PERMUTATIONS);
+                permutations.flat_map(move |permutation| {
+                    self.members[at].partners[permutation].map(|other| other as usize)
+                })
             });
             let start = if taken.is_empty() { serial } else { splitmix64(serial) };
             let all_members = (0..count).map(|step| ((start % count + step) % count) as usize);
@@ -114,10 +119,11 @@ impl ReplicaPlacement {
         order.sort_by_key(|&at| hash(&self.members[at]));
         let mut start = 0;
         for end in 1..=order.len() {
-            let long_enough =
-                self.domains >= MIN_DOMAINS_FOR_SEGMENTS && (end - start).min(order.len() - end) >= 4 * COPYSET_SIZE;
+            let long_enough = self.domains >= MIN_DOMAINS_FOR_SEGMENTS
+                && (end - start).min(order.len() - end) >= 4 * COPYSET_SIZE;
             if end == order.len()
-                || (long_enough && splitmix64(hash(&self.members[order[end]])).is_multiple_of(MEAN_SEGMENT_LENGTH))
+                || (long_enough
+                    && splitmix64(hash(&self.members[order[end]])).is_multiple_of(MEAN_SEGMENT_LENGTH))
             {
                 self.form_copysets(permutation, &order[start..end]);
                 start = end;
@@ -144,8 +150,9 @@ impl ReplicaPlacement {
         while let Some(first) = free.pop_front() {
             let mut set = vec![first];
             while set.len() < COPYSET_SIZE
-                && let Some(found) = (free.iter().position(|&at| differs(&set, at) && !shares_earlier_copyset(&set, at)))
-                    .or_else(|| free.iter().position(|&at| differs(&set, at)))
+                && let Some(found) =
+                    (free.iter().position(|&at| differs(&set, at) && !shares_earlier_copyset(&set, at)))
+                        .or_else(|| free.iter().position(|&at| differs(&set, at)))
             {
                 set.extend(free.remove(found));
             }
@@ -185,7 +192,9 @@ mod tests {
     /// Worker `n` is in failure domain `n % domain_count`.
     fn placement(workers: impl Iterator<Item = u64>, domain_count: u64) -> ReplicaPlacement {
         let names: Vec<_> = (0..domain_count).map(|failure_domain| failure_domain.to_string()).collect();
-        ReplicaPlacement::from_failure_domains(workers.map(|id| (WorkerId(id), names[(id % domain_count) as usize].as_str())).collect())
+        ReplicaPlacement::from_failure_domains(
+            workers.map(|id| (WorkerId(id), names[(id % domain_count) as usize].as_str())).collect(),
+        )
     }
 
     fn table(placement: &ReplicaPlacement) -> impl Iterator<Item = Vec<WorkerId>> {

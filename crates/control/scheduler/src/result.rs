@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_types::{OutputDestination, Failure, FailureKind, StoredFile, WorkerId};
+use tidewater_types::{Failure, FailureKind, OutputDestination, StoredFile, WorkerId};
 
 use crate::ReplicaPlacement;
 use crate::graph::TaskId;
@@ -79,7 +79,9 @@ impl ResultFiles {
     /// none, any live worker takes the second replica. Each `serial` gives a different copyset.
     pub fn choose_replicas(&mut self, workers: &Workers, writer: WorkerIdx, serial: u64) -> Vec<WorkerId> {
         let placement = self.placement.get_or_insert_with(|| {
-            ReplicaPlacement::from_failure_domains(workers.iter().filter_map(|it| Some((it.id, it.failure_domain.as_deref()?))).collect())
+            ReplicaPlacement::from_failure_domains(
+                workers.iter().filter_map(|it| Some((it.id, it.failure_domain.as_deref()?))).collect(),
+            )
         });
         let mut holders = vec![workers[writer].id];
         let mut add = |replicas: usize, admits: fn(&Worker) -> bool| {
@@ -118,7 +120,8 @@ fn retain_live_replicas(workers: &Workers, files: &mut [StoredFile], needs_two: 
     let alive = |id: WorkerId| workers.find(id).map(|worker| &workers[worker]).filter(|it| is_alive(it));
     files.iter_mut().all(|file| {
         file.holders.retain(|&id| alive(id).is_some());
-        let domain_names: BTreeSet<_> = file.holders.iter().filter_map(|&id| Some(&alive(id)?.failure_domain)).collect();
+        let domain_names: BTreeSet<_> =
+            file.holders.iter().filter_map(|&id| Some(&alive(id)?.failure_domain)).collect();
         domain_names.len() > usize::from(needs_two)
     })
 }

@@ -124,8 +124,7 @@ impl RetryTracker {
         let Some(mut window) = self.window.take_if(|window| now >= window.since + FAILURE_WINDOW) else {
             return Ok(());
         };
-        let is_persistent =
-            window.failures >= MAX_FAILURE_RATIO * window.successes.max(window.workers.len());
+        let is_persistent = window.failures >= MAX_FAILURE_RATIO * window.successes.max(window.workers.len());
         window.workers.extend(excluded);
         let failing = window.workers.len();
         let members = workers.iter().filter(|worker| worker.failure_domain.is_some()).count();
@@ -198,7 +197,14 @@ impl RetryTracker {
             let is_remote = prefers_local && !worker.is_in(task.stage, group);
             let failures_there = failures.iter().filter(|failure| failure.worker == index).count();
             let load = worker.pinned.len() + worker.consecutive_failures();
-            (is_known_to_fail, is_absent, is_remote, failures_there, load, splitmix64(salt ^ u64::from(index)))
+            (
+                is_known_to_fail,
+                is_absent,
+                is_remote,
+                failures_there,
+                load,
+                splitmix64(salt ^ u64::from(index)),
+            )
         })
     }
 

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use tidewater_types::TaskError;
 
 use crate::duplicates::Duplicates;
-use crate::table::{TableSchema, GroupTable};
-use crate::{ColumnarBatch, BatchSink, Grouping, RecordKindId};
+use crate::table::{GroupTable, TableSchema};
+use crate::{BatchSink, ColumnarBatch, Grouping, RecordKindId};
 
 /// A batch is added in steps. A table reserves space for every record of a step to be a new group, so a step may
 /// take only this fraction of the memory.
@@ -76,7 +76,12 @@ impl Combiner {
         }
     }
 
-    pub fn add(&mut self, kind: RecordKindId, batch: &ColumnarBatch, emit: BatchSink) -> Result<(), TaskError> {
+    pub fn add(
+        &mut self,
+        kind: RecordKindId,
+        batch: &ColumnarBatch,
+        emit: BatchSink,
+    ) -> Result<(), TaskError> {
         let state = &mut self.kinds[kind.index()];
         if state.bypass_rows > 0 {
             state.bypass_rows = state.bypass_rows.saturating_sub(batch.rows);
@@ -107,7 +112,12 @@ impl Combiner {
         self.with_table(kind, batch, classes, emit, |table| table.add_with_duplicates(batch, duplicates))
     }
 
-    fn add_in_steps(&mut self, kind: RecordKindId, batch: &ColumnarBatch, emit: BatchSink) -> Result<(), TaskError> {
+    fn add_in_steps(
+        &mut self,
+        kind: RecordKindId,
+        batch: &ColumnarBatch,
+        emit: BatchSink,
+    ) -> Result<(), TaskError> {
         let usual_rows = if batch.vectors.len() > MANY_VECTORS { batch.rows } else { STEP_ROWS };
         let step_rows = self.max_step_rows(kind, batch).min(usual_rows).max(1);
         if batch.rows <= step_rows {

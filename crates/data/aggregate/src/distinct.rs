@@ -8,7 +8,7 @@
 use tidewater_types::TaskError;
 
 use crate::duplicates::DuplicateFinder;
-use crate::{ColumnarBatch, Combiner, BatchSink, Grouping, ColumnVector, RecordKind};
+use crate::{BatchSink, ColumnVector, ColumnarBatch, Combiner, Grouping, RecordKind};
 
 pub struct DistinctCounter<'a> {
     grouping: &'a Grouping,
@@ -53,8 +53,8 @@ fn only_in_first_rows(vector: &ColumnVector, first_of: &[u16]) -> ColumnVector {
         ColumnVector::Constant(0) => ColumnVector::ZERO,
         ColumnVector::Constant(word) => masks.map(|mask| word & mask).collect(),
         ColumnVector::Words(words) => masks.zip(words).map(|(mask, word)| word & mask).collect(),
-        ColumnVector::Bytes(_) => {
-            ColumnVector::strings(masks.enumerate().map(|(row, mask)| if mask == 0 { &[] } else { vector.string(row) }))
-        }
+        ColumnVector::Bytes(_) => ColumnVector::strings(
+            masks.enumerate().map(|(row, mask)| if mask == 0 { &[] } else { vector.string(row) }),
+        ),
     }
 }

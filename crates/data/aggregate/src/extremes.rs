@@ -10,9 +10,9 @@ use arrow::datatypes::Field;
 use tidewater_types::Failure;
 
 use crate::function::Opaque;
-use crate::key::{FIRST_ENTRY, KeyCodec, LITERAL, DictionaryRemap};
+use crate::key::{DictionaryRemap, FIRST_ENTRY, KeyCodec, LITERAL};
 use crate::state::MergeOp;
-use crate::{KeyDictionary, ColumnVector, ordinal};
+use crate::{ColumnVector, KeyDictionary, ordinal};
 
 pub static MIN_STRING: Opaque = Opaque { merge: keep_better::<false>, max_bytes: 0, is_idempotent: true };
 pub static MAX_STRING: Opaque = Opaque { merge: keep_better::<true>, max_bytes: 0, is_idempotent: true };
@@ -41,7 +41,8 @@ impl StringExtremes {
     pub fn encode(&self, array: &dyn Array, remap: &mut DictionaryRemap) -> Result<Coded, Failure> {
         let mut vectors = Vec::new();
         self.0.encode(array, remap, &mut vectors)?;
-        let [codes, literals] = <[ColumnVector; 2]>::try_from(vectors).expect("a sorted dictionary has no template");
+        let [codes, literals] =
+            <[ColumnVector; 2]>::try_from(vectors).expect("a sorted dictionary has no template");
         let rows = array.len();
         let others = if literals.is_zero() { literals } else { marked(&codes.words(rows), &literals) };
         Ok(Coded { codes, others, rows })
@@ -52,7 +53,9 @@ impl StringExtremes {
         // The codes for NULL and for a literal are below those of all entries, so they change no maximum.
         let codes = match &coded.codes {
             _ if op == MergeOp::Max || self.0.entries().is_empty() => coded.codes.clone(),
-            ColumnVector::Words(codes) if codes.iter().fold(true, |all, &code| all & (code >= FIRST_ENTRY)) => {
+            ColumnVector::Words(codes)
+                if codes.iter().fold(true, |all, &code| all & (code >= FIRST_ENTRY)) =>
+            {
                 coded.codes.clone()
             }
             codes => {

@@ -12,12 +12,12 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Field, Int32Type};
 use tidewater_types::{ByteCount, Failure};
 
-use crate::key::{KeyDictionary, KeyCodec, DictionaryRemap};
+use crate::key::{DictionaryRemap, KeyCodec, KeyDictionary};
 use crate::ordinal::{self, StorageClass};
 use crate::state::StateLayout;
 use crate::sum::Sum;
 use crate::table::TableSchema;
-use crate::{AggregateExpr, BATCH_BYTES, ColumnarBatch, WordDictionary, ColumnVector, RecordKindId};
+use crate::{AggregateExpr, BATCH_BYTES, ColumnVector, ColumnarBatch, RecordKindId, WordDictionary};
 
 /// What a record holds. `column` is an index into the query's DISTINCT columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +67,8 @@ impl Grouping {
     ) -> Self {
         let keys: Vec<_> =
             keys.into_iter().map(|(field, dictionary)| KeyCodec::new(field, &dictionary)).collect();
-        let key_starts = (0..=keys.len()).map(|end| keys[..end].iter().map(KeyCodec::vectors).sum()).collect();
+        let key_starts =
+            (0..=keys.len()).map(|end| keys[..end].iter().map(KeyCodec::vectors).sum()).collect();
         let (arguments, dictionaries): (Vec<_>, Vec<_>) = arguments.into_iter().unzip();
         let states = StateLayout::new(&arguments, &dictionaries, aggregates);
         let column = |(argument, states): (usize, _)| DistinctColumn {
@@ -112,7 +113,9 @@ impl Grouping {
 
     pub fn kind(&self, id: RecordKindId) -> RecordKind {
         match (id.index() / self.sets(), id.index() % self.sets()) {
-            _ if id.index() >= self.schemas.len() => RecordKind::Rows { column: id.index() - self.schemas.len() },
+            _ if id.index() >= self.schemas.len() => {
+                RecordKind::Rows { column: id.index() - self.schemas.len() }
+            }
             (0, set) => RecordKind::Partials { set },
             (after, set) => RecordKind::Pairs { column: after - 1, set },
         }
@@ -237,7 +240,11 @@ impl Grouping {
         !self.sets[set].is_empty()
     }
 
-    pub(crate) fn keys_of(&self, set: usize, partials: &ColumnarBatch) -> impl Iterator<Item = (&Field, ArrayRef)> {
+    pub(crate) fn keys_of(
+        &self,
+        set: usize,
+        partials: &ColumnarBatch,
+    ) -> impl Iterator<Item = (&Field, ArrayRef)> {
         let mut vectors = &partials.vectors[..];
         self.sets[set].iter().map(move |&key| {
             let codec = &self.keys[key];
@@ -249,7 +256,11 @@ impl Grouping {
     }
 
     /// The keys and the aggregates' results of complete groups.
-    pub fn finish(&self, set: usize, groups: &ColumnarBatch) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>), Failure> {
+    pub fn finish(
+        &self,
+        set: usize,
+        groups: &ColumnarBatch,
+    ) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>), Failure> {
         let keys = self.keys_of(set, groups).map(|(_, key)| key).collect();
         Ok((keys, self.states.finish(&groups.vectors[self.schemas[set].keys..], groups.rows)?))
     }
@@ -356,7 +367,10 @@ impl EncodedInput<'_> {
     /// The rows as [`RecordKind::Rows`], with or without their measures.
     pub fn rows(&self, column: usize, with_measures: bool) -> ColumnarBatch {
         let measures = if with_measures { &self.measures[..] } else { &[] };
-        ColumnarBatch { rows: self.rows, vectors: [&self.keys[..], &self.values[column].0, measures].concat() }
+        ColumnarBatch {
+            rows: self.rows,
+            vectors: [&self.keys[..], &self.values[column].0, measures].concat(),
+        }
     }
 
     /// The rows in which a DISTINCT column is NULL. Those rows are not counted.

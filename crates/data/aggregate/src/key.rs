@@ -20,7 +20,7 @@ use tidewater_types::Failure;
 
 use crate::ordinal::{self, StorageClass};
 use crate::template::{self, Packed, PatternByte, Template};
-use crate::{WordDictionary, ColumnVector};
+use crate::{ColumnVector, WordDictionary};
 
 const NULL: i64 = 0;
 pub const LITERAL: i64 = 1;
@@ -296,7 +296,8 @@ impl KeyCodec {
             words.iter_mut().for_each(|words| words[row] = 0);
         }
         let literal = |row: usize| if first[row] == !LITERAL { string(row) } else { &[] };
-        let literals = if has_literals { ColumnVector::strings((0..rows).map(literal)) } else { ColumnVector::ZERO };
+        let literals =
+            if has_literals { ColumnVector::strings((0..rows).map(literal)) } else { ColumnVector::ZERO };
         vectors.push(if first.is_empty() { ColumnVector::ZERO } else { ColumnVector::Words(first.into()) });
         vectors.push(literals);
         vectors.extend(words.into_iter().map(|words| ColumnVector::Words(words.into())));
@@ -331,7 +332,8 @@ impl KeyCodec {
                     return ordinal::from_strings(data_type, (0..rows).map(|row| coded(first[row], row)));
                 };
                 let words = if template.is_short() { &vectors[..1] } else { &vectors[2..] };
-                let unpacked = template.unpack(&Vec::from_iter(words.iter().map(|vector| vector.words(rows))));
+                let unpacked =
+                    template.unpack(&Vec::from_iter(words.iter().map(|vector| vector.words(rows))));
                 let strings = unpacked.chunks_exact(template.length()).enumerate();
                 let string = |(row, unpacked): (usize, _)| {
                     if first[row] < 0 { coded(!first[row], row) } else { Some(unpacked) }

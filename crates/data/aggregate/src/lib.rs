@@ -29,11 +29,12 @@ mod value_text;
 
 pub use combiner::Combiner;
 pub use distinct::DistinctCounter;
-pub use function::{AggregateExpr, DistinctEffect, AggregateFunctionRef, ParameterType};
-pub use grouping::{EncodedInput, InputEncoder, Grouping, RecordKind};
+pub use function::{AggregateExpr, AggregateFunctionRef, DistinctEffect, ParameterType};
+pub use grouping::{EncodedInput, Grouping, InputEncoder, RecordKind};
 pub use key::KeyDictionary;
 pub use state::StateSize;
 pub use tidewater_record::{
-    BATCH_BYTES, BATCH_ROWS, ColumnarBatch, WordDictionary, BatchSink, ColumnVector, RecordKindId, hash_vectors, random_seed,
+    BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId, WordDictionary,
+    hash_vectors, random_seed,
 };
 pub use value_text::ValueFormatter;

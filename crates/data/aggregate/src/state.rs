@@ -16,7 +16,7 @@ use crate::function::{AggregateExpr, Argument, Derived, Input, Opaque, State};
 use crate::key::{DictionaryRemap, fill_nulls, null_flags, valid_where};
 use crate::ordinal::{self, StorageClass};
 use crate::sum::Sum;
-use crate::{KeyDictionary, ColumnVector};
+use crate::{ColumnVector, KeyDictionary};
 
 /// How two values of a state vector are merged. Each operation is associative and commutative.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -229,7 +229,9 @@ impl StateLayout {
             let first = ops.len();
             ops.extend(part.ops(&column.field));
             column.parts.push((part, first..ops.len()));
-            if matches!(part, StatePart::Min | StatePart::Max) && ops[first..].iter().any(|op| op.holds_strings()) {
+            if matches!(part, StatePart::Min | StatePart::Max)
+                && ops[first..].iter().any(|op| op.holds_strings())
+            {
                 let dictionary = dictionaries.get(at).cloned().unwrap_or_default();
                 column.extremes.get_or_insert_with(|| StringExtremes::new(column.field.clone(), &dictionary));
             }
@@ -246,7 +248,10 @@ impl StateLayout {
     pub fn distinct_columns(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
         self.columns.iter().enumerate().filter_map(|(argument, column)| {
             let count = column.vectors_of(StatePart::DistinctCount)?;
-            Some((argument, count.start..column.vectors_of(StatePart::DistinctSum).map_or(count.end, |sum| sum.end)))
+            Some((
+                argument,
+                count.start..column.vectors_of(StatePart::DistinctSum).map_or(count.end, |sum| sum.end),
+            ))
         })
     }
 
@@ -277,7 +282,12 @@ impl StateLayout {
     /// The aggregates' results, from the states of complete groups.
     pub fn finish(&self, vectors: &[ColumnVector], rows: usize) -> Result<Vec<ArrayRef>, Failure> {
         let finish = |aggregate: &AggregateExpr| {
-            aggregate.function.finish(&CompleteGroups { columns: &self.columns, aggregate, vectors, groups: rows })
+            aggregate.function.finish(&CompleteGroups {
+                columns: &self.columns,
+                aggregate,
+                vectors,
+                groups: rows,
+            })
         };
         self.aggregates.iter().map(finish).collect()
     }

@@ -60,7 +60,8 @@ pub fn learn(strings: &[&[u8]]) -> Option<Vec<PatternByte>> {
             count as f64 >= MIN_POSITION_SHARE * lengths[length] as f64
         };
         let constant = (0..=u8::MAX).find(|&byte| is_enough(&[byte])).map(PatternByte::Constant);
-        constant.or_else(|| Alphabet::ALL.into_iter().find(|it| is_enough(it.digits())).map(PatternByte::Digit))
+        constant
+            .or_else(|| Alphabet::ALL.into_iter().find(|it| is_enough(it.digits())).map(PatternByte::Digit))
     };
     let mut pattern = counts.iter().map(position).collect::<Option<Vec<_>>>()?;
     generalize(&mut pattern);

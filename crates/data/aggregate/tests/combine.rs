@@ -7,7 +7,8 @@ use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array}
 use arrow::datatypes::{DataType, Decimal128Type, Field, Float64Type, Int64Type};
 use proptest::prelude::*;
 use tidewater_aggregate::{
-    AggregateExpr, ColumnarBatch, Combiner, KeyDictionary, DistinctCounter, InputEncoder, AggregateFunctionRef, Grouping, RecordKind,
+    AggregateExpr, AggregateFunctionRef, ColumnarBatch, Combiner, DistinctCounter, Grouping, InputEncoder,
+    KeyDictionary, RecordKind,
 };
 use tidewater_types::Failure;
 
@@ -36,7 +37,8 @@ fn answer(
     )?;
     let (mut first, mut second) =
         (Combiner::new(&grouping, memory, 0.01), Combiner::new(&grouping, 1 << 30, 0.0));
-    let mut pass_on = |kind, batch: ColumnarBatch| second.add(kind, &batch, &mut |_, _| panic!("there is room"));
+    let mut pass_on =
+        |kind, batch: ColumnarBatch| second.add(kind, &batch, &mut |_, _| panic!("there is room"));
     let mut partials = rows.partials(0);
     if distinct {
         // As in a map task, a row whose value is NULL bypasses the counter, but still creates its group.

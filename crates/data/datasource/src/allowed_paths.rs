@@ -12,7 +12,7 @@ use std::path::{self, Component, Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{Failure, InputFile, FileLocation, TaskError};
+use tidewater_types::{Failure, FileLocation, InputFile, TaskError};
 
 use crate::open::{open_unchanged, unreadable};
 use crate::{FileOpener, ReadAt};
@@ -41,7 +41,9 @@ impl AllowedPaths {
     /// Each prefix is a folder or an `s3://` URL, and matches whole names: `/data` does not allow `/database`.
     pub fn only(prefixes: &[String]) -> Result<Self, Failure> {
         let parse = |prefix: &String| match prefix.strip_prefix(S3_SCHEME).map(Path::new) {
-            Some(key) if key.file_name().is_some() && has_no_parent_component(key) => Ok(Prefix::Objects(key.into())),
+            Some(key) if key.file_name().is_some() && has_no_parent_component(key) => {
+                Ok(Prefix::Objects(key.into()))
+            }
             None if !prefix.contains("://") && !prefix.is_empty() => {
                 Ok(Prefix::Folder(resolve(Path::new(prefix))))
             }

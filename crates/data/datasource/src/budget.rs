@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_sys::{MemoryPool, HUGE_PAGE, PageBuffer, MemoryReservation, Slab};
+use tidewater_sys::{HUGE_PAGE, MemoryPool, MemoryReservation, PageBuffer, Slab};
 use tidewater_types::{ByteCount, ScanBudget};
 
 use crate::error::{Result, ScanError};
@@ -83,8 +83,11 @@ impl ScanMemory {
     /// Returns limits with about twice the read-ahead, on huge pages, which makes disk reads about a third faster. It
     /// is for slices whose decoding needs little memory.
     pub fn with_read_slab(&self, slice_bytes: u64) -> Self {
-        let useful =
-            if !self.reads_to_end || slice_bytes < MIN_SLAB_SLICE_BYTES { 0 } else { 1 << slice_bytes.ilog2() };
+        let useful = if !self.reads_to_end || slice_bytes < MIN_SLAB_SLICE_BYTES {
+            0
+        } else {
+            1 << slice_bytes.ilog2()
+        };
         let bytes = (self.limits.read_slab() / HUGE_PAGE * HUGE_PAGE).min(useful);
         let Some(reserved) = self.all.try_reserve(bytes).filter(|_| bytes > 0) else {
             return self.clone();
@@ -108,9 +111,10 @@ impl ScanMemory {
     pub fn buffer(&self, bytes: usize) -> Result<(PageBuffer, Option<MemoryReservation>)> {
         match self.slab.as_ref().and_then(|(slab, _)| slab.allocate(bytes)) {
             Some(pages) => Ok((pages, None)),
-            None => {
-                Ok((PageBuffer::new(bytes), Some(self.reserve(bytes, "a read buffer for yet another column")?)))
-            }
+            None => Ok((
+                PageBuffer::new(bytes),
+                Some(self.reserve(bytes, "a read buffer for yet another column")?),
+            )),
         }
     }
 
@@ -119,7 +123,11 @@ impl ScanMemory {
     }
 
     pub fn too_large(&self, bytes: usize, what: &'static str) -> ScanError {
-        ScanError::TooLarge { what, size: ByteCount(bytes as u64), limit: ByteCount(self.limits.total as u64) }
+        ScanError::TooLarge {
+            what,
+            size: ByteCount(bytes as u64),
+            limit: ByteCount(self.limits.total as u64),
+        }
     }
 
     /// Reserves memory for something that the caller will spill if this fails. It never takes the headroom, initially

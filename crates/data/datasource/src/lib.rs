@@ -14,29 +14,29 @@
 
 mod allowed_paths;
 mod budget;
+mod byte_stream;
 mod csv;
-mod partition_columns;
-mod range_reader;
+mod error;
 mod listing;
 mod open;
 mod parallel;
 mod parquet;
-mod staging;
+mod partition_columns;
+mod range_reader;
 mod read_pool;
 mod sample;
 mod scan;
 mod schema;
-mod table;
 mod spillable;
-mod byte_stream;
-mod error;
+mod staging;
+mod table;
 mod writer;
 
 pub use allowed_paths::AllowedPaths;
 pub use listing::{STARTED_MARKER, SUCCESS_MARKER};
 pub use open::{FileOpener, PathOpener, ReadAt};
 pub use sample::{InputSample, columns_fit_in_memory, sample};
-pub use scan::{RowFilter, SplitScan, ScanOutput, PruningFn, scan};
+pub use scan::{PruningFn, RowFilter, ScanOutput, SplitScan, scan};
 pub use schema::{cast_to_schema, decode_schema, encode_schema, max_value_len};
 pub use table::{InputTable, build_input, resolve_table, resolve_table_with};
 pub use writer::{ResultWriter, WRITER_BYTES_PER_COLUMN};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidewater_s3::{S3Object, S3Url};
 use tidewater_sys::DirectFile;
-use tidewater_types::{Failure, InputFile, FileLocation, TaskError};
+use tidewater_types::{Failure, FileLocation, InputFile, TaskError};
 
 /// An open file, on this machine or another.
 pub trait ReadAt: Send + Sync {
@@ -67,7 +67,8 @@ pub(crate) fn open_unchanged(file: &InputFile, actual_path: &Path) -> Result<Arc
     let failed = |error| unreadable(path, &error);
     let direct = DirectFile::open(actual_path).map_err(failed)?;
     let cached = DirectFile::open_cached(actual_path).map_err(failed)?;
-    let local = LocalFile { direct, cached, path: path.clone(), size: file.size.0, modified_ns: *modified_ns };
+    let local =
+        LocalFile { direct, cached, path: path.clone(), size: file.size.0, modified_ns: *modified_ns };
     local.check_unchanged()?;
     Ok(Arc::new(local))
 }
@@ -115,9 +116,9 @@ pub(crate) fn modified_ns(metadata: &Metadata) -> i64 {
 pub(crate) fn unreadable(path: &str, error: &io::Error) -> TaskError {
     let message = format!("cannot read {path}: {error}");
     match error.kind() {
-        io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => TaskError::UnsuitableWorker(Failure::data(
-            format!("{message}. Workers must be able to read the input at this path"),
-        )),
+        io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => TaskError::UnsuitableWorker(
+            Failure::data(format!("{message}. Workers must be able to read the input at this path")),
+        ),
         _ => TaskError::Local(message),
     }
 }

@@ -19,7 +19,8 @@ const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 /// Returns the partition names and values in a file's path, starting with the outermost folder.
 fn partition_values(path: &str) -> impl Iterator<Item = (String, Option<String>)> {
     let folders = path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
-    let partition_values = folders.filter_map(|folder| folder.split_once('=')).filter(|(name, _)| !name.is_empty());
+    let partition_values =
+        folders.filter_map(|folder| folder.split_once('=')).filter(|(name, _)| !name.is_empty());
     partition_values.map(|(name, value)| (unescape(name), (value != HIVE_NULL).then(|| unescape(value))))
 }
 
@@ -80,9 +81,11 @@ pub(crate) fn values(file: &InputFile, wanted: &Schema, names: &[String]) -> Res
 
 /// Parses one partition value. If several folders name the column, the innermost one applies.
 fn value(path: &str, column: &Field) -> Result<ArrayRef> {
-    let text = partition_values(path).filter(|(name, _)| name == column.name()).last().and_then(|(_, value)| value);
+    let text =
+        partition_values(path).filter(|(name, _)| name == column.name()).last().and_then(|(_, value)| value);
     parse(BinaryArray::from_iter([text]), column.data_type()).map_err(|_| {
-        ScanError::InvalidData(format!("its folder's name is no {}", column.data_type())).in_column(column.name())
+        ScanError::InvalidData(format!("its folder's name is no {}", column.data_type()))
+            .in_column(column.name())
     })
 }
 

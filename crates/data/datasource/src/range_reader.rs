@@ -10,15 +10,15 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
-use tidewater_sys::{ALIGN, DirectFile, PageBuffer, MemoryReservation, align_down, align_up};
+use tidewater_sys::{ALIGN, DirectFile, MemoryReservation, PageBuffer, align_down, align_up};
 use tidewater_types::{InputFile, TaskError};
 
 use crate::budget::ScanMemory;
-use crate::open::{FileOpener, ReadAt};
-use crate::staging::StagedObject;
-use crate::read_pool::ReadPool;
-use crate::byte_stream::{MAX_LOOKAHEAD, ByteStream, unexpected_eof};
+use crate::byte_stream::{ByteStream, MAX_LOOKAHEAD, unexpected_eof};
 use crate::error::{Result, corrupt};
+use crate::open::{FileOpener, ReadAt};
+use crate::read_pool::ReadPool;
+use crate::staging::StagedObject;
 
 /// Larger requests than this are no faster.
 const MAX_BLOCK_BYTES: usize = 1 << 20;
@@ -86,7 +86,10 @@ impl OpenFile {
         if bytes.start > 0 && self.file.is_cached(&bytes) {
             bytes.start = self.size - CACHED_TAIL_BYTES;
         }
-        Ok(PendingTail { reader: self.range_reader([bytes.clone()], 4 * TAIL_BYTES as usize, budget)?, bytes })
+        Ok(PendingTail {
+            reader: self.range_reader([bytes.clone()], 4 * TAIL_BYTES as usize, budget)?,
+            bytes,
+        })
     }
 
     /// Returns the same file, prepared for readers over these ranges. For an S3 object, the ranges are staged on the
@@ -261,7 +264,8 @@ impl RangeReader {
         if !std::mem::take(&mut self.has_pending_read) {
             return Err(unexpected_eof());
         }
-        let timed_out = |_| TaskError::Local(format!("a read of input took over {} s", READ_TIMEOUT.as_secs()));
+        let timed_out =
+            |_| TaskError::Local(format!("a read of input took over {} s", READ_TIMEOUT.as_secs()));
         let mut next = self.receiver.recv_timeout(READ_TIMEOUT).map_err(timed_out)??;
         let spare = self.block.take().map(|old| {
             if old.position + old.unread.len() as u64 == next.position {

@@ -8,14 +8,14 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::SchemaRef;
-use tidewater_types::{ByteCount, Failure, InputFormat, InputFile, TaskError};
+use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, TaskError};
 
 use crate::budget::ScanMemory;
+use crate::error::{into_client_failure, retry_local};
 use crate::open::FileOpener;
 use crate::parallel::{THREADS, parallel_map};
 use crate::scan::{ScanStats, SliceSequence};
 use crate::table::InputTable;
-use crate::error::{into_client_failure, retry_local};
 
 /// A sample stops at about this size, however few rows it has.
 const MAX_SAMPLE_BYTES: usize = 48 << 20;
@@ -43,7 +43,12 @@ pub struct InputSample {
 
 /// Samples about `rows` rows from up to 16 strata, deterministically. Reading can start only at a row group of a
 /// Parquet file, and only at the start of a CSV file.
-pub fn sample(table: &InputTable, columns: &SchemaRef, rows: usize, open: &dyn FileOpener) -> Result<InputSample, Failure> {
+pub fn sample(
+    table: &InputTable,
+    columns: &SchemaRef,
+    rows: usize,
+    open: &dyn FileOpener,
+) -> Result<InputSample, Failure> {
     retry_local(|| take_sample(table, columns, rows, open)).map_err(into_client_failure)
 }
 
@@ -62,8 +67,13 @@ fn take_sample(
         let entry = start + (period as f64 * (stratum as f64 * STAGGER).fract()) as u64;
         let slices = [slices_within(table, entry..end), slices_within(table, start..entry)];
         let slices = slices.into_iter().flatten().take(MAX_FILES_PER_STRATUM).collect();
-        let slices =
-            SliceSequence::new(table.format, slices, columns.clone(), &table.folders, ScanMemory::for_sampling());
+        let slices = SliceSequence::new(
+            table.format,
+            slices,
+            columns.clone(),
+            &table.folders,
+            ScanMemory::for_sampling(),
+        );
         Stratum { slices, batches: Vec::new(), rows: 0, bytes: 0, has_more: true }
     };
     let mut strata: Vec<Stratum> = (0..count).map(stratum).collect();
@@ -75,11 +85,13 @@ fn take_sample(
         if unfinished == 0 || rows_left == 0 || bytes_left == 0 {
             break;
         }
-        let read =
-            |stratum: &mut Stratum| stratum.read(rows_left.div_ceil(unfinished), bytes_left.div_ceil(unfinished), open);
+        let read = |stratum: &mut Stratum| {
+            stratum.read(rows_left.div_ceil(unfinished), bytes_left.div_ceil(unfinished), open)
+        };
         parallel_map(strata.iter_mut().filter(|stratum| stratum.has_more), read)?;
     }
-    let seen = strata.iter().map(|stratum| stratum.slices.stats()).fold(ScanStats::default(), ScanStats::merge);
+    let seen =
+        strata.iter().map(|stratum| stratum.slices.stats()).fold(ScanStats::default(), ScanStats::merge);
     let scale =
         |count: u64| (u128::from(count) * u128::from(total) / u128::from(seen.file_bytes.max(1))) as u64;
     Ok(InputSample {
@@ -92,9 +104,15 @@ fn take_sample(
 }
 
 /// Whether a scan with this much memory can read the first batch of these columns.
-pub fn columns_fit_in_memory(table: &InputTable, columns: &SchemaRef, memory: usize, open: &dyn FileOpener) -> bool {
+pub fn columns_fit_in_memory(
+    table: &InputTable,
+    columns: &SchemaRef,
+    memory: usize,
+    open: &dyn FileOpener,
+) -> bool {
     let first = slices_within(table, 0..u64::MAX);
-    let mut slices = SliceSequence::new(table.format, first, columns.clone(), &table.folders, ScanMemory::new(memory));
+    let mut slices =
+        SliceSequence::new(table.format, first, columns.clone(), &table.folders, ScanMemory::new(memory));
     !slices.next(open).is_err_and(|error| error.is_too_large())
 }
 
@@ -144,7 +162,9 @@ fn slices_within(table: &InputTable, range: Range<u64>) -> Vec<(InputFile, Range
         let start = end;
         end += file.size.0;
         let bytes = match table.format {
-            InputFormat::Parquet => range.start.clamp(start, end) - start..range.end.clamp(start, end) - start,
+            InputFormat::Parquet => {
+                range.start.clamp(start, end) - start..range.end.clamp(start, end) - start
+            }
             InputFormat::Csv if range.contains(&start) => 0..file.size.0,
             InputFormat::Csv => 0..0,
         };

@@ -7,17 +7,17 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use tidewater_types::{Failure, PartitionColumns, InputFormat, JobInput, InputFile, Split, TaskError};
+use tidewater_types::{Failure, InputFile, InputFormat, JobInput, PartitionColumns, Split, TaskError};
 
 use crate::budget::ScanMemory;
 use crate::csv::CsvSlice;
-use crate::partition_columns;
-use crate::range_reader::{OpenFile, PendingTail};
+use crate::error::Result;
 use crate::open::FileOpener;
 use crate::parallel::parallel_map;
 use crate::parquet::ParquetSlice;
+use crate::partition_columns;
+use crate::range_reader::{OpenFile, PendingTail};
 use crate::read_pool::ReadPool;
-use crate::error::Result;
 
 /// A small S3 object takes one request to read, so this many are requested concurrently.
 const CONCURRENT_OBJECT_OPENS: usize = 6;
@@ -52,9 +52,21 @@ pub enum ScanOutput<T = RecordBatch> {
 /// Batches have up to 4,096 rows, and fewer when rows are wide. Where it is cheaper, a column is returned as
 /// `Dictionary(Int32, _)`, whose values are shared between batches, or as `Decimal32` or `Decimal64`. This physical
 /// type can change from one batch to the next. The scan ends after its first error.
-pub fn scan(input: &JobInput, split: Split, columns: SchemaRef, memory: usize, open: Arc<dyn FileOpener>) -> SplitScan {
+pub fn scan(
+    input: &JobInput,
+    split: Split,
+    columns: SchemaRef,
+    memory: usize,
+    open: Arc<dyn FileOpener>,
+) -> SplitScan {
     let slices = split.into_iter().map(|slice| (input.files.get(slice.file), slice.bytes));
-    let slices = SliceSequence::new(input.format, slices.collect(), columns, &input.partition_columns, ScanMemory::new(memory));
+    let slices = SliceSequence::new(
+        input.format,
+        slices.collect(),
+        columns,
+        &input.partition_columns,
+        ScanMemory::new(memory),
+    );
     SplitScan { slices, open }
 }
 
@@ -209,11 +221,17 @@ impl SliceSequence {
         Ok(self.next_filtered(open, None)?.map(ScanOutput::unfiltered))
     }
 
-    fn next_filtered(&mut self, open: &dyn FileOpener, filter: Option<RowFilter>) -> Result<Option<ScanOutput>> {
+    fn next_filtered(
+        &mut self,
+        open: &dyn FileOpener,
+        filter: Option<RowFilter>,
+    ) -> Result<Option<ScanOutput>> {
         loop {
             if let Some(reader) = &mut self.current {
                 match next_in_slice(&mut **reader, &self.partition_values, filter)? {
-                    Some(ScanOutput::Rows(columns)) => return Ok(Some(ScanOutput::Rows(self.batch(columns)?))),
+                    Some(ScanOutput::Rows(columns)) => {
+                        return Ok(Some(ScanOutput::Rows(self.batch(columns)?)));
+                    }
                     Some(ScanOutput::Skipped(rows)) => return Ok(Some(ScanOutput::Skipped(rows))),
                     None => {}
                 }
@@ -286,11 +304,13 @@ impl SliceSequence {
     }
 
     fn batch(&mut self, DecodedColumns { rows, arrays }: DecodedColumns) -> Result<RecordBatch, TaskError> {
-        let arrays = interleave(&self.partition_values, arrays, |value| partition_columns::repeat(value, rows));
+        let arrays =
+            interleave(&self.partition_values, arrays, |value| partition_columns::repeat(value, rows));
         let physical_types = arrays.iter().map(|array| array.data_type());
         if !physical_types.clone().eq(self.physical.fields().iter().map(|field| field.data_type())) {
             let fields = self.logical.fields().iter().zip(physical_types);
-            let fields = fields.map(|(field, physical_type)| Field::new(field.name(), physical_type.clone(), true));
+            let fields =
+                fields.map(|(field, physical_type)| Field::new(field.name(), physical_type.clone(), true));
             self.physical = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         }
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
@@ -309,14 +329,19 @@ fn next_in_slice(
     let in_file = filter.reads.iter().zip(partition_values).filter(|(_, value)| value.is_none());
     let reads = Vec::from_iter(in_file.map(|(reads, _)| *reads));
     let may_keep_any = |rows: usize, own: &[Option<ArrayRef>]| {
-        let columns = interleave(partition_values, own.to_vec(), |value| Some(partition_columns::repeat(value, rows)));
+        let columns =
+            interleave(partition_values, own.to_vec(), |value| Some(partition_columns::repeat(value, rows)));
         (filter.may_keep_any)(rows, &columns)
     };
     reader.next(Some(RowFilter { reads: &reads, may_keep_any: &may_keep_any }))
 }
 
 /// Returns one item for each wanted column: `make` of its partition value, or else the next item of `own`.
-fn interleave<T>(partition_values: &[Option<ArrayRef>], own: Vec<T>, make: impl Fn(&ArrayRef) -> T) -> Vec<T> {
+fn interleave<T>(
+    partition_values: &[Option<ArrayRef>],
+    own: Vec<T>,
+    make: impl Fn(&ArrayRef) -> T,
+) -> Vec<T> {
     let mut own = own.into_iter();
     partition_values.iter().filter_map(|value| value.as_ref().map(&make).or_else(|| own.next())).collect()
 }

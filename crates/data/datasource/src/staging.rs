@@ -88,11 +88,17 @@ impl StagedObject {
     /// `wanted` has each range as often as it will be read. Nothing is fetched before the first read.
     pub fn new(object: S3Object, wanted: Vec<Range<u64>>, budget: &ScanMemory) -> Result<Self, TaskError> {
         let file = tempfile::tempfile_in(&budget.spill_dir);
-        let file = file.and_then(|file| DirectFile::reopen(file, budget.may_use_page_cache())).map_err(disk_error)?;
+        let file = file
+            .and_then(|file| DirectFile::reopen(file, budget.may_use_page_cache()))
+            .map_err(disk_error)?;
         let policy = if budget.reads_to_end { FetchPolicy::FULL_SCAN } else { FetchPolicy::SAMPLING };
         // One connection is slower than several, so even a small slice is divided among the threads.
         let share = wanted.iter().map(|range| range.end - range.start).sum::<u64>() / THREADS as u64;
-        let segments = plan_segments(wanted, object.size, align_up(share).clamp(MIN_SEGMENT_BYTES, policy.segment_bytes));
+        let segments = plan_segments(
+            wanted,
+            object.size,
+            align_up(share).clamp(MIN_SEGMENT_BYTES, policy.segment_bytes),
+        );
         let state = Mutex::new(State { segments, ..State::default() });
         let checksums = BlockChecksums::for_new_file();
         Ok(Self(Arc::new(Shared {
@@ -111,9 +117,11 @@ impl StagedObject {
     fn read_some(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<u64, TaskError> {
         let mut state = self.0.state.lock();
         let index = state.segments.partition_point(|segment| segment.bytes.end <= bytes.start);
-        let is_held =
-            |segment: &&Segment| segment.bytes.start <= bytes.start && segment.state != SegmentState::Consumed;
-        let Some(segment) = state.segments.get(index).filter(is_held).map(|segment| segment.bytes.clone()) else {
+        let is_held = |segment: &&Segment| {
+            segment.bytes.start <= bytes.start && segment.state != SegmentState::Consumed
+        };
+        let Some(segment) = state.segments.get(index).filter(is_held).map(|segment| segment.bytes.clone())
+        else {
             drop(state);
             return ReadAt::read(&self.0.object, bytes.clone(), buffer).map(|_| bytes.end);
         };
@@ -122,7 +130,9 @@ impl StagedObject {
         let (slot_offset, checksums) = loop {
             match (&state.failure, &state.segments[index].state) {
                 (Some(failure), _) => return Err(failure.clone()),
-                (None, SegmentState::Staged(slot_offset, checksums)) => break (*slot_offset, checksums.clone()),
+                (None, SegmentState::Staged(slot_offset, checksums)) => {
+                    break (*slot_offset, checksums.clone());
+                }
                 (None, _) => self.0.segment_fetched.wait(&mut state),
             }
         };
@@ -189,7 +199,9 @@ impl Shared {
             let slot_offset = state.free_slots.pop().unwrap_or(state.file_size);
             state.file_size = state.file_size.max(slot_offset + self.policy.segment_bytes);
             let bytes = state.segments[index].bytes.clone();
-            match parking_lot::MutexGuard::unlocked(&mut state, || self.fetch(bytes, slot_offset, &mut buffer)) {
+            match parking_lot::MutexGuard::unlocked(&mut state, || {
+                self.fetch(bytes, slot_offset, &mut buffer)
+            }) {
                 Ok(checksums) => state.segments[index].state = SegmentState::Staged(slot_offset, checksums),
                 Err(failure) => _ = state.failure.get_or_insert(failure),
             }
@@ -214,7 +226,12 @@ impl Shared {
     }
 
     /// Downloads a segment into its slot, and returns the checksums of its pages.
-    fn fetch(&self, bytes: Range<u64>, mut slot_offset: u64, buffer: &mut [u8]) -> Result<Arc<[u64]>, TaskError> {
+    fn fetch(
+        &self,
+        bytes: Range<u64>,
+        mut slot_offset: u64,
+        buffer: &mut [u8],
+    ) -> Result<Arc<[u64]>, TaskError> {
         let mut checksums = Vec::new();
         let mut write = |pages: &[u8]| {
             let positions = (slot_offset..).step_by(ALIGN);

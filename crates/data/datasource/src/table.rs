@@ -4,19 +4,19 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use tidewater_types::{ByteCount, Failure, PartitionColumns, InputFormat, JobInput, InputFile};
+use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, JobInput, PartitionColumns};
 
 use crate::budget::ScanMemory;
 use crate::csv::{self, TypeEvidence};
-use crate::partition_columns;
-use crate::range_reader::OpenFile;
+use crate::error::{Result, ScanError, into_client_failure, retry_local};
 use crate::listing::list;
 use crate::open::{FileOpener, PathOpener};
 use crate::parallel::{THREADS, parallel_map};
 use crate::parquet::Footer;
+use crate::partition_columns;
+use crate::range_reader::OpenFile;
 use crate::read_pool::ReadPool;
 use crate::scan::PruningFn;
-use crate::error::{Result, ScanError, into_client_failure, retry_local};
 
 /// CSV types are inferred from about this many rows, shared among the files.
 const INFERENCE_ROWS: usize = 40_960;
@@ -81,8 +81,12 @@ pub fn resolve_table_with<T>(
         names: partition_fields.iter().map(|field| field.name().clone()).collect(),
         ..PartitionColumns::default()
     };
-    let fields = columns.into_iter().map(|(name, data_type)| Field::new(name, data_type, true)).chain(partition_fields);
-    let mut table = InputTable { format, files, schema: Arc::new(Schema::new(Vec::from_iter(fields))), folders };
+    let fields = columns
+        .into_iter()
+        .map(|(name, data_type)| Field::new(name, data_type, true))
+        .chain(partition_fields);
+    let mut table =
+        InputTable { format, files, schema: Arc::new(Schema::new(Vec::from_iter(fields))), folders };
     if !untyped.is_empty() {
         // A plan that fails may do so because it takes one of these columns for text.
         if let Ok((_, used)) = plan(&mut table.clone()) {
@@ -103,7 +107,8 @@ impl InputTable {
         if columns.is_empty() {
             return Ok(());
         }
-        let find = |file: &OpenFile, values, budget: &ScanMemory| csv::find_values(file, columns, values, budget);
+        let find =
+            |file: &OpenFile, values, budget: &ScanMemory| csv::find_values(file, columns, values, budget);
         let found = csv_evidence(&self.files, open, find)?;
         let fields = self.schema.fields().iter().map(|field| {
             match found.iter().find(|(name, _)| name == field.name()) {
@@ -122,7 +127,8 @@ impl InputTable {
             return;
         }
         self.files.retain(|file| {
-            let is_kept = partition_columns::values(file, wanted, columns).map_or(true, |values| pruning(&values));
+            let is_kept =
+                partition_columns::values(file, wanted, columns).map_or(true, |values| pruning(&values));
             if !is_kept {
                 *pruned_files += 1;
                 *pruned_bytes += file.size;
@@ -133,7 +139,11 @@ impl InputTable {
 }
 
 /// Makes a job's input. A CSV file of more than one split is read from end to end for it.
-pub fn build_input(table: &InputTable, split_size: ByteCount, open: &dyn FileOpener) -> Result<JobInput, Failure> {
+pub fn build_input(
+    table: &InputTable,
+    split_size: ByteCount,
+    open: &dyn FileOpener,
+) -> Result<JobInput, Failure> {
     let mut files = table.files.clone();
     if table.format == InputFormat::Csv {
         let spacing = split_size.0.max(1);

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tidewater_types::TaskError;
 
-use crate::{RowLayout, RecordKindId};
+use crate::{RecordKindId, RowLayout};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CorruptBlock(pub &'static str);

@@ -13,7 +13,7 @@ use tidewater_types::{ByteCount, Failure, TaskError};
 
 use crate::encode::EncodedRows;
 use crate::scatter::RowScatter;
-use crate::{RowBlock, Buckets, CorruptBlock, RowLayout, SpillFn, RecordKindId};
+use crate::{Buckets, CorruptBlock, RecordKindId, RowBlock, RowLayout, SpillFn};
 
 const EXTENT_BYTES: RangeInclusive<usize> = 128..=32 << 10;
 /// Positions in the arena are kept in 32 bits.
@@ -55,7 +55,11 @@ pub(crate) struct SpaceRequest {
 /// A producer of rows for the arena.
 pub(crate) trait RowSource {
     /// Allocates space for rows, until there are no more or one does not fit.
-    fn place(&mut self, arena: &mut [u8], cursors: &mut [Cursor]) -> Result<Option<SpaceRequest>, CorruptBlock>;
+    fn place(
+        &mut self,
+        arena: &mut [u8],
+        cursors: &mut [Cursor],
+    ) -> Result<Option<SpaceRequest>, CorruptBlock>;
 
     /// Finishes storing the rows that have been placed since the last call. Returns their number and bytes.
     fn complete(&mut self, arena: &mut [u8]) -> (usize, usize);
@@ -95,9 +99,7 @@ pub struct BucketBuffer {
 }
 
 fn chains_of(kind: RecordKindId, layout: &RowLayout) -> usize {
-    CHAINS_PER_KIND * kind.index()
-        + usize::from(layout.preset.is_none())
-        + usize::from(layout.has_strings())
+    CHAINS_PER_KIND * kind.index() + usize::from(layout.preset.is_none()) + usize::from(layout.has_strings())
 }
 
 impl BucketBuffer {
@@ -183,7 +185,8 @@ impl BucketBuffer {
             chains.rows += rows as u64;
             let mut has_room = self.set_layout(&mut chains, layout);
             while has_room
-                && let Some(SpaceRequest { bucket, bytes }) = source.place(&mut self.arena, &mut chains.cursors)?
+                && let Some(SpaceRequest { bucket, bytes }) =
+                    source.place(&mut self.arena, &mut chains.cursors)?
             {
                 has_room = self.extend(&mut chains, bucket, bytes);
             }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use tidewater_sys::prefetch;
 
 use crate::layout::{CLASS_BITS, CLASSES, LAST_CLASS, RowLayout, mask};
-use crate::{RowBlock, CorruptBlock};
+use crate::{CorruptBlock, RowBlock};
 
 /// These limits keep the words and the temporary columns in the L1 cache.
 const MAX_ROWS: usize = 256;

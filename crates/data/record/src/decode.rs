@@ -6,7 +6,10 @@ use tidewater_types::TaskError;
 
 use crate::chunk::RowChunk;
 use crate::layout::{FieldEncoding, mask};
-use crate::{ColumnarBatch, RowBlock, CorruptBlock, BatchSink, ColumnVector, RowLayout, Permutation, RecordKindId, copy_string};
+use crate::{
+    BatchSink, ColumnVector, ColumnarBatch, CorruptBlock, Permutation, RecordKindId, RowBlock, RowLayout,
+    copy_string,
+};
 
 const MIXED_VECTOR: CorruptBlock = CorruptBlock("a vector holds both words and strings");
 
@@ -148,7 +151,12 @@ impl RowDecoder {
         })
     }
 
-    fn append_words(&mut self, vector: usize, block: &RowBlock, words: &mut Vec<u64>) -> Result<(), CorruptBlock> {
+    fn append_words(
+        &mut self,
+        vector: usize,
+        block: &RowBlock,
+        words: &mut Vec<u64>,
+    ) -> Result<(), CorruptBlock> {
         let Self { chunk, numbers, .. } = self;
         let layout = &**block.layout;
         let preset = || layout.preset.as_ref().expect("a layout with such a field has a preset");
@@ -161,7 +169,9 @@ impl RowDecoder {
                 VectorBuilder::Constant(word) => words.resize(self.rows + chunk.rows, *word as u64),
                 _ => return Err(MIXED_VECTOR),
             },
-            FieldEncoding::Fixed(_) | FieldEncoding::Windowed(..) => append_unclassed(chunk, layout, vector, words),
+            FieldEncoding::Fixed(_) | FieldEncoding::Windowed(..) => {
+                append_unclassed(chunk, layout, vector, words)
+            }
             FieldEncoding::VariableWidth(frame, [a, b, c]) => {
                 chunk.get_classed::<false>([a, b, c, frame.width], frame.early_base(), words, numbers);
                 frame.scale(&mut words[self.rows..]);
@@ -190,9 +200,12 @@ impl RowDecoder {
 
     fn append_strings(&mut self, vector: usize, block: &RowBlock) -> Result<(), CorruptBlock> {
         if let VectorBuilder::Constant(0) = self.vectors[vector] {
-            self.vectors[vector] = VectorBuilder::Bytes { offsets: vec![0; 1 + self.rows], bytes: Vec::new() };
+            self.vectors[vector] =
+                VectorBuilder::Bytes { offsets: vec![0; 1 + self.rows], bytes: Vec::new() };
         }
-        let VectorBuilder::Bytes { offsets, bytes } = &mut self.vectors[vector] else { return Err(MIXED_VECTOR) };
+        let VectorBuilder::Bytes { offsets, bytes } = &mut self.vectors[vector] else {
+            return Err(MIXED_VECTOR);
+        };
         let (FieldEncoding::Length(width), at) = block.layout.body.fields[vector] else {
             offsets.resize(offsets.len() + self.chunk.rows, bytes.len() as i32);
             return Ok(());
@@ -225,9 +238,11 @@ impl RowDecoder {
                 VectorBuilder::Constant(word) => ColumnVector::Constant(word),
                 VectorBuilder::Alias(alias) => vectors[alias].clone(),
                 VectorBuilder::Words(words) => ColumnVector::from_bits(words),
-                VectorBuilder::Bytes { offsets, bytes } => {
-                    ColumnVector::Bytes(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), None))
-                }
+                VectorBuilder::Bytes { offsets, bytes } => ColumnVector::Bytes(BinaryArray::new(
+                    OffsetBuffer::new(offsets.into()),
+                    bytes.into(),
+                    None,
+                )),
             });
         }
         (rows > 0).then_some(ColumnarBatch { rows, vectors })

@@ -14,7 +14,7 @@ use tidewater_types::TaskError;
 use crate::chunk::RowChunk;
 use crate::fit::{LayoutFitter, MIN_ROWS_FOR_CLASSES, inlier_bounds};
 use crate::layout::{FieldEncoding, HASH_HALF_BITS, RowLayout, Window, mask};
-use crate::{ColumnarBatch, RowBlock, Codebook, ColumnVector, Preset, RecordKindId};
+use crate::{Codebook, ColumnVector, ColumnarBatch, Preset, RecordKindId, RowBlock};
 
 /// A window should not move for this many rows in each bucket, because each move starts a new block in every
 /// bucket.
@@ -68,7 +68,12 @@ struct Adaptive {
 
 impl Adaptive {
     fn new(fitter: LayoutFitter) -> Self {
-        Self { layout: layout_of(&fitter), fitter, rows_since_change: 0, reevaluate_at: REEVALUATION_ROWS.start }
+        Self {
+            layout: layout_of(&fitter),
+            fitter,
+            rows_since_change: 0,
+            reevaluate_at: REEVALUATION_ROWS.start,
+        }
     }
 
     /// Replaces the layout with a fresh one if the records have changed enough, as partials do between a table's
@@ -124,7 +129,8 @@ impl RowEncoder {
     pub fn set_buckets(&mut self, all_buckets: u32, own_buckets: usize) {
         (self.all_buckets, self.own_buckets) = (all_buckets, own_buckets);
         for state in &mut self.presets {
-            state.layout = RowLayout::of_preset(&state.preset, all_buckets, state.layout.windows.clone()).into();
+            state.layout =
+                RowLayout::of_preset(&state.preset, all_buckets, state.layout.windows.clone()).into();
         }
     }
 
@@ -155,10 +161,13 @@ impl RowEncoder {
         while start < batch.rows {
             let rows = start..batch.rows.min(start + RowChunk::capacity(&state.layout));
             scratch.fill(&state.layout, batch, rows.clone(), hashes);
-            if !scratch.exception_vectors.is_empty() && state.slide_windows(batch, &rows, self.own_buckets, scratch) {
+            if !scratch.exception_vectors.is_empty()
+                && state.slide_windows(batch, &rows, self.own_buckets, scratch)
+            {
                 scratch.fill(&state.layout, batch, rows.clone(), hashes);
             }
-            for (row, _) in scratch.is_exception.iter().enumerate().filter(|(_, is_exception)| **is_exception) {
+            for (row, _) in scratch.is_exception.iter().enumerate().filter(|(_, is_exception)| **is_exception)
+            {
                 scratch.lengths[row] = 0;
                 exceptions.push((start + row) as u32);
             }
@@ -185,14 +194,16 @@ impl RowEncoder {
         sink: RowSink,
     ) -> Result<(), TaskError> {
         let has_strings = batch.vectors.iter().any(|vector| vector.as_strings().is_some());
-        let few =
-            has_strings.then(|| ColumnVector::rows_with_strings(&batch.vectors, batch.rows / FEW_STRINGS_DIVISOR));
+        let few = has_strings
+            .then(|| ColumnVector::rows_with_strings(&batch.vectors, batch.rows / FEW_STRINGS_DIVISOR));
         let Some(few) = few.flatten() else {
             return self.encode_fitted_except(&[], kind, batch, hashes, sink);
         };
-        let without_strings =
-            |vector: &ColumnVector| if vector.as_strings().is_some() { ColumnVector::ZERO } else { vector.clone() };
-        let plain = ColumnarBatch { rows: batch.rows, vectors: batch.vectors.iter().map(without_strings).collect() };
+        let without_strings = |vector: &ColumnVector| {
+            if vector.as_strings().is_some() { ColumnVector::ZERO } else { vector.clone() }
+        };
+        let plain =
+            ColumnarBatch { rows: batch.rows, vectors: batch.vectors.iter().map(without_strings).collect() };
         self.encode_fitted_except(&few, kind, &plain, hashes, sink)?;
         let hashes: Vec<_> = few.iter().map(|&row| hashes[row as usize]).collect();
         if few.is_empty() {
@@ -214,8 +225,8 @@ impl RowEncoder {
         let index = 2 * kind.index() + usize::from(!strings.is_empty());
         let uses_classes = self.codebook.uses_classes;
         self.fitted.resize_with(self.fitted.len().max(index + 1), || None);
-        let state =
-            self.fitted[index].get_or_insert_with(|| Adaptive::new(LayoutFitter::new(batch, uses_classes)).into());
+        let state = self.fitted[index]
+            .get_or_insert_with(|| Adaptive::new(LayoutFitter::new(batch, uses_classes)).into());
         assert_eq!(
             state.fitter.fields.len(),
             batch.vectors.len(),
@@ -272,7 +283,13 @@ fn layout_of(fitter: &LayoutFitter) -> Rc<RowLayout> {
 impl PresetState {
     /// Moves the windows to cover most of these rows, and returns whether any window moved.
     #[cold]
-    fn slide_windows(&mut self, batch: &ColumnarBatch, rows: &Range<usize>, buckets: usize, scratch: &mut Scratch) -> bool {
+    fn slide_windows(
+        &mut self,
+        batch: &ColumnarBatch,
+        rows: &Range<usize>,
+        buckets: usize,
+        scratch: &mut Scratch,
+    ) -> bool {
         let body = self.preset.body.clone();
         let bounds = body.windowed().map(|(vector, max_width)| {
             let FieldEncoding::Windowed(frame, low_bits) = body.fields[vector].0 else {
@@ -281,7 +298,10 @@ impl PresetState {
             scratch.exception_vectors.contains(&vector).then_some(())?;
             let words = words(&batch.vectors[vector], rows, &mut scratch.repeated[0]);
             let (values, base) = frame.numbers(words, &mut scratch.numbers);
-            inlier_bounds(values.iter().map(|value| value.wrapping_sub(base) >> low_bits).collect(), max_width)
+            inlier_bounds(
+                values.iter().map(|value| value.wrapping_sub(base) >> low_bits).collect(),
+                max_width,
+            )
         });
         self.move_windows(bounds, buckets)
     }
@@ -343,7 +363,12 @@ fn mark_nonzero(numbers: impl ExactSizeIterator<Item = u64> + Clone, is_exceptio
 }
 
 impl Scratch {
-    fn rows<'a>(&'a self, kind: RecordKindId, layout: &'a Rc<RowLayout>, hashes: &'a [u64]) -> EncodedRows<'a> {
+    fn rows<'a>(
+        &'a self,
+        kind: RecordKindId,
+        layout: &'a Rc<RowLayout>,
+        hashes: &'a [u64],
+    ) -> EncodedRows<'a> {
         EncodedRows {
             kind,
             layout,
@@ -455,7 +480,12 @@ impl Scratch {
             FieldEncoding::VariableWidth(frame, [a, b, c]) => {
                 let (values, base) = frame.numbers(own, numbers);
                 let union = chunk.put_classed::<false>([a, b, c, frame.width], values, base, values);
-                mark_wider(union, frame.width, values.iter().map(|value| value.wrapping_sub(base)), is_exception)
+                mark_wider(
+                    union,
+                    frame.width,
+                    values.iter().map(|value| value.wrapping_sub(base)),
+                    is_exception,
+                )
             }
             FieldEncoding::Dictionary(frame, [a, b, c]) => {
                 let base = frame.base as u64;

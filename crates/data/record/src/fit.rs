@@ -1,9 +1,10 @@
 //! Chooses field encodings for the values that a writer sees. A poor choice costs bytes, and never correctness.
 
 use crate::layout::{
-    CLASS_BITS, ClassWidths, FieldEncoding, FrameOfReference, LAST_CLASS, MAX_CLASSED_FIELDS, Window, mask, width_of,
+    CLASS_BITS, ClassWidths, FieldEncoding, FrameOfReference, LAST_CLASS, MAX_CLASSED_FIELDS, Window, mask,
+    width_of,
 };
-use crate::{ColumnarBatch, ColumnVector};
+use crate::{ColumnVector, ColumnarBatch};
 
 /// Width classes must save this many bits a row to be worth their time.
 pub const MIN_CLASSES_SAVING_BITS: usize = 1;
@@ -89,7 +90,8 @@ impl LayoutFitter {
     /// Refits the fields of `vectors` so that they hold every row of the batch.
     pub fn refit(&mut self, batch: &ColumnarBatch, vectors: impl Iterator<Item = usize>, uses_classes: bool) {
         for vector in vectors {
-            let spare_classes = MAX_CLASSED_FIELDS + usize::from(self.fields[vector].class_widths().is_some())
+            let spare_classes = MAX_CLASSED_FIELDS
+                + usize::from(self.fields[vector].class_widths().is_some())
                 > self.fields.iter().filter(|field| field.class_widths().is_some()).count();
             self.fields[vector] = self.fit(batch, vector, uses_classes && spare_classes);
         }
@@ -125,7 +127,9 @@ impl LayoutFitter {
             ColumnVector::Constant(word) => std::slice::from_ref(word),
             ColumnVector::Words(words) => words,
             ColumnVector::Bytes(strings) => {
-                return FieldEncoding::Length(width_of(strings.offsets().lengths().fold(1, usize::max) as u64));
+                return FieldEncoding::Length(width_of(
+                    strings.offsets().lengths().fold(1, usize::max) as u64
+                ));
             }
         };
         let own = ValueRange::of(words);
@@ -136,7 +140,9 @@ impl LayoutFitter {
         }
         let has_grown = before.is_some_and(|before| own.min < before.min || own.max > before.max);
         let is_rising = before.is_some_and(|before| own.min >= before.min);
-        let Some(frame) = range.frame(has_grown.into(), is_rising) else { return FieldEncoding::Constant(range.min) };
+        let Some(frame) = range.frame(has_grown.into(), is_rising) else {
+            return FieldEncoding::Constant(range.min);
+        };
         if uses_classes
             && words.len() >= MIN_ROWS_FOR_CLASSES
             && let Some(wide) = range.frame(LAST_CLASS_SLACK_BITS, true)

@@ -5,12 +5,12 @@
 
 use tidewater_sys::prefetch;
 
-use crate::buffer::{Cursor, SpaceRequest, RowSource};
-use crate::chunk::{TRUNCATED, RowChunk, READ_AHEAD_BYTES};
+use crate::buffer::{Cursor, RowSource, SpaceRequest};
+use crate::chunk::{READ_AHEAD_BYTES, RowChunk, TRUNCATED};
 use crate::decode::append_unclassed;
 use crate::layout::{FieldEncoding, HASH_HALF_BITS, RowLayout, mask};
 use crate::scatter::WRONG_RANGE;
-use crate::{RowBlock, Buckets, CorruptBlock, ColumnVector, hash_vectors};
+use crate::{Buckets, ColumnVector, CorruptBlock, RowBlock, hash_vectors};
 
 /// After its first word, a row is copied in pieces of this size.
 const PIECE_BYTES: usize = 16;
@@ -78,7 +78,9 @@ impl<'a> RowTranscoder<'a> {
             let bits = mask(from.width.into()) << from_bit;
             match index {
                 0 => transcoder.kept |= bits,
-                _ => (transcoder.second_window, transcoder.second_window_by) = (bits, power(to_bit - from_bit)),
+                _ => {
+                    (transcoder.second_window, transcoder.second_window_by) = (bits, power(to_bit - from_bit))
+                }
             }
             transcoder.added += (from.start - to.start) << to_bit;
         }
@@ -106,7 +108,12 @@ fn word(bytes: &[u8], at: usize) -> u64 {
 
 impl<'a> RowForwarder<'a> {
     /// The windows of `target` must cover those of the block.
-    pub fn new(block: RowBlock<'a>, hashes: Option<&'a [u64]>, target: &'a RowLayout, buckets: Buckets) -> Self {
+    pub fn new(
+        block: RowBlock<'a>,
+        hashes: Option<&'a [u64]>,
+        target: &'a RowLayout,
+        buckets: Buckets,
+    ) -> Self {
         let transcoder = RowTranscoder::between(block.layout, target);
         Self { block, hashes, buckets, transcoder, at: 0, row: 0, moved: (0, 0) }
     }
@@ -164,7 +171,11 @@ impl<'a> RowForwarder<'a> {
 }
 
 impl RowSource for RowForwarder<'_> {
-    fn place(&mut self, arena: &mut [u8], cursors: &mut [Cursor]) -> Result<Option<SpaceRequest>, CorruptBlock> {
+    fn place(
+        &mut self,
+        arena: &mut [u8],
+        cursors: &mut [Cursor],
+    ) -> Result<Option<SpaceRequest>, CorruptBlock> {
         let move_rows = match (self.transcoder.pieces, self.hashes.is_none()) {
             (1, true) => Self::move_rows::<1, true>,
             (2, true) => Self::move_rows::<2, true>,

@@ -95,7 +95,8 @@ pub fn hash_vectors(vectors: &[ColumnVector], rows: usize, seed: u64, hashes: &m
     let varying = || terms().filter(|(vector, _)| !matches!(vector, ColumnVector::Constant(_)));
     if let (Some((ColumnVector::Words(words), position)), 1) = (varying().next(), varying().count()) {
         let term = HashTerm::of_vector(seed, position);
-        hashes.extend(words.iter().map(|&word| mix(start.wrapping_add(term.of_word(word)), FINAL_MULTIPLIER)));
+        hashes
+            .extend(words.iter().map(|&word| mix(start.wrapping_add(term.of_word(word)), FINAL_MULTIPLIER)));
         return;
     }
     hashes.resize(rows, start);
@@ -190,8 +191,10 @@ mod tests {
     fn keys_chosen_against_one_seed_spread_under_a_seed_that_differs_in_any_bit() {
         const ROWS: usize = 6400;
         let unmix = |mixed: u64, by| mix(mixed.wrapping_mul(inverse(by)), 1);
-        let unhash =
-            |hash| unmix(unmix(hash, FINAL_MULTIPLIER).wrapping_sub(multiplier(7, 0)), vector_multiplier(7, 0)) as i64;
+        let unhash = |hash| {
+            unmix(unmix(hash, FINAL_MULTIPLIER).wrapping_sub(multiplier(7, 0)), vector_multiplier(7, 0))
+                as i64
+        };
         let chosen = [(0..ROWS as u64).map(unhash).collect()];
         assert!(hashes(&chosen, ROWS).into_iter().eq(0..ROWS as u64));
         for bit in 0..64 {

@@ -141,7 +141,9 @@ impl FieldEncoding {
 
     pub fn class_widths(self) -> Option<[u8; CLASSES]> {
         match self {
-            Self::VariableWidth(frame, [a, b, c]) | Self::Dictionary(frame, [a, b, c]) => Some([a, b, c, frame.width]),
+            Self::VariableWidth(frame, [a, b, c]) | Self::Dictionary(frame, [a, b, c]) => {
+                Some([a, b, c, frame.width])
+            }
             _ => None,
         }
     }
@@ -149,7 +151,9 @@ impl FieldEncoding {
     /// The bits that it takes among the body's fields of fixed width.
     pub fn fixed_width(self) -> usize {
         match self {
-            Self::Fixed(FrameOfReference { width, .. }) | Self::Length(width) | Self::Windowed(_, width) => width.into(),
+            Self::Fixed(FrameOfReference { width, .. }) | Self::Length(width) | Self::Windowed(_, width) => {
+                width.into()
+            }
             Self::Hashed(frame) => usize::from(frame.width).saturating_sub(HASH_HALF_BITS),
             _ => 0,
         }
@@ -185,7 +189,9 @@ impl BodyLayout {
             FieldEncoding::Hashed(frame) => {
                 frame.is_valid() && frame.step == 1 && usize::from(frame.width) >= HASH_HALF_BITS
             }
-            FieldEncoding::Alias(alias) => alias < vector && !matches!(fields[alias], FieldEncoding::Alias(_) | FieldEncoding::Length(_)),
+            FieldEncoding::Alias(alias) => {
+                alias < vector && !matches!(fields[alias], FieldEncoding::Alias(_) | FieldEncoding::Length(_))
+            }
             FieldEncoding::Fixed(frame) => frame.is_valid(),
             FieldEncoding::Windowed(frame, low_bits) => frame.is_valid() && low_bits < frame.width,
             FieldEncoding::Dictionary(frame, _) if frame.step != 1 => false,

@@ -20,30 +20,30 @@
 
 #![forbid(unsafe_code)]
 
+mod batch;
 mod block;
 mod buffer;
 mod chunk;
-mod dictionary;
 mod decode;
+mod dictionary;
 mod encode;
 mod fit;
 mod forward;
 mod hash;
-mod batch;
 mod layout;
 mod partition;
 mod preset;
 mod scatter;
 mod short_strings;
 
-pub use block::{RowBlock, CorruptBlock};
+pub use batch::{BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId};
+pub use block::{CorruptBlock, RowBlock};
 pub use buffer::BucketBuffer;
-pub use dictionary::WordDictionary;
 pub use decode::RowDecoder;
+pub use dictionary::WordDictionary;
 pub use encode::encoded_bytes;
 use hash::{Permutation, inverse};
 pub use hash::{hash_vectors, random_seed};
-pub use batch::{BATCH_BYTES, BATCH_ROWS, ColumnarBatch, BatchSink, ColumnVector, RecordKindId};
 pub use layout::RowLayout;
 pub use partition::{Buckets, HashPartitioner, SpillFn};
 pub use preset::{Codebook, Preset, PresetFields};

@@ -8,7 +8,7 @@ use tidewater_types::TaskError;
 use crate::chunk::RowChunk;
 use crate::encode::RowEncoder;
 use crate::forward::{RowForwarder, hash_front};
-use crate::{ColumnarBatch, RowBlock, BucketBuffer, Codebook, RecordKindId};
+use crate::{BucketBuffer, Codebook, ColumnarBatch, RecordKindId, RowBlock};
 
 /// Some consecutive buckets of a hash space that is cut into `of` equal ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::fit::{self, MIN_CLASSES_SAVING_BITS, choose_classes};
 use crate::layout::{
-    BodyLayout, CLASS_BITS, FieldEncoding, FrameOfReference, HASH_HALF_BITS, MAX_CLASSED_FIELDS, MAX_WINDOWS, WINDOW_SLACK_BITS, mask,
-    width_of,
+    BodyLayout, CLASS_BITS, FieldEncoding, FrameOfReference, HASH_HALF_BITS, MAX_CLASSED_FIELDS, MAX_WINDOWS,
+    WINDOW_SLACK_BITS, mask, width_of,
 };
-use crate::{ColumnarBatch, WordDictionary, ColumnVector, Permutation, RecordKindId, hash_vectors};
+use crate::{ColumnVector, ColumnarBatch, Permutation, RecordKindId, WordDictionary, hash_vectors};
 
 const MAX_SAMPLE_ROWS: usize = 8 << 10;
 /// The cost of an exception in bytes and time, expressed in bits.
@@ -61,7 +61,9 @@ impl Preset {
         let dictionaries: Vec<_> = (0..fields.len()).map(dictionary).collect();
         let others = fields.get(routing.clone())?.get(1..)?;
         let is_valid = |(vector, field): (usize, &FieldEncoding)| match field {
-            FieldEncoding::Hashed(_) => vector == routing.start && others.iter().all(|&other| other == FieldEncoding::ZERO),
+            FieldEncoding::Hashed(_) => {
+                vector == routing.start && others.iter().all(|&other| other == FieldEncoding::ZERO)
+            }
             FieldEncoding::Constant(_) | FieldEncoding::Fixed(_) | FieldEncoding::Windowed(..) => true,
             FieldEncoding::Length(_) => false,
             FieldEncoding::Dictionary(_, [.., width])
@@ -75,8 +77,8 @@ impl Preset {
         let window_bits: usize = body.windowed().map(|(_, width)| usize::from(width)).sum();
         let has_room =
             body.windowed().count() <= MAX_WINDOWS && body.class_bits + window_bits <= MAX_SHARED_HEAD_BITS;
-        let has_bits =
-            body.fixed_bits + body.class_bits > 0 || matches!(fields[routing.start], FieldEncoding::Hashed(_));
+        let has_bits = body.fixed_bits + body.class_bits > 0
+            || matches!(fields[routing.start], FieldEncoding::Hashed(_));
         (has_room && has_bits).then(|| Self { body: body.into(), routing, seed, dictionaries })
     }
 
@@ -98,7 +100,9 @@ impl Preset {
         let numbers = || words.iter().map(move |word| word.wrapping_sub(frame.base) as u64);
         let hash = move |number| permutation.apply(number) << (64 - frame.width);
         let max = mask(frame.width.into());
-        if vectors[1..].iter().all(ColumnVector::is_zero) && numbers().fold(0, |union, number| union | number) <= max {
+        if vectors[1..].iter().all(ColumnVector::is_zero)
+            && numbers().fold(0, |union, number| union | number) <= max
+        {
             hashes.clear();
             return hashes.extend(numbers().map(hash));
         }
@@ -155,8 +159,9 @@ impl PresetFields {
         let all = sample.iter().flat_map(|batch| (0..batch.rows).map(move |row| (batch, row)));
         let picked: Vec<_> = all.enumerate().filter(|(at, _)| is_picked(at)).map(|(_, row)| row).collect();
         let picked = || picked.iter().copied();
-        let has_string =
-            |(batch, row): &(&ColumnarBatch, usize)| batch.vectors.iter().any(|vector| !vector.string(*row).is_empty());
+        let has_string = |(batch, row): &(&ColumnarBatch, usize)| {
+            batch.vectors.iter().any(|vector| !vector.string(*row).is_empty())
+        };
         if picked().len() == 0 || picked().filter(has_string).count() * STRING_ROWS_DIVISOR > picked().count()
         {
             return None;
@@ -185,10 +190,14 @@ impl PresetFields {
             fields.push(best.field);
         }
         if let [first, others @ ..] = &mut fields[routing]
-            && let FieldEncoding::Fixed(frame @ FrameOfReference { step: 1, width: MIN_HASHED_BITS.., .. }) = *first
+            && let FieldEncoding::Fixed(frame @ FrameOfReference { step: 1, width: MIN_HASHED_BITS.., .. }) =
+                *first
             && others.iter().all(|&other| other == FieldEncoding::ZERO)
         {
-            *first = FieldEncoding::Hashed(FrameOfReference { width: frame.width.max(HASH_HALF_BITS as u8), ..frame });
+            *first = FieldEncoding::Hashed(FrameOfReference {
+                width: frame.width.max(HASH_HALF_BITS as u8),
+                ..frame
+            });
         }
         fit_head_in_word(&mut fields);
         Some(Self(fields))
@@ -228,7 +237,8 @@ fn ranges(words: &[i64]) -> Vec<(fit::ValueRange, usize)> {
     let mut sorted = words.to_vec();
     sorted.sort_unstable();
     let middle = sorted[sorted.len() / 2];
-    let usual_step = median(words.chunks(LOCAL_SAMPLE_ROWS).map(|words| fit::ValueRange::of(words).step).collect());
+    let usual_step =
+        median(words.chunks(LOCAL_SAMPLE_ROWS).map(|words| fit::ValueRange::of(words).step).collect());
     let mut steps = vec![fit::ValueRange::of(words).step, usual_step.unwrap_or(0), 0];
     steps.dedup();
     let mut ranges = Vec::new();
@@ -254,14 +264,19 @@ fn best_frame(words: &[i64], uses_classes: bool, dictionary: Option<&WordDiction
     let mut candidates = Vec::new();
     for (range, left_out) in ranges(words) {
         let Some(frame) = range.frame(0, true) else {
-            candidates.push(Candidate { field: FieldEncoding::Constant(range.min), bits: left_out * EXCEPTION_BITS });
+            candidates.push(Candidate {
+                field: FieldEncoding::Constant(range.min),
+                bits: left_out * EXCEPTION_BITS,
+            });
             continue;
         };
         let numbers = frame.numbers_of(words);
         let exceptions =
             EXCEPTION_BITS * numbers.iter().filter(|&&number| number > mask(frame.width.into())).count();
-        candidates
-            .push(Candidate { field: FieldEncoding::Fixed(frame), bits: exceptions + rows * usize::from(frame.width) });
+        candidates.push(Candidate {
+            field: FieldEncoding::Fixed(frame),
+            bits: exceptions + rows * usize::from(frame.width),
+        });
         if uses_classes && exceptions < rows * 64 {
             // The most frequent word is often the minimum, and then takes no bits.
             for frame in [frame, FrameOfReference { base: range.min, ..frame }] {
@@ -296,7 +311,8 @@ fn windowed(sample: &[ColumnarBatch], vector: usize, words: &[i64]) -> Option<Ca
         let local = fit::ValueRange::of(&words);
         width_of(local.max.abs_diff(local.min) / frame.step)
     };
-    let width = median(sample.iter().filter(|batch| batch.rows >= LOCAL_SAMPLE_ROWS).map(local_width).collect())?;
+    let width =
+        median(sample.iter().filter(|batch| batch.rows >= LOCAL_SAMPLE_ROWS).map(local_width).collect())?;
     let bits = usize::from(width + MIN_DRIFT_BITS) * words.len() + left_out * EXCEPTION_BITS;
     Some(Candidate { field: FieldEncoding::Windowed(frame, 0), bits })
 }

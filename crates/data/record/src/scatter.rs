@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use tidewater_sys::prefetch;
 
-use crate::buffer::{Cursor, SpaceRequest, RowSource};
+use crate::buffer::{Cursor, RowSource, SpaceRequest};
 use crate::encode::EncodedRows;
 use crate::{CorruptBlock, copy_string};
 
@@ -25,7 +25,11 @@ pub struct RowScatter<'a> {
 
 impl RowSource for RowScatter<'_> {
     #[inline(never)]
-    fn place(&mut self, arena: &mut [u8], cursors: &mut [Cursor]) -> Result<Option<SpaceRequest>, CorruptBlock> {
+    fn place(
+        &mut self,
+        arena: &mut [u8],
+        cursors: &mut [Cursor],
+    ) -> Result<Option<SpaceRequest>, CorruptBlock> {
         // A row is stored in whole words, which may reach past its end.
         let word_bytes = 8 * self.rows.chunk.row_words as u32;
         let are_many = cursors.len() > MAX_CACHED_CHAINS;

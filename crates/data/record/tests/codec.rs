@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use proptest::prelude::*;
 use tidewater_record::{
-    BATCH_BYTES, ColumnarBatch, RowBlock, BucketBuffer, Buckets, Codebook, WordDictionary, RowDecoder, ColumnVector, RowLayout,
-    HashPartitioner, Preset, PresetFields, RecordKindId, hash_vectors,
+    BATCH_BYTES, BucketBuffer, Buckets, Codebook, ColumnVector, ColumnarBatch, HashPartitioner, Preset,
+    PresetFields, RecordKindId, RowBlock, RowDecoder, RowLayout, WordDictionary, hash_vectors,
 };
 use tidewater_types::TaskError;
 
@@ -40,8 +40,9 @@ fn hashes(batch: &ColumnarBatch, codebook: &Codebook) -> Vec<u64> {
 fn records(batch: &ColumnarBatch, buckets: impl Iterator<Item = u32>) -> Vec<Record> {
     let (strings, words) = batch.vectors.split_last().unwrap();
     let words: Vec<_> = words.iter().map(|vector| vector.words(batch.rows)).collect();
-    let record =
-        |(row, bucket)| (bucket, words.iter().map(|vector| vector[row]).collect(), strings.string(row).into());
+    let record = |(row, bucket)| {
+        (bucket, words.iter().map(|vector| vector[row]).collect(), strings.string(row).into())
+    };
     (0..batch.rows).zip(buckets).map(record).collect()
 }
 
@@ -72,9 +73,7 @@ fn map(batches: &[ColumnarBatch], codebook: &Codebook, buckets: u32, memory: usi
     let mut partitioner = HashPartitioner::new(Buckets::all(buckets), memory, codebook.clone());
     let mut sent = Vec::new();
     for batch in batches {
-        partitioner
-            .push(KIND, batch, &hashes(batch, codebook), &mut |full| spill(full, &mut sent))
-            .unwrap();
+        partitioner.push(KIND, batch, &hashes(batch, codebook), &mut |full| spill(full, &mut sent)).unwrap();
     }
     spill(&partitioner.buffer, &mut sent).unwrap();
     sent
@@ -144,7 +143,9 @@ impl Distribution {
         let draw = random(row, vector);
         let uniform = draw.unbounded_shr(64 - self.bits) as i64;
         let number = match self.kind {
-            _ if random(row, !vector).is_multiple_of(self.outlier_period) => return draw as i64 >> (draw % 64),
+            _ if random(row, !vector).is_multiple_of(self.outlier_period) => {
+                return draw as i64 >> (draw % 64);
+            }
             0 => return 0,
             1 => 0,
             2 => uniform,
@@ -177,9 +178,12 @@ fn distribution() -> impl Strategy<Value = Distribution> {
 /// `string_period`.
 fn batch(distributions: &[Distribution], first: i64, rows: usize, string_period: u64) -> ColumnarBatch {
     let numbers = || first..first + rows as i64;
-    let vector = |(vector, distribution): (u64, &Distribution)| match Vec::from_iter(numbers().map(|row| distribution.word(row, vector)))
-    {
-        words if first % 2 == 0 && words.iter().all(|&word| word == words[0]) => ColumnVector::Constant(words[0]),
+    let vector = |(vector, distribution): (u64, &Distribution)| match Vec::from_iter(
+        numbers().map(|row| distribution.word(row, vector)),
+    ) {
+        words if first % 2 == 0 && words.iter().all(|&word| word == words[0]) => {
+            ColumnVector::Constant(words[0])
+        }
         words => ColumnVector::Words(words.into()),
     };
     let mut vectors: Vec<_> = (0..).zip(distributions).map(vector).collect();
@@ -187,7 +191,11 @@ fn batch(distributions: &[Distribution], first: i64, rows: usize, string_period:
     let length = |row| if random(row, 98).is_multiple_of(string_period) { random(row, 99) % 70 } else { 0 };
     let strings: Vec<_> = numbers().map(|row| vec![row as u8; length(row) as usize]).collect();
     let are_empty = strings.iter().all(Vec::is_empty);
-    vectors.push(if are_empty { ColumnVector::ZERO } else { ColumnVector::strings(strings.iter().map(Vec::as_slice)) });
+    vectors.push(if are_empty {
+        ColumnVector::ZERO
+    } else {
+        ColumnVector::strings(strings.iter().map(Vec::as_slice))
+    });
     ColumnarBatch { rows, vectors }
 }
 
@@ -227,7 +235,11 @@ proptest! {
 const SCANS: [Distribution; 5] =
     [plain(2, 64), plain(0, 0), plain(6, 40), plain(3, 30), Distribution { step: 1000, ..plain(4, 0) }];
 
-fn scans(distributions: &[Distribution], batches: impl Iterator<Item = i64>, string_period: u64) -> Vec<ColumnarBatch> {
+fn scans(
+    distributions: &[Distribution],
+    batches: impl Iterator<Item = i64>,
+    string_period: u64,
+) -> Vec<ColumnarBatch> {
     batches.map(|number| batch(distributions, number * 2000, 2000, string_period)).collect()
 }
 
@@ -301,7 +313,8 @@ fn a_few_strings_do_not_cost_the_other_rows_their_classes() {
 fn a_few_large_numbers_do_not_widen_the_small_ones() {
     let skewed =
         |period: i64| (0..1000).map(|row| if row % period == 0 { row << 30 } else { row % 4 }).collect();
-    let batches = [ColumnarBatch { rows: 1000, vectors: vec![skewed(50), skewed(51), skewed(52), ColumnVector::ZERO] }];
+    let batches =
+        [ColumnarBatch { rows: 1000, vectors: vec![skewed(50), skewed(51), skewed(52), ColumnVector::ZERO] }];
     let codebook = codebook(&[], true);
     let mapped = map(&batches, &codebook, 1, 1 << 20);
     check(&mapped, &codebook, 1, 2048, &batches);

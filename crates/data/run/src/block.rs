@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 
-use tidewater_record::{RowBlock, Codebook, CorruptBlock, RowLayout, RecordKindId};
+use tidewater_record::{Codebook, CorruptBlock, RecordKindId, RowBlock, RowLayout};
 use tidewater_types::{AttemptId, JobId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -111,7 +111,8 @@ impl BlockReader {
 
     /// Checks that a run's bytes ended where a block did.
     pub fn end(&mut self) -> Result<(), CorruptBlock> {
-        let is_whole = self.partial_block.is_empty() || self.length(&self.partial_block)? == Some(self.partial_block.len());
+        let is_whole = self.partial_block.is_empty()
+            || self.length(&self.partial_block)? == Some(self.partial_block.len());
         self.partial_block.clear();
         if is_whole { Ok(()) } else { Err(CorruptBlock("a block is truncated")) }
     }

@@ -6,13 +6,13 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_record::{RowBlock, Buckets, Codebook};
+use tidewater_record::{Buckets, Codebook, RowBlock};
 use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::TaskError;
 
 use crate::block::{BlockReader, CHECKSUM_BYTES, ChecksumSeed};
 use crate::memory::{IndexReservation, RunGroup};
-use crate::slice::{SliceLocation, RunFile, RunSlice};
+use crate::slice::{RunFile, RunSlice, SliceLocation};
 
 /// The immutable output of a task. Its file is removed when the run and all slices of it have been dropped.
 #[derive(Debug)]

@@ -4,11 +4,13 @@ use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
 
-use tidewater_record::{BATCH_ROWS, ColumnarBatch, RowBlock, BucketBuffer, Buckets, HashPartitioner, RecordKindId};
+use tidewater_record::{
+    BATCH_ROWS, BucketBuffer, Buckets, ColumnarBatch, HashPartitioner, RecordKindId, RowBlock,
+};
 use tidewater_sys::{ALIGN, DirectFile, HUGE_PAGE, PageBuffer, align_down, align_up};
 use tidewater_types::TaskError;
 
-use crate::block::{CHECKSUM_BYTES, HEADER_BYTES, ChecksumSeed};
+use crate::block::{CHECKSUM_BYTES, ChecksumSeed, HEADER_BYTES};
 use crate::builder::{RunBuilder, SpillSink, SpillSummary};
 use crate::memory::RunMemory;
 use crate::run::Run;

@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::path::Path;
 
-use tidewater_run::{Buckets, Run, RunBuilder, RunMemory, RunSlice, ChecksumSeed, SpillSink, SpillSummary};
+use tidewater_run::{Buckets, ChecksumSeed, Run, RunBuilder, RunMemory, RunSlice, SpillSink, SpillSummary};
 use tidewater_sys::PageBuffer;
 use tidewater_types::{AttemptId, JobId, StageId, TaskError};
 

@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use proptest::prelude::*;
-use tidewater_record::{ColumnarBatch, Codebook, RowDecoder, ColumnVector, HashPartitioner, RecordKindId, hash_vectors};
-use tidewater_run::{BlockReader, Buckets, Run, RunMemory, RunWriter, ChecksumSeed};
+use tidewater_record::{
+    Codebook, ColumnVector, ColumnarBatch, HashPartitioner, RecordKindId, RowDecoder, hash_vectors,
+};
+use tidewater_run::{BlockReader, Buckets, ChecksumSeed, Run, RunMemory, RunWriter};
 use tidewater_types::{AttemptId, JobId, TaskError};
 
 const ATTEMPT: AttemptId = AttemptId { term: 1, serial: 2 };
@@ -24,7 +26,10 @@ fn records(kind: RecordKindId, batch: &ColumnarBatch) -> Vec<Record> {
 /// Vectors whose width changes from batch to batch, so that layouts must too.
 fn words(rows: usize) -> impl Strategy<Value = ColumnVector> {
     let vector = |(shift, words): (u32, Vec<i64>)| words.iter().map(|word| word >> shift).collect();
-    prop_oneof![Just(ColumnVector::ZERO), (0..64u32, prop::collection::vec(any::<i64>(), rows)).prop_map(vector)]
+    prop_oneof![
+        Just(ColumnVector::ZERO),
+        (0..64u32, prop::collection::vec(any::<i64>(), rows)).prop_map(vector)
+    ]
 }
 
 fn batch() -> impl Strategy<Value = (u32, ColumnarBatch)> {
@@ -33,8 +38,9 @@ fn batch() -> impl Strategy<Value = (u32, ColumnarBatch)> {
             prop::option::of(prop::collection::vec(prop::collection::vec(any::<u8>(), 0..40), rows));
         (0..3u32, words(rows), words(rows), prop::option::of(words(rows)), strings).prop_map(
             move |(kind, a, b, c, strings)| {
-                let strings =
-                    strings.map_or(ColumnVector::ZERO, |strings| ColumnVector::strings(strings.iter().map(Vec::as_slice)));
+                let strings = strings.map_or(ColumnVector::ZERO, |strings| {
+                    ColumnVector::strings(strings.iter().map(Vec::as_slice))
+                });
                 (kind, ColumnarBatch { rows, vectors: vec![a, b.clone(), c.unwrap_or(b), strings] })
             },
         )
@@ -86,7 +92,12 @@ fn read(run: &Run, bucket: u32, max_rows: usize) -> Result<Vec<Record>, TaskErro
 }
 
 fn sample() -> Vec<(u32, ColumnarBatch)> {
-    let vectors = vec![(0..300).collect(), (0..300).map(|n| n * n).collect(), ColumnVector::Constant(7), ColumnVector::ZERO];
+    let vectors = vec![
+        (0..300).collect(),
+        (0..300).map(|n| n * n).collect(),
+        ColumnVector::Constant(7),
+        ColumnVector::ZERO,
+    ];
     vec![(0, ColumnarBatch { rows: 300, vectors })]
 }
 

@@ -9,7 +9,7 @@ use object_store::{BackoffConfig, ClientConfigKey, RetryConfig};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{S3Error, S3ErrorKind, Result, S3Url};
+use crate::{Result, S3Error, S3ErrorKind, S3Url};
 
 /// Each client holds its own connections and its own copy of the trusted certificates.
 const MAX_CLIENTS: usize = 2;
@@ -60,8 +60,10 @@ impl S3Url {
         let unavailable = |detail: String| S3Error::new(S3ErrorKind::Unavailable, self, &detail);
         let runtime = RUNTIME.as_ref().map_err(|error| unavailable(format!("no thread: {error}")))?;
         let client = self.client(direction)?;
-        let response = runtime.block_on(async { tokio::time::timeout(direction.deadline(), call(client)).await });
-        let response = response.map_err(|_| unavailable(format!("no answer in {:?}", direction.deadline())))?;
+        let response =
+            runtime.block_on(async { tokio::time::timeout(direction.deadline(), call(client)).await });
+        let response =
+            response.map_err(|_| unavailable(format!("no answer in {:?}", direction.deadline())))?;
         response.map_err(|error| S3Error::from_store(&error, self))
     }
 

@@ -15,6 +15,6 @@ mod read;
 mod url;
 mod write;
 
-pub use error::{S3Error, S3ErrorKind, Result};
+pub use error::{Result, S3Error, S3ErrorKind};
 pub use read::{FolderListing, ListedObject, S3Object};
 pub use url::S3Url;

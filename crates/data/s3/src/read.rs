@@ -7,7 +7,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 
 use crate::bucket::Direction;
-use crate::{S3Error, S3ErrorKind, Result, S3Url};
+use crate::{Result, S3Error, S3ErrorKind, S3Url};
 
 /// The limit on one listing, which bounds the client's memory.
 const MAX_LISTED_OBJECTS: usize = 2_000_000;
@@ -50,7 +50,9 @@ impl S3Url {
         for _ in 0..MAX_LISTED_OBJECTS {
             let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
             let page = retry_unavailable(LIST_PAGE_ATTEMPTS, || {
-                self.call(Direction::Download, async |store| store.list_paginated(Some(prefix), options.clone()).await)
+                self.call(Direction::Download, async |store| {
+                    store.list_paginated(Some(prefix), options.clone()).await
+                })
             })?;
             listed.extend(page.result.objects.into_iter().map(|object| ListedObject {
                 url: self.at(object.location),
@@ -72,7 +74,9 @@ impl S3Url {
         assert!(folder.is_empty() || folder.ends_with('/'), "{folder} is not a folder's prefix");
         let options = PaginatedListOptions { delimiter: Some("/".into()), ..PaginatedListOptions::default() };
         let page = retry_unavailable(LIST_PAGE_ATTEMPTS, || {
-            self.call(Direction::Download, async |store| store.list_paginated(Some(folder), options.clone()).await)
+            self.call(Direction::Download, async |store| {
+                store.list_paginated(Some(folder), options.clone()).await
+            })
         })?;
         let objects = page.result.objects.iter().map(|object| &object.location);
         let keys = objects.chain(&page.result.common_prefixes);

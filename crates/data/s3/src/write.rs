@@ -4,7 +4,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 
 use crate::bucket::Direction;
 use crate::read::retry_unavailable;
-use crate::{S3Error, S3ErrorKind, Result, S3Url};
+use crate::{Result, S3Error, S3ErrorKind, S3Url};
 
 /// The size of a multipart upload's parts, which are held in memory. Parts are larger if there would be more than S3
 /// allows.
@@ -18,7 +18,9 @@ impl S3Url {
     pub fn create(&self, text: &str) -> Result<String> {
         let put = || {
             let body = text.to_owned().into();
-            self.call(Direction::Upload, async |store| store.put_opts(&self.key, body, PutMode::Create.into()).await)
+            self.call(Direction::Upload, async |store| {
+                store.put_opts(&self.key, body, PutMode::Create.into()).await
+            })
         };
         match retry_unavailable(CREATE_ATTEMPTS, put) {
             Ok(_) => Ok(text.into()),
@@ -53,8 +55,8 @@ impl S3Url {
             let body = source(offset, part_bytes.min(size - offset) as usize)?.into();
             Ok(self.call(Direction::Upload, async |_| upload.put_part(body).await)?)
         });
-        let result =
-            sent.and_then(|()| Ok(self.call(Direction::Upload, async |_| upload.complete().await).map(drop)?));
+        let result = sent
+            .and_then(|()| Ok(self.call(Direction::Upload, async |_| upload.complete().await).map(drop)?));
         if result.is_err() {
             // The parts of an unfinished upload appear in no listing, but they are billed.
             let _ = self.call(Direction::Upload, async |_| upload.abort().await);

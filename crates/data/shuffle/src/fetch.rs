@@ -19,14 +19,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_sys::SharedSlice;
-use tidewater_types::{ByteCount, Coverage, Failure, SourceList, TaskDescription, TaskError, TaskStats, WorkerId};
+use tidewater_types::{
+    ByteCount, Coverage, Failure, SourceList, TaskDescription, TaskError, TaskStats, WorkerId,
+};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::buffers::{Buffer, BufferPool};
-use crate::protocol::{TransferExtent, TransferHeader, RunSegment};
+use crate::protocol::{RunSegment, TransferExtent, TransferHeader};
 use crate::retry::RequestRetry;
-use crate::sources::{SourceState, FetchTarget};
+use crate::sources::{FetchTarget, SourceState};
 use crate::stats::SizeProjection;
 use crate::transfer::wrong_size;
 use crate::{AttemptHandle, MAX_REQUESTS_IN_FLIGHT, MapOutputStats, ShuffleService};
@@ -276,8 +278,13 @@ impl ShuffleFetcher {
         let sources = SourceList::new(new.iter().map(|input| input.source.clone()).collect(), 0);
         let start = self.spans.iter().map(|span| span.start).min().unwrap_or(0);
         let end = self.spans.iter().map(|span| span.end).max().unwrap_or(0);
-        let sizes =
-            self.shuffle.request_sizes(self.target, sources, start..end, &self.attempt, self.redirects_seen)?;
+        let sizes = self.shuffle.request_sizes(
+            self.target,
+            sources,
+            start..end,
+            &self.attempt,
+            self.redirects_seen,
+        )?;
         for (input, described) in new.iter_mut().zip(sizes.iter().flat_map(|sizes| sizes.inputs(&self.spans)))
         {
             **input = SourceState { is_read: input.is_read, ..described };
@@ -313,7 +320,8 @@ impl ShuffleFetcher {
             }
         }
         let is_last_of_source = id.offset + body_bytes == header.selection_bytes;
-        self.requested.insert(id, Some(ShuffleTransfer { holder, segments: header.segments, data, is_last_of_source }));
+        self.requested
+            .insert(id, Some(ShuffleTransfer { holder, segments: header.segments, data, is_last_of_source }));
         Ok(())
     }
 
@@ -382,7 +390,13 @@ impl ShuffleFetcher {
     }
 
     /// `described_bytes` is what the source has said that it holds of the span.
-    fn request(&mut self, source: usize, extent: TransferExtent, described_bytes: Option<u64>, mut data: Buffer) {
+    fn request(
+        &mut self,
+        source: usize,
+        extent: TransferExtent,
+        described_bytes: Option<u64>,
+        mut data: Buffer,
+    ) {
         let id = TransferId { span: self.listed_spans - 1, source, offset: extent.start() };
         let source = &self.inputs[source].source;
         let holder = source.holder;

@@ -38,7 +38,7 @@ pub use link_meter::{LinkMeter, LinkWindow};
 pub use protocol::RunSegment;
 pub use redirect::RedirectLog;
 pub use stats::MapOutputStats;
-pub use store::{StoredRun, RunStore};
+pub use store::{RunStore, StoredRun};
 
 /// The most requests that one task has in flight.
 const MAX_REQUESTS_IN_FLIGHT: usize = 16;
@@ -96,7 +96,11 @@ impl ShuffleService {
     }
 
     /// Blocks the calling thread until `work` ends or the task is cancelled. Every request has its own timeout.
-    pub fn block_on<T>(&self, work: impl Future<Output = T>, cancel: &CancellationToken) -> Result<T, TaskError> {
+    pub fn block_on<T>(
+        &self,
+        work: impl Future<Output = T>,
+        cancel: &CancellationToken,
+    ) -> Result<T, TaskError> {
         self.runtime.block_on(async {
             let mut work = std::pin::pin!(work);
             while !cancel.is_cancelled() {

@@ -67,9 +67,10 @@ impl LinkMeter {
         let mut state = self.0.lock();
         state.requests_started += 1;
         let number = state.requests_started;
-        state
-            .in_flight
-            .insert(number, InFlightRequest { peer, started: now, received_before: received, is_lagging: false });
+        state.in_flight.insert(
+            number,
+            InFlightRequest { peer, started: now, received_before: received, is_lagging: false },
+        );
         InFlight { meter: self, number }
     }
 
@@ -80,9 +81,9 @@ impl LinkMeter {
         let mut lagging = BTreeSet::new();
         for request in state.in_flight.values_mut() {
             let age = now.saturating_duration_since(request.started);
-            let is_overtaken = state
-                .latest_on_time
-                .is_some_and(|(ended, elapsed)| request.started <= ended && age > elapsed * OVERTAKING_FACTOR);
+            let is_overtaken = state.latest_on_time.is_some_and(|(ended, elapsed)| {
+                request.started <= ended && age > elapsed * OVERTAKING_FACTOR
+            });
             request.is_lagging |= age >= MIN_LAG && (is_overtaken || peers.len() == 1);
             lagging.extend(request.is_lagging.then_some(request.peer));
         }

@@ -11,7 +11,7 @@ use tidewater_rpc::{Connection, NetError};
 
 use crate::RunStore;
 use crate::probe::{receive_zeros, send_zeros};
-use crate::protocol::{TransferExtent, ServeError, MAX_MESSAGE_BYTES, ShuffleRequest, RunSelection};
+use crate::protocol::{MAX_MESSAGE_BYTES, RunSelection, ServeError, ShuffleRequest, TransferExtent};
 use crate::store::PendingSlices;
 
 /// How long a buffer is kept for a reader that accepts no bytes.
@@ -20,9 +20,13 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(100);
 impl RunStore {
     /// Answers one connection's requests until it ends.
     pub async fn serve(self: &Arc<Self>, mut connection: Connection) {
-        while let Ok(Some(request)) = connection.next_request(MAX_MESSAGE_BYTES, &self.request_byte_permits).await {
+        while let Ok(Some(request)) =
+            connection.next_request(MAX_MESSAGE_BYTES, &self.request_byte_permits).await
+        {
             let job = match &request {
-                ShuffleRequest::Describe(selection) | ShuffleRequest::Transfer(selection, _) => Some(selection.job),
+                ShuffleRequest::Describe(selection) | ShuffleRequest::Transfer(selection, _) => {
+                    Some(selection.job)
+                }
                 ShuffleRequest::Probe { .. } => None,
             };
             // Boxed, so that an idle connection does not carry the state of a transfer.
@@ -32,7 +36,11 @@ impl RunStore {
         }
     }
 
-    async fn answer(self: &Arc<Self>, connection: &mut Connection, request: ShuffleRequest) -> Result<(), NetError> {
+    async fn answer(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        request: ShuffleRequest,
+    ) -> Result<(), NetError> {
         match request {
             ShuffleRequest::Describe(selection) => {
                 let description = self.clone().describe(selection).await;

@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_types::{
-    Coverage, Failure, JobId, HashRanges, RunRedirect, RunSource, SourceList, StageId, TaskDescription, TaskError,
+    Coverage, Failure, HashRanges, JobId, RunRedirect, RunSource, SourceList, StageId, TaskDescription,
+    TaskError,
 };
 
 use crate::protocol::RunSelection;

@@ -9,9 +9,9 @@ use tidewater_rpc::Service;
 use tidewater_types::{ByteCount, Coverage, JobId, SourceList, TaskDescription, TaskError, WorkerId};
 use tokio::task::JoinSet;
 
-use crate::protocol::{SelectionStats, ServeError, MAX_MESSAGE_BYTES, ShuffleRequest, RunSelection};
+use crate::protocol::{MAX_MESSAGE_BYTES, RunSelection, SelectionStats, ServeError, ShuffleRequest};
 use crate::retry::RequestRetry;
-use crate::sources::{SourceState, FetchTarget, redirected};
+use crate::sources::{FetchTarget, SourceState, redirected};
 use crate::{AttemptHandle, MAX_REQUESTS_IN_FLIGHT, ShuffleService};
 
 /// The most bucket sizes, over all sources, that are requested ahead of the task that needs them.
@@ -151,7 +151,8 @@ impl ShuffleService {
         let answer = if holder == self.dialer.worker_id() {
             self.runs.clone().describe(selection).await
         } else {
-            let _in_flight = self.link_meter.start_request(holder, self.dialer.received_bytes(), Instant::now());
+            let _in_flight =
+                self.link_meter.start_request(holder, self.dialer.received_bytes(), Instant::now());
             let mut connection =
                 self.dialer.call(holder, Service::Shuffle, &ShuffleRequest::Describe(selection)).await?;
             let answer = connection.receive_message(MAX_MESSAGE_BYTES).await?;

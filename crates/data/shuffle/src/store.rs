@@ -13,7 +13,9 @@ use tidewater_types::{AttemptId, Coverage, JobId, StageId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use crate::protocol::{SelectionStats, TransferExtent, TransferHeader, ServeError, MAX_MESSAGE_BYTES, RunSegment, RunSelection};
+use crate::protocol::{
+    MAX_MESSAGE_BYTES, RunSegment, RunSelection, SelectionStats, ServeError, TransferExtent, TransferHeader,
+};
 
 /// A chunk is the largest disk read. It is made as large as possible while there are still enough buffers to
 /// keep the disk busy.
@@ -123,7 +125,8 @@ impl Drop for Chunk {
 impl RunStore {
     /// Creates a store whose serving buffers take `memory` bytes.
     pub fn new(memory: usize) -> Arc<Self> {
-        let chunk_bytes = (memory / TARGET_CHUNK_COUNT / ALIGN * ALIGN).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        let chunk_bytes =
+            (memory / TARGET_CHUNK_COUNT / ALIGN * ALIGN).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
         let buffer_permits = Arc::new(Semaphore::new((memory / chunk_bytes).max(2)));
         Arc::new(Self {
             runs: Mutex::default(),
@@ -171,7 +174,10 @@ impl RunStore {
         selection.runs.iter().enumerate().map(find).collect()
     }
 
-    pub(crate) async fn describe(self: Arc<Self>, selection: RunSelection) -> Result<SelectionStats, ServeError> {
+    pub(crate) async fn describe(
+        self: Arc<Self>,
+        selection: RunSelection,
+    ) -> Result<SelectionStats, ServeError> {
         on_disk_thread(move || {
             let runs = self.select(&selection)?;
             let buckets = if runs.is_empty() { 0..0 } else { selection.buckets };
@@ -201,13 +207,16 @@ impl RunStore {
         on_disk_thread(move || {
             let runs = self.select(&selection)?;
             let slices = look_up(&runs, |runs| Run::slices(runs, &selection.buckets))?;
-            let mut pending = PendingSlices(slices.into_iter().map(|(at, slice)| (runs[at].0, slice)).collect());
+            let mut pending =
+                PendingSlices(slices.into_iter().map(|(at, slice)| (runs[at].0, slice)).collect());
             let selection_bytes = pending.bytes();
             pending.advance(extent.start());
             pending.truncate(extent.body_bytes(selection_bytes));
             let covers = match extent {
                 TransferExtent::Bytes(_) => Vec::new(),
-                TransferExtent::AllIfAtMost(_) => runs.iter().map(|(_, stored)| stored.covers.clone()).collect(),
+                TransferExtent::AllIfAtMost(_) => {
+                    runs.iter().map(|(_, stored)| stored.covers.clone()).collect()
+                }
             };
             Ok((TransferHeader { segments: pending.segments(), selection_bytes, covers }, pending))
         })
@@ -239,14 +248,16 @@ impl RunStore {
 
     /// Reads the next bytes of a transfer, once a buffer is free.
     pub(crate) async fn read_front(self: &Arc<Self>, pending: &PendingSlices) -> Result<Chunk, ServeError> {
-        let permit = unless_disk_hangs(self.buffer_permits.clone().acquire_owned()).await?.expect("never closed");
+        let permit =
+            unless_disk_hangs(self.buffer_permits.clone().acquire_owned()).await?.expect("never closed");
         let buffer = self
             .free_buffers
             .lock()
             .pop()
             .or_else(|| self.slab.allocate(self.chunk_bytes))
             .unwrap_or_else(|| PageBuffer::new(self.chunk_bytes));
-        let mut chunk = Chunk { store: self.clone(), buffer: Some(buffer), filled: Vec::new(), _permit: permit };
+        let mut chunk =
+            Chunk { store: self.clone(), buffer: Some(buffer), filled: Vec::new(), _permit: permit };
         let front = pending.front(self.chunk_bytes);
         on_disk_thread(move || chunk.fill(&front).map(|()| chunk)).await
     }

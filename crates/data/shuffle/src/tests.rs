@@ -5,16 +5,16 @@ mod faults;
 use std::collections::BTreeMap;
 
 use tidewater_rpc::{ClusterId, PeerIdentity, RpcListener, Service};
-use tidewater_run::{Buckets, RunBuilder, RunMemory, ChecksumSeed, SpillSink, SpillSummary};
+use tidewater_run::{Buckets, ChecksumSeed, RunBuilder, RunMemory, SpillSink, SpillSummary};
 use tidewater_sys::{SharedMemory, SharedSlice};
 use tidewater_types::{
-    AttemptId, ByteCount, Coverage, FailureKind, Partitioning, HashRanges, RunRedirect, RunSource, SourceList, StageId,
-    TaskDescription, TaskStats, WorkerId,
+    AttemptId, ByteCount, Coverage, FailureKind, HashRanges, Partitioning, RunRedirect, RunSource,
+    SourceList, StageId, TaskDescription, TaskStats, WorkerId,
 };
 use tokio::runtime::Runtime;
 
 use super::*;
-use crate::protocol::{TransferExtent, ShuffleRequest, RunSelection};
+use crate::protocol::{RunSelection, ShuffleRequest, TransferExtent};
 
 const JOB: JobId = JobId(1);
 const BUCKETS: u32 = 4;
@@ -83,9 +83,9 @@ impl Cluster {
         self.workers[holder as usize - 1].runs.insert(JOB, attempt, stored);
         match self.sources.iter_mut().find(|source| source.holder == WorkerId(holder)) {
             Some(source) => source.runs = source.runs.iter().chain([attempt]).collect(),
-            None => {
-                self.sources.push(RunSource { holder: WorkerId(holder), runs: [attempt].into_iter().collect() })
-            }
+            None => self
+                .sources
+                .push(RunSource { holder: WorkerId(holder), runs: [attempt].into_iter().collect() }),
         }
         attempt
     }

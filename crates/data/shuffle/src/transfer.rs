@@ -2,11 +2,13 @@
 
 use std::time::Instant;
 
-use tidewater_rpc::{NetError, IO_TIMEOUT, Service, NetErrorKind};
+use tidewater_rpc::{IO_TIMEOUT, NetError, NetErrorKind, Service};
 use tidewater_types::{TaskError, WorkerId};
 
 use crate::ShuffleService;
-use crate::protocol::{TransferExtent, TransferHeader, ServeError, MAX_MESSAGE_BYTES, ShuffleRequest, RunSelection};
+use crate::protocol::{
+    MAX_MESSAGE_BYTES, RunSelection, ServeError, ShuffleRequest, TransferExtent, TransferHeader,
+};
 
 impl ShuffleService {
     /// Fills the start of `buffer` with the pieces that the header lists.
@@ -49,7 +51,10 @@ impl ShuffleService {
         let request = ShuffleRequest::Transfer(selection, extent.clone());
         let in_flight = self.link_meter.start_request(holder, self.dialer.received_bytes(), Instant::now());
         let mut connection = self.dialer.call(holder, Service::Shuffle, &request).await?;
-        let header = match connection.receive_message::<Result<TransferHeader, ServeError>>(MAX_MESSAGE_BYTES).await? {
+        let header = match connection
+            .receive_message::<Result<TransferHeader, ServeError>>(MAX_MESSAGE_BYTES)
+            .await?
+        {
             Ok(header) => header,
             Err(error) => return Ok(Err(error)),
         };

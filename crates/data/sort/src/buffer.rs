@@ -33,7 +33,14 @@ struct Entry {
 
 impl SortBuffer {
     pub fn new(memory: usize) -> Self {
-        Self { bytes: PageBuffer::empty(), filled: 0, peak_filled: 0, memory, entries: Vec::new(), peak_entries: 0 }
+        Self {
+            bytes: PageBuffer::empty(),
+            filled: 0,
+            peak_filled: 0,
+            memory,
+            entries: Vec::new(),
+            peak_entries: 0,
+        }
     }
 
     pub fn len(&self) -> usize {

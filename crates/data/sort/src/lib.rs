@@ -13,4 +13,4 @@ mod sorter;
 mod spill;
 
 pub use payload::{decode, encode};
-pub use sorter::{SortedBatches, ExternalSorter};
+pub use sorter::{ExternalSorter, SortedBatches};

@@ -96,7 +96,12 @@ impl<'a> ExternalSorter<'a> {
             });
         }
         let merge = self.last_merge().map_err(disk_error)?;
-        Ok(SortedBatches { source: SortedRows::Disk(merge), remaining_rows, batch_bytes, spilled_bytes: self.spilled_bytes })
+        Ok(SortedBatches {
+            source: SortedRows::Disk(merge),
+            remaining_rows,
+            batch_bytes,
+            spilled_bytes: self.spilled_bytes,
+        })
     }
 
     fn check_row_size(&mut self, row: SortRow) -> Result<(), Failure> {
@@ -311,7 +316,8 @@ mod tests {
     fn every_merge_pass_reports_progress() {
         let temp_dir = tempfile::tempdir().unwrap();
         let reports = std::cell::Cell::new(0);
-        let mut sorter = ExternalSorter::new(None, MIN_MEMORY, temp_dir.path(), || reports.set(reports.get() + 1));
+        let mut sorter =
+            ExternalSorter::new(None, MIN_MEMORY, temp_dir.path(), || reports.set(reports.get() + 1));
         let keys = BinaryArray::from_iter_values((0..400_000u32).map(u32::to_le_bytes));
         sorter.push(&keys, &keys).unwrap();
         let spilled_bytes = sorter.finish().unwrap().spilled_bytes() as usize;

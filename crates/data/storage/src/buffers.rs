@@ -48,9 +48,14 @@ impl BufferPool {
 
     /// Waits for a buffer. The wait times out only if a hung disk holds the buffers.
     pub async fn acquire(&self) -> io::Result<PooledBuffer> {
-        let permit = timeout(DISK_TIMEOUT, self.permits.clone().acquire_owned()).await.map_err(disk_timeout)?;
+        let permit =
+            timeout(DISK_TIMEOUT, self.permits.clone().acquire_owned()).await.map_err(disk_timeout)?;
         let pages = self.free.lock().pop().unwrap_or_else(|| PageBuffer::new(self.bytes));
-        Ok(PooledBuffer { pages: Some(pages), free: self.free.clone(), _permit: permit.expect("never closed") })
+        Ok(PooledBuffer {
+            pages: Some(pages),
+            free: self.free.clone(),
+            _permit: permit.expect("never closed"),
+        })
     }
 }
 

@@ -132,7 +132,10 @@ impl ChecksumReader {
             Some((cached_segment, checksums)) if cached_segment == segment => checksums,
             other => {
                 let mut checksums = other.map_or_else(ChecksumPage::new, |(_, checksums)| checksums);
-                self.file.read(checksum_page_offset(segment)..checksum_page_offset(segment) + PAGE, &mut checksums.0)?;
+                self.file.read(
+                    checksum_page_offset(segment)..checksum_page_offset(segment) + PAGE,
+                    &mut checksums.0,
+                )?;
                 checksums
             }
         };

@@ -19,14 +19,14 @@ use parking_lot::Mutex;
 use tidewater_datasource::{FileOpener, PathOpener, ReadAt};
 use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT, Service};
 use tidewater_sys::align_down;
-use tidewater_types::{FileId, InputFile, FileLocation, StoredFile, TaskError, WorkerId};
+use tidewater_types::{FileId, FileLocation, InputFile, StoredFile, TaskError, WorkerId};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
 use crate::buffers::{BufferPool, run_blocking};
-use crate::upload::Upload;
 use crate::folder::ReplicaMeta;
-use crate::transfer::{Digest, StoreRequest, BodySource, TransferError, receive_response};
+use crate::transfer::{BodySource, Digest, StoreRequest, TransferError, receive_response};
+use crate::upload::Upload;
 
 /// The time that a holder has to respond before the next one is asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
@@ -65,8 +65,7 @@ impl Candidates {
     }
 
     fn exhausted(&self) -> TaskError {
-        let detail =
-            if self.errors.is_empty() { "it has no holder".into() } else { self.errors.join("; ") };
+        let detail = if self.errors.is_empty() { "it has no holder".into() } else { self.errors.join("; ") };
         TaskError::FileUnreadable { file: self.file, detail }
     }
 }
@@ -86,8 +85,9 @@ impl ReplicaClient {
             piece.resize(DOWNLOAD_PIECE_BYTES.min(file.size.0 - offset) as usize, 0);
             self.read(Candidates::new(file.id, &file.holders), offset, &mut piece).await?;
             let out = out.clone();
-            piece =
-                run_blocking(move || out.write_all_at(&piece, offset).map(|()| piece)).await.map_err(failed)?;
+            piece = run_blocking(move || out.write_all_at(&piece, offset).map(|()| piece))
+                .await
+                .map_err(failed)?;
         }
         Ok(())
     }

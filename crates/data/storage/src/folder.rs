@@ -195,6 +195,8 @@ pub(crate) struct OpenReplica {
 
 impl OpenReplica {
     pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
-        self.reader.read(bytes, buffer).inspect_err(|error| self.replicas.record_error(self.reader.file, error))
+        self.reader
+            .read(bytes, buffer)
+            .inspect_err(|error| self.replicas.record_error(self.reader.file, error))
     }
 }

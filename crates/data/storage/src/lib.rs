@@ -12,18 +12,18 @@
 
 mod buffers;
 mod checksum;
-mod local;
-mod offline;
-mod upload;
 mod client;
 mod folder;
+mod local;
+mod offline;
 mod store;
 mod transfer;
+mod upload;
 mod writer;
 
-pub use local::{LocalReplica, ReplicaReader};
-pub use offline::{ReplicaName, OfflineReplica, list_replicas};
 pub use client::ReplicaClient;
-pub use folder::{ReplicaEvent, ReplicaStatus, ReplicaMeta};
+pub use folder::{ReplicaEvent, ReplicaMeta, ReplicaStatus};
+pub use local::{LocalReplica, ReplicaReader};
+pub use offline::{OfflineReplica, ReplicaName, list_replicas};
 pub use store::{ReplicaStore, ReplicaStoreConfig};
 pub use writer::ReplicatedWriter;

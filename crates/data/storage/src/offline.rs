@@ -30,8 +30,11 @@ impl ReplicaName {
     pub(crate) fn parse(path: &Path) -> Option<Self> {
         let text = path.file_name()?.to_str()?;
         let [id, owner, size, cluster] = text.split('-').collect::<Vec<_>>()[..] else { return None };
-        let meta =
-            ReplicaMeta { id: id.parse().ok()?, owner: owner.parse().ok()?, size: ByteCount(size.parse().ok()?) };
+        let meta = ReplicaMeta {
+            id: id.parse().ok()?,
+            owner: owner.parse().ok()?,
+            size: ByteCount(size.parse().ok()?),
+        };
         let name = Self { cluster: ClusterId(u64::from_str_radix(cluster, 16).ok()?), meta };
         (name.to_string() == text).then_some(name)
     }

@@ -14,17 +14,19 @@ use parking_lot::Mutex;
 use tidewater_datasource::{FileOpener, ReadAt};
 use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT};
 use tidewater_sys::{ALIGN, CancellationToken};
-use tidewater_types::{ByteCount, FileId, InputFile, JobId, FileLocation, StoredFile, TaskError, WorkerId};
+use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, JobId, StoredFile, TaskError, WorkerId};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::buffers::{BufferPool, run_blocking};
 use crate::checksum::ChecksumWriter;
-use crate::local::{LocalReplica, CHECKSUM_PAGES_FOR_SCANS};
 use crate::client::{Candidates, ReplicaClient};
-use crate::folder::{ReplicaEvent, TempReplica, ReplicaStatus, ReplicaFolder, OpenReplica, ReplicaMeta};
-use crate::transfer::{StoreResponse, MAX_MESSAGE_BYTES, StoreRequest, Section, TransferError, send_body, receive_into_replica};
+use crate::folder::{OpenReplica, ReplicaEvent, ReplicaFolder, ReplicaMeta, ReplicaStatus, TempReplica};
+use crate::local::{CHECKSUM_PAGES_FOR_SCANS, LocalReplica};
+use crate::transfer::{
+    MAX_MESSAGE_BYTES, Section, StoreRequest, StoreResponse, TransferError, receive_into_replica, send_body,
+};
 use crate::writer::ReplicatedWriter;
 
 /// What a transfer holds between blocks: a page of checksums, and less than a page of data.
@@ -114,7 +116,14 @@ impl ReplicaStore {
         memory: usize,
         cancel: &CancellationToken,
     ) -> Result<ReplicatedWriter, TaskError> {
-        ReplicatedWriter::new(self.replicas.clone(), self.replica_client.clone(), job, targets, memory, cancel)
+        ReplicatedWriter::new(
+            self.replicas.clone(),
+            self.replica_client.clone(),
+            job,
+            targets,
+            memory,
+            cancel,
+        )
     }
 
     /// Copies a file from one of its holders and fsyncs it, unless this worker already has an undamaged replica.
@@ -126,12 +135,18 @@ impl ReplicaStore {
         let others: Vec<_> = file.holders.iter().copied().filter(|&holder| holder != me).collect();
         let mut candidates = Candidates::new(file.id, &others);
         loop {
-            let (mut connection, meta) = self.replica_client.first_to_answer(&mut candidates, 0..file.size.0).await?;
-            let (replicas, meta) = (self.replicas.clone(), ReplicaMeta { id: file.id, size: file.size, ..meta });
+            let (mut connection, meta) =
+                self.replica_client.first_to_answer(&mut candidates, 0..file.size.0).await?;
+            let (replicas, meta) =
+                (self.replicas.clone(), ReplicaMeta { id: file.id, size: file.size, ..meta });
             let receiving = async {
                 let (temp, writer) = run_blocking(move || replicas.create_temp(meta.id)).await?;
-                commit_or_discard(temp, receive_into_replica(&mut connection, &self.incoming, writer, meta.size.0).await, meta)
-                    .await
+                commit_or_discard(
+                    temp,
+                    receive_into_replica(&mut connection, &self.incoming, writer, meta.size.0).await,
+                    meta,
+                )
+                .await
             };
             match receiving.await {
                 Ok(()) => {
@@ -179,7 +194,9 @@ impl ReplicaStore {
         let _permit = self.permit().await?;
         let (replicas, status) = (self.replicas.clone(), self.replicas.find(id));
         let opened = match status {
-            Some(ReplicaStatus { meta, .. }) => run_blocking(move || Ok((replicas.read(meta, 1)?, meta))).await,
+            Some(ReplicaStatus { meta, .. }) => {
+                run_blocking(move || Ok((replicas.read(meta, 1)?, meta))).await
+            }
             None => Err(io::Error::other("it holds no replica")),
         };
         let (replica, meta) = report_disk_error(connection, opened.map_err(TransferError::Disk)).await?;
@@ -187,10 +204,17 @@ impl ReplicaStore {
         send_body(connection, &self.outgoing, source, bytes, Some(meta)).await
     }
 
-    async fn serve_upload(&self, connection: &mut Connection, meta: ReplicaMeta) -> Result<(), TransferError> {
+    async fn serve_upload(
+        &self,
+        connection: &mut Connection,
+        meta: ReplicaMeta,
+    ) -> Result<(), TransferError> {
         let replicas = self.replicas.clone();
-        let created = run_blocking(move || check_free_space(&replicas, meta.size.0).and_then(|()| replicas.create_temp(meta.id)));
-        let (temp, writer) = report_disk_error(connection, created.await.map_err(TransferError::Disk)).await?;
+        let created = run_blocking(move || {
+            check_free_space(&replicas, meta.size.0).and_then(|()| replicas.create_temp(meta.id))
+        });
+        let (temp, writer) =
+            report_disk_error(connection, created.await.map_err(TransferError::Disk)).await?;
         let received = self.receive_sections(connection, writer).await;
         report_disk_error(connection, commit_or_discard(temp, received, meta).await).await?;
         Ok(connection.send_message(&StoreResponse::Ok(())).await?)
@@ -249,7 +273,9 @@ impl ReplicaStore {
         while offset < meta.size.0 && self.replicas.find(meta.id).is_some() {
             let mut buffer = self.outgoing.acquire().await?;
             let count = (meta.size.0 - offset).min(buffer.len() as u64);
-            replica = run_blocking(move || replica.read(offset..offset + count, &mut buffer).map(|_| replica)).await?;
+            replica =
+                run_blocking(move || replica.read(offset..offset + count, &mut buffer).map(|_| replica))
+                    .await?;
             offset += count;
             let is_suspect = was_suspect || self.replicas.is_suspect.load(Ordering::Relaxed);
             let rate = if is_suspect { SUSPECT_SCRUB_BYTES_PER_S } else { SCRUB_BYTES_PER_S };
@@ -304,9 +330,12 @@ impl ReadAt for LocalFile {
 
 impl FileOpener for ReplicaStore {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
-        let FileLocation::Stored { id, holders } = &file.location else { return self.replica_client.open(file) };
+        let FileLocation::Stored { id, holders } = &file.location else {
+            return self.replica_client.open(file);
+        };
         let holders = self.replica_client.file(*id, self.relocated.lock().get(id).unwrap_or(holders));
-        match self.replicas.find(*id).map(|status| self.replicas.read(status.meta, CHECKSUM_PAGES_FOR_SCANS)) {
+        match self.replicas.find(*id).map(|status| self.replicas.read(status.meta, CHECKSUM_PAGES_FOR_SCANS))
+        {
             Some(Ok(replica)) => Ok(Arc::new(LocalFile { replica, holders })),
             _ => Ok(holders),
         }

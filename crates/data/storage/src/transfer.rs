@@ -67,7 +67,9 @@ pub(crate) enum TransferError {
 /// Reads as [`tidewater_sys::DirectFile::read`] does, and may block.
 pub(crate) type BodySource = Arc<dyn Fn(Range<u64>, &mut [u8]) -> io::Result<Range<usize>> + Send + Sync>;
 
-pub(crate) async fn receive_response<T: DeserializeOwned>(connection: &mut Connection) -> Result<T, TransferError> {
+pub(crate) async fn receive_response<T: DeserializeOwned>(
+    connection: &mut Connection,
+) -> Result<T, TransferError> {
     connection.receive_message::<StoreResponse<T>>(MAX_MESSAGE_BYTES).await?.map_err(TransferError::Peer)
 }
 

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use tidewater_rpc::{Connection, Dialer, NetError, IO_TIMEOUT, Service, NetErrorKind};
+use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT, NetError, NetErrorKind, Service};
 use tidewater_types::{FileId, TaskError, WorkerId};
 
 use crate::buffers::BufferPool;
 use crate::folder::ReplicaMeta;
-use crate::transfer::{StoreRequest, Section, BodySource, TransferError, receive_response, send_body};
+use crate::transfer::{BodySource, Section, StoreRequest, TransferError, receive_response, send_body};
 
 /// An upload that the receiver has accepted. If this is dropped early, the receiver deletes the partial replica.
 pub(crate) struct Upload {
@@ -19,7 +19,9 @@ fn failure(peer: WorkerId, file: FileId, error: TransferError) -> TaskError {
     match error {
         TransferError::Disk(error) => TaskError::Local(format!("could not read file {file}: {error}")),
         TransferError::Net(error @ NetError { kind: NetErrorKind::TimedOut(_), .. }) => error.into(),
-        error => TaskError::Peer { peer, detail: format!("it did not store a replica of file {file}: {error}") },
+        error => {
+            TaskError::Peer { peer, detail: format!("it did not store a replica of file {file}: {error}") }
+        }
     }
 }
 
@@ -49,7 +51,12 @@ impl Upload {
     }
 
     /// Sends a whole file as one section, through pooled buffers.
-    pub async fn send_all(&mut self, source: BodySource, bytes: u64, buffers: &BufferPool) -> Result<(), TaskError> {
+    pub async fn send_all(
+        &mut self,
+        source: BodySource,
+        bytes: u64,
+        buffers: &BufferPool,
+    ) -> Result<(), TaskError> {
         let connection = &mut self.connection;
         let sending = async {
             connection.send_message(&Section { bytes, is_last: true }).await?;

@@ -19,9 +19,9 @@ use tokio::time::timeout;
 
 use crate::buffers::run_blocking;
 use crate::checksum::ChecksumWriter;
-use crate::upload::Upload;
 use crate::client::ReplicaClient;
-use crate::folder::{TempReplica, ReplicaFolder, ReplicaMeta};
+use crate::folder::{ReplicaFolder, ReplicaMeta, TempReplica};
+use crate::upload::Upload;
 
 const CANCEL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A task that has nothing to write sends an empty section this often, so that the holders do not time out.
@@ -77,10 +77,13 @@ impl ReplicatedWriter {
             emptied.try_send(buffer).expect("room for all");
         }
         let replication = {
-            let (replica_client, targets, cancel) = (replica_client.clone(), targets.to_vec(), cancel.clone());
+            let (replica_client, targets, cancel) =
+                (replica_client.clone(), targets.to_vec(), cancel.clone());
             async move {
                 let replication = async {
-                    let uploads = try_join_all(targets.iter().map(|&peer| Upload::open(&replica_client.dialer, peer, meta)));
+                    let uploads = try_join_all(
+                        targets.iter().map(|&peer| Upload::open(&replica_client.dialer, peer, meta)),
+                    );
                     replicate(replica, uploads.await?, pieces, emptied).await
                 };
                 unless_cancelled(&cancel, replication).await
@@ -116,7 +119,8 @@ impl ReplicatedWriter {
         self.submit_buffer(true);
         let Self { replicas, replica_client, meta, holders, cancel, temp, replication, .. } = self;
         let uploads = replica_client.runtime.block_on(replication).unwrap_or(Err(TaskError::Cancelled))?;
-        let confirming = try_join_all(uploads.into_iter().map(|upload| upload.confirm(&replica_client.dialer)));
+        let confirming =
+            try_join_all(uploads.into_iter().map(|upload| upload.confirm(&replica_client.dialer)));
         let (committed, confirmed) = replica_client.runtime.block_on(async {
             tokio::join!(run_blocking(move || temp.commit(meta)), unless_cancelled(&cancel, confirming))
         });

@@ -10,9 +10,11 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tidewater_datasource::FileOpener;
 use tidewater_rpc::{ClusterId, Dialer, PeerIdentity, RpcListener, Service};
-use tidewater_storage::{ReplicaEvent, ReplicatedWriter, ReplicaClient, ReplicaStore, ReplicaStoreConfig, ReplicaMeta};
+use tidewater_storage::{
+    ReplicaClient, ReplicaEvent, ReplicaMeta, ReplicaStore, ReplicaStoreConfig, ReplicatedWriter,
+};
 use tidewater_sys::{CancellationToken, DirectFile, PageBuffer};
-use tidewater_types::{ByteCount, FileId, InputFile, JobId, FileLocation, StoredFile, TaskError, WorkerId};
+use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, JobId, StoredFile, TaskError, WorkerId};
 use tokio::runtime::Runtime;
 
 const JOB: JobId = JobId(5);
@@ -218,7 +220,8 @@ fn a_frozen_holder_is_not_waited_for() {
     let file = StoredFile { holders: vec![FROZEN, WorkerId(1)], ..file };
     let (replica_client, out) = (cluster.replica_client(), tempfile::tempfile().unwrap());
     let before_any_deadline = tidewater_rpc::IO_TIMEOUT - Duration::from_secs(1);
-    let download = async { tokio::time::timeout(before_any_deadline, replica_client.download(&file, &out)).await };
+    let download =
+        async { tokio::time::timeout(before_any_deadline, replica_client.download(&file, &out)).await };
     cluster.runtime.block_on(download).unwrap().unwrap();
 }
 

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use tidewater_control::protocol::{ReadTarget, ReaderId, ClientReply, ClientRequest, CatalogVersion};
+use tidewater_control::protocol::{CatalogVersion, ClientReply, ClientRequest, ReadTarget, ReaderId};
 use tidewater_datasource::{FileOpener, InputTable, cast_to_schema, decode_schema, scan};
 use tidewater_sql::PruningPredicate;
-use tidewater_types::{Failure, PartitionColumns, InputFormat, JobInput, InputFile, FileLocation, TableManifest, FileSlice};
+use tidewater_types::{
+    Failure, FileLocation, FileSlice, InputFile, InputFormat, JobInput, PartitionColumns, TableManifest,
+};
 
 use crate::error::to_failure;
 use crate::lease::Lease;
@@ -44,7 +46,11 @@ impl Client {
             ClientReply::NotFound => return Ok(None),
             _ => return Err(unexpected_reply()),
         };
-        let lease = Lease::start(self, ClientRequest::Renew { version, reader }, ClientRequest::Close { version, reader });
+        let lease = Lease::start(
+            self,
+            ClientRequest::Renew { version, reader },
+            ClientRequest::Close { version, reader },
+        );
         // The members are fetched after the manifest, so that the address of every replica is known.
         self.cluster().await?;
         let schema = decode_schema(&manifest.schema)?;

@@ -6,14 +6,14 @@
 use std::io::ErrorKind;
 use std::path::{self, PathBuf};
 
-use tidewater_control::protocol::{RequestFingerprint, InputFingerprint, ClientReply, ClientRequest};
+use tidewater_control::protocol::{ClientReply, ClientRequest, InputFingerprint, RequestFingerprint};
 use tidewater_plan::PlanOverrides;
 use tidewater_s3::S3Url;
 use tidewater_types::{InputFile, JobId};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::table_names::{find, find_path};
-use crate::{Client, JobOptions, Planner, CheckedQuery, Result, run_blocking, unexpected_reply};
+use crate::{CheckedQuery, Client, JobOptions, Planner, Result, run_blocking, unexpected_reply};
 
 const WILDCARDS: [char; 3] = ['*', '?', '['];
 

@@ -13,8 +13,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidewater_control::protocol::{ClusterStatus, MAX_MESSAGE_BYTES, ClientReply, ClientRequest, WATCH_TIMEOUT, WorkerState};
-use tidewater_rpc::{ClusterId, Connection, Credentials, Dialer, PeerIdentity, NO_WORKER, NetError, NetErrorKind};
+use tidewater_control::protocol::{
+    ClientReply, ClientRequest, ClusterStatus, MAX_MESSAGE_BYTES, WATCH_TIMEOUT, WorkerState,
+};
+use tidewater_rpc::{
+    ClusterId, Connection, Credentials, Dialer, NO_WORKER, NetError, NetErrorKind, PeerIdentity,
+};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -166,7 +170,10 @@ impl LeaderClient {
             Ok(ClientReply::Refused(failure)) => Err(failure.into()),
             Ok(reply) => Ok(reply),
             Err(_) if let Some(failure) = self.binding.borrow().pin_not_found() => Err(failure.into()),
-            Err(_) => Err(Error::NoMajority { leader_timeout: self.leader_timeout, detail: self.state.lock().describe_failure() }),
+            Err(_) => Err(Error::NoMajority {
+                leader_timeout: self.leader_timeout,
+                detail: self.state.lock().describe_failure(),
+            }),
         }
     }
 
@@ -176,7 +183,9 @@ impl LeaderClient {
     }
 
     pub async fn is_answering(&self, address: &str) -> bool {
-        timeout(2 * LEADER_RECHECK_DELAY, self.send(address, &ClientRequest::Cluster)).await.is_ok_and(|answer| answer.is_ok())
+        timeout(2 * LEADER_RECHECK_DELAY, self.send(address, &ClientRequest::Cluster))
+            .await
+            .is_ok_and(|answer| answer.is_ok())
     }
 
     async fn retry_until_answered(&self, request: &ClientRequest) -> ClientReply {
@@ -188,7 +197,9 @@ impl LeaderClient {
             let address = match remembered {
                 Some(address) => address,
                 None => match self.find_leader().await {
-                    (_, cluster) if matches!(request, ClientRequest::Cluster) => return ClientReply::Cluster(cluster),
+                    (_, cluster) if matches!(request, ClientRequest::Cluster) => {
+                        return ClientReply::Cluster(cluster);
+                    }
                     (address, _) => address,
                 },
             };
@@ -217,8 +228,9 @@ impl LeaderClient {
 
     /// Probes workers until one answers as the leader. The caller must apply a timeout.
     async fn find_leader(&self) -> (String, ClusterStatus) {
-        let probe =
-            |address: String| async move { (self.exchange(&address, &ClientRequest::Cluster).await, address) };
+        let probe = |address: String| async move {
+            (self.exchange(&address, &ClientRequest::Cluster).await, address)
+        };
         let mut probes = FuturesUnordered::new();
         let mut waiting = HashSet::new();
         let mut backoff = SEARCH_BACKOFF[0];
@@ -268,7 +280,9 @@ impl LeaderClient {
         let answer = self.send(address, request).await;
         self.state.lock().is_recovering.take_if(|is_recovering| is_recovering == address);
         match &answer {
-            Ok(ClientReply::NotLeader { is_recovering: true, .. }) => self.state.lock().is_recovering = Some(address.into()),
+            Ok(ClientReply::NotLeader { is_recovering: true, .. }) => {
+                self.state.lock().is_recovering = Some(address.into())
+            }
             Ok(ClientReply::Cluster(cluster)) => self.update_members(cluster),
             Ok(ClientReply::NotLeader { .. }) => {
                 self.state.lock().last_error = Some(format!("{address} is not leading"))
@@ -316,7 +330,8 @@ impl LeaderClient {
         }
         drop(state);
         let (connection, worker) = outcome?;
-        self.check_cluster(address, worker.cluster).map_err(|trouble| NetError { peer: NO_WORKER, kind: trouble })?;
+        self.check_cluster(address, worker.cluster)
+            .map_err(|trouble| NetError { peer: NO_WORKER, kind: trouble })?;
         Ok(connection)
     }
 

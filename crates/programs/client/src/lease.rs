@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_control::protocol::{LEASE_DURATION, ClientRequest};
+use tidewater_control::protocol::{ClientRequest, LEASE_DURATION};
 use tidewater_types::{Failure, FailureKind};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;

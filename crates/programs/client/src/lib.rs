@@ -14,12 +14,12 @@
 mod binding;
 mod error;
 mod fetch;
+mod fingerprint;
 mod leader;
 mod lease;
 mod output;
 mod planner;
 mod query;
-mod fingerprint;
 mod table;
 mod table_names;
 mod upload;
@@ -37,11 +37,12 @@ pub use error::{Error, Result};
 pub use fetch::TableSnapshot;
 pub use output::OutputLocation;
 pub use planner::{PLANNER_ARGUMENT, Planner, PlannerLimits, StatementKind, planner_main};
-pub use query::{JobIdentity, JobOptions, PreparedJob, CheckedQuery, unix_ms};
+pub use query::{CheckedQuery, JobIdentity, JobOptions, PreparedJob, unix_ms};
 pub use table::TableHandle;
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
-    ClusterStatus, RequestFingerprint, InputFingerprint, JobSummary, ReadTarget, TableSummary, WorkerState, WorkerStatus,
+    ClusterStatus, InputFingerprint, JobSummary, ReadTarget, RequestFingerprint, TableSummary, WorkerState,
+    WorkerStatus,
 };
 pub use tidewater_plan::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::ExplainMode;

@@ -3,17 +3,18 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use tidewater_control::protocol::{
-    RequestFingerprint, InputFingerprint, ReadTarget, ClientRequest, JobSubmission, CatalogVersion, WorkerState,
+    CatalogVersion, ClientRequest, InputFingerprint, JobSubmission, ReadTarget, RequestFingerprint,
+    WorkerState,
 };
 use tidewater_datagen::DatasetSpec;
 use tidewater_datasource::AllowedPaths;
 use tidewater_plan::{CostEstimate, PlanOverrides, PlannedJob};
 use tidewater_sql::ExplainMode;
-use tidewater_types::{OutputDestination, Failure, FailureKind, JobId, JobMetadata, Member, IoLimits};
+use tidewater_types::{Failure, FailureKind, IoLimits, JobId, JobMetadata, Member, OutputDestination};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::planner::{BoundStatement, JobRequest};
 use crate::fingerprint::fingerprint;
+use crate::planner::{BoundStatement, JobRequest};
 use crate::table_names::{find, find_path};
 use crate::{Client, Planner, Result, TableSnapshot, unexpected_reply};
 
@@ -204,7 +205,11 @@ impl Client {
     }
 
     /// Prepares a job in which the workers generate a table of sample scans.
-    pub async fn prepare_scans(&self, night: DatasetSpec, destination: OutputDestination) -> Result<PreparedJob> {
+    pub async fn prepare_scans(
+        &self,
+        night: DatasetSpec,
+        destination: OutputDestination,
+    ) -> Result<PreparedJob> {
         let planned = tidewater_plan::plan_scans(night, destination.clone())?;
         let options = JobOptions { destination, overrides: PlanOverrides::default() };
         Ok(PreparedJob {

@@ -17,12 +17,14 @@ use std::time::Duration;
 use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_control::protocol::{ClientReply, ClientRequest, UploadRequest};
-use tidewater_datasource::{FileOpener, PathOpener, ResultWriter, build_input, encode_schema, resolve_table, scan};
+use tidewater_datasource::{
+    FileOpener, PathOpener, ResultWriter, build_input, encode_schema, resolve_table, scan,
+};
 use tidewater_storage::ReplicaMeta;
 use tidewater_sys::{CancellationToken, ScratchFile};
 use tidewater_types::{
-    ByteCount, FileId, InputFormat, JobInput, InputFile, JobId, TableManifest, QuorumRisk, Split, InputSplits, StoredFile,
-    TaskError, WorkerId,
+    ByteCount, FileId, InputFile, InputFormat, InputSplits, JobId, JobInput, QuorumRisk, Split, StoredFile,
+    TableManifest, TaskError, WorkerId,
 };
 use tokio::time::sleep;
 
@@ -145,7 +147,10 @@ impl Uploader {
 
     fn check(&self, split: Split) -> Result<ValidatedFile> {
         let whole = match &split[..] {
-            [slice] if self.input.format == InputFormat::Parquet && self.input.partition_columns.names.is_empty() => {
+            [slice]
+                if self.input.format == InputFormat::Parquet
+                    && self.input.partition_columns.names.is_empty() =>
+            {
                 Some(self.input.files.get(slice.file))
                     .filter(|file| slice.bytes == (0..file.size.0) && !file.is_object_store())
             }
@@ -161,7 +166,10 @@ impl Uploader {
             Some(file) => {
                 batches.try_for_each(|batch| batch.map(drop))?;
                 let name = file.name();
-                FileContents::Original(file, File::open(&name).map_err(|error| Error::local(Path::new(&name), error))?)
+                FileContents::Original(
+                    file,
+                    File::open(&name).map_err(|error| Error::local(Path::new(&name), error))?,
+                )
             }
             None => {
                 let file =
@@ -184,7 +192,12 @@ impl Uploader {
             let (id, holders) = (FileId(rand::random()), self.copyset().await?);
             let contents = checked.contents.clone();
             let read_at = move |out: &mut [u8], offset| contents.read_exact_at(out, offset);
-            match self.client.remote.upload(ReplicaMeta { id, owner: self.upload.id, size }, read_at, &holders).await {
+            match self
+                .client
+                .remote
+                .upload(ReplicaMeta { id, owner: self.upload.id, size }, read_at, &holders)
+                .await
+            {
                 Ok(()) => {
                     if let FileContents::Original(file, _) = &*checked.contents {
                         // Reopening fails if the file has changed, in which case the bytes sent may not be
@@ -204,7 +217,12 @@ impl Uploader {
 
     async fn copyset(&self) -> Result<Vec<WorkerId>> {
         let first_file = self.next_copyset.fetch_add(1, Ordering::Relaxed);
-        match self.client.leader.call(&ClientRequest::Upload(UploadRequest { first_file, files: 1, ..self.upload })).await? {
+        match self
+            .client
+            .leader
+            .call(&ClientRequest::Upload(UploadRequest { first_file, files: 1, ..self.upload }))
+            .await?
+        {
             ClientReply::Copysets(mut copysets) => copysets.pop().ok_or_else(unexpected_reply),
             _ => Err(unexpected_reply()),
         }

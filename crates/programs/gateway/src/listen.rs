@@ -82,7 +82,8 @@ impl GatewayListener {
         let stopping = watch::Sender::new(());
         let mut unauthenticated = VecDeque::<(Arc<AtomicBool>, AbortHandle)>::new();
         loop {
-            unauthenticated.retain(|(is_authenticated, task)| !is_authenticated.load(Relaxed) && !task.is_finished());
+            unauthenticated
+                .retain(|(is_authenticated, task)| !is_authenticated.load(Relaxed) && !task.is_finished());
             if connections.len() == MAX_CONNECTIONS
                 && let Some((_, oldest)) = unauthenticated.pop_front()
             {
@@ -110,7 +111,8 @@ impl GatewayListener {
             }
         }
         drop((self.socket, stopping));
-        let _ = timeout(SHUTDOWN_GRACE_PERIOD, async { while connections.join_next().await.is_some() {} }).await;
+        let _ =
+            timeout(SHUTDOWN_GRACE_PERIOD, async { while connections.join_next().await.is_some() {} }).await;
         connections.shutdown().await;
     }
 }
@@ -126,7 +128,10 @@ async fn handshake(stream: TcpStream, tls: Option<TlsAcceptor>, state: Connectio
     }
 }
 
-async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static, state: ConnectionState) {
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    state: ConnectionState,
+) {
     let ConnectionState { router, token, is_authenticated, mut stopping } = state;
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |request: hyper::Request<Incoming>| {

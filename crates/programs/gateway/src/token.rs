@@ -78,7 +78,8 @@ mod tests {
     #[test]
     fn only_the_whole_token_authenticates() {
         let authenticates = |offer: &str| {
-            BearerToken("se:cret".into()).authenticates(&HeaderMap::from_iter([(AUTHORIZATION, offer.parse().unwrap())]))
+            BearerToken("se:cret".into())
+                .authenticates(&HeaderMap::from_iter([(AUTHORIZATION, offer.parse().unwrap())]))
         };
         for offer in ["Bearer se:cret", "bearer  se:cret", "Basic YW5uOnNlOmNyZXQ=", "Basic YW5uOnNlOmNyZXQ"]
         {

@@ -23,9 +23,9 @@ use tidewater_control::protocol::CatalogVersion;
 use tidewater_types::{ByteCount, Failure, FailureKind, FileId, TableManifest};
 
 use crate::logs::CollectedLogs;
-use crate::output::{OutputFolder, CommitStatus};
-pub use crate::report::{LogState, MissingFile, RecoveryReport, RecoveredTable, UnlistedFiles, WorkerLog};
-use crate::source::{FileReplicas, DataFolder};
+use crate::output::{CommitStatus, OutputFolder};
+pub use crate::report::{LogState, MissingFile, RecoveredTable, RecoveryReport, UnlistedFiles, WorkerLog};
+use crate::source::{DataFolder, FileReplicas};
 
 /// Collects `data_folders` into `output`, and assembles every table that can be. As each file is
 /// collected, `progress` is given its size and that of all the files to collect.
@@ -55,7 +55,8 @@ fn collect(
             output.add_log(log, source.has_lost_a_log)?;
         }
         for (name, path) in source.copies.iter().filter(|(name, _)| !output.has_file(name.meta.id)) {
-            let copies = wanted.entry(name.meta.id).or_insert(FileReplicas { name: *name, paths: Vec::new() });
+            let copies =
+                wanted.entry(name.meta.id).or_insert(FileReplicas { name: *name, paths: Vec::new() });
             copies.paths.push(path.clone());
         }
     }
@@ -79,11 +80,25 @@ fn assemble(output: &mut OutputFolder, mut warnings: Vec<String>) -> io::Result<
 
     let mut tables = Vec::new();
     for (name, version, manifest) in committed.tables() {
-        tables.push(assemble_table(output, CommitStatus::Committed, name, version, &manifest, &mut warnings)?);
+        tables.push(assemble_table(
+            output,
+            CommitStatus::Committed,
+            name,
+            version,
+            &manifest,
+            &mut warnings,
+        )?);
     }
     for (name, version, manifest) in latest.tables().filter(|(_, version, _)| version.0 > logs.commit_index())
     {
-        tables.push(assemble_table(output, CommitStatus::Unconfirmed, name, version, &manifest, &mut warnings)?);
+        tables.push(assemble_table(
+            output,
+            CommitStatus::Unconfirmed,
+            name,
+            version,
+            &manifest,
+            &mut warnings,
+        )?);
     }
     if logs.has_uncommitted_entries() {
         for (name, ..) in committed.tables().filter(|(name, ..)| !latest.has_table(name)) {

@@ -48,7 +48,9 @@ impl CollectedLogs {
 
     /// Returns the last known members, and the state of each one's collected log.
     pub fn workers(&self) -> Vec<WorkerLog> {
-        let Some(membership) = self.furthest_committed().map(PersistentState::committed_membership) else { return Vec::new() };
+        let Some(membership) = self.furthest_committed().map(PersistentState::committed_membership) else {
+            return Vec::new();
+        };
         let describe = |member: &Member| {
             let is_own = |log: &&LogContents| log.saved.as_ref().is_some_and(|saved| saved.id() == member.id);
             let state = |log: &LogContents| if log.is_damaged { LogState::Damaged } else { LogState::Intact };

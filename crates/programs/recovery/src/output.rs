@@ -187,7 +187,9 @@ impl OutputFolder {
     pub fn clear_tables(&self) -> io::Result<()> {
         let is_replaceable =
             |name: &str| name == EMPTY_PART || parse_part_name(name).is_some_and(|id| self.has_file(id));
-        for parent in [CommitStatus::Committed, CommitStatus::Unconfirmed].map(|status| self.parent_of(status)) {
+        for parent in
+            [CommitStatus::Committed, CommitStatus::Unconfirmed].map(|status| self.parent_of(status))
+        {
             for table in names_in(&parent)?.iter().map(|name| parent.join(name)) {
                 if let Some(name) = names_in(&table)?.iter().find(|name| !is_replaceable(name)) {
                     let path = table.join(name);

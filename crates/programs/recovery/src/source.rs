@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use tidewater_rpc::ClusterId;
-use tidewater_storage::{ReplicaName, OfflineReplica, list_replicas};
+use tidewater_storage::{OfflineReplica, ReplicaName, list_replicas};
 use tidewater_sys::{ALIGN, PageBuffer};
 use tidewater_types::Failure;
 use tidewater_worker::{DataFolderLayout, LogImage};

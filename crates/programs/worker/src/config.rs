@@ -63,8 +63,7 @@ impl WorkerConfig {
     /// Returns this worker's member record, without an id. `bound` is the address on which it actually listens.
     pub(crate) fn member(&self, bound: SocketAddr) -> Result<Member, WorkerError> {
         if self.advertise.is_none() && bound.ip().is_unspecified() {
-            let message =
-                format!("nobody can connect to {bound}: say where this worker is with --advertise");
+            let message = format!("nobody can connect to {bound}: say where this worker is with --advertise");
             return Err(Failure::invalid(message).into());
         }
         let failure_domain = match &self.failure_domain {

@@ -21,7 +21,7 @@ use std::{io, thread};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
-use tidewater_control::{CrashCause, ControlEvent};
+use tidewater_control::{ControlEvent, CrashCause};
 use tidewater_sys::crash::{self, OomCounters};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -169,8 +169,9 @@ mod tests {
         let before = OomCounters { boot_id: "a".into(), on_host: 1, in_cgroup: None };
         let after = OomCounters { on_host: 2, ..before.clone() };
         let file = |header: [u8; 2], note| [&header, &*encode(note, &before), b"a longer record"].concat();
-        let found =
-            |note: &[u8], cause, in_data_thread| Some(PreviousCrash { note: note.into(), cause, in_data_thread });
+        let found = |note: &[u8], cause, in_data_thread| {
+            Some(PreviousCrash { note: note.into(), cause, in_data_thread })
+        };
 
         let mut bytes = file([0, 0], b"note");
         assert_eq!(decode(&bytes, &before), found(b"note", None, false));

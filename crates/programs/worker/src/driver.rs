@@ -8,18 +8,18 @@ use std::time::Duration;
 
 use tidewater_consensus::Membership;
 use tidewater_control::protocol::ClientReply;
-use tidewater_control::{ControlAction, ControlPlane, ControlEvent, CallId};
+use tidewater_control::{CallId, ControlAction, ControlEvent, ControlPlane};
 use tidewater_rpc::{ClusterId, Dialer, PeerIdentity};
 use tidewater_storage::ReplicaStore;
-use tidewater_types::ResourceProbe;
 use tidewater_types::QuorumRisk;
+use tidewater_types::ResourceProbe;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::server::Inbound;
 use crate::crash_note::CrashNoteWriter;
-use crate::threads::{CleanupTask, WorkerThreads};
 use crate::outbox::Outbox;
+use crate::server::Inbound;
+use crate::threads::{CleanupTask, WorkerThreads};
 
 /// Messages are handled in batches, which lets the control plane batch its own messages. The limit keeps a flood of
 /// them from delaying the responses.
@@ -143,7 +143,9 @@ impl Driver {
             ControlAction::StartAttempt { plan, plans, task } => self.blocking.run(plan, plans, task),
             ControlAction::CancelAttempt { job, attempt } => self.blocking.cancel(job, attempt),
             ControlAction::Redirect { job, attempt, moves } => self.blocking.redirect(job, attempt, moves),
-            ControlAction::DropRun { job, attempt } => self.blocking.cleanup(CleanupTask::DropRun(job, attempt)),
+            ControlAction::DropRun { job, attempt } => {
+                self.blocking.cleanup(CleanupTask::DropRun(job, attempt))
+            }
             ControlAction::DropJob(job) => self.blocking.cleanup(CleanupTask::DropJob(job)),
             ControlAction::DeleteFiles(files) => self.blocking.cleanup(CleanupTask::DeleteFiles(files)),
             ControlAction::FetchReplica(file) => self.blocking.fetch(file),

@@ -22,20 +22,20 @@
 //! worker saves nothing, because all important state is durable before it is acknowledged. There is therefore one
 //! way to start, whether or not the last process crashed.
 
-mod server;
 mod config;
 mod crash_note;
 mod driver;
 mod folder;
-mod threads;
+mod health;
 mod load;
 mod log_file;
 mod outbox;
-mod health;
 mod restart_marker;
 mod salvage;
+mod server;
 mod startup;
 mod stderr;
+mod threads;
 
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
@@ -43,28 +43,28 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_control::{ControlPlane, ControlEvent};
+use tidewater_control::{ControlEvent, ControlPlane};
 use tidewater_executor::{ExecutorPool, ExecutorPoolConfig};
 use tidewater_rpc::{Dialer, PeerIdentity, RpcListener};
 use tidewater_storage::{ReplicaEvent, ReplicaStore, ReplicaStoreConfig};
 use tidewater_sys::process;
-use tidewater_types::{Member, WorkerBudget, IoLimits};
+use tidewater_types::{IoLimits, Member, WorkerBudget};
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
-use crate::server::Server;
 pub use crate::config::{WorkerConfig, WorkerError};
 use crate::crash_note::CrashNoteWriter;
 pub use crate::crash_note::{CRASH_MESSAGE, was_killed_for_memory};
 use crate::driver::{Driver, ExitReason};
 use crate::folder::DataFolder;
 pub use crate::folder::{DataFolderLayout, departure_marker, mark_departure};
-use crate::threads::{EventSender, WorkerThreads, send_event};
 pub use crate::log_file::LogContents;
 pub use crate::restart_marker::{DEFAULT_RUNTIME_DIR, remove_restart_markers};
 pub use crate::salvage::LogImage;
+use crate::server::Server;
 pub use crate::stderr::QueuedStderr;
+use crate::threads::{EventSender, WorkerThreads, send_event};
 
 /// One data thread can transfer about as much as this many tasks write and read.
 const SLOTS_PER_DATA_THREAD: u32 = 4;
@@ -148,7 +148,8 @@ async fn serve(
     data: &Handle,
 ) -> Result<ExitReason, WorkerError> {
     let memory = WorkerBudget::new(me.memory, me.cores).reserve_for_tls(config.credentials.is_some());
-    let dialer = Dialer::with_credentials(PeerIdentity::UNKNOWN, config.network_rate, config.credentials.clone());
+    let dialer =
+        Dialer::with_credentials(PeerIdentity::UNKNOWN, config.network_rate, config.credentials.clone());
     let (events, received_events) = mpsc::unbounded_channel();
     let unusable = |source| folder.unusable(source);
 
@@ -165,13 +166,16 @@ async fn serve(
         runtime,
     };
     let executors = ExecutorPool::new(executors).map_err(unusable)?;
-    let mut raft_config = tidewater_consensus::ConsensusConfig::new(me.clone(), config.peers.clone(), rand::random());
+    let mut raft_config =
+        tidewater_consensus::ConsensusConfig::new(me.clone(), config.peers.clone(), rand::random());
     raft_config.trust_disk = config.trust_disk;
-    let (log, saved) = startup::open_log(&folder.layout, &config.runtime_dir, &mut raft_config).map_err(unusable)?;
+    let (log, saved) =
+        startup::open_log(&folder.layout, &config.runtime_dir, &mut raft_config).map_err(unusable)?;
     let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data)?;
     previous_note.into_iter().for_each(|found| send_event(&events, found));
 
-    let rate_limit = IoLimits { link_bytes_per_s: config.network_rate.map(|rate| rate.0), ..IoLimits::default() };
+    let rate_limit =
+        IoLimits { link_bytes_per_s: config.network_rate.map(|rate| rate.0), ..IoLimits::default() };
     let io_limits = rate_limit.or(config.io_limits);
     let blocking = WorkerThreads::start(
         memory.slots,
@@ -225,7 +229,10 @@ async fn handle_signals(events: &EventSender, grace: Duration) -> io::Result<()>
         }
     };
     next().await;
-    tracing::info!(?grace, "stopping gracefully: this worker takes no new tasks, and exits once no job needs it");
+    tracing::info!(
+        ?grace,
+        "stopping gracefully: this worker takes no new tasks, and exits once no job needs it"
+    );
     send_event(events, ControlEvent::Stop { grace });
     next().await;
     Ok(())
@@ -241,7 +248,9 @@ fn open_store(
 ) -> io::Result<Arc<ReplicaStore>> {
     let events = events.clone();
     let on_change = move |change| match change {
-        ReplicaEvent::Stored(tag) => send_event(&events, ControlEvent::FileStored { file: tag.id, owner: tag.owner }),
+        ReplicaEvent::Stored(tag) => {
+            send_event(&events, ControlEvent::FileStored { file: tag.id, owner: tag.owner })
+        }
         ReplicaEvent::Damaged(file) => send_event(&events, ControlEvent::FileCorrupted(file)),
         ReplicaEvent::Deleted(file) => send_event(&events, ControlEvent::FileDeleted(file)),
     };

@@ -14,10 +14,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tidewater_control::ControlEvent;
-use tidewater_executor::{ResourceUsage, ExecutorPool};
+use tidewater_executor::{ExecutorPool, ResourceUsage};
 use tidewater_rpc::Dialer;
 use tidewater_sys::{DirectFile, PageBuffer, process};
-use tidewater_types::{WorkerLoad, LoadMetric, ResourceProbe, Utilization};
+use tidewater_types::{LoadMetric, ResourceProbe, Utilization, WorkerLoad};
 
 use crate::threads::{EventSender, send_event};
 
@@ -102,7 +102,9 @@ impl Monitor {
                         tracing::debug!(%error, "a probe of the disk failed");
                     }
                 }
-                LoadMetric::Inbound | LoadMetric::Outbound => executors.shuffle().saturate_link(probe, WINDOW),
+                LoadMetric::Inbound | LoadMetric::Outbound => {
+                    executors.shuffle().saturate_link(probe, WINDOW)
+                }
             }
         };
         thread::scope(|scope| {

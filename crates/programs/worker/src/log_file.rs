@@ -14,7 +14,7 @@ use std::io::{self, BufReader, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use tidewater_consensus::{PersistentState, LogWrite};
+use tidewater_consensus::{LogWrite, PersistentState};
 use tidewater_rpc::ClusterId;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -225,7 +225,7 @@ fn read_record(reader: &mut impl Read, left: u64) -> io::Result<Option<Vec<u8>>>
 mod tests {
     use std::time::Duration;
 
-    use tidewater_consensus::{ConsensusConfig, Consensus};
+    use tidewater_consensus::{Consensus, ConsensusConfig};
     use tidewater_types::{ByteCount, Member, WorkerId};
 
     use super::*;
@@ -233,8 +233,10 @@ mod tests {
     /// The writes of a one-worker cluster that commits some commands and takes a snapshot or two.
     fn writes() -> Vec<LogWrite> {
         let (address, label) = ("here".to_owned(), "here".to_owned());
-        let me = Member { id: WorkerId(0), address, failure_domain: label, memory: ByteCount::mib(64), cores: 1 };
-        let config = ConsensusConfig { snapshot_threshold: ByteCount::kib(1), ..ConsensusConfig::new(me, vec![], 1) };
+        let me =
+            Member { id: WorkerId(0), address, failure_domain: label, memory: ByteCount::mib(64), cores: 1 };
+        let config =
+            ConsensusConfig { snapshot_threshold: ByteCount::kib(1), ..ConsensusConfig::new(me, vec![], 1) };
         let mut consensus = Consensus::new(config, None, Duration::ZERO);
         let mut writes = Vec::new();
         for now in (1..=20).map(Duration::from_secs) {

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_control::ControlMessage;
-use tidewater_rpc::{Connection, Credentials, Dialer, PeerIdentity, NO_WORKER, NetError, LogThrottle, Service, NetErrorKind};
+use tidewater_rpc::{
+    Connection, Credentials, Dialer, LogThrottle, NO_WORKER, NetError, NetErrorKind, PeerIdentity, Service,
+};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -40,7 +42,10 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub fn new(credentials: Option<Credentials>) -> Self {
-        Self { queues: Arc::default(), dialer: Dialer::with_credentials(PeerIdentity::UNKNOWN, None, credentials) }
+        Self {
+            queues: Arc::default(),
+            dialer: Dialer::with_credentials(PeerIdentity::UNKNOWN, None, credentials),
+        }
     }
 
     pub fn send(&self, address: &str, message: ControlMessage) {
@@ -134,10 +139,13 @@ mod tests {
             memory: ByteCount::mib(64),
             cores: 1,
         };
-        let mut control = ControlPlane::new(ConsensusConfig::new(me, vec!["b:1".into()], 1), None, Duration::ZERO);
+        let mut control =
+            ControlPlane::new(ConsensusConfig::new(me, vec!["b:1".into()], 1), None, Duration::ZERO);
         let mut actions = std::iter::from_fn(|| control.poll_action());
         actions
-            .find_map(|action| if let ControlAction::Send { message, .. } = action { Some(message) } else { None })
+            .find_map(
+                |action| if let ControlAction::Send { message, .. } = action { Some(message) } else { None },
+            )
             .unwrap()
     }
 

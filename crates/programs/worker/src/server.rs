@@ -11,14 +11,17 @@ use std::sync::Arc;
 
 use tidewater_consensus::MAX_CONSENSUS_MESSAGE_BYTES;
 use tidewater_control::ControlMessage;
-use tidewater_control::protocol::{MAX_MESSAGE_BYTES, ClientReply, ClientRequest};
+use tidewater_control::protocol::{ClientReply, ClientRequest, MAX_MESSAGE_BYTES};
 use tidewater_executor::ExecutorPool;
 use tidewater_rpc::{
-    IncomingConnection, Connection, NO_WORKER, NetError, SMALL_FRAME_BYTES, ConnectionLimiter, LogThrottle, Service, NetErrorKind,
+    Connection, ConnectionLimiter, IncomingConnection, LogThrottle, NO_WORKER, NetError, NetErrorKind,
+    SMALL_FRAME_BYTES, Service,
 };
 use tidewater_storage::ReplicaStore;
 use tidewater_sys::process;
-use tidewater_types::{ByteCount, ConnectionLimits, Failure, WorkerBudget, DECODE_LIMIT_EXCEEDED, decode_untrusted};
+use tidewater_types::{
+    ByteCount, ConnectionLimits, DECODE_LIMIT_EXCEEDED, Failure, WorkerBudget, decode_untrusted,
+};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 
@@ -29,8 +32,10 @@ const MAX_QUEUED: usize = 128;
 const REQUEST_GROWTH: usize = 8;
 
 // A snapshot holds the catalog's tables, the open jobs' plans, and under 1 MiB of other state.
-const _: () =
-    assert!(WorkerBudget::MAX_CATALOG_SIZE.0 + WorkerBudget::CLIENT_FRAMES.0 + (1 << 20) <= MAX_CONSENSUS_MESSAGE_BYTES as u64);
+const _: () = assert!(
+    WorkerBudget::MAX_CATALOG_SIZE.0 + WorkerBudget::CLIENT_FRAMES.0 + (1 << 20)
+        <= MAX_CONSENSUS_MESSAGE_BYTES as u64
+);
 
 pub(crate) enum Inbound {
     /// A peer's message, and the memory reservation that lasts until the driver has handled it.
@@ -95,23 +100,31 @@ impl Server {
     /// Starts serving a connection. Call it on the control thread.
     pub fn admit(&'static self, incoming: IncomingConnection) {
         let (here, data) = (&Handle::current(), &self.data_runtime);
-        let data_limiter = if incoming.peer() == NO_WORKER { &self.client_data_limiter } else { &self.data_limiter };
+        let data_limiter =
+            if incoming.peer() == NO_WORKER { &self.client_data_limiter } else { &self.data_limiter };
         match incoming.service() {
             Service::Control => self.peer_limiter.admit(incoming, here, |it| log_errors(self.serve_peer(it))),
-            Service::Client => self.client_limiter.admit(incoming, here, |it| log_errors(self.serve_client(it))),
+            Service::Client => {
+                self.client_limiter.admit(incoming, here, |it| log_errors(self.serve_client(it)))
+            }
             Service::Shuffle => data_limiter.admit(incoming, data, |it| self.executors.serve(it)),
             Service::Store => data_limiter.admit(incoming, data, |it| self.store.serve(it)),
         }
     }
 
     async fn serve_peer(&'static self, mut connection: Connection) -> Result<(), NetError> {
-        while let Some(size) = connection.next_length(MAX_CONSENSUS_MESSAGE_BYTES.min(self.frame_memory_bytes)).await? {
+        while let Some(size) =
+            connection.next_length(MAX_CONSENSUS_MESSAGE_BYTES.min(self.frame_memory_bytes)).await?
+        {
             let frame_memory = connection.reserve_memory(&self.frame_memory, size).await?;
             make_way_for(size);
             let frame = connection.receive_reserved(size, &[&self.frame_memory]).await?;
-            let call = ControlMessage::decode(frame).map(|message| Box::new(Inbound::Peer(message, frame_memory)));
-            let _ =
-                self.inbound.send(call.ok_or(net_error(postcard::Error::DeserializeBadEncoding.into()))?).await;
+            let call =
+                ControlMessage::decode(frame).map(|message| Box::new(Inbound::Peer(message, frame_memory)));
+            let _ = self
+                .inbound
+                .send(call.ok_or(net_error(postcard::Error::DeserializeBadEncoding.into()))?)
+                .await;
         }
         Ok(())
     }
@@ -127,7 +140,8 @@ impl Server {
             } else {
                 0
             };
-            let frame_memory = [&self.reply_memory, &self.frame_memory].map(|frame_memory| frame_memory.try_acquire_many(permits));
+            let frame_memory = [&self.reply_memory, &self.frame_memory]
+                .map(|frame_memory| frame_memory.try_acquire_many(permits));
             if frame_memory.iter().any(Result::is_err) {
                 return Err(net_error(NetErrorKind::TooSlow));
             }
@@ -143,8 +157,10 @@ impl Server {
         size: usize,
     ) -> Result<Option<Vec<u8>>, NetError> {
         let decoded_size = if size > SMALL_FRAME_BYTES { size * REQUEST_GROWTH } else { 0 };
-        let _share = connection.reserve_memory(&self.request_memory, decoded_size.min(MAX_MESSAGE_BYTES)).await?;
-        let _frame_memory = connection.reserve_memory(&self.frame_memory, decoded_size.min(MAX_MESSAGE_BYTES)).await?;
+        let _share =
+            connection.reserve_memory(&self.request_memory, decoded_size.min(MAX_MESSAGE_BYTES)).await?;
+        let _frame_memory =
+            connection.reserve_memory(&self.frame_memory, decoded_size.min(MAX_MESSAGE_BYTES)).await?;
         make_way_for(size);
         let frame = connection.receive_reserved(size, &[&self.request_memory, &self.frame_memory]).await?;
         // A valid request is mostly strings and long integers, so it has at most one value for every two bytes.
@@ -198,7 +214,9 @@ fn log_errors(serving: impl Future<Output = Result<(), NetError>>) -> impl Futur
     async {
         match serving.await {
             Err(NetError { kind: NetErrorKind::Closed | NetErrorKind::Io(_), .. }) | Ok(()) => {}
-            Err(error) if WARNING.should_log() => tracing::warn!(%error, "closed a connection after an error"),
+            Err(error) if WARNING.should_log() => {
+                tracing::warn!(%error, "closed a connection after an error")
+            }
             Err(error) => tracing::debug!(%error, "closed a connection after an error"),
         }
     }

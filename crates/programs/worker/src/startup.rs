@@ -17,7 +17,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use tidewater_consensus::{ConsensusConfig, PersistentState, LogWrite};
+use tidewater_consensus::{ConsensusConfig, LogWrite, PersistentState};
 use tidewater_rpc::ClusterId;
 use tidewater_storage::{ReplicaName, list_replicas};
 
@@ -125,7 +125,11 @@ fn cannot_rejoin(cluster: ClusterId, contents: &LogContents) -> io::Error {
 
 /// This is idempotent, so it can be repeated after a crash. The links take no space until the originals are
 /// deleted.
-fn quarantine(layout: &DataFolderLayout, contents: &LogContents, replicas: &[(ReplicaName, PathBuf)]) -> io::Result<()> {
+fn quarantine(
+    layout: &DataFolderLayout,
+    contents: &LogContents,
+    replicas: &[(ReplicaName, PathBuf)],
+) -> io::Result<()> {
     let folder = layout.quarantine();
     create_dir_durably(&layout.quarantined_files())?;
     for (name, path) in replicas {

@@ -18,7 +18,8 @@ use tidewater_executor::{AttemptHandle, ExecutorPool, TaskSlot};
 use tidewater_storage::ReplicaStore;
 use tidewater_sys::process;
 use tidewater_types::{
-    AttemptId, ByteCount, FileId, JobId, JobPlan, RunRedirect, IoLimits, StoredFile, TaskDescription, TaskError,
+    AttemptId, ByteCount, FileId, IoLimits, JobId, JobPlan, RunRedirect, StoredFile, TaskDescription,
+    TaskError,
 };
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::UnboundedSender;
@@ -98,7 +99,9 @@ impl WorkerThreads {
     pub fn run(&self, plan: Arc<JobPlan>, plans: ByteCount, task: TaskDescription) {
         let handle = AttemptHandle::default();
         self.shared.running.lock().insert((task.job, task.attempt), handle.clone());
-        self.attempts.send(QueuedAttempt { plan, plans, task, handle }).expect("task threads outlive their queue");
+        self.attempts
+            .send(QueuedAttempt { plan, plans, task, handle })
+            .expect("task threads outlive their queue");
     }
 
     pub fn cancel(&self, job: JobId, attempt: AttemptId) {
@@ -154,7 +157,9 @@ impl Shared {
                     tracing::debug!(%job, %attempt, stage = task.stage.0, took = ?started.elapsed(), "an attempt succeeded")
                 }
                 Err(TaskError::Cancelled) => tracing::debug!(%job, %attempt, "an attempt was cancelled"),
-                Err(TaskError::InputTooLarge { .. }) => tracing::debug!(%job, %attempt, "a task is too large, and is returned to be split"),
+                Err(TaskError::InputTooLarge { .. }) => {
+                    tracing::debug!(%job, %attempt, "a task is too large, and is returned to be split")
+                }
                 Err(error) => tracing::warn!(%job, %attempt, %error, "an attempt failed"),
             }
             self.running.lock().remove(&(job, attempt));

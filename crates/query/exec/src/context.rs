@@ -7,8 +7,10 @@ use std::sync::Arc;
 use tidewater_aggregate::Grouping;
 use tidewater_plan::PhysicalPlan;
 use tidewater_record::Codebook;
-use tidewater_run::{Buckets, RunBuilder, RunMemory, RunWriter, ChecksumSeed, SpillSink};
-use tidewater_types::{ByteCount, Fragment, JobPlan, Partitioning, HashRanges, InputSplits, TaskDescription, TaskError};
+use tidewater_run::{Buckets, ChecksumSeed, RunBuilder, RunMemory, RunWriter, SpillSink};
+use tidewater_types::{
+    ByteCount, Fragment, HashRanges, InputSplits, JobPlan, Partitioning, TaskDescription, TaskError,
+};
 
 use crate::services::{InputStats, WorkerServices};
 
@@ -29,7 +31,8 @@ impl JobContext {
     /// memory than the plan assumes, and so may one that holds other jobs' large plans.
     pub fn prepare(plan: Arc<JobPlan>, mut physical: PhysicalPlan, task_memory: ByteCount) -> Self {
         let max_block_bytes = 4 * physical.budget.max_record() + (256 << 10);
-        let available_budget = tidewater_plan::task_budget(task_memory, &physical.query, physical.reads_object_store);
+        let available_budget =
+            tidewater_plan::task_budget(task_memory, &physical.query, physical.reads_object_store);
         physical.budget = physical.budget.limited_to(available_budget.available);
         let physical = Arc::new(physical);
         let grouping = Arc::new(physical.grouping());
@@ -96,7 +99,12 @@ pub struct TaskContext<'a> {
 pub type OutputSink<'a> = Box<dyn SpillSink + 'a>;
 
 impl<'a> TaskContext<'a> {
-    pub fn new(job: &'a JobContext, task: &'a TaskDescription, services: &'a dyn WorkerServices, temp_dir: &'a Path) -> Self {
+    pub fn new(
+        job: &'a JobContext,
+        task: &'a TaskDescription,
+        services: &'a dyn WorkerServices,
+        temp_dir: &'a Path,
+    ) -> Self {
         Self {
             job,
             task,

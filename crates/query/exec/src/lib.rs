@@ -14,23 +14,25 @@
 //! reaches the rest of the cluster only through [`WorkerServices`].
 
 mod context;
-mod reader;
 mod map;
 mod merge;
-mod writer;
+mod reader;
 mod reduce;
 mod repartition;
 mod scans;
 mod services;
+mod writer;
 
 use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_datagen::DatasetSpec;
 use tidewater_plan::JobKind;
-use tidewater_types::{ByteCount, Fragment, JobPlan, WorkerBudget, StageKind, TaskDescription, TaskError, TaskStats};
+use tidewater_types::{
+    ByteCount, Fragment, JobPlan, StageKind, TaskDescription, TaskError, TaskStats, WorkerBudget,
+};
 
-use crate::context::{TaskContext, JobContext};
+use crate::context::{JobContext, TaskContext};
 pub use crate::services::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 
 /// A job's plan, validated and prepared for any of its tasks.
@@ -45,7 +47,9 @@ impl PreparedJob {
     /// The plan is checked against the worker's `memory`. Its tasks divide `budget` among their buffers.
     pub fn new(plan: Arc<JobPlan>, memory: WorkerBudget, budget: ByteCount) -> Result<Self, TaskError> {
         Ok(Self(match JobKind::of(&plan, memory.task)? {
-            JobKind::Query(physical) => PreparedKind::Query(JobContext::prepare(plan, *physical, budget).into()),
+            JobKind::Query(physical) => {
+                PreparedKind::Query(JobContext::prepare(plan, *physical, budget).into())
+            }
             JobKind::Scans(dataset) => PreparedKind::Scans(dataset),
         }))
     }

@@ -4,11 +4,11 @@ use arrow::array::RecordBatch;
 use hashbrown::HashSet;
 use tidewater_aggregate::{BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, hash_vectors};
 use tidewater_datasource::{RowFilter, ScanOutput};
-use tidewater_plan::{PhysicalPlan, DistinctRoute, OperatorBudgets};
-use tidewater_sql::{RowEvaluator, EvaluatedRows, PruningPredicate};
+use tidewater_plan::{DistinctRoute, OperatorBudgets, PhysicalPlan};
+use tidewater_sql::{EvaluatedRows, PruningPredicate, RowEvaluator};
 use tidewater_types::{Failure, TaskError, TaskStats};
 
-use crate::context::{TaskContext, JobContext};
+use crate::context::{JobContext, TaskContext};
 use crate::writer::ShuffleWriter;
 
 pub fn run(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
@@ -126,7 +126,8 @@ impl<'a> Mapper<'a> {
                 self.output.add_measures(column, rows)?;
             }
             for set in (0..grouping.sets()).filter(|_| by_pair.rows > 0) {
-                self.output.add(RecordKind::Pairs { column, set }, &grouping.pairs_of(column, set, &by_pair))?;
+                self.output
+                    .add(RecordKind::Pairs { column, set }, &grouping.pairs_of(column, set, &by_pair))?;
             }
         }
         Ok(())
@@ -134,7 +135,13 @@ impl<'a> Mapper<'a> {
 
     /// Classifies rows into those that are routed by value, those that are sent as pairs, and those whose value is
     /// NULL. The class depends only on the value and the plan, so no value is ever sent both ways.
-    fn classify(&self, column: usize, route: &DistinctRoute, encoded: &EncodedInput, rows: ColumnarBatch) -> [ColumnarBatch; 3] {
+    fn classify(
+        &self,
+        column: usize,
+        route: &DistinctRoute,
+        encoded: &EncodedInput,
+        rows: ColumnarBatch,
+    ) -> [ColumnarBatch; 3] {
         let (hot, nulls, grouping) = (&self.hot[column], encoded.nulls(column), &self.attempt.job.grouping);
         let default_class = usize::from(matches!(route, DistinctRoute::ByPair));
         if hot.is_empty() && nulls.is_none() {
@@ -150,8 +157,11 @@ impl<'a> Mapper<'a> {
         let mut classes = [const { Vec::new() }; 3];
         for row in 0..rows.rows {
             let is_hot = hashes.get(row).is_some_and(|&hash| hot.contains(&PhysicalPlan::fingerprint(hash)));
-            let class =
-                if nulls.is_some_and(|nulls| nulls.is_null(row)) { 2 } else { default_class.max(is_hot.into()) };
+            let class = if nulls.is_some_and(|nulls| nulls.is_null(row)) {
+                2
+            } else {
+                default_class.max(is_hot.into())
+            };
             classes[class].push(row as u32);
         }
         classes.map(|class| rows.take(&class))

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewater_record::{BATCH_BYTES, BATCH_ROWS, RowBlock, CorruptBlock, RowDecoder, BatchSink};
+use tidewater_record::{BATCH_BYTES, BATCH_ROWS, BatchSink, CorruptBlock, RowBlock, RowDecoder};
 use tidewater_run::{BlockReader, ChecksumSeed};
 use tidewater_types::TaskError;
 
@@ -53,7 +53,8 @@ impl<'a> ShuffleReader<'a> {
             self.attempt.report_progress();
             let holder = transfer.holder;
             for (number, &(run, mut bytes)) in (1..).zip(&transfer.pieces) {
-                let lost = |corrupt: CorruptBlock| TaskError::RunLost { holder, run, detail: corrupt.0.into() };
+                let lost =
+                    |corrupt: CorruptBlock| TaskError::RunLost { holder, run, detail: corrupt.0.into() };
                 let seal = ChecksumSeed::new(self.attempt.task.job, run);
                 while let Some(block) = self.blocks.next(&mut bytes, seal, &sub_buckets).map_err(lost)? {
                     visit(block)?;

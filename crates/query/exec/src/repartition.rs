@@ -8,11 +8,15 @@
 use tidewater_aggregate::{ColumnarBatch, Combiner, RecordKind, RecordKindId};
 use tidewater_types::{Partitioning, TaskError, TaskStats};
 
-use crate::context::{TaskContext, JobContext};
+use crate::context::{JobContext, TaskContext};
 use crate::reader::ShuffleReader;
-use crate::writer::{ShuffleWriter, PartitionWriter};
+use crate::writer::{PartitionWriter, ShuffleWriter};
 
-pub fn run(attempt: &TaskContext, exchange: usize, partitioning: Partitioning) -> Result<TaskStats, TaskError> {
+pub fn run(
+    attempt: &TaskContext,
+    exchange: usize,
+    partitioning: Partitioning,
+) -> Result<TaskStats, TaskError> {
     let JobContext { plan, physical, grouping, .. } = attempt.job;
     let budget = match partitioning.spreads_values {
         true => physical.budget.merge(false),
@@ -26,16 +30,20 @@ pub fn run(attempt: &TaskContext, exchange: usize, partitioning: Partitioning) -
         partition_writer: PartitionWriter::repartitioned(attempt, exchange, partitioning, budget.buffer)?,
     };
     if partitioning.spreads_values {
-        reader.read_span(&spans[0], &mut |id: RecordKindId, records: ColumnarBatch| match grouping.kind(id) {
-            RecordKind::Rows { column } => {
-                attempt.report_progress();
-                output.add_measures(column, &records)?;
-                (0..grouping.sets()).try_for_each(|set| {
-                    output.add(RecordKind::Pairs { column, set }, &grouping.pairs_of(column, set, &records))
-                })
-            }
-            kind => output.add(kind, &records),
-        })?;
+        reader.read_span(
+            &spans[0],
+            &mut |id: RecordKindId, records: ColumnarBatch| match grouping.kind(id) {
+                RecordKind::Rows { column } => {
+                    attempt.report_progress();
+                    output.add_measures(column, &records)?;
+                    (0..grouping.sets()).try_for_each(|set| {
+                        output
+                            .add(RecordKind::Pairs { column, set }, &grouping.pairs_of(column, set, &records))
+                    })
+                }
+                kind => output.add(kind, &records),
+            },
+        )?;
     } else {
         output.add_span(&mut reader, &spans[0])?;
     }

@@ -8,7 +8,11 @@ use crate::services::WorkerServices;
 const WRITER_BYTES: usize = 1 << 20;
 
 /// The map task has nothing to read. Each reduce task writes the file that has its range's number.
-pub fn run(dataset: &DatasetSpec, task: &TaskDescription, services: &dyn WorkerServices) -> Result<TaskStats, TaskError> {
+pub fn run(
+    dataset: &DatasetSpec,
+    task: &TaskDescription,
+    services: &dyn WorkerServices,
+) -> Result<TaskStats, TaskError> {
     if !task.sources.is_empty() {
         let file = task.ranges.start.into();
         let rows = dataset.rows_of(file);

@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
-use tidewater_aggregate::{ColumnarBatch, Combiner, ColumnVector, RecordKind, RecordKindId, hash_vectors};
+use tidewater_aggregate::{ColumnVector, ColumnarBatch, Combiner, RecordKind, RecordKindId, hash_vectors};
 use tidewater_plan::OperatorBudgets;
-use tidewater_record::{BATCH_BYTES, BATCH_ROWS, RowBlock, RowDecoder, HashPartitioner};
+use tidewater_record::{BATCH_BYTES, BATCH_ROWS, HashPartitioner, RowBlock, RowDecoder};
 use tidewater_run::{Buckets, Run, RunBuilder, RunWriter, SpillSink};
-use tidewater_types::{Partitioning, HashRanges, TaskError};
+use tidewater_types::{HashRanges, Partitioning, TaskError};
 
-use crate::context::{TaskContext, OutputSink};
+use crate::context::{OutputSink, TaskContext};
 use crate::reader::ShuffleReader;
 
 /// The depth whose hash spreads the values of a split range. No reduce task partitions its input this many times.
@@ -133,7 +133,12 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
     }
 
     /// Adds records by the hash of the `routing` columns. Their record kind must have no preset.
-    pub fn push_by(&mut self, routing: &[ColumnVector], kind: RecordKindId, batch: &ColumnarBatch) -> Result<(), TaskError> {
+    pub fn push_by(
+        &mut self,
+        routing: &[ColumnVector],
+        kind: RecordKindId,
+        batch: &ColumnarBatch,
+    ) -> Result<(), TaskError> {
         self.attempt.report_progress();
         let seed = self.attempt.job.physical.seed(self.exchange, self.depth, kind);
         hash_vectors(routing, batch.rows, seed, &mut self.hashes);

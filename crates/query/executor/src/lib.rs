@@ -23,7 +23,7 @@ mod worker;
 
 pub use child::{ExecutorAllocator, main};
 pub use tidewater_shuffle::AttemptHandle;
-pub use worker::{ResourceUsage, ExecutorPool, ExecutorPoolConfig, MemoryUsage, TaskSlot, SlotMemory};
+pub use worker::{ExecutorPool, ExecutorPoolConfig, MemoryUsage, ResourceUsage, SlotMemory, TaskSlot};
 
 /// When this is the program's only argument, the program must call [`main`].
 pub const ARGUMENT: &str = "executor";

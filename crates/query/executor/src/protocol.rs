@@ -11,7 +11,9 @@ use tidewater_datasource::AllowedPaths;
 use tidewater_run::{Buckets, SpillSummary};
 use tidewater_shuffle::RunSegment;
 use tidewater_sys::{ALIGN, DISK_METER_BYTES};
-use tidewater_types::{ByteCount, FileId, InputFile, WorkerBudget, TaskDescription, TaskError, TaskStats, WorkerId};
+use tidewater_types::{
+    ByteCount, FileId, InputFile, TaskDescription, TaskError, TaskStats, WorkerBudget, WorkerId,
+};
 
 #[derive(Serialize, Deserialize)]
 pub struct ExecutorSetup {

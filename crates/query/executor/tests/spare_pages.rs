@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 
-use tidewater_sys::{PageBuffer, retain_free_pages, process, retained_page_bytes};
+use tidewater_sys::{PageBuffer, process, retain_free_pages, retained_page_bytes};
 
 #[global_allocator]
 static ALLOCATOR: tidewater_executor::ExecutorAllocator = tidewater_executor::ExecutorAllocator;

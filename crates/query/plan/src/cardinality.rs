@@ -224,7 +224,9 @@ mod tests {
             rows.for_each(|row| occurrences.entry(key_of(row)).or_default().push(place));
         }
         let mut spectrum = FrequencySpectrum::default();
-        occurrences.values().for_each(|places| spectrum.add_key(places.len(), places.first() == places.last()));
+        occurrences
+            .values()
+            .for_each(|places| spectrum.add_key(places.len(), places.first() == places.last()));
         let mut keys: Vec<u64> = (0..INPUT_ROWS).map(key_of).collect();
         keys.sort_unstable();
         keys.dedup();

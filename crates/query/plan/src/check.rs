@@ -6,7 +6,7 @@
 use tidewater_types::{ByteCount, Failure, JobPlan, TaskBudget, decode_untrusted, ensure_valid};
 
 use crate::overhead::QueryOverhead;
-use crate::{ExchangeSpec, PhysicalPlan, ExchangeKind, DistinctRoute, JobKind};
+use crate::{DistinctRoute, ExchangeKind, ExchangeSpec, JobKind, PhysicalPlan};
 
 /// A task keeps a few words for each bucket that it fills.
 const TASK_BYTES_PER_BUCKET: u64 = 128;
@@ -39,8 +39,8 @@ impl PhysicalPlan {
         let columns = (self.query.keys().len(), self.query.arguments().len());
         ensure_valid(dictionaries == columns, "its dictionaries do not match its columns")?;
         let carries = |column: usize| matches!(self.routes.get(column), Some(DistinctRoute::ByValue { .. }));
-        let has_routes =
-            self.routes.len() == self.grouping().distinct_columns() && self.measure_carrier.is_none_or(carries);
+        let has_routes = self.routes.len() == self.grouping().distinct_columns()
+            && self.measure_carrier.is_none_or(carries);
         ensure_valid(has_routes, "its routes do not match its DISTINCT columns")?;
         let is_in_range = self.budget.available >= TaskBudget::MIN && (0.0..=1.0).contains(&self.hot_share);
         ensure_valid(is_in_range, "a setting is out of range")?;
@@ -59,11 +59,21 @@ impl PhysicalPlan {
         for (exchange, shape) in self.exchanges.iter().zip(&plan.exchanges) {
             let ExchangeSpec { kind, buckets_per_range: per_range, sub_buckets } = *exchange;
             let may_subdivide = kind == ExchangeKind::Distinct && shape.is_reduce_side_merge;
-            ensure_valid(sub_buckets == 1 || may_subdivide, "only a reduce-side merge sorts into sub-buckets")?;
-            let is_divided =
-                shape.ranges as usize == self.range_bounds.len() + 1 && per_range == 1 && shape.merges.is_empty();
-            ensure_valid(kind != ExchangeKind::Order || is_divided, "its sort tasks do not match its range bounds")?;
-            ensure_valid(kind != ExchangeKind::Order || !shape.is_splittable, "a task that sorts cannot be split")?;
+            ensure_valid(
+                sub_buckets == 1 || may_subdivide,
+                "only a reduce-side merge sorts into sub-buckets",
+            )?;
+            let is_divided = shape.ranges as usize == self.range_bounds.len() + 1
+                && per_range == 1
+                && shape.merges.is_empty();
+            ensure_valid(
+                kind != ExchangeKind::Order || is_divided,
+                "its sort tasks do not match its range bounds",
+            )?;
+            ensure_valid(
+                kind != ExchangeKind::Order || !shape.is_splittable,
+                "a task that sorts cannot be split",
+            )?;
             let buckets = shape
                 .ranges
                 .checked_mul(per_range)

@@ -1,7 +1,7 @@
 //! Chooses how the rows of a DISTINCT column are encoded, and measures the size of encoded records.
 
 use tidewater_aggregate::{EncodedInput, Grouping, RecordKind};
-use tidewater_record::{ColumnarBatch, Codebook, Preset, PresetFields, RecordKindId, encoded_bytes};
+use tidewater_record::{Codebook, ColumnarBatch, Preset, PresetFields, RecordKindId, encoded_bytes};
 
 use crate::PhysicalPlan;
 

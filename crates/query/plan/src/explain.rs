@@ -2,13 +2,15 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use tidewater_sql::PruningPredicate;
-use tidewater_types::{ByteCount, PartitionColumns, InputFormat, JobInput, JobPlan, Member, WorkerBudget, IoLimits};
+use tidewater_types::{
+    ByteCount, InputFormat, IoLimits, JobInput, JobPlan, Member, PartitionColumns, WorkerBudget,
+};
 
 use crate::cost::{ClusterModel, CostEstimate};
 use crate::sample::SampleStats;
 use crate::shape::{PlannedExchange, Topology};
 use crate::strategy::{Strategy, size};
-use crate::{PhysicalPlan, ExchangeKind, OperatorBudgets};
+use crate::{ExchangeKind, OperatorBudgets, PhysicalPlan};
 
 /// Formats a count with about three significant digits.
 pub fn format_count(count: f64) -> String {
@@ -112,10 +114,9 @@ fn speeds(speeds: IoLimits) -> String {
 /// The types of the columns that the query reads from CSV or from the names of folders.
 fn inferred_types(input: &JobInput, physical: &PhysicalPlan) -> Option<String> {
     let columns = physical.query.columns();
-    let inferred = columns
-        .fields()
-        .iter()
-        .filter(|field| input.format == InputFormat::Csv || input.partition_columns.names.contains(field.name()));
+    let inferred = columns.fields().iter().filter(|field| {
+        input.format == InputFormat::Csv || input.partition_columns.names.contains(field.name())
+    });
     let types =
         Vec::from_iter(inferred.map(|field| format!("{} {}", field.name(), sql_name(field.data_type()))));
     (!types.is_empty()).then(|| format!("Inferred types: {}.", types.join(", ")))
@@ -148,7 +149,8 @@ fn pruning(input: &JobInput, physical: &PhysicalPlan) -> Vec<String> {
             "Folders give {columns}, by which the filter prunes {pruned_files} of {files} ({pruned_bytes})."
         ));
     }
-    let mut bounded = PruningPredicate::new(&physical.query).map_or(Vec::new(), |sieve| sieve.bounded_columns());
+    let mut bounded =
+        PruningPredicate::new(&physical.query).map_or(Vec::new(), |sieve| sieve.bounded_columns());
     bounded.retain(|column| !columns.contains(column));
     if input.format == InputFormat::Parquet && !bounded.is_empty() {
         let columns = bounded.join(", ");
@@ -249,7 +251,8 @@ fn levels_reason(planned: &PlannedExchange) -> String {
 }
 
 fn memory(shares: OperatorBudgets) -> String {
-    let OperatorBudgets { input, dictionaries, rows, table, overflow, combiner, buffer, result, wide_result } = shares;
+    let OperatorBudgets { input, dictionaries, rows, table, overflow, combiner, buffer, result, wide_result } =
+        shares;
     let result = result + wide_result;
     let parts = [
         (input, "input"),

@@ -9,11 +9,11 @@ mod cardinality;
 mod check;
 mod compression;
 mod cost;
-mod range_bounds;
 mod explain;
 mod memory;
 mod overhead;
 mod physical;
+mod range_bounds;
 mod sample;
 mod scans;
 mod shape;
@@ -23,13 +23,13 @@ use serde::{Deserialize, Serialize};
 use tidewater_datasource::{FileOpener, InputTable};
 use tidewater_sql::AggregateQuery;
 use tidewater_types::{
-    ByteCount, OutputDestination, PlanEstimates, Failure, FileList, JobPlan, JobReport, MIN_WORKERS_FOR_DEDICATED_LEADER, Member,
-    WorkerBudget, IoLimits, InputSplits, TaskBudget,
+    ByteCount, Failure, FileList, InputSplits, IoLimits, JobPlan, JobReport,
+    MIN_WORKERS_FOR_DEDICATED_LEADER, Member, OutputDestination, PlanEstimates, TaskBudget, WorkerBudget,
 };
 
 pub use cost::CostEstimate;
 pub use memory::task_budget;
-pub use physical::{ExchangeSpec, PhysicalPlan, ExchangeKind, DistinctRoute, JobKind};
+pub use physical::{DistinctRoute, ExchangeKind, ExchangeSpec, JobKind, PhysicalPlan};
 pub use scans::plan_scans;
 pub use tidewater_types::OperatorBudgets;
 
@@ -82,7 +82,8 @@ pub struct PlannedJob {
 
 /// Plans a job. This function blocks, because it reads a sample of the input.
 pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
-    let PlanRequest { sql, query, source, open, workers, speeds, is_encrypted, destination, overrides } = request;
+    let PlanRequest { sql, query, source, open, workers, speeds, is_encrypted, destination, overrides } =
+        request;
     overrides.check()?;
     // Plan for the median worker. A smaller one runs the tasks that it can, and the scheduler excludes it
     // otherwise.

@@ -1,16 +1,24 @@
 //! The memory budgets of a plan's tasks. The policy itself is in the `types` crate.
 
 use tidewater_sql::AggregateQuery;
-use tidewater_types::{ByteCount, QueryRequirements, MapRequirements, OperatorBudgets, TaskBudget};
+use tidewater_types::{ByteCount, MapRequirements, OperatorBudgets, QueryRequirements, TaskBudget};
 
 use crate::overhead::QueryOverhead;
-use crate::{PhysicalPlan, ExchangeKind};
+use crate::{ExchangeKind, PhysicalPlan};
 
 /// The budget that remains of a `task`'s memory after the job's code and the query's overhead are subtracted.
 pub fn task_budget(task: ByteCount, query: &AggregateQuery, reads_s3: bool) -> TaskBudget {
     let overhead = ByteCount(QueryOverhead::of(query).bytes());
     let program_text = ByteCount(query.footprint().program_text as u64);
-    TaskBudget::new(task, QueryRequirements { has_expressions: query.has_computed_expressions(), program_text, reads_s3, overhead })
+    TaskBudget::new(
+        task,
+        QueryRequirements {
+            has_expressions: query.has_computed_expressions(),
+            program_text,
+            reads_s3,
+            overhead,
+        },
+    )
 }
 
 impl PhysicalPlan {

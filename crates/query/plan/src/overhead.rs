@@ -43,7 +43,8 @@ pub(crate) struct QueryOverhead {
 impl QueryOverhead {
     pub fn of(query: &AggregateQuery) -> Self {
         let sets = query.sets().len();
-        let StateSize { vectors: states, opaque_bytes } = StateSize::of(&query.arguments(), query.aggregates());
+        let StateSize { vectors: states, opaque_bytes } =
+            StateSize::of(&query.arguments(), query.aggregates());
         let keys = VECTORS_PER_KEY * query.keys().len();
         let keys_of_sets = VECTORS_PER_KEY * query.sets().iter().map(Vec::len).sum::<usize>();
         let distinct = query.aggregates().iter().filter(|aggregate| aggregate.distinct).count();

@@ -3,7 +3,7 @@
 //! Everything that decides *where* a record goes is fixed here, so that all attempts agree on it.
 
 use serde::{Deserialize, Serialize};
-use tidewater_aggregate::{KeyDictionary, Grouping, RecordKindId};
+use tidewater_aggregate::{Grouping, KeyDictionary, RecordKindId};
 use tidewater_datagen::DatasetSpec;
 use tidewater_record::PresetFields;
 use tidewater_sql::AggregateQuery;
@@ -145,7 +145,8 @@ impl PhysicalPlan {
 
     /// Whether the first exchange carries only rows, apart from the records of hot and NULL values.
     pub fn sends_only_rows(&self) -> bool {
-        self.measure_carrier.is_some() && self.routes.iter().all(|route| matches!(route, DistinctRoute::ByValue { .. }))
+        self.measure_carrier.is_some()
+            && self.routes.iter().all(|route| matches!(route, DistinctRoute::ByValue { .. }))
     }
 
     /// The seed that routes one record kind in an exchange. A task that partitions its range again uses a greater

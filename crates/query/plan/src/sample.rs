@@ -4,16 +4,18 @@
 use std::collections::HashSet;
 
 use arrow::array::RecordBatch;
-use tidewater_aggregate::{ColumnarBatch, KeyDictionary, EncodedInput, InputEncoder, Grouping, RecordKind, hash_vectors};
+use tidewater_aggregate::{
+    ColumnarBatch, EncodedInput, Grouping, InputEncoder, KeyDictionary, RecordKind, hash_vectors,
+};
 use tidewater_datasource::{FileOpener, InputTable, max_value_len};
-use tidewater_sql::{AggregateQuery, RowEvaluator, EvaluatedRows};
+use tidewater_sql::{AggregateQuery, EvaluatedRows, RowEvaluator};
 use tidewater_types::{ByteCount, Failure, HotKeyTracker};
 
 use crate::PhysicalPlan;
 use crate::cardinality::{CardinalityEstimate, FrequencySpectrum};
 use crate::compression::{RowEncoding, packed_bytes};
-use crate::range_bounds::SortKeys;
 use crate::overhead::key_vector_bytes;
+use crate::range_bounds::SortKeys;
 
 const MAX_ROWS: usize = 128 << 10;
 /// The limit on records of all kinds together, so that a query with many grouping sets is still planned quickly.
@@ -194,7 +196,8 @@ impl SampleStats {
         let mut encoder = InputEncoder::new(&grouping, usize::MAX);
         let encode = |rows: &EvaluatedRows| encoder.encode(rows.count, &rows.keys, &rows.arguments).ok();
         let encoded: Vec<_> = evaluated.iter().filter_map(encode).collect();
-        let (mut hottest, scale) = (HotKeyTracker::default(), sample.estimated_rows as f64 / sampled_rows as f64);
+        let (mut hottest, scale) =
+            (HotKeyTracker::default(), sample.estimated_rows as f64 / sampled_rows as f64);
         let groups = |set| {
             let partials = || encoded.iter().map(|rows| rows.partials(set));
             let (hashes, key_stats) = analyze(&grouping, seed, RecordKind::Partials { set }, partials());
@@ -203,7 +206,8 @@ impl SampleStats {
             for occurrences in hashes.chunk_by(u64::eq).filter(|it| it.len() >= min && grouping.has_key(set))
             {
                 let rows = (occurrences.len() as f64 * scale) as u64;
-                hottest.offer(rows, || key_with_fingerprint(&grouping, seed, set, partials(), occurrences[0]));
+                hottest
+                    .offer(rows, || key_with_fingerprint(&grouping, seed, set, partials(), occurrences[0]));
             }
             key_stats
         };

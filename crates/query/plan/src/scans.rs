@@ -4,9 +4,9 @@
 //! distributed, recovered, replicated and committed like any result.
 
 use tidewater_datagen::DatasetSpec;
-use tidewater_types::{ByteCount, OutputDestination, Exchange, Failure, InputFormat, JobInput, JobPlan};
+use tidewater_types::{ByteCount, Exchange, Failure, InputFormat, JobInput, JobPlan, OutputDestination};
 
-use crate::{PlannedJob, JobKind};
+use crate::{JobKind, PlannedJob};
 
 /// An upper bound on a row's size, used for admission.
 const BYTES_PER_SCAN: u64 = 32;

@@ -15,7 +15,7 @@ use tidewater_types::{ByteCount, Exchange, MergeLevel, RunBudget};
 
 use crate::cost::{ClusterModel, CostEstimate, Load};
 use crate::strategy::ExchangeFlow;
-use crate::{ExchangeSpec, PlanOverrides, ExchangeKind};
+use crate::{ExchangeKind, ExchangeSpec, PlanOverrides};
 
 pub const MAX_LEVELS: u32 = 16;
 /// The planner considers no more levels than this, unless the user asks for them.
@@ -173,7 +173,12 @@ impl PlannedExchange<'_> {
 }
 
 /// Chooses the topology of each exchange in turn.
-pub fn exchanges(flows: &[ExchangeFlow], cluster: ClusterModel, map: Phase, overrides: PlanOverrides) -> Vec<PlannedExchange<'_>> {
+pub fn exchanges(
+    flows: &[ExchangeFlow],
+    cluster: ClusterModel,
+    map: Phase,
+    overrides: PlanOverrides,
+) -> Vec<PlannedExchange<'_>> {
     let mut producer = map;
     let choose = |flow| {
         let planned = ExchangePlanner { flow, cluster, producer }.choose(overrides);
@@ -244,8 +249,8 @@ impl<'a> ExchangePlanner<'a> {
     fn candidates(self, overrides: PlanOverrides) -> Vec<Topology> {
         let Self { flow, cluster, producer: Phase { tasks: pieces, .. } } = self;
         // A reduce-side merge pays only if each worker's part is large enough for a task.
-        let is_large = cluster.workers > 1
-            && self.input().bytes >= (MIN_TASK_BYTES * u64::from(cluster.workers)) as f64;
+        let is_large =
+            cluster.workers > 1 && self.input().bytes >= (MIN_TASK_BYTES * u64::from(cluster.workers)) as f64;
         let with_levels = |levels| match (levels, overrides.merge_on_reducers) {
             (1, Some(true)) => vec![Topology::ReduceSideMerge],
             (1, None) if is_large => {

@@ -3,8 +3,8 @@
 use tidewater_types::ByteCount;
 
 use crate::explain::format_count;
-use crate::sample::{DistinctColumnStats, SampleStats, KeyStats};
-use crate::{PhysicalPlan, ExchangeKind, DistinctRoute, OperatorBudgets};
+use crate::sample::{DistinctColumnStats, KeyStats, SampleStats};
+use crate::{DistinctRoute, ExchangeKind, OperatorBudgets, PhysicalPlan};
 
 /// Sums are wider than their terms, so a partial is about this many times the size of a row.
 const PARTIAL_GROWTH: f64 = 1.7;
@@ -47,16 +47,18 @@ impl RecordFlow {
     /// The total size of the records, if they are in `runs` runs that each passed through a combiner of `memory`
     /// bytes.
     fn bytes(&self, runs: f64, memory: f64) -> f64 {
-        let records =
-            self.key_stats.map_or(self.records, |key_stats| runs * key_stats.combined(self.records / runs, memory));
+        let records = self
+            .key_stats
+            .map_or(self.records, |key_stats| runs * key_stats.combined(self.records / runs, memory));
         records * self.record_bytes
     }
 }
 
 fn bytes(parts: &[RecordFlow], runs: f64, memory: f64) -> f64 {
     // Tables that need less than an equal share leave the rest to the others, as in the combiner itself.
-    let table_bytes =
-        |part: &RecordFlow| Some(part.key_stats?.distinct_in(part.records / runs) * part.key_stats?.table_bytes);
+    let table_bytes = |part: &RecordFlow| {
+        Some(part.key_stats?.distinct_in(part.records / runs) * part.key_stats?.table_bytes)
+    };
     let mut tables: Vec<f64> = parts.iter().filter_map(table_bytes).collect();
     tables.sort_by(|a, b| b.total_cmp(a));
     let mut free = memory;
@@ -89,8 +91,10 @@ impl ExchangeFlow {
 
     /// The size of the runs that reach the exchange, over their packed size.
     pub fn compression_ratio(&self, runs: f64) -> f64 {
-        let compress =
-            |part: &RecordFlow| RecordFlow { record_bytes: part.record_bytes * part.compression_ratio, ..part.clone() };
+        let compress = |part: &RecordFlow| RecordFlow {
+            record_bytes: part.record_bytes * part.compression_ratio,
+            ..part.clone()
+        };
         let compressed: Vec<_> = self.parts.iter().map(compress).collect();
         let combiner = self.producer.combiner as f64;
         bytes(&compressed, runs, combiner) / self.bytes(runs, combiner).max(1.0)
@@ -99,7 +103,9 @@ impl ExchangeFlow {
     /// The reducers' total state, as a multiple of one task's memory.
     pub fn memory_fills(&self) -> f64 {
         let memory_fills = |part: &RecordFlow| match part.key_stats {
-            Some(key_stats) => key_stats.distinct_in(part.records) * key_stats.table_bytes / self.reducer.table as f64,
+            Some(key_stats) => {
+                key_stats.distinct_in(part.records) * key_stats.table_bytes / self.reducer.table as f64
+            }
             None if self.kind == ExchangeKind::Distinct => {
                 part.records * part.record_bytes / self.reducer.rows as f64
             }
@@ -158,7 +164,11 @@ impl Strategy {
                 physical.measure_carrier = Some(at);
                 rows.record_bytes += measure_bytes;
             }
-            let encoding = if physical.measure_carrier == Some(at) { &column.with_measures } else { &column.without_measures };
+            let encoding = if physical.measure_carrier == Some(at) {
+                &column.with_measures
+            } else {
+                &column.without_measures
+            };
             physical.presets.push(encoding.preset.clone());
             first.push(rows);
         }
@@ -183,7 +193,12 @@ impl Strategy {
 
 /// The partials of one grouping set that the distinct stage passes to its combiners. All the rows of a value meet
 /// in that stage, so a group gets one record for each of its values instead of one for each row.
-fn after_distinct(sample: &SampleStats, physical: &PhysicalPlan, set: usize, partials: RecordFlow) -> RecordFlow {
+fn after_distinct(
+    sample: &SampleStats,
+    physical: &PhysicalPlan,
+    set: usize,
+    partials: RecordFlow,
+) -> RecordFlow {
     if sample.columns.is_empty() {
         return partials;
     }
@@ -194,7 +209,12 @@ fn after_distinct(sample: &SampleStats, physical: &PhysicalPlan, set: usize, par
     RecordFlow { records: pairs.max(groups).min(sample.rows), compression_ratio, ..partials }
 }
 
-fn flows(physical: &PhysicalPlan, sample: &SampleStats, distinct: Vec<RecordFlow>, partials: Vec<RecordFlow>) -> Vec<ExchangeFlow> {
+fn flows(
+    physical: &PhysicalPlan,
+    sample: &SampleStats,
+    distinct: Vec<RecordFlow>,
+    partials: Vec<RecordFlow>,
+) -> Vec<ExchangeFlow> {
     let groups = sample.groups.iter().map(|groups| groups.distinct_in(sample.rows)).sum::<f64>();
     let record_bytes = 9.0 * physical.query.result_schema().fields().len() as f64;
     let result = RecordFlow {
@@ -221,7 +241,8 @@ fn flows(physical: &PhysicalPlan, sample: &SampleStats, distinct: Vec<RecordFlow
             reducer,
         }
     };
-    let all = [(ExchangeKind::Distinct, distinct), (ExchangeKind::Group, partials), (ExchangeKind::Order, result)];
+    let all =
+        [(ExchangeKind::Distinct, distinct), (ExchangeKind::Group, partials), (ExchangeKind::Order, result)];
     all.into_iter().filter(|(_, parts)| !parts.is_empty()).map(flow).collect()
 }
 

@@ -114,9 +114,9 @@ fn growth_of(function: &str) -> Option<Growth> {
     Some(match function {
         "repeat" => |sizes| sizes[0].saturating_mul(sizes[1]),
         // The space is allocated even if the fill is empty.
-        "lpad" | "rpad" => {
-            |sizes| sizes[1].saturating_mul(sizes.get(2).map_or(1, |&fill| fill.clamp(1, MAX_CHARACTER_BYTES)))
-        }
+        "lpad" | "rpad" => |sizes| {
+            sizes[1].saturating_mul(sizes.get(2).map_or(1, |&fill| fill.clamp(1, MAX_CHARACTER_BYTES)))
+        },
         "replace" => |sizes| (sizes[0] / sizes[1].max(1) + 1) * sizes[2].saturating_sub(sizes[1]),
         // Each byte of the replacement may be written at every position, or stand for the whole match.
         "regexp_replace" => |sizes| (sizes[0] + 1) * sizes[2],

@@ -14,12 +14,12 @@ use datafusion_physical_expr::expressions::{
 };
 use datafusion_physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 
+use crate::budget::{BudgetedExpr, is_string};
 use crate::like::Like;
 use crate::regex::RegexOperation;
-use crate::budget::{BudgetedExpr, is_string};
 use crate::scalar::{Operation, ScalarExpr};
 use crate::short_circuit::ShortCircuit;
-use crate::{guards, branchless_case, casts, functions};
+use crate::{branchless_case, casts, functions, guards};
 
 pub(crate) type PhysicalExprRef = Arc<dyn PhysicalExpr>;
 
@@ -51,7 +51,11 @@ pub(crate) fn compile(scalar: &ScalarExpr, input: &Schema) -> Result<PhysicalExp
 }
 
 /// Compiles an expression and checks its type, because a worker cannot trust the type that a client declared.
-pub(crate) fn compile_as(scalar: &ScalarExpr, input: &Schema, declared: &DataType) -> Result<PhysicalExprRef> {
+pub(crate) fn compile_as(
+    scalar: &ScalarExpr,
+    input: &Schema,
+    declared: &DataType,
+) -> Result<PhysicalExprRef> {
     let compiled = compile(scalar, input)?;
     match compiled.data_type(input)? {
         given if given == *declared => Ok(compiled),
@@ -60,7 +64,12 @@ pub(crate) fn compile_as(scalar: &ScalarExpr, input: &Schema, declared: &DataTyp
 }
 
 /// Wraps an operand in a guard if some of its values would make the operation panic.
-fn guarded(operation: &Operation, position: usize, operand: PhysicalExprRef, input: &Schema) -> Result<PhysicalExprRef> {
+fn guarded(
+    operation: &Operation,
+    position: usize,
+    operand: PhysicalExprRef,
+    input: &Schema,
+) -> Result<PhysicalExprRef> {
     if !matches!(operation, Operation::Call(_) | Operation::Cast(_) | Operation::TryCast(_)) {
         return Ok(operand);
     }
@@ -71,7 +80,11 @@ fn guarded(operation: &Operation, position: usize, operand: PhysicalExprRef, inp
 }
 
 /// Compiles an operation so that the strings that it produces count against the slice's memory budget.
-fn budgeted(operation: &Operation, mut operands: Vec<PhysicalExprRef>, input: &Schema) -> Result<PhysicalExprRef> {
+fn budgeted(
+    operation: &Operation,
+    mut operands: Vec<PhysicalExprRef>,
+    input: &Schema,
+) -> Result<PhysicalExprRef> {
     let gives_strings = |compiled: &PhysicalExprRef| compiled.data_type(input).is_ok_and(|it| is_string(&it));
     if *operation == Operation::Case {
         for branch in operands.iter_mut().filter(|branch| gives_strings(branch)) {

@@ -19,10 +19,10 @@ use datafusion_common::DataFusionError;
 use tidewater_types::{ByteCount, Failure};
 
 use crate::AggregateQuery;
-use crate::compile::{PhysicalExprRef, root_cause, compile_as};
+use crate::budget::{self, SLICE_BYTES};
+use crate::compile::{PhysicalExprRef, compile_as, root_cause};
 use crate::footprint::Temporaries;
 use crate::query::{Column, NamedExpr};
-use crate::budget::{self, SLICE_BYTES};
 use crate::scalar::ScalarExpr;
 use crate::string_conditions::StringConditions;
 
@@ -74,8 +74,9 @@ impl RowEvaluator {
     /// Returns false only if WHERE rejects all of these rows. Only [`RowEvaluator::filter_columns`] are needed.
     pub fn may_keep_any(&self, count: usize, columns: &[Option<ArrayRef>]) -> bool {
         let Some(filter) = &self.operator.filter else { return true };
-        let columns =
-            Vec::from_iter(columns.iter().map(|column| column.clone().unwrap_or_else(|| unread_placeholder(count))));
+        let columns = Vec::from_iter(
+            columns.iter().map(|column| column.clone().unwrap_or_else(|| unread_placeholder(count))),
+        );
         budget::reset(SLICE_BYTES);
         // A failure is reported when the rows are evaluated in full.
         filter.evaluate(count, &columns).map_or(true, |matches| matches[0].as_boolean().true_count() > 0)
@@ -138,7 +139,9 @@ impl GroupEvaluator {
         keys: Vec<ArrayRef>,
         aggregates: Vec<ArrayRef>,
     ) -> impl Iterator<Item = Result<ResultRows, Failure>> {
-        self.operator.slices(count, self.columns(set, count, keys, aggregates)).map(|slice| self.finish(slice?))
+        self.operator
+            .slices(count, self.columns(set, count, keys, aggregates))
+            .map(|slice| self.finish(slice?))
     }
 
     fn columns(
@@ -171,7 +174,10 @@ impl GroupEvaluator {
             ),
             None => self.is_ordered.then(|| BinaryArray::from_iter_values(std::iter::repeat_n([], count))),
         };
-        Ok(ResultRows { rows: RecordBatch::try_new(self.result.clone(), outputs).map_err(schema_mismatch)?, sort_keys })
+        Ok(ResultRows {
+            rows: RecordBatch::try_new(self.result.clone(), outputs).map_err(schema_mismatch)?,
+            sort_keys,
+        })
     }
 }
 
@@ -239,7 +245,9 @@ impl FilterProject {
                         return Some(Ok(slice));
                     }
                     Err(EvaluationError::OverBudget(_)) if rows > 1 => rows /= 2,
-                    Err(EvaluationError::OverBudget(name)) => return Some(Err(too_large("one value", &name, budget_bytes))),
+                    Err(EvaluationError::OverBudget(name)) => {
+                        return Some(Err(too_large("one value", &name, budget_bytes)));
+                    }
                     Err(EvaluationError::Failed(failure)) => return Some(Err(failure)),
                 }
             }
@@ -264,7 +272,8 @@ impl FilterProject {
             return Ok(slices.remove(0));
         }
         let joined = (0..self.outputs.outputs.len()).map(|output| {
-            concat(&slices.iter().map(|(_, arrays)| &*arrays[output]).collect::<Vec<_>>()).map_err(schema_mismatch)
+            concat(&slices.iter().map(|(_, arrays)| &*arrays[output]).collect::<Vec<_>>())
+                .map_err(schema_mismatch)
         });
         Ok((slices.iter().map(|(count, _)| count).sum(), joined.collect::<Result<_, _>>()?))
     }
@@ -312,8 +321,10 @@ impl Projection {
         let mut conditions = StringConditions::new(input);
         let scalars = Vec::from_iter(outputs.clone().map(|output| conditions.extract(&output.scalar, input)));
         let mut used = vec![false; input.len() + conditions.fields().len()];
-        let computed =
-            outputs.clone().zip(&scalars).filter(|(output, _)| !matches!(output.scalar, ScalarExpr::Column(_)));
+        let computed = outputs
+            .clone()
+            .zip(&scalars)
+            .filter(|(output, _)| !matches!(output.scalar, ScalarExpr::Column(_)));
         computed.for_each(|(_, scalar)| scalar.mark_columns(&mut used));
         let fields = input.iter().zip(used).map(|(column, used)| match used {
             true => column.field(),
@@ -341,7 +352,9 @@ impl Projection {
             Output::PassThrough(position) => Ok(columns[*position].clone()),
             Output::Repeated(position, column) => {
                 let taken = budget::bytes_of(&columns[*position]).and_then(budget::reserve);
-                taken.map(|()| columns[*position].clone()).map_err(|error| EvaluationError::of(&error, column))
+                taken
+                    .map(|()| columns[*position].clone())
+                    .map_err(|error| EvaluationError::of(&error, column))
             }
             // A failing constant must not fail the query if no row needs it.
             Output::Computed(_, column) if count == 0 => Ok(new_null_array(&column.data_type.0, 0)),

@@ -13,34 +13,34 @@
 //! Both are pure functions of the query and their input, so every attempt computes the same values.
 //! `docs/sql.md` describes the dialect.
 
-mod guards;
 mod branchless_case;
+mod budget;
 mod casts;
-mod validate;
 mod compile;
 mod evaluate;
-mod footprint;
-mod functions;
-mod kernels;
-mod like;
 #[cfg(feature = "fault-injection")]
 mod fault_injection;
+mod footprint;
+mod functions;
+mod guards;
+mod kernels;
+mod like;
 mod plan;
+mod pruning;
 mod query;
 mod regex;
-mod budget;
 mod scalar;
 mod selection;
 mod short_circuit;
-mod pruning;
 mod string_conditions;
+mod validate;
 
-pub use evaluate::{ResultRows, GroupEvaluator, RowEvaluator, EvaluatedRows};
+pub use evaluate::{EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator};
 pub use footprint::ExpressionFootprint;
 pub use plan::{
-    CATALOG, PLANNING_STACK_BYTES, Placeholders, StatementPlan, SCHEMA, any_table_name, plan, plan_statement,
+    CATALOG, PLANNING_STACK_BYTES, Placeholders, SCHEMA, StatementPlan, any_table_name, plan, plan_statement,
     table_name,
 };
-pub use query::{ExplainMode, AggregateQuery, JobStatement};
-pub use selection::Selection;
 pub use pruning::PruningPredicate;
+pub use query::{AggregateQuery, ExplainMode, JobStatement};
+pub use selection::Selection;

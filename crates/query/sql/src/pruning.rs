@@ -45,7 +45,8 @@ impl PruningPredicate {
     /// Returns `None` if the query has no filter.
     pub fn new(query: &AggregateQuery) -> Option<Self> {
         let columns = query.columns();
-        let node = PredicateBuilder { columns: &columns, leaves: 0 }.build(&query.filter.as_ref()?.scalar, true);
+        let node =
+            PredicateBuilder { columns: &columns, leaves: 0 }.build(&query.filter.as_ref()?.scalar, true);
         Some(Self { node, columns })
     }
 
@@ -93,7 +94,10 @@ impl PruningPredicate {
         let rows = rows.filter(|&rows| rows == 1 || is_monotonic)?;
         let columns =
             bounds.iter().zip(reads).zip(self.columns.fields()).map(|((column_bounds, &reads), field)| {
-                column_bounds.clone().filter(|_| reads).unwrap_or_else(|| new_null_array(field.data_type(), rows))
+                column_bounds
+                    .clone()
+                    .filter(|_| reads)
+                    .unwrap_or_else(|| new_null_array(field.data_type(), rows))
             });
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
         let batch = RecordBatch::try_new_with_options(Arc::clone(&self.columns), columns.collect(), &options);
@@ -140,8 +144,9 @@ impl PredicateBuilder<'_> {
     }
 
     fn equal(&mut self, left: &ScalarExpr, right: &ScalarExpr) -> Node {
-        let bound =
-            |symbol: &str| ScalarExpr::Apply(Operation::Binary(symbol.into()), vec![left.clone(), right.clone()]);
+        let bound = |symbol: &str| {
+            ScalarExpr::Apply(Operation::Binary(symbol.into()), vec![left.clone(), right.clone()])
+        };
         Node::All(vec![self.leaf(&bound("<="), true, true), self.leaf(&bound(">="), true, true)])
     }
 
@@ -161,7 +166,9 @@ impl PredicateBuilder<'_> {
 
     fn compares_with_literal(&self, left: &ScalarExpr, right: &ScalarExpr) -> bool {
         match (left, right) {
-            (value, ScalarExpr::Literal(_)) | (ScalarExpr::Literal(_), value) => self.is_order_preserving(value),
+            (value, ScalarExpr::Literal(_)) | (ScalarExpr::Literal(_), value) => {
+                self.is_order_preserving(value)
+            }
             _ => false,
         }
     }
@@ -174,12 +181,13 @@ impl PredicateBuilder<'_> {
     fn order_preserving_type(&self, value: &ScalarExpr) -> Option<DataType> {
         match value {
             ScalarExpr::Column(position) => Some(self.columns.field(*position).data_type().clone()),
-            ScalarExpr::Apply(Operation::Canonical, operands) => self.order_preserving_type(operands.first()?),
+            ScalarExpr::Apply(Operation::Canonical, operands) => {
+                self.order_preserving_type(operands.first()?)
+            }
             ScalarExpr::Apply(Operation::Cast(to), operands) => {
                 let (from, to) = (self.order_preserving_type(operands.first()?)?, &to.0);
                 let are_both = |is: fn(&DataType) -> bool| is(&from) && is(to);
-                (from == *to || are_both(DataType::is_numeric) || are_both(is_utc_time))
-                    .then(|| to.clone())
+                (from == *to || are_both(DataType::is_numeric) || are_both(is_utc_time)).then(|| to.clone())
             }
             _ => None,
         }

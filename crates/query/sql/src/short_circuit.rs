@@ -18,8 +18,8 @@ use datafusion_expr::{ColumnarValue, Operator};
 use datafusion_physical_expr::PhysicalExpr;
 use datafusion_physical_expr::expressions::BinaryExpr;
 
-use crate::compile::PhysicalExprRef;
 use crate::budget;
+use crate::compile::PhysicalExprRef;
 
 #[derive(Debug)]
 pub(crate) struct ShortCircuit {

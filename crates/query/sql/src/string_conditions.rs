@@ -14,9 +14,9 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Int32Type, Schema, SchemaRef};
 use datafusion_common::{Result, ScalarValue};
 
+use crate::budget;
 use crate::compile::{PhysicalExprRef, compile_as};
 use crate::query::Column;
-use crate::budget;
 use crate::scalar::{Operation, ScalarExpr};
 
 /// Each condition takes a bit for every row and every entry. No budget counts those, so both are limited.
@@ -57,9 +57,10 @@ impl StringConditions {
         let number = compared_column(operation, operands, input).map(|position| (position, known()));
         match number.and_then(|(position, known)| known.or_else(|| self.add(position, operation, operands))) {
             Some(number) => ScalarExpr::Column(self.first_result + number),
-            None => {
-                ScalarExpr::Apply(operation.clone(), operands.iter().map(|it| self.extract(it, input)).collect())
-            }
+            None => ScalarExpr::Apply(
+                operation.clone(),
+                operands.iter().map(|it| self.extract(it, input)).collect(),
+            ),
         }
     }
 

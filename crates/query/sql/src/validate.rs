@@ -31,7 +31,10 @@ impl AggregateQuery {
         let are_keys = |keys: &Vec<usize>| keys.iter().all(|&key| key < self.keys.len());
         let is_set = |set: &Vec<usize>| are_keys(set) && set.is_sorted_by(|a, b| a < b);
         let are_sets = (1..=MAX_GROUPING_SETS).contains(&self.sets.len()) && self.sets.iter().all(is_set);
-        ensure_valid(are_sets && self.groupings.iter().all(are_keys), "a grouping set refers to a missing key")?;
+        ensure_valid(
+            are_sets && self.groupings.iter().all(are_keys),
+            "a grouping set refers to a missing key",
+        )?;
 
         let keys = self.keys.iter().map(|key| Some(key.column.data_type.0.clone()));
         let arguments = self.arguments();

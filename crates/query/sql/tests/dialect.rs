@@ -6,7 +6,7 @@ use arrow::array::*;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int32Type};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use tidewater_sql::{ExplainMode, GroupEvaluator, AggregateQuery, RowEvaluator, EvaluatedRows, table_name};
+use tidewater_sql::{AggregateQuery, EvaluatedRows, ExplainMode, GroupEvaluator, RowEvaluator, table_name};
 use tidewater_types::{Failure, FailureKind};
 
 fn table() -> RecordBatch {

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::{Promise, CheckReport};
-use crate::history::{Operation, RecordedCall, ObservedRows, Interface, Exit, Millis, RollupRequest, WriteId, ObservedState};
+use super::{CheckReport, Promise};
+use crate::history::{
+    Exit, Interface, Millis, ObservedRows, ObservedState, Operation, RecordedCall, RollupRequest, WriteId,
+};
 
 /// All the calls about one job or one upload, in the order in which they began.
 #[derive(Default)]
@@ -66,16 +68,28 @@ impl<'a> RequestHistory<'a> {
             let Some(state) = job.state.filter(|_| known.is_none() || !is_detached(call)) else { continue };
             match known.replace(state) {
                 Some(ObservedState::Open) | None if state == ObservedState::Succeeded && job.copies < 2 => {
-                    report.report_call(Promise::Saved, call, "a result was confirmed with fewer than two copies");
+                    report.report_call(
+                        Promise::Saved,
+                        call,
+                        "a result was confirmed with fewer than two copies",
+                    );
                 }
                 Some(ended @ (ObservedState::Succeeded | ObservedState::Failed)) if ended != state => {
-                    report.report_call(Promise::Once, call, &format!("a job that had {ended:?} is now {state:?}"));
+                    report.report_call(
+                        Promise::Once,
+                        call,
+                        &format!("a job that had {ended:?} is now {state:?}"),
+                    );
                 }
                 _ => {}
             }
         }
         if known == Some(ObservedState::Open) {
-            report.report_call(Promise::Ends, self.calls[self.calls.len() - 1], "the job was never seen to end");
+            report.report_call(
+                Promise::Ends,
+                self.calls[self.calls.len() - 1],
+                "the job was never seen to end",
+            );
         }
         if let Some(state) = known {
             report.count(format!("jobs: {state:?}"), 1);
@@ -118,7 +132,11 @@ impl<'a> RequestHistories<'a> {
     }
 
     /// Checks the rows that a call received, and returns the write that they came from.
-    fn check_content(&self, call: &RecordedCall, content: &ObservedRows) -> Result<WriteId, (Promise, &'static str)> {
+    fn check_content(
+        &self,
+        call: &RecordedCall,
+        content: &ObservedRows,
+    ) -> Result<WriteId, (Promise, &'static str)> {
         let [&write_id] = Vec::from_iter(&content.write_ids)[..] else {
             return Err((Promise::Exact, "the rows are not those of one write"));
         };
@@ -148,17 +166,22 @@ impl<'a> RequestHistories<'a> {
 }
 
 fn check_exit_code(call: &RecordedCall, report: &mut CheckReport) {
-    let writes_folder = matches!(call.operation, Operation::Get { .. } | Operation::Run(RollupRequest { save: None, .. }));
+    let writes_folder =
+        matches!(call.operation, Operation::Get { .. } | Operation::Run(RollupRequest { save: None, .. }));
     let follows_job = matches!(call.operation, Operation::Run(_) | Operation::Wait { .. })
         && !is_detached(call)
         && call.interface != Interface::Gateway;
     let names_job = call.job.as_ref().is_some_and(|job| call.message.contains(&job.id));
     let complaint = match call.exit {
         Exit::Code(0) if writes_folder && call.content.is_none() => "it succeeded and wrote nothing",
-        Exit::Code(0) if follows_job && call.state() != Some(ObservedState::Succeeded) => "its job has not succeeded",
+        Exit::Code(0) if follows_job && call.state() != Some(ObservedState::Succeeded) => {
+            "its job has not succeeded"
+        }
         Exit::Code(1..=3) if call.content.is_some() => "it failed, and wrote its folder",
         Exit::Code(1..=4) if call.message.trim().is_empty() => "it names no cause",
-        Exit::Code(4) if matches!(call.operation, Operation::Run(_)) && follows_job && !names_job => "it names no job",
+        Exit::Code(4) if matches!(call.operation, Operation::Run(_)) && follows_job && !names_job => {
+            "it names no job"
+        }
         Exit::Code(..0 | 5..) | Exit::Crashed => "there is no such exit code",
         _ => return,
     };

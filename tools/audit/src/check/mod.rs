@@ -13,7 +13,7 @@ use std::fmt;
 use self::jobs::RequestHistories;
 use self::outages::Outages;
 pub(crate) use self::timing::{DEATH_BOUND_MS, DEATH_SLACK_MS};
-use crate::history::{Operation, RecordedCall, HistoryEvent, Millis, Observation};
+use crate::history::{HistoryEvent, Millis, Observation, Operation, RecordedCall};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -60,9 +60,13 @@ pub fn check(history: &[HistoryEvent]) -> CheckReport {
     for event in history {
         match event {
             HistoryEvent::Call(call) => calls.push(&**call),
-            HistoryEvent::Fault { fault, workers, .. } => report.count(format!("fault: {fault:?}"), workers.len()),
+            HistoryEvent::Fault { fault, workers, .. } => {
+                report.count(format!("fault: {fault:?}"), workers.len())
+            }
             HistoryEvent::Healing { .. } => report.count("episodes".into(), 1),
-            HistoryEvent::Observed { observation: Observation::TaskCrashed { job, .. }, .. } if is_hostile(job, history) => {
+            HistoryEvent::Observed { observation: Observation::TaskCrashed { job, .. }, .. }
+                if is_hostile(job, history) =>
+            {
                 report.count("tasks of hostile queries that crashed".into(), 1)
             }
             HistoryEvent::Observed { at, observation } => report.check_observation(*at, observation),
@@ -85,7 +89,9 @@ pub fn check(history: &[HistoryEvent]) -> CheckReport {
 }
 
 fn is_hostile(job: &str, history: &[HistoryEvent]) -> bool {
-    let names_it = |call: &RecordedCall| matches!(call.operation, Operation::Hostile { .. }) && call.message.contains(job);
+    let names_it = |call: &RecordedCall| {
+        matches!(call.operation, Operation::Hostile { .. }) && call.message.contains(job)
+    };
     history.iter().any(|event| matches!(event, HistoryEvent::Call(call) if names_it(call)))
 }
 
@@ -126,11 +132,15 @@ impl CheckReport {
 
     fn check_observation(&mut self, at: Millis, observation: &Observation) {
         let promise = match observation {
-            Observation::PeakMemory { worker, bytes, cap } => return self.check_memory(at, worker, *bytes, *cap),
+            Observation::PeakMemory { worker, bytes, cap } => {
+                return self.check_memory(at, worker, *bytes, *cap);
+            }
             // A SIGKILL that the audit did not send comes from the kernel, at the cgroup's limit.
             Observation::Crashed { how, .. } if how.contains("SIGKILL") => Promise::Bounded,
             Observation::OomKills { .. } => Promise::Bounded,
-            Observation::Crashed { .. } | Observation::TaskCrashed { .. } | Observation::NotRecovered { .. } => Promise::Available,
+            Observation::Crashed { .. }
+            | Observation::TaskCrashed { .. }
+            | Observation::NotRecovered { .. } => Promise::Available,
             Observation::IgnoredSigterm { .. } => Promise::Ends,
             Observation::Unrepaired { .. } => Promise::Repaired,
             Observation::Leftovers { .. } => Promise::Tidy,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::history::{RecordedCall, HistoryEvent, Fault, Millis};
+use crate::history::{Fault, HistoryEvent, Millis, RecordedCall};
 
 /// A fault is recorded after it has been injected, which can take this long.
 const INJECTION_MS: Millis = 3_000;
@@ -54,7 +54,8 @@ impl<'a> Outages<'a> {
             match (event, open) {
                 (HistoryEvent::Fault { fault: Fault::KillExecutors, .. }, _) => {}
                 (HistoryEvent::Fault { at, fault, workers }, open) => {
-                    let faults = workers.iter().map(|worker| InjectedFault { at: *at, fault: *fault, worker });
+                    let faults =
+                        workers.iter().map(|worker| InjectedFault { at: *at, fault: *fault, worker });
                     match open {
                         Some(outage) => outage.faults.extend(faults),
                         None if workers.is_empty() => {}

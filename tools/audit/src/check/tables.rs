@@ -10,8 +10,8 @@
 use std::collections::BTreeMap;
 
 use super::jobs::RequestHistories;
-use super::{Promise, CheckReport};
-use crate::history::{Operation, RecordedCall, Exit, Millis};
+use super::{CheckReport, Promise};
+use crate::history::{Exit, Millis, Operation, RecordedCall};
 
 #[derive(Clone, Copy)]
 struct Version<'a> {
@@ -62,7 +62,10 @@ pub fn check(calls: &[&RecordedCall], requests: &RequestHistories, report: &mut 
             }
             _ => {
                 for write_id in call.content.iter().flat_map(|content| &content.write_ids) {
-                    table.writes.entry(write_id.request).and_modify(|version| *version = version.seen_by(call));
+                    table
+                        .writes
+                        .entry(write_id.request)
+                        .and_modify(|version| *version = version.seen_by(call));
                 }
             }
         }

@@ -3,7 +3,10 @@
 
 use super::Promise::*;
 use super::*;
-use crate::history::{Operation, ObservedRows, Interface, Exit, Fault, ObservedJob, RollupRequest, WriteId, ObservedState, WorkerEntry};
+use crate::history::{
+    Exit, Fault, Interface, ObservedJob, ObservedRows, ObservedState, Operation, RollupRequest, WorkerEntry,
+    WriteId,
+};
 
 const RIGHT: &str = "the reference";
 
@@ -11,7 +14,17 @@ const RIGHT: &str = "the reference";
 fn call((began, ended): (u64, u64), operation: Operation, code: i32) -> RecordedCall {
     let (began, ended, message) = (began * 1000, ended * 1000, "job 1: the cause".into());
     let (interface, exit) = (Interface::Command, Exit::Code(code));
-    RecordedCall { began, ended, interface, operation, exit, message, job: None, content: None, workers: Vec::new() }
+    RecordedCall {
+        began,
+        ended,
+        interface,
+        operation,
+        exit,
+        message,
+        job: None,
+        content: None,
+        workers: Vec::new(),
+    }
 }
 
 fn job(request: u32, state: Option<ObservedState>) -> Option<ObservedJob> {
@@ -29,7 +42,8 @@ fn save(during: (u64, u64), request: u32, submission: u32, code: i32) -> Recorde
         has_strings_and_doubles: false,
         expected: RIGHT.into(),
     };
-    let state = [Some(ObservedState::Succeeded), Some(ObservedState::Failed), None, None, None][code as usize];
+    let state =
+        [Some(ObservedState::Succeeded), Some(ObservedState::Failed), None, None, None][code as usize];
     RecordedCall { job: job(request, state), ..call(during, Operation::Run(run), code) }
 }
 
@@ -92,9 +106,12 @@ fn a_hostile_query_succeeds_or_fails_for_another_cause() {
 
 #[test]
 fn a_retry_hides_the_death_of_an_executor() {
-    let hostile = HistoryEvent::Call(Box::new(call((1, 2), Operation::Hostile { cause: Some("the cause".into()) }, 1)));
-    let check_content = |observation| check(&[hostile.clone(), HistoryEvent::Observed { at: 0, observation }]);
-    let crash = |job: &str| Observation::TaskCrashed { worker: "0".into(), job: job.into(), how: String::new() };
+    let hostile =
+        HistoryEvent::Call(Box::new(call((1, 2), Operation::Hostile { cause: Some("the cause".into()) }, 1)));
+    let check_content =
+        |observation| check(&[hostile.clone(), HistoryEvent::Observed { at: 0, observation }]);
+    let crash =
+        |job: &str| Observation::TaskCrashed { worker: "0".into(), job: job.into(), how: String::new() };
     assert!(check_content(crash("1")).violations.is_empty());
     assert!(check_content(crash("2")).breaks(Available));
     assert!(check_content(Observation::OomKills { worker: "0".into(), count: 1 }).breaks(Bounded));
@@ -145,7 +162,11 @@ fn a_stale_leader_commits_a_job_that_has_failed() {
 #[test]
 fn an_old_disk_makes_the_cluster_forget_a_job() {
     let show = |code| call((3, 4), Operation::Show { request: 1 }, code);
-    expect(&[], 0, &[save((1, 2), 1, 1, 0), RecordedCall { job: job(1, Some(ObservedState::Succeeded)), ..show(0) }]);
+    expect(
+        &[],
+        0,
+        &[save((1, 2), 1, 1, 0), RecordedCall { job: job(1, Some(ObservedState::Succeeded)), ..show(0) }],
+    );
     expect(&[Once], 0, &[save((1, 2), 1, 1, 0), show(2)]);
 }
 
@@ -202,8 +223,10 @@ fn a_death_is_declared_late_or_for_nothing() {
 
 #[test]
 fn a_worker_exceeds_its_cap() {
-    let observation =
-        |bytes| HistoryEvent::Observed { at: 0, observation: Observation::PeakMemory { worker: "0".into(), bytes, cap: 100 } };
+    let observation = |bytes| HistoryEvent::Observed {
+        at: 0,
+        observation: Observation::PeakMemory { worker: "0".into(), bytes, cap: 100 },
+    };
     assert!(!check(&[observation(100)]).breaks(Bounded));
     assert!(check(&[observation(101)]).breaks(Bounded));
 }

@@ -2,8 +2,8 @@
 
 use super::jobs::RequestHistories;
 use super::outages::{Outage, Outages};
-use super::{Promise, CheckReport};
-use crate::history::{Operation, RecordedCall, Exit, Millis, RollupRequest};
+use super::{CheckReport, Promise};
+use crate::history::{Exit, Millis, Operation, RecordedCall, RollupRequest};
 use crate::workload::{CALL_TIMEOUT, DEFAULT_COPIES, LEADER_TIMEOUT};
 
 pub const DEATH_BOUND_MS: Millis = 5_000;
@@ -13,7 +13,12 @@ pub const DEATH_SLACK_MS: Millis = 2_000;
 /// exit.
 const GIVING_UP_SLACK_MS: Millis = 7_000;
 
-pub fn check(calls: &[&RecordedCall], requests: &RequestHistories, outages: &Outages, report: &mut CheckReport) {
+pub fn check(
+    calls: &[&RecordedCall],
+    requests: &RequestHistories,
+    outages: &Outages,
+    report: &mut CheckReport,
+) {
     for &call in calls {
         let took = call.ended - call.began;
         report.measure("call, ms", took);
@@ -56,14 +61,16 @@ fn is_explained_by_faults(call: &RecordedCall, requests: &RequestHistories, outa
     match (call.exit, cause) {
         (Exit::Code(4), _) => outages.around(call.began, call).any(|outage| !outages.has_majority(outage)),
         // Other checks decide whether the table or the job should have existed.
-        (Exit::Code(2), _) => {
-            !matches!(call.operation, Operation::Run(_) | Operation::Put { .. } | Operation::Hostile { .. } | Operation::Status)
-        }
+        (Exit::Code(2), _) => !matches!(
+            call.operation,
+            Operation::Run(_) | Operation::Put { .. } | Operation::Hostile { .. } | Operation::Status
+        ),
         (_, Some("cancelled")) => request.is_some_and(|request| request.was_cancelled_before(call.ended)),
         (_, Some("faults" | "refused")) | (Exit::Code(1 | 3), None) => {
             // If the report has no cause, the job succeeded and the fetch of its result failed.
             let needs_no_copy =
-                matches!(first.operation, Operation::Run(RollupRequest { reads_shared: true, .. })) && cause.is_some();
+                matches!(first.operation, Operation::Run(RollupRequest { reads_shared: true, .. }))
+                    && cause.is_some();
             let took_copies = |outage: &Outage| outage.lost() >= DEFAULT_COPIES && !needs_no_copy;
             outages
                 .around(first.began, call)

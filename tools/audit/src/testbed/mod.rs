@@ -25,10 +25,10 @@ pub use self::disk::Disk;
 pub use self::files::BitFlip;
 pub use self::sandbox::Sandbox;
 use self::sandbox::shell;
+use crate::history::{Observation, Recorder};
 use crate::process_tree::{self, MemoryWatch};
-use crate::history::{Recorder, Observation};
 use crate::wait_until;
-use crate::workload::{BUCKET, ServiceOptions, ClusterTarget};
+use crate::workload::{BUCKET, ClusterTarget, ServiceOptions};
 
 const PORT: u16 = 7440;
 /// How long a worker's children may take to exit after SIGKILL.
@@ -136,7 +136,10 @@ impl Testbed {
 
     pub fn target(&self) -> ClusterTarget {
         ClusterTarget {
-            command_prefix: self.sandbox.as_ref().map_or(Vec::new(), |net| net.on_network_of(self.client_host())),
+            command_prefix: self
+                .sandbox
+                .as_ref()
+                .map_or(Vec::new(), |net| net.on_network_of(self.client_host())),
             host: self.client_ip.clone(),
             program: self.program.clone(),
             services: self.services.clone(),
@@ -208,7 +211,8 @@ impl Testbed {
 
     /// Kills the worker's executors and not the worker. Returns how many there were.
     pub fn kill_executors(&self, machine: usize) -> usize {
-        let executors = self.machines[machine].process.iter().flat_map(|it| process_tree::descendants(it.id()));
+        let executors =
+            self.machines[machine].process.iter().flat_map(|it| process_tree::descendants(it.id()));
         let pids = executors.filter_map(|pid| Pid::from_raw(pid as i32));
         pids.filter(|&pid| kill_process(pid, Signal::KILL).is_ok()).count()
     }
@@ -262,7 +266,11 @@ impl Testbed {
         if let Some(count @ 1..) = cgroup.as_ref().map(Cgroup::oom_kills).transpose()? {
             self.history.record_observation(Observation::OomKills { worker: address.clone(), count })?;
         }
-        self.history.record_observation(Observation::PeakMemory { worker: address.clone(), bytes, cap: self.cap_bytes })
+        self.history.record_observation(Observation::PeakMemory {
+            worker: address.clone(),
+            bytes,
+            cap: self.cap_bytes,
+        })
     }
 
     /// Returns whether the worker's process has exited. An unprompted exit with an error is recorded as a
@@ -294,7 +302,11 @@ impl Testbed {
                 self.history.record_observation(Observation::Crashed { worker, how: line.into() })?;
             } else if line.contains("an attempt failed") && line.contains("it crashed") {
                 let job = line.split_whitespace().find_map(|field| field.strip_prefix("job=")).unwrap_or("?");
-                self.history.record_observation(Observation::TaskCrashed { worker, job: job.into(), how: line.into() })?;
+                self.history.record_observation(Observation::TaskCrashed {
+                    worker,
+                    job: job.into(),
+                    how: line.into(),
+                })?;
             }
         }
         Ok(())

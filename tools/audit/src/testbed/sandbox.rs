@@ -58,7 +58,8 @@ impl Sandbox {
     pub fn new(hosts: usize, mounts: &Path) -> io::Result<Self> {
         // A process that waits for a frozen disk cannot be killed, so the disks are thawed on exit.
         let thaw = format!("for disk in '{}'/*/; do fsfreeze -u \"$disk\"; done", mounts.display());
-        let mut sandbox = Self { router: NamespaceProcess::start(&["unshare", "-n", "-m"], &thaw)?, hosts: Vec::new() };
+        let mut sandbox =
+            Self { router: NamespaceProcess::start(&["unshare", "-n", "-m"], &thaw)?, hosts: Vec::new() };
         sandbox.run_in_router("echo 1 > /proc/sys/net/ipv4/ip_forward")?;
         for host in 0..hosts {
             let router = sandbox.router.0.id().to_string();

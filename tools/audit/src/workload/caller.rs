@@ -14,7 +14,10 @@ use tempfile::TempDir;
 
 use super::content;
 use super::services::{BUCKET, Bucket, Gateway, ServiceOptions};
-use crate::history::{Operation, RecordedCall, Interface, HistoryEvent, Exit, ObservedJob, Millis, Recorder, RollupRequest, WriteId, ObservedState, WorkerEntry, now};
+use crate::history::{
+    Exit, HistoryEvent, Interface, Millis, ObservedJob, ObservedState, Operation, RecordedCall, Recorder,
+    RollupRequest, WorkerEntry, WriteId, now,
+};
 use crate::wait_until;
 
 /// How long a client looks for a leader.
@@ -43,7 +46,10 @@ impl ClusterTarget {
     }
 
     pub(super) fn place(&self) -> [String; 2] {
-        [format!("--cluster={}", self.addresses.join(",")), format!("--leader-timeout={}s", LEADER_TIMEOUT.as_secs())]
+        [
+            format!("--cluster={}", self.addresses.join(",")),
+            format!("--leader-timeout={}s", LEADER_TIMEOUT.as_secs()),
+        ]
     }
 }
 
@@ -148,7 +154,9 @@ impl CallRecorder {
         let output = match interface {
             Interface::Command => "output".into(),
             Interface::S3 => format!("s3://{BUCKET}/{}", run.write_id.request),
-            Interface::Gateway => return self.call_by(interface, Operation::Run(run.clone()), &[&sql], kill_after),
+            Interface::Gateway => {
+                return self.call_by(interface, Operation::Run(run.clone()), &[&sql], kill_after);
+            }
         };
         let mut arguments = vec!["run", &sql];
         arguments.extend(run.save.as_deref().map_or(["--output", &output], |table| ["--save", table]));
@@ -163,7 +171,12 @@ impl CallRecorder {
         submissions.range((request, 0)..=(request, time)).next_back().map_or(0, |(_, &submission)| submission)
     }
 
-    pub fn call(&self, operation: Operation, arguments: &[&str], kill_after: Option<Duration>) -> io::Result<RecordedCall> {
+    pub fn call(
+        &self,
+        operation: Operation,
+        arguments: &[&str],
+        kill_after: Option<Duration>,
+    ) -> io::Result<RecordedCall> {
         self.call_by(Interface::Command, operation, arguments, kill_after)
     }
 
@@ -192,14 +205,18 @@ impl CallRecorder {
         let (exit, message) = (exit?, text("stderr"));
         let mut answer: Value = serde_json::from_str(&text("stdout")).unwrap_or_default();
         let job = match &operation {
-            Operation::Run(run) if run.detach => (exit == Exit::Code(0)).then(|| accepted(text("stdout").trim())),
+            Operation::Run(run) if run.detach => {
+                (exit == Exit::Code(0)).then(|| accepted(text("stdout").trim()))
+            }
             Operation::Hostile { .. } if arguments.contains(&"--detach") => {
                 (exit == Exit::Code(0)).then(|| accepted(text("stdout").trim()))
             }
             Operation::Run(_) => reported(&text("report"), &message),
             _ => job_in(&answer),
         };
-        if matches!(operation, Operation::Run(_)) && job.as_ref().is_some_and(|job| job.state != Some(ObservedState::Open)) {
+        if matches!(operation, Operation::Run(_))
+            && job.as_ref().is_some_and(|job| job.state != Some(ObservedState::Open))
+        {
             let mut latest = self.latest_job.lock();
             *latest = began.max(*latest);
         }

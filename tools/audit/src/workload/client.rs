@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::{COLD_TABLES, HOT_TABLES, Workload, table_name};
-use crate::history::{Operation, RecordedCall, Interface, RollupRequest, ObservedState};
+use crate::history::{Interface, ObservedState, Operation, RecordedCall, RollupRequest};
 
 /// The number of a client's requests that may be resubmitted later. The cluster remembers far more.
 const REQUESTS_KEPT: usize = 16;
@@ -84,7 +84,14 @@ impl<'a> Client<'a> {
             caller.select(&table, kill_after).map(drop)
         } else {
             let expected = self.workload.inputs[0].expected.clone();
-            caller.run(interface, &RollupRequest { reads_shared: false, expected, ..request.run }, &[], kill_after).map(drop)
+            caller
+                .run(
+                    interface,
+                    &RollupRequest { reads_shared: false, expected, ..request.run },
+                    &[],
+                    kill_after,
+                )
+                .map(drop)
         }
     }
 
@@ -164,7 +171,8 @@ impl<'a> Client<'a> {
             flags.extend(["--request-id".into(), format!("{}-{}", self.workload.name, write_id.request)]);
         }
         let (reads_shared, expected) = (!input.flags.is_empty(), input.expected.clone());
-        let run = RollupRequest { write_id, reads_shared, save, detach: false, has_strings_and_doubles, expected };
+        let run =
+            RollupRequest { write_id, reads_shared, save, detach: false, has_strings_and_doubles, expected };
         PendingRequest { interface: Interface::Command, run, flags, job: None, has_ended: false }
     }
 

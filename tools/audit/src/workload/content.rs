@@ -12,10 +12,10 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use tidewater_datagen::{ResultDigest, DatasetSpec, ROLLUP};
+use tidewater_datagen::{DatasetSpec, ROLLUP, ResultDigest};
 
 use super::INPUT_TABLE;
-use crate::history::{ObservedRows, Millis, RollupRequest, WriteId};
+use crate::history::{Millis, ObservedRows, RollupRequest, WriteId};
 
 /// A table of numbers has several files, so that a reader could get a mixture.
 const NUMBER_FILES: i64 = 4;

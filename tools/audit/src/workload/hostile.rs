@@ -11,7 +11,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::{INPUT_TABLE, Workload};
-use crate::history::{Operation, RecordedCall, Exit};
+use crate::history::{Exit, Operation, RecordedCall};
 
 const OUT_OF_MEMORY: &str = "of memory that a task may use";
 /// Each behavior comes with text that its job's error must contain. Those without any never end, and are
@@ -40,7 +40,10 @@ pub fn misbehave(workload: &Workload, random: &mut impl Rng) -> io::Result<()> {
     let mut arguments = vec!["run", &sql];
     arguments.extend(workload.inputs[1].flags.iter().map(String::as_str));
     if let Some(cause) = cause {
-        return workload.caller.call(Operation::Hostile { cause: Some(cause.into()) }, &arguments, None).map(drop);
+        return workload
+            .caller
+            .call(Operation::Hostile { cause: Some(cause.into()) }, &arguments, None)
+            .map(drop);
     }
     let request_id = format!("{}-{}", workload.name, workload.caller.new_write_id().request);
     arguments.extend(["--save", "audit_never_saved", "--detach", "--request-id", &request_id]);

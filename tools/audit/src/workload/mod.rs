@@ -24,7 +24,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tidewater_datagen::DatasetSpec;
 
-pub use self::caller::{CALL_TIMEOUT, CallRecorder, LEADER_TIMEOUT, ClusterTarget};
+pub use self::caller::{CALL_TIMEOUT, CallRecorder, ClusterTarget, LEADER_TIMEOUT};
 use self::client::Client;
 pub use self::services::{BUCKET, ServiceOptions};
 use crate::history::{Interface, now};
@@ -140,7 +140,8 @@ impl Workload {
                     client.resolve_unknown()
                 })
             };
-            let interfaces = (0..writers + readers).map(|_| Interface::Command).chain(self.caller.interfaces());
+            let interfaces =
+                (0..writers + readers).map(|_| Interface::Command).chain(self.caller.interfaces());
             let mut threads: Vec<_> = interfaces.zip(0..).map(client).collect();
             if self.load.hostile {
                 let mut random = StdRng::seed_from_u64(seed);

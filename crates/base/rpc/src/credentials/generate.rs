@@ -28,7 +28,8 @@ pub fn generate(folder: &Path, hosts: &[String]) -> Result<(), Failure> {
     if let Some(host) = hosts.iter().find(|host| !is_host(host)) {
         return Err(Failure::invalid(format!("'{host}' is not the name or the IP address of a host")));
     }
-    let files = generate_files(hosts).map_err(|error| Failure::internal(format!("could not make keys: {error}")))?;
+    let files =
+        generate_files(hosts).map_err(|error| Failure::internal(format!("could not make keys: {error}")))?;
     let made = DirBuilder::new().recursive(true).mode(0o700).create(folder).and_then(|()| folder.read_dir());
     if made.map_err(|error| unusable(folder, error))?.next().is_some() {
         return Err(unusable(folder, "it is not empty, and credentials are never overwritten"));

@@ -55,7 +55,10 @@ impl Credentials {
     pub fn for_worker(folder: &Path) -> Result<Self, Failure> {
         let (chain, key) = read_identity(&folder.join(NODE_FILE))?;
         if !is_worker(&chain) {
-            return Err(unusable(&folder.join(NODE_FILE), format!("its certificate is not for {WORKER_NAME}")));
+            return Err(unusable(
+                &folder.join(NODE_FILE),
+                format!("its certificate is not for {WORKER_NAME}"),
+            ));
         }
         Self::new(folder, NODE_FILE, chain, key)
     }
@@ -81,7 +84,8 @@ impl Credentials {
                 .with_protocol_versions(&[&TLS13])?
                 .with_root_certificates(roots.clone())
                 .with_client_auth_cert(chain.clone(), key.clone_key())?;
-            let client_verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+            let client_verifier =
+                WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
             let mut server_config = ServerConfig::builder_with_provider(provider)
                 .with_protocol_versions(&[&TLS13])?
                 .with_client_cert_verifier(client_verifier)
@@ -89,7 +93,11 @@ impl Credentials {
             // Session resumption is off, because one worker's ticket is not valid at another.
             (client_config.resumption, server_config.send_tls13_tickets) = (Resumption::disabled(), 0);
             (client_config.enable_secret_extraction, server_config.enable_secret_extraction) = (true, true);
-            Ok(Loaded { folder: folder.into(), client_config: client_config.into(), server_config: server_config.into() })
+            Ok(Loaded {
+                folder: folder.into(),
+                client_config: client_config.into(),
+                server_config: server_config.into(),
+            })
         };
         configure().map(|loaded| Self(loaded.into())).map_err(|error| unusable(&folder.join(name), error))
     }

@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_rpc::{
-    ClusterId, Connection, Dialer, PeerIdentity, RpcListener, NetError, IO_TIMEOUT, ConnectionLimiter, Service, NetErrorKind,
+    ClusterId, Connection, ConnectionLimiter, Dialer, IO_TIMEOUT, NetError, NetErrorKind, PeerIdentity,
+    RpcListener, Service,
 };
 use tidewater_types::{ByteCount, WorkerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -74,7 +75,10 @@ async fn check_frames(mut connection: Connection) {
 async fn an_oversize_frame_is_refused_by_its_length() {
     let (caller, _) = start(dialer(7, 1, None), echo);
     let mut connection = caller.call(SERVER, Service::Client, &vec![0u8; 1000]).await.unwrap();
-    assert!(matches!(error_kind(connection.receive(999).await), NetErrorKind::FrameTooLarge { limit: 999, .. }));
+    assert!(matches!(
+        error_kind(connection.receive(999).await),
+        NetErrorKind::FrameTooLarge { limit: 999, .. }
+    ));
 }
 
 #[tokio::test]
@@ -82,10 +86,19 @@ async fn a_connection_to_the_wrong_worker_is_refused() {
     let (caller, address) = start(dialer(7, 1, None), echo);
     let address = address.to_string();
     caller.set_address(WorkerId(9), &address);
-    assert!(matches!(error_kind(caller.connect(WorkerId(9), Service::Store).await), NetErrorKind::WrongWorker));
-    assert!(matches!(error_kind(caller.connect(WorkerId(3), Service::Store).await), NetErrorKind::UnknownPeer));
+    assert!(matches!(
+        error_kind(caller.connect(WorkerId(9), Service::Store).await),
+        NetErrorKind::WrongWorker
+    ));
+    assert!(matches!(
+        error_kind(caller.connect(WorkerId(3), Service::Store).await),
+        NetErrorKind::UnknownPeer
+    ));
     let other_cluster = dialer(8, 2, None);
-    assert!(matches!(error_kind(other_cluster.connect_to(&address, Service::Store).await), NetErrorKind::WrongCluster));
+    assert!(matches!(
+        error_kind(other_cluster.connect_to(&address, Service::Store).await),
+        NetErrorKind::WrongCluster
+    ));
     let client = Dialer::new(PeerIdentity::UNKNOWN, None);
     assert_eq!(client.connect_to(&address, Service::Client).await.unwrap().peer(), SERVER);
 }

@@ -88,8 +88,14 @@ async fn missing_or_foreign_credentials_are_refused() {
     let (keys, others) = (generate(), generate());
     let (open_caller, secured) = start(worker(keys.path(), 1), echo);
     let (_, open) = start(dialer(7, 1, None), echo);
-    assert!(matches!(refusal(&open_caller, secured, Service::Client).await, NetErrorKind::CredentialsRequired));
-    assert!(matches!(refusal(&worker(keys.path(), 2), open, Service::Client).await, NetErrorKind::PeerHasNoCredentials));
+    assert!(matches!(
+        refusal(&open_caller, secured, Service::Client).await,
+        NetErrorKind::CredentialsRequired
+    ));
+    assert!(matches!(
+        refusal(&worker(keys.path(), 2), open, Service::Client).await,
+        NetErrorKind::PeerHasNoCredentials
+    ));
     assert!(matches!(
         refusal(&worker(others.path(), 2), secured, Service::Client).await,
         NetErrorKind::Untrusted(_)

@@ -22,5 +22,5 @@ mod worker;
 
 pub use runs::RunBudget;
 pub use scan::ScanBudget;
-pub use task::{QueryRequirements, MapRequirements, OperatorBudgets, TaskBudget};
+pub use task::{MapRequirements, OperatorBudgets, QueryRequirements, TaskBudget};
 pub use worker::{ConnectionLimits, WorkerBudget};

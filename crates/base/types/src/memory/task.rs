@@ -165,8 +165,9 @@ impl TaskBudget {
 
     pub fn map(self, requirements: MapRequirements) -> OperatorBudgets {
         let usable = self.usable();
-        let usual_input =
-            self.percent(if requirements.columns <= NARROW_COLUMNS { 27 } else { 30 }).min(MAX_USUAL_INPUT_BYTES);
+        let usual_input = self
+            .percent(if requirements.columns <= NARROW_COLUMNS { 27 } else { 30 })
+            .min(MAX_USUAL_INPUT_BYTES);
         let input = usual_input.max(Self::sufficient_input(requirements.columns).min(self.max_input()));
         // A scan cannot work with less, so in a task whose budget was lowered the other operators bear the whole
         // loss. Batches of many columns also need more than the usual working memory.

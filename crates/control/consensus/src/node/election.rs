@@ -18,7 +18,7 @@ use raft::{INVALID_ID, StateRole};
 use rand::Rng;
 use tidewater_types::WorkerId;
 
-use super::{QUORUM_TIMEOUT, ELECTION_TIMEOUT, RaftNode};
+use super::{ELECTION_TIMEOUT, QUORUM_TIMEOUT, RaftNode};
 use crate::message::PeerMessage;
 use crate::state::LogPosition;
 
@@ -78,7 +78,8 @@ impl RaftNode {
     }
 
     pub(super) fn expire_election(&mut self) {
-        if self.role() == StateRole::Follower && self.now >= self.election.leader_heard_at + ELECTION_TIMEOUT {
+        if self.role() == StateRole::Follower && self.now >= self.election.leader_heard_at + ELECTION_TIMEOUT
+        {
             self.raw_node.raft.leader_id = INVALID_ID;
         }
         if self.election.candidacy.is_some_and(|(_, since)| self.now >= since + QUORUM_TIMEOUT) {
@@ -111,7 +112,9 @@ impl RaftNode {
 
     /// Returns the last leader other than this worker, if it has been silent for the election timeout.
     pub fn silent_leader(&self) -> Option<WorkerId> {
-        self.election.last_leader.filter(|_| self.now >= self.election.leader_heard_at + self.election.timeout)
+        self.election
+            .last_leader
+            .filter(|_| self.now >= self.election.leader_heard_at + self.election.timeout)
     }
 
     /// After granting a vote, this worker postpones its own campaign so that the candidate has time to win.
@@ -135,7 +138,8 @@ impl RaftNode {
         if self.role() == StateRole::Follower && self.silent_leader().is_some() {
             self.raw_node.raft.leader_id = INVALID_ID;
         }
-        let admitted = self.eligibility.allows_voting_for(LogPosition { term: request.log_term, index: request.index });
+        let admitted =
+            self.eligibility.allows_voting_for(LogPosition { term: request.log_term, index: request.index });
         if !admitted && !self.has_leader() {
             self.request_recovery(WorkerId(request.from));
         }
@@ -145,7 +149,9 @@ impl RaftNode {
     /// `raft-rs` requires a new leader's whole log to be durable. A worker with a stalled disk could not lead
     /// anyway.
     pub(super) fn may_campaign(&self) -> bool {
-        self.raw_node.raft.promotable() && self.write_queue.is_idle() && self.eligibility.allows_voting_for(self.last())
+        self.raw_node.raft.promotable()
+            && self.write_queue.is_idle()
+            && self.eligibility.allows_voting_for(self.last())
     }
 
     pub(super) fn handle_campaign_request(&mut self) {
@@ -162,8 +168,10 @@ impl RaftNode {
             return;
         }
         if !self.write_queue.is_idle() {
-            self.election.campaign_at =
-                self.now + Duration::from_millis(10).max(self.write_queue.oldest_wait(self.now) / 2).min(ELECTION_TIMEOUT);
+            self.election.campaign_at = self.now
+                + Duration::from_millis(10)
+                    .max(self.write_queue.oldest_wait(self.now) / 2)
+                    .min(ELECTION_TIMEOUT);
             return;
         }
         self.postpone_campaign();

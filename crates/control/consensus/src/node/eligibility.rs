@@ -18,8 +18,8 @@ use tidewater_types::WorkerId;
 
 use super::{QUORUM_TIMEOUT, RaftNode};
 use crate::epoch::{ContinuityClaim, RecoveryEpoch};
-use crate::message::{Requester, RecoveryStatus, RecoveryResult};
 use crate::membership::IncarnationId;
+use crate::message::{RecoveryResult, RecoveryStatus, Requester};
 use crate::state::LogPosition;
 
 pub(super) enum VotingEligibility {
@@ -83,15 +83,21 @@ impl RaftNode {
 
     pub(super) fn requester(&self) -> Requester {
         let (has_waited_out_votes, status) = match self.eligibility {
-            VotingEligibility::Recovering { started, claim } => {
-                (self.now >= started + QUORUM_TIMEOUT, claim.map_or(RecoveryStatus::Unknown, RecoveryStatus::Claimed))
-            }
+            VotingEligibility::Recovering { started, claim } => (
+                self.now >= started + QUORUM_TIMEOUT,
+                claim.map_or(RecoveryStatus::Unknown, RecoveryStatus::Claimed),
+            ),
             VotingEligibility::Recovered(_) => (true, RecoveryStatus::Recovered),
         };
         Requester { incarnation: self.incarnation(), has_waited_out_votes, status }
     }
 
-    pub(super) fn handle_recovery_result(&mut self, incarnation: IncarnationId, result: RecoveryResult, crash_vector: &[u8]) {
+    pub(super) fn handle_recovery_result(
+        &mut self,
+        incarnation: IncarnationId,
+        result: RecoveryResult,
+        crash_vector: &[u8],
+    ) {
         if incarnation != self.incarnation() {
             return;
         }
@@ -100,17 +106,30 @@ impl RaftNode {
         match (&mut self.eligibility, result) {
             (VotingEligibility::Recovering { claim, .. }, RecoveryResult::ClaimRejected) => *claim = None,
             (
-                &mut VotingEligibility::Recovering { claim: Some(ContinuityClaim { epoch, min_position, .. }), .. },
+                &mut VotingEligibility::Recovering {
+                    claim: Some(ContinuityClaim { epoch, min_position, .. }),
+                    ..
+                },
                 RecoveryResult::ClaimConfirmed,
             ) => {
-                self.eligibility = VotingEligibility::Recovered(RecoveredState { epoch, min_position, fallback: None, is_resumed: true });
+                self.eligibility = VotingEligibility::Recovered(RecoveredState {
+                    epoch,
+                    min_position,
+                    fallback: None,
+                    is_resumed: true,
+                });
             }
             (
                 VotingEligibility::Recovering { .. },
                 RecoveryResult::Bounds { term, min_position, fallback_position, epoch: Some(epoch) },
             ) => {
                 let fallback = Some((fallback_position, self.now + QUORUM_TIMEOUT));
-                self.eligibility = VotingEligibility::Recovered(RecoveredState { epoch, min_position, fallback, is_resumed: false });
+                self.eligibility = VotingEligibility::Recovered(RecoveredState {
+                    epoch,
+                    min_position,
+                    fallback,
+                    is_resumed: false,
+                });
                 self.act_as_having_voted_in(term);
             }
             (VotingEligibility::Recovered(recovered), RecoveryResult::Bounds { min_position, epoch, .. }) => {

@@ -13,10 +13,10 @@ use raft::{ReadState, StateRole};
 use rand::seq::IteratorRandom;
 use tidewater_types::{Member, WorkerId};
 
-use super::reconfiguration::PendingChanges;
 use super::flow_control::FlowControl;
-use super::{QUORUM_TIMEOUT, HEARTBEAT_TICKS, RaftNode, TICK};
-use crate::{ConsensusEvent, MAX_COMMAND_BYTES, ReadId, ConsensusError};
+use super::reconfiguration::PendingChanges;
+use super::{HEARTBEAT_TICKS, QUORUM_TIMEOUT, RaftNode, TICK};
+use crate::{ConsensusError, ConsensusEvent, MAX_COMMAND_BYTES, ReadId};
 
 /// A leader transfers leadership if a write takes this long while the followers commit without it.
 const SLOW_DISK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -77,7 +77,12 @@ impl RaftNode {
                 term,
                 tick_at: self.now + TICK,
                 uncommitted: VecDeque::new(),
-                reads: ReadIndexQueue { requested: first, begun: first, answered: first, ..ReadIndexQueue::default() },
+                reads: ReadIndexQueue {
+                    requested: first,
+                    begun: first,
+                    answered: first,
+                    ..ReadIndexQueue::default()
+                },
                 pending_changes: PendingChanges::default(),
                 flow_control: FlowControl::default(),
             });

@@ -3,13 +3,13 @@
 //! `raft-rs` is ticked only while it leads. Every other timer is kept here and drawn from the seed, so that
 //! no behaviour depends on the library's own random numbers.
 
-mod write_queue;
 mod election;
+mod eligibility;
+mod flow_control;
 mod leader;
 mod reconfiguration;
-mod flow_control;
 mod recovery;
-mod eligibility;
+mod write_queue;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,18 +22,18 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tidewater_types::WorkerId;
 
-use self::write_queue::WriteQueue;
 use self::election::Election;
-use self::leader::Leadership;
-use self::flow_control::Payload;
-use self::recovery::RecoveryCoordinator;
 use self::eligibility::VotingEligibility;
-use crate::epoch::{RecoveryEpoch, CrashVector};
+use self::flow_control::Payload;
+use self::leader::Leadership;
+use self::recovery::RecoveryCoordinator;
+use self::write_queue::WriteQueue;
+use crate::epoch::{CrashVector, RecoveryEpoch};
 use crate::log::{self, Log};
-use crate::message::{MessageBody, ConsensusMessage, RaftMessage, PeerMessage, RecoveryQuery, Transmit};
 use crate::membership::{IncarnationId, MembershipChange};
-use crate::state::{HardState, Entry, NodeIdentity, LogPosition, PersistentState, Snapshot};
-use crate::{ConsensusConfig, ConsensusEvent, MAX_COMMAND_BYTES, Output, Membership, LogWrite};
+use crate::message::{ConsensusMessage, MessageBody, PeerMessage, RaftMessage, RecoveryQuery, Transmit};
+use crate::state::{Entry, HardState, LogPosition, NodeIdentity, PersistentState, Snapshot};
+use crate::{ConsensusConfig, ConsensusEvent, LogWrite, MAX_COMMAND_BYTES, Membership, Output};
 
 const TICK: Duration = Duration::from_millis(100);
 const HEARTBEAT_TICKS: u32 = 5;
@@ -80,23 +80,44 @@ pub(crate) struct RaftNode {
 
 impl RaftNode {
     /// Starts a worker whose id was assigned to this process, so it cannot have forgotten anything.
-    pub fn fresh(config: ConsensusConfig, state: PersistentState, now: Duration, output: &mut Output) -> Self {
-        let mut node = Self::new(config, state, VotingEligibility::recovered(RecoveryEpoch::default()), now, output);
+    pub fn fresh(
+        config: ConsensusConfig,
+        state: PersistentState,
+        now: Duration,
+        output: &mut Output,
+    ) -> Self {
+        let mut node =
+            Self::new(config, state, VotingEligibility::recovered(RecoveryEpoch::default()), now, output);
         node.write_queue.rewrite(now);
         node
     }
 
-    pub fn restart(config: ConsensusConfig, state: PersistentState, now: Duration, output: &mut Output) -> Self {
+    pub fn restart(
+        config: ConsensusConfig,
+        state: PersistentState,
+        now: Duration,
+        output: &mut Output,
+    ) -> Self {
         let eligibility = if config.trust_disk {
             VotingEligibility::recovered(state.claim.map(|claim| claim.epoch).unwrap_or_default())
         } else {
-            VotingEligibility::Recovering { started: now, claim: state.claim.filter(|_| config.is_log_current) }
+            VotingEligibility::Recovering {
+                started: now,
+                claim: state.claim.filter(|_| config.is_log_current),
+            }
         };
         Self::new(config, state, eligibility, now, output)
     }
 
-    fn new(mut config: ConsensusConfig, state: PersistentState, eligibility: VotingEligibility, now: Duration, output: &mut Output) -> Self {
-        let PersistentState { last_write: _, identity, hard_state, claim, crash_vector, snapshot, entries } = state;
+    fn new(
+        mut config: ConsensusConfig,
+        state: PersistentState,
+        eligibility: VotingEligibility,
+        now: Duration,
+        output: &mut Output,
+    ) -> Self {
+        let PersistentState { last_write: _, identity, hard_state, claim, crash_vector, snapshot, entries } =
+            state;
         config.me.id = identity.id;
         let settings = raft::Config {
             id: identity.id.0,
@@ -119,7 +140,8 @@ impl RaftNode {
         let mut node = Self {
             write_queue: WriteQueue::new(hard_state, claim, IncarnationId(config.seed)),
             random: SmallRng::seed_from_u64(!config.seed),
-            raw_node: RawNode::new(&settings, log, &logger).expect("the settings and the membership are valid"),
+            raw_node: RawNode::new(&settings, log, &logger)
+                .expect("the settings and the membership are valid"),
             config,
             identity,
             now,
@@ -165,7 +187,9 @@ impl RaftNode {
     }
 
     pub fn is_caught_up(&self) -> bool {
-        self.announced.1.is_some() && self.applied.term == self.term() && self.eligibility.allows_voting_for(self.last())
+        self.announced.1.is_some()
+            && self.applied.term == self.term()
+            && self.eligibility.allows_voting_for(self.last())
     }
 
     pub fn is_disk_stalled(&self, now: Duration) -> bool {
@@ -173,7 +197,8 @@ impl RaftNode {
     }
 
     pub fn poll_timeout(&self) -> Duration {
-        let role = self.leadership.as_ref().map_or_else(|| self.election_deadline(), Leadership::poll_timeout);
+        let role =
+            self.leadership.as_ref().map_or_else(|| self.election_deadline(), Leadership::poll_timeout);
         self.recovery.poll_timeout().into_iter().chain(self.join_request_deadline()).fold(role, Duration::min)
     }
 
@@ -201,13 +226,19 @@ impl RaftNode {
             MessageBody::JoinAccepted { .. } => {}
             MessageBody::NotAMember { round, id } => self.handle_recovery_response(id, round, None, &[]),
             MessageBody::Peer { cluster, .. } if cluster != self.identity.cluster => {}
-            MessageBody::Peer { from, payload, .. } if self.membership.has_removed(from) && payload != PeerMessage::Removed => {
+            MessageBody::Peer { from, payload, .. }
+                if self.membership.has_removed(from) && payload != PeerMessage::Removed =>
+            {
                 self.notify_removed(from, reply_to);
             }
             MessageBody::Peer { from, to, payload, .. } if to == self.id() && from != to => {
                 self.handle_peer_message(from, reply_to, payload)
             }
-            MessageBody::Peer { to, payload: PeerMessage::RecoveryQuery(RecoveryQuery { round, .. }), .. } => {
+            MessageBody::Peer {
+                to,
+                payload: PeerMessage::RecoveryQuery(RecoveryQuery { round, .. }),
+                ..
+            } => {
                 self.send_to(reply_to, MessageBody::NotAMember { round, id: to });
             }
             MessageBody::Peer { .. } => {}
@@ -240,7 +271,9 @@ impl RaftNode {
             PeerMessage::RecoveryResponse { round, response, crash_vector } => {
                 self.handle_recovery_response(from, round, Some(response), &crash_vector)
             }
-            PeerMessage::RecoveryResult { incarnation, result, crash_vector } => self.handle_recovery_result(incarnation, result, &crash_vector),
+            PeerMessage::RecoveryResult { incarnation, result, crash_vector } => {
+                self.handle_recovery_result(incarnation, result, &crash_vector)
+            }
         }
     }
 
@@ -342,7 +375,8 @@ impl RaftNode {
         let snapshot = Snapshot { at, data: snapshot.data.clone() };
         let (membership, state_bytes) = snapshot.unpack().expect("the snapshot was validated on arrival");
         (self.membership, self.applied, self.applied_bytes_since_snapshot) = (Arc::new(membership), at, 0);
-        *self.raw_node.mut_store() = Log::new(self.hard_state(), snapshot, self.membership.clone(), Vec::new());
+        *self.raw_node.mut_store() =
+            Log::new(self.hard_state(), snapshot, self.membership.clone(), Vec::new());
         self.write_queue.rewrite(self.now);
         self.announce_snapshot(state_bytes);
     }
@@ -360,7 +394,8 @@ impl RaftNode {
         self.applied = entry.at;
         self.applied_bytes_since_snapshot += log::memory_size(&entry);
         if entry.is_membership_change {
-            let change: MembershipChange = postcard::from_bytes(&entry.data).expect("a leader encoded the change");
+            let change: MembershipChange =
+                postcard::from_bytes(&entry.data).expect("a leader encoded the change");
             let change = Arc::make_mut(&mut self.membership).apply(entry.at.index, change);
             self.raw_node.apply_conf_change(&change).expect("the leader made the change for this membership");
             // A worker may be elected after its removal was proposed, and `raft-rs` would keep it as the
@@ -418,7 +453,8 @@ impl RaftNode {
     fn send_raft(&mut self, mut message: eraftpb::Message) {
         let (kind, to) = (message.msg_type, WorkerId(message.to));
         if kind == MessageType::MsgAppendResponse && !message.reject {
-            self.acknowledged = self.acknowledged.max(LogPosition { term: message.term, index: message.index });
+            self.acknowledged =
+                self.acknowledged.max(LogPosition { term: message.term, index: message.index });
         }
         if kind == MessageType::MsgSnapshot {
             // If the snapshot is lost, the peer rejects the next append, and Raft sends the snapshot again.
@@ -453,7 +489,11 @@ impl RaftNode {
     }
 
     fn address(&self, to: WorkerId, payload: PeerMessage) -> Option<Transmit> {
-        let address = self.membership.record(to).map(|record| &record.member.address).or(self.unknown_peers.get(&to))?;
+        let address = self
+            .membership
+            .record(to)
+            .map(|record| &record.member.address)
+            .or(self.unknown_peers.get(&to))?;
         Some(self.transmit(address.clone(), self.body(to, payload)))
     }
 

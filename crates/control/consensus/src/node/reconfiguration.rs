@@ -14,8 +14,8 @@ use tidewater_types::{Member, WorkerId};
 
 use super::{ELECTION_TIMEOUT, RaftNode};
 use crate::ConsensusError;
-use crate::message::{MessageBody, JoinRequest, PeerMessage, JoinToken};
-use crate::membership::{MembershipChange, MemberRecord};
+use crate::membership::{MemberRecord, MembershipChange};
+use crate::message::{JoinRequest, JoinToken, MessageBody, PeerMessage};
 use crate::state::NodeIdentity;
 
 /// Join requests beyond this number are ignored, and their senders repeat them.
@@ -64,17 +64,21 @@ impl RaftNode {
         if is_recent && applicants.len() < MAX_APPLICANTS {
             applicants.insert(address, request);
         } else if request.token != Some(token) {
-            self.send_to(address, MessageBody::JoinChallenge { at: self.config.me.address.clone(), token: Some(token) });
+            self.send_to(
+                address,
+                MessageBody::JoinChallenge { at: self.config.me.address.clone(), token: Some(token) },
+            );
         }
     }
 
     /// A delayed request from a process that has exited must not displace the worker that now has its
     /// address.
     fn is_recent(&self, request: &JoinRequest) -> bool {
-        let mut occupants = self.membership.members().filter(|member| member.address == request.member.address);
-        request
-            .token
-            .is_some_and(|token| token.issuer == self.incarnation() && occupants.all(|it| it.id <= token.last_id))
+        let mut occupants =
+            self.membership.members().filter(|member| member.address == request.member.address);
+        request.token.is_some_and(|token| {
+            token.issuer == self.incarnation() && occupants.all(|it| it.id <= token.last_id)
+        })
     }
 
     /// Tells a worker that it has been removed, once that removal is durable on this disk.
@@ -93,7 +97,10 @@ impl RaftNode {
     fn accept_join(&mut self, id: WorkerId) {
         if let Some(MemberRecord { member, incarnation }) = self.membership.record(id) {
             let identity = NodeIdentity { id, ..self.identity };
-            self.send_to(member.address.clone(), MessageBody::JoinAccepted { incarnation: *incarnation, identity });
+            self.send_to(
+                member.address.clone(),
+                MessageBody::JoinAccepted { incarnation: *incarnation, identity },
+            );
         }
     }
 
@@ -121,7 +128,11 @@ impl RaftNode {
             remove.retain(|id| records.iter().any(|record| self.displaces(record, *id)));
         }
         if !(records.is_empty() && promote.is_empty() && remove.is_empty()) {
-            self.propose_change(&MembershipChange::EnterJoint { records, promote, remove: remove.into_iter().collect() });
+            self.propose_change(&MembershipChange::EnterJoint {
+                records,
+                promote,
+                remove: remove.into_iter().collect(),
+            });
         }
     }
 
@@ -134,18 +145,23 @@ impl RaftNode {
         let mut last_id = self.membership.last_id();
         for request in applicants.into_values().filter(|request| self.is_recent(request)) {
             let record = match request.identity.map(|identity| self.membership.record(identity.id)) {
-                Some(Some(old)) => {
-                    MemberRecord { member: Member { id: old.member.id, ..request.member }, incarnation: old.incarnation }
-                }
+                Some(Some(old)) => MemberRecord {
+                    member: Member { id: old.member.id, ..request.member },
+                    incarnation: old.incarnation,
+                },
                 None if self.membership.admitted_as(request.incarnation).is_none() => {
                     last_id.0 += 1;
-                    MemberRecord { member: Member { id: last_id, ..request.member }, incarnation: request.incarnation }
+                    MemberRecord {
+                        member: Member { id: last_id, ..request.member },
+                        incarnation: request.incarnation,
+                    }
                 }
                 _ => continue,
             };
             let displaces_leader = self.displaces(&record, self.id());
             if !displaces_leader && self.membership.record(record.member.id) != Some(&record) {
-                let occupant = self.membership.members().find(|member| member.address == record.member.address);
+                let occupant =
+                    self.membership.members().find(|member| member.address == record.member.address);
                 remove.extend(occupant.map(|member| member.id).filter(|id| self.displaces(&record, *id)));
                 records.push(record);
             }
@@ -196,7 +212,9 @@ impl RaftNode {
 
     pub fn has_outdated_resources(&self) -> bool {
         let me = &self.config.me;
-        self.membership.member(me.id).is_some_and(|listed| (listed.memory, listed.cores) != (me.memory, me.cores))
+        self.membership
+            .member(me.id)
+            .is_some_and(|listed| (listed.memory, listed.cores) != (me.memory, me.cores))
     }
 
     /// Sends the request straight to a new leader, so that the worker need not wait for its next random

@@ -32,8 +32,10 @@ use tidewater_types::WorkerId;
 
 use super::{QUORUM_TIMEOUT, RaftNode};
 use crate::ClaimCheck;
-use crate::epoch::{ContinuityClaim, RecoveryEpoch, CrashVector};
-use crate::message::{Requester, RecoveryResponse, PeerMessage, RecoveryStatus, RecoveryQuery, RecoveryResult};
+use crate::epoch::{ContinuityClaim, CrashVector, RecoveryEpoch};
+use crate::message::{
+    PeerMessage, RecoveryQuery, RecoveryResponse, RecoveryResult, RecoveryStatus, Requester,
+};
 use crate::state::LogPosition;
 
 /// How many responders may themselves have old disks. Each response beyond the quorum tolerates one more.
@@ -120,7 +122,9 @@ impl RaftNode {
         let new_epochs = requesters
             .iter()
             .filter(|(_, requester)| requester.status == RecoveryStatus::Unknown)
-            .map(|(&id, requester)| (id, self.crash_vector.propose(id, requester.incarnation, &self.membership)))
+            .map(|(&id, requester)| {
+                (id, self.crash_vector.propose(id, requester.incarnation, &self.membership))
+            })
             .collect();
         let encoded = CrashVector::encode(&new_epochs);
         self.merge_crash_vector(&encoded);
@@ -165,7 +169,10 @@ impl RaftNode {
         self.merge_crash_vector(&new_epochs);
         let knows_the_same = self.crash_vector.checksum() == crash_vector_checksum;
         let crash_vector = if knows_the_same { Bytes::new() } else { self.crash_vector.encoded().clone() };
-        self.send_when_durable(coordinator, PeerMessage::RecoveryResponse { round, response: self.response(), crash_vector });
+        self.send_when_durable(
+            coordinator,
+            PeerMessage::RecoveryResponse { round, response: self.response(), crash_vector },
+        );
         if !self.has_leader() && !self.eligibility.allows_voting_for(self.last()) {
             self.postpone_campaign();
             if invite {
@@ -185,7 +192,8 @@ impl RaftNode {
             && self.membership.record(from).is_some()
         {
             round.answers.entry(from).or_insert(response);
-            round.may_have_leader |= response.is_some_and(|it| it.following_for < Some(self.now - round.began));
+            round.may_have_leader |=
+                response.is_some_and(|it| it.following_for < Some(self.now - round.began));
             self.merge_crash_vector(crash_vector);
             self.advance_recovery();
         }
@@ -194,13 +202,17 @@ impl RaftNode {
     pub(super) fn advance_recovery(&mut self) {
         // A round expires, because a responder may since have restarted, recovered, and lost the epochs that
         // it recorded.
-        if let Some(mut round) = self.recovery.round.take().filter(|round| self.now < round.began + QUORUM_TIMEOUT) {
+        if let Some(mut round) =
+            self.recovery.round.take().filter(|round| self.now < round.began + QUORUM_TIMEOUT)
+        {
             let records = || self.membership.records().map(|record| record.member.id);
             let is_complete =
                 round.answers.len() >= records().len() && records().all(|id| round.answers.contains_key(&id));
             if !is_complete && self.now < round.decide_at {
                 self.recovery.round = Some(round);
-            } else if !self.decide_round(&mut round, is_complete) && self.now < round.began + MAX_ROUND_DURATION {
+            } else if !self.decide_round(&mut round, is_complete)
+                && self.now < round.began + MAX_ROUND_DURATION
+            {
                 round.decide_at = self.now + ROUND_TIMEOUT;
                 self.recovery.round = Some(round);
             }
@@ -231,16 +243,24 @@ impl RaftNode {
         for (id, requester) in std::mem::take(&mut round.requesters) {
             let epoch = round.new_epochs.get(&id).copied();
             let result = match (requester.status, bounds) {
-                (RecoveryStatus::Claimed(claim), _) if self.is_claim_invalid(id, claim) => Some(RecoveryResult::ClaimRejected),
+                (RecoveryStatus::Claimed(claim), _) if self.is_claim_invalid(id, claim) => {
+                    Some(RecoveryResult::ClaimRejected)
+                }
                 (RecoveryStatus::Claimed(claim), _) => (can_confirm
                     && claim.membership_version <= self.membership.version())
                 .then_some(RecoveryResult::ClaimConfirmed),
                 // A responder knew of a greater epoch. The next round proposes one that exceeds it.
                 _ if epoch.is_some_and(|it| it != self.crash_vector.latest(id)) => None,
-                (_, Some((term, min_position, fallback_position))) if is_complete || requester.has_waited_out_votes => {
+                (_, Some((term, min_position, fallback_position)))
+                    if is_complete || requester.has_waited_out_votes =>
+                {
                     // A leader could still use the requester's old acknowledgement to commit an entry that
                     // few hold now.
-                    let fallback_position = if requester.has_waited_out_votes || !round.may_have_leader { fallback_position } else { min_position };
+                    let fallback_position = if requester.has_waited_out_votes || !round.may_have_leader {
+                        fallback_position
+                    } else {
+                        min_position
+                    };
                     Some(RecoveryResult::Bounds { term, min_position, fallback_position, epoch })
                 }
                 _ => None,
@@ -253,9 +273,10 @@ impl RaftNode {
             let crash_vector = self.crash_vector.encoded().clone();
             match id == self.id() {
                 true => self.handle_recovery_result(requester.incarnation, result, &[]),
-                false => {
-                    self.send_when_durable(id, PeerMessage::RecoveryResult { incarnation: requester.incarnation, result, crash_vector })
-                }
+                false => self.send_when_durable(
+                    id,
+                    PeerMessage::RecoveryResult { incarnation: requester.incarnation, result, crash_vector },
+                ),
             }
         }
         // If there is no leader, the worker with the longest log should campaign once no requester is
@@ -274,7 +295,8 @@ impl RaftNode {
     /// This is false for a sole voter. It needs every member's response, because it may have promoted some of
     /// them.
     fn holds_for_every_voter_set(&self, condition: impl Fn(&BTreeSet<WorkerId>) -> bool) -> bool {
-        self.membership.voter_sets().any(|voters| voters.len() > 1) && self.membership.voter_sets().all(condition)
+        self.membership.voter_sets().any(|voters| voters.len() > 1)
+            && self.membership.voter_sets().all(condition)
     }
 
     /// Whether a majority has responded in which each worker remembers every epoch that it has recorded.
@@ -282,12 +304,12 @@ impl RaftNode {
     /// Workers with claims may confirm each other. If some of those claims were invalid, another of these
     /// workers would know of the first one that became so.
     fn has_reliable_majority(&self, round: &RecoveryRound) -> bool {
-        let is_reliable =
-            |id: &&WorkerId| match round.answers.get(id).copied().flatten().map(|it| it.status) {
-                Some(RecoveryStatus::Recovered) => true,
-                Some(RecoveryStatus::Claimed(claim)) => !self.is_claim_invalid(**id, claim),
-                Some(RecoveryStatus::Unknown) | None => false,
-            };
+        let is_reliable = |id: &&WorkerId| match round.answers.get(id).copied().flatten().map(|it| it.status)
+        {
+            Some(RecoveryStatus::Recovered) => true,
+            Some(RecoveryStatus::Claimed(claim)) => !self.is_claim_invalid(**id, claim),
+            Some(RecoveryStatus::Unknown) | None => false,
+        };
         self.holds_for_every_voter_set(|voters| 2 * voters.iter().filter(is_reliable).count() > voters.len())
     }
 
@@ -302,13 +324,18 @@ impl RaftNode {
     /// shortest logs.
     fn bounds(&self, round: &RecoveryRound) -> (u64, LogPosition, LogPosition) {
         let term = round.responses().map(|(_, response)| response.term).max().unwrap_or(0);
-        let min_position = self.voter_responses(round).map(|(_, response)| response.last).max().unwrap_or_default();
+        let min_position =
+            self.voter_responses(round).map(|(_, response)| response.last).max().unwrap_or_default();
         let fallback_position = |voters| {
             let mut ends: Vec<_> = round.responses_of(voters).map(|response| response.last).collect();
             ends.sort_unstable();
             ends.get(recovery_quorum(voters) - 1).copied().unwrap_or(min_position)
         };
-        (term, min_position, self.membership.voter_sets().map(fallback_position).max().unwrap_or(min_position))
+        (
+            term,
+            min_position,
+            self.membership.voter_sets().map(fallback_position).max().unwrap_or(min_position),
+        )
     }
 
     /// Learners are left out, because they cannot campaign and so candidates must not be required to match

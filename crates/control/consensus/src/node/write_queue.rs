@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use crate::epoch::{ContinuityClaim, CrashVector};
 use crate::log::{self, Log};
-use crate::message::Transmit;
 use crate::membership::IncarnationId;
-use crate::state::{HardState, Entry, NodeIdentity};
+use crate::message::Transmit;
+use crate::state::{Entry, HardState, NodeIdentity};
 use crate::{LogWrite, WriteId};
 
 /// This lets a candidate address a large cluster twice. Further messages are dropped, as if they were lost.

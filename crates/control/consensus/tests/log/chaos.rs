@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewater_consensus::PersistentState;
 
-use crate::cluster::{TestCluster, Original, ms};
+use crate::cluster::{Original, TestCluster, ms};
 
 struct Chaos {
     cluster: TestCluster,
@@ -27,7 +27,10 @@ impl Chaos {
         }
         let voters = cluster.machines[index].process.as_ref().map_or(0, |process| {
             let membership = process.membership();
-            membership.members().filter(|member| membership.is_stable() && membership.is_voter(member.id)).count()
+            membership
+                .members()
+                .filter(|member| membership.is_stable() && membership.is_voter(member.id))
+                .count()
         });
         match cluster.random.random_range(0..if cluster.keeps_markers { 22 } else { 16 }) {
             0 => cluster.kill(index),
@@ -36,7 +39,10 @@ impl Chaos {
             4 => cluster.isolate(index),
             5 | 6 => drop(cluster.cuts.insert((index, other))),
             7 | 8 => cluster.cuts.clear(),
-            9 => cluster.machines[index].paused_until = cluster.now + ms(cluster.random.random_range(0..12_000)),
+            9 => {
+                cluster.machines[index].paused_until =
+                    cluster.now + ms(cluster.random.random_range(0..12_000))
+            }
             10 => cluster.machines[index].write_time = ms([0, 0, 0, 300, 20_000][other % 5]),
             11 if voters > 1 => backups[index] = cluster.machines[index].disk.clone(),
             12 | 13 if stale_machine.is_none() && voters > 2 && backups[index].is_some() => {
@@ -91,7 +97,9 @@ impl Chaos {
             machine.state.len() == cluster.committed.len()
                 && machine.process.as_ref().is_some_and(|process| {
                     let membership = process.membership();
-                    process.is_caught_up() && membership.is_stable() && membership.is_voter(cluster.id(*index))
+                    process.is_caught_up()
+                        && membership.is_stable()
+                        && membership.is_voter(cluster.id(*index))
                 })
         };
         self.stale_machine.take_if(has_recovered);

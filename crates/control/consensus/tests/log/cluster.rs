@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidewater_consensus::{ConsensusConfig, Consensus, ConsensusEvent, ConsensusMessage, ReadId, PersistentState, LogWrite, WriteId};
+use tidewater_consensus::{
+    Consensus, ConsensusConfig, ConsensusEvent, ConsensusMessage, LogWrite, PersistentState, ReadId, WriteId,
+};
 use tidewater_types::{ByteCount, Member, WorkerId};
 
 pub const fn ms(count: u64) -> Duration {
@@ -150,7 +152,10 @@ impl TestCluster {
     }
 
     fn running(&self) -> impl Iterator<Item = (usize, &Consensus)> {
-        self.machines.iter().enumerate().filter_map(|(index, machine)| Some((index, machine.process.as_ref()?)))
+        self.machines
+            .iter()
+            .enumerate()
+            .filter_map(|(index, machine)| Some((index, machine.process.as_ref()?)))
     }
 
     /// Returns the leader with the latest term, if several believe that they lead.
@@ -171,7 +176,9 @@ impl TestCluster {
                 && it.membership().is_stable()
                 && it.id().is_some_and(|id| it.membership().is_voter(id))
                 && self.machines[index].state.len() == self.committed.len()
-        }) && self.leader().is_some_and(|index| self.process(index).membership().len() == self.running().count())
+        }) && self
+            .leader()
+            .is_some_and(|index| self.process(index).membership().len() == self.running().count())
     }
 
     pub fn call<T>(&mut self, index: usize, call: impl FnOnce(&mut Consensus, Duration) -> T) -> Option<T> {
@@ -254,7 +261,9 @@ impl TestCluster {
             if self.machines[to].paused_until > self.now {
                 self.in_flight.insert((self.machines[to].paused_until, serial), (to, frame));
             } else {
-                self.call(to, |process, now| process.handle_message(now, ConsensusMessage::decode(frame).unwrap()));
+                self.call(to, |process, now| {
+                    process.handle_message(now, ConsensusMessage::decode(frame).unwrap())
+                });
             }
         }
         for index in 0..self.machines.len() {
@@ -266,7 +275,8 @@ impl TestCluster {
                 machine.write(write);
                 self.call(index, Consensus::handle_written);
             }
-            if self.machines[index].process.as_ref().is_some_and(|process| process.poll_timeout() <= self.now) {
+            if self.machines[index].process.as_ref().is_some_and(|process| process.poll_timeout() <= self.now)
+            {
                 self.call(index, Consensus::handle_timeout);
             }
         }

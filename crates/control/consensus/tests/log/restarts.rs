@@ -202,7 +202,9 @@ fn four_of_nine_die_before_the_election(mut cluster: TestCluster, holders: usize
     cut_power(&mut cluster);
     cluster.cuts.clear();
     (0..9).for_each(|index| cluster.start(index));
-    cluster.run_until("recovered", ms(3000), |cluster| (4..9).all(|index| !cluster.process(index).is_recovering()));
+    cluster.run_until("recovered", ms(3000), |cluster| {
+        (4..9).all(|index| !cluster.process(index).is_recovering())
+    });
     assert_eq!(cluster.leader(), None);
     (0..4).for_each(|index| cluster.kill(index));
     cluster.commit(ms(15_000));

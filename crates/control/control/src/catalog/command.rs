@@ -6,13 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{
-    ByteCount, OutputDestination, FailureKind, FileId, InputFile, JobId, JobMetadata, JobPlan, FileLocation, OutputReport,
-    RedoneReport, WorkerId,
+    ByteCount, FailureKind, FileId, FileLocation, InputFile, JobId, JobMetadata, JobPlan, OutputDestination,
+    OutputReport, RedoneReport, WorkerId,
 };
 
-use super::{TableFile, ReplicaMove, TableVersion};
+use super::{ReplicaMove, TableFile, TableVersion};
 use crate::crash::CrashReport;
-use crate::protocol::{RequestFingerprint, CatalogVersion};
+use crate::protocol::{CatalogVersion, RequestFingerprint};
 
 /// Clients retry their requests, so every command must be idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]

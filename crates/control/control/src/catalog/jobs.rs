@@ -16,9 +16,9 @@ use tidewater_types::{
     ByteCount, Failure, FailureKind, JobId, JobMetadata, JobPlan, OutputReport, RedoneReport, WorkerId,
 };
 
-use super::{JobCompletion, Chunk, NewJob, refusal};
+use super::{Chunk, JobCompletion, NewJob, refusal};
 use crate::crash::{CrashHistory, CrashReport, Suspect, TaskCrash};
-use crate::protocol::{RequestFingerprint, LEASE_DURATION, MAX_MESSAGE_BYTES, CatalogVersion};
+use crate::protocol::{CatalogVersion, LEASE_DURATION, MAX_MESSAGE_BYTES, RequestFingerprint};
 
 const MAX_NAMED_OUTCOMES: usize = 8192;
 const MAX_OTHER_OUTCOMES: usize = 4096;
@@ -244,7 +244,13 @@ impl Jobs {
         let OpenJob { accepted, job, .. } = self.open.remove(&id)?;
         let outcome = ending.result.as_ref().map(|_| ()).map_err(|&kind| kind);
         let fingerprint = job.fingerprint.clone();
-        self.remember(RememberedOutcome { id, accepted, outcome, output: ending.output.clone(), fingerprint });
+        self.remember(RememberedOutcome {
+            id,
+            accepted,
+            outcome,
+            output: ending.output.clone(),
+            fingerprint,
+        });
         let (progress, seconds, report) = (ending.progress, ending.seconds, ending.report.clone());
         let (sql, table, label) = (job.sql.clone(), job.destination.table.clone(), job.label.clone());
         self.reports.push_back(EndedJob { id, outcome, progress, seconds, sql, table, label, report });
@@ -299,8 +305,11 @@ impl Jobs {
     fn remember(&mut self, entry: RememberedOutcome) {
         let named = entry.fingerprint.is_some();
         self.staged.remove(&entry.id);
-        let (entries, limit) =
-            if named { (&mut self.named, MAX_NAMED_OUTCOMES) } else { (&mut self.others, MAX_OTHER_OUTCOMES) };
+        let (entries, limit) = if named {
+            (&mut self.named, MAX_NAMED_OUTCOMES)
+        } else {
+            (&mut self.others, MAX_OTHER_OUTCOMES)
+        };
         if entries.len() == limit
             && let Some(oldest) = entries.pop_front()
         {

@@ -105,5 +105,7 @@ fn domains<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
 /// Returns the failure domain of these members, if there are several members and all share it.
 fn only_domain<'a>(mut members: impl Iterator<Item = &'a Member>) -> Option<&'a str> {
     let (first, second) = (members.next()?, members.next()?);
-    (second.failure_domain == first.failure_domain && members.all(|member| member.failure_domain == first.failure_domain)).then_some(&first.failure_domain)
+    (second.failure_domain == first.failure_domain
+        && members.all(|member| member.failure_domain == first.failure_domain))
+    .then_some(&first.failure_domain)
 }

@@ -17,14 +17,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Membership;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, InputFile, JobId, JobPlan, FileLocation, WorkerBudget, WorkerId,
+    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, WorkerBudget, WorkerId,
 };
 
-pub(crate) use self::command::{CatalogCommand, JobCompletion, Chunk, NewJob};
+pub(crate) use self::command::{CatalogCommand, Chunk, JobCompletion, NewJob};
 pub(crate) use self::jobs::{Jobs, OpenJob};
 pub(crate) use self::members::Members;
-pub(crate) use self::tables::{TableFile, FileRef, MAX_REPLICAS, ReplicaMove, TableStatus, TableVersion, Tables};
-use crate::protocol::{RequestFingerprint, ClientReply, CatalogVersion};
+pub(crate) use self::tables::{
+    FileRef, MAX_REPLICAS, ReplicaMove, TableFile, TableStatus, TableVersion, Tables,
+};
+use crate::protocol::{CatalogVersion, ClientReply, RequestFingerprint};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Catalog {
@@ -54,13 +56,20 @@ pub(crate) enum CatalogChange {
 
 impl Catalog {
     /// Applies the command at log index `at`, and returns the reply for the client that requested it.
-    pub fn apply(&mut self, at: CatalogVersion, command: CatalogCommand, changes: &mut Vec<CatalogChange>) -> ClientReply {
+    pub fn apply(
+        &mut self,
+        at: CatalogVersion,
+        command: CatalogCommand,
+        changes: &mut Vec<CatalogChange>,
+    ) -> ClientReply {
         self.version = at;
         if command.touches_files() {
             changes.push(CatalogChange::Files);
         }
         let applied = match command {
-            CatalogCommand::Drain(id) => self.members.drain(id, at).map(|()| changes.push(CatalogChange::Draining(id))),
+            CatalogCommand::Drain(id) => {
+                self.members.drain(id, at).map(|()| changes.push(CatalogChange::Draining(id)))
+            }
             CatalogCommand::Accept(job, plan) => self.accept(job, plan, changes),
             CatalogCommand::End { id, ending } => {
                 self.end(id, ending, changes);
@@ -75,7 +84,9 @@ impl Catalog {
                 Ok(())
             }
             CatalogCommand::RecordCrash { worker, report } => {
-                changes.extend(self.jobs.record_crash(worker, report).into_iter().map(CatalogChange::CrashLogged));
+                changes.extend(
+                    self.jobs.record_crash(worker, report).into_iter().map(CatalogChange::CrashLogged),
+                );
                 Ok(())
             }
             CatalogCommand::RecordAges(ages) => {
@@ -83,7 +94,9 @@ impl Catalog {
                 changes.push(CatalogChange::JobsAged);
                 Ok(())
             }
-            CatalogCommand::BeginUpload { id, as_of, copies } => self.jobs.begin_upload(id, as_of, copies, at),
+            CatalogCommand::BeginUpload { id, as_of, copies } => {
+                self.jobs.begin_upload(id, as_of, copies, at)
+            }
             CatalogCommand::Publish { id, name, schema, files } => self.publish(id, name, schema, files),
             CatalogCommand::Abandon(id) => {
                 self.jobs.end_upload(id, Err(FailureKind::Cancelled));
@@ -222,7 +235,11 @@ impl Catalog {
         self.check_memory_budget(listing::unpack(&files).count())?;
         self.members.check_replicas(listing::unpack(&files))?;
         self.jobs.end_upload(id, Ok(()));
-        self.tables.publish(self.version, Some(name), TableVersion::new(id, copies, schema, &files, &self.members));
+        self.tables.publish(
+            self.version,
+            Some(name),
+            TableVersion::new(id, copies, schema, &files, &self.members),
+        );
         Ok(())
     }
 

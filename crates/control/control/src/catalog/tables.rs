@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_types::{ByteCount, FileId, JobId, TableManifest, StoredFile, WorkerId};
+use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TableManifest, WorkerId};
 
 use super::{Members, listing};
 use crate::protocol::CatalogVersion;
@@ -104,7 +104,10 @@ impl TableVersion {
     }
 
     pub fn manifest(&self) -> TableManifest {
-        TableManifest { schema: self.schema.clone(), files: self.files.iter().map(TableFile::stored).collect() }
+        TableManifest {
+            schema: self.schema.clone(),
+            files: self.files.iter().map(TableFile::stored).collect(),
+        }
     }
 }
 

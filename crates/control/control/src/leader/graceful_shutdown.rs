@@ -16,7 +16,8 @@ impl Leader {
         if stopping.is_empty() {
             return;
         }
-        let is_active_voter = |id: WorkerId| self.sessions.get(id).is_some_and(|session| session.is_active() && session.votes);
+        let is_active_voter =
+            |id: WorkerId| self.sessions.get(id).is_some_and(|session| session.is_active() && session.votes);
         let has_active_voter = cx.catalog.members.iter().any(|member| is_active_voter(member.id));
         if has_active_voter && stopping.iter().any(|&(worker, _)| worker == cx.me) {
             // An error means that this worker no longer leads, which is the goal.
@@ -25,7 +26,8 @@ impl Leader {
         }
         for (worker, stopping) in stopping {
             // If every worker is stopping, no job can finish, so there is no reason to wait.
-            let may_stop = stopping == ShutdownUrgency::Now || !has_active_voter || !self.jobs.depends_on(worker);
+            let may_stop =
+                stopping == ShutdownUrgency::Now || !has_active_voter || !self.jobs.depends_on(worker);
             if may_stop && let Some(session) = self.sessions.release_stopping(cx, worker) {
                 self.handle_session_lost(cx, worker, &session);
             }

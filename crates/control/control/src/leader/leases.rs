@@ -10,7 +10,7 @@ use tidewater_types::{Failure, JobId};
 
 use crate::catalog::{CatalogCommand, TableStatus, refusal};
 use crate::context::ControlContext;
-use crate::protocol::{LEASE_DURATION, ReaderId, CatalogVersion};
+use crate::protocol::{CatalogVersion, LEASE_DURATION, ReaderId};
 
 /// This gives a job's client time to open a result that another job replaces immediately.
 const RETIRED_RETENTION: Duration = Duration::from_secs(2);
@@ -43,7 +43,12 @@ impl Leases {
     }
 
     /// Begins or renews a lease. Returns whether the version still exists.
-    pub fn hold(&mut self, cx: &ControlContext, version: CatalogVersion, reader: ReaderId) -> Result<bool, Failure> {
+    pub fn hold(
+        &mut self,
+        cx: &ControlContext,
+        version: CatalogVersion,
+        reader: ReaderId,
+    ) -> Result<bool, Failure> {
         if cx.catalog.tables.get(version).is_none() || self.forgetting.contains(&version) {
             return Ok(false);
         }
@@ -65,8 +70,9 @@ impl Leases {
     pub fn expire(&mut self, cx: &mut ControlContext) {
         self.readers.retain(|_, until| cx.uptime < *until);
         let uploads = cx.catalog.jobs.unfinished();
-        self.uploads =
-            uploads.map(|id| (id, self.uploads.get(&id).copied().unwrap_or(cx.uptime + LEASE_DURATION))).collect();
+        self.uploads = uploads
+            .map(|id| (id, self.uploads.get(&id).copied().unwrap_or(cx.uptime + LEASE_DURATION)))
+            .collect();
         let now = cx.uptime;
         for (&id, _) in self.uploads.iter().filter(|(_, until)| now >= **until) {
             cx.propose(&CatalogCommand::Abandon(id));

@@ -8,17 +8,17 @@
 //! An event costs the leader work only for the workers that it concerns. Only a tick, the start of a job and
 //! a membership change visit every worker.
 
+mod chunked_proposal;
 mod confirm_save;
 mod graceful_shutdown;
-mod chunked_proposal;
 mod jobs;
 mod leases;
-mod sessions;
 mod rebalance;
 mod repair;
+mod replica_check;
 mod reports;
 mod requests;
-mod replica_check;
+mod sessions;
 mod slow;
 mod waiting;
 
@@ -34,12 +34,12 @@ use tidewater_types::{JobId, WorkerId};
 
 use self::jobs::JobManager;
 use self::leases::Leases;
-use self::sessions::{HeartbeatOutcome, Sessions};
 use self::repair::Repair;
+use self::sessions::{HeartbeatOutcome, Sessions};
 use self::waiting::PendingRequests;
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
-use crate::message::{WorkerEvent, WorkerCommand, Heartbeat, SessionId};
+use crate::message::{Heartbeat, SessionId, WorkerCommand, WorkerEvent};
 
 const SYNC_TIMEOUT: Duration = Duration::from_millis(300);
 const SYNC_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(1);
@@ -75,7 +75,8 @@ struct VersionQuery {
 impl Leader {
     /// `down` holds the workers that the previous leader had declared dead.
     pub fn new(cx: &ControlContext, down: &BTreeSet<WorkerId>) -> Self {
-        let sync_deadline = cx.uptime + SYNC_TIMEOUT + SYNC_TIMEOUT_PER_MEMBER * cx.catalog.members.count() as u32;
+        let sync_deadline =
+            cx.uptime + SYNC_TIMEOUT + SYNC_TIMEOUT_PER_MEMBER * cx.catalog.members.count() as u32;
         Self {
             sync_deadline: Some(sync_deadline),
             expected: cx
@@ -111,7 +112,9 @@ impl Leader {
                     self.jobs.worker_up(cx, worker);
                     self.repair.mark_dirty();
                 }
-                events.into_iter().for_each(|events| self.handle_worker_event(cx, worker, session_id, events));
+                events
+                    .into_iter()
+                    .for_each(|events| self.handle_worker_event(cx, worker, session_id, events));
             }
         }
         if is_stopping {
@@ -158,9 +161,12 @@ impl Leader {
     /// Handles a majority's confirmation that this worker still led after `read` was requested.
     pub fn confirmed(&mut self, cx: &mut ControlContext, read: ReadId) {
         let answerable = self.confirming.take_if(|(round, _)| *round <= read);
-        for VersionQuery { worker, session_id, query_id } in answerable.into_iter().flat_map(|(_, asked)| asked) {
+        for VersionQuery { worker, session_id, query_id } in
+            answerable.into_iter().flat_map(|(_, asked)| asked)
+        {
             if self.sessions.get(worker).is_some_and(|session| session.session_id == session_id) {
-                self.sessions.send(worker, WorkerCommand::CurrentVersion { query_id, version: cx.catalog.version });
+                self.sessions
+                    .send(worker, WorkerCommand::CurrentVersion { query_id, version: cx.catalog.version });
             }
         }
         self.answer_reads(cx, read);
@@ -200,7 +206,8 @@ impl Leader {
 
     /// Assigns tasks, ends the jobs that are done, and sends the pending commands.
     pub fn flush(&mut self, cx: &mut ControlContext) {
-        if self.sync_deadline.take_if(|until| cx.uptime >= *until || self.sessions.are_all_ready()).is_some() {
+        if self.sync_deadline.take_if(|until| cx.uptime >= *until || self.sessions.are_all_ready()).is_some()
+        {
             tracing::info!("synced with the workers, and starts to assign tasks");
             self.jobs.end_sync(cx, &self.sessions);
             self.jobs.sync_slow_workers(cx, &self.sessions);
@@ -218,7 +225,13 @@ impl Leader {
         self.sessions.flush(cx);
     }
 
-    fn handle_worker_event(&mut self, cx: &mut ControlContext, worker: WorkerId, session_id: SessionId, events: WorkerEvent) {
+    fn handle_worker_event(
+        &mut self,
+        cx: &mut ControlContext,
+        worker: WorkerId,
+        session_id: SessionId,
+        events: WorkerEvent,
+    ) {
         match events {
             WorkerEvent::ExistingOutput { job, accepted, sealed } => {
                 if cx.catalog.jobs.open(job).is_some_and(|open| open.accepted == accepted) {
@@ -237,10 +250,14 @@ impl Leader {
                 }
                 self.jobs.offer(worker);
             }
-            WorkerEvent::ReplicaCheckAck(number) => {
-                self.sessions.get_mut(worker).into_iter().for_each(|session| session.last_replica_check = number)
+            WorkerEvent::ReplicaCheckAck(number) => self
+                .sessions
+                .get_mut(worker)
+                .into_iter()
+                .for_each(|session| session.last_replica_check = number),
+            WorkerEvent::VersionQuery { query_id } => {
+                self.version_queries.push(VersionQuery { worker, session_id, query_id })
             }
-            WorkerEvent::VersionQuery { query_id } => self.version_queries.push(VersionQuery { worker, session_id, query_id }),
             WorkerEvent::Received { file, planned } => self.repair.received(file, planned),
             WorkerEvent::Crashed(report) => self.jobs.crash_reported(cx, worker, report),
             WorkerEvent::MissingReplicas(files) => {

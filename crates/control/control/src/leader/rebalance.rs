@@ -13,7 +13,7 @@ use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::WorkerId;
 
 use super::sessions::Sessions;
-use crate::catalog::{TableFile, FileRef, ReplicaMove, TableVersion};
+use crate::catalog::{FileRef, ReplicaMove, TableFile, TableVersion};
 use crate::context::ControlContext;
 use crate::protocol::CatalogVersion;
 
@@ -44,7 +44,12 @@ struct TableLoad<'a> {
 impl Rebalancer {
     /// Call this only while every file has all its replicas. These moves are then carried out like those of
     /// repair.
-    pub fn plan(&mut self, cx: &ControlContext, sessions: &Sessions, placement: &ReplicaPlacement) -> Vec<ReplicaMove> {
+    pub fn plan(
+        &mut self,
+        cx: &ControlContext,
+        sessions: &Sessions,
+        placement: &ReplicaPlacement,
+    ) -> Vec<ReplicaMove> {
         let tables = &cx.catalog.tables;
         let mut incoming = BTreeMap::<WorkerId, usize>::new();
         tables.moves().for_each(|(_, planned)| *incoming.entry(planned.to).or_default() += 1);
@@ -70,7 +75,12 @@ impl Rebalancer {
 }
 
 impl<'a> TableLoad<'a> {
-    fn of(cx: &'a ControlContext, sessions: &'a Sessions, version: CatalogVersion, table: &'a TableVersion) -> Self {
+    fn of(
+        cx: &'a ControlContext,
+        sessions: &'a Sessions,
+        version: CatalogVersion,
+        table: &'a TableVersion,
+    ) -> Self {
         let is_active = |id: &WorkerId| sessions.get(*id).is_some_and(|session| session.is_active());
         let workers = cx.catalog.members.active().map(|member| member.id).filter(is_active);
         let mut bytes: BTreeMap<WorkerId, u64> = workers.map(|worker| (worker, 0)).collect();
@@ -98,11 +108,18 @@ impl<'a> TableLoad<'a> {
     }
 
     /// Plans up to `limit` moves to `target`, of files that are not among the `planned`.
-    fn fill(&mut self, target: WorkerId, placement: &ReplicaPlacement, limit: usize, planned: &[ReplicaMove]) -> Vec<ReplicaMove> {
+    fn fill(
+        &mut self,
+        target: WorkerId,
+        placement: &ReplicaPlacement,
+        limit: usize,
+        planned: &[ReplicaMove],
+    ) -> Vec<ReplicaMove> {
         let Some(session) = self.sessions.get(target) else { return Vec::new() };
         let copysets = placement.partners(target);
-        let shared =
-            |file: &TableFile, partners: &[WorkerId]| file.holders().filter(|it| partners.contains(it)).count();
+        let shared = |file: &TableFile, partners: &[WorkerId]| {
+            file.holders().filter(|it| partners.contains(it)).count()
+        };
         let is_free = |at: FileRef, file: &TableFile| {
             self.cx.catalog.tables.move_of(file.id).is_none() && planned.iter().all(|it| it.file != at)
         };
@@ -135,7 +152,12 @@ impl<'a> TableLoad<'a> {
                 self.bytes.entry(from).and_modify(|held| *held -= file.size.0);
                 self.bytes.entry(target).and_modify(|held| *held += file.size.0);
                 room -= file.size.0;
-                moves.push(ReplicaMove { file: at, from: Some(from), to: target, planned: CatalogVersion::default() });
+                moves.push(ReplicaMove {
+                    file: at,
+                    from: Some(from),
+                    to: target,
+                    planned: CatalogVersion::default(),
+                });
             }
         }
         moves

@@ -12,9 +12,9 @@ use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{ByteCount, FileId, WorkerId};
 
 use super::jobs::JobManager;
-use super::sessions::Sessions;
 use super::rebalance::Rebalancer;
-use crate::catalog::{CatalogCommand, TableFile, FileRef, MAX_REPLICAS, ReplicaMove, TableVersion};
+use super::sessions::Sessions;
+use crate::catalog::{CatalogCommand, FileRef, MAX_REPLICAS, ReplicaMove, TableFile, TableVersion};
 use crate::context::ControlContext;
 use crate::protocol::CatalogVersion;
 
@@ -88,7 +88,8 @@ impl Repair {
         }
         // A target that has died since it reported must not replace a live holder.
         let tables = &cx.catalog.tables;
-        self.received.retain(|&(file, _)| tables.move_of(file).is_some_and(|it| sessions.has_replica(it.to, file)));
+        self.received
+            .retain(|&(file, _)| tables.move_of(file).is_some_and(|it| sessions.has_replica(it.to, file)));
         if mem::take(&mut self.has_changed) {
             self.propose_moves(cx, sessions, placement);
         }
@@ -96,7 +97,8 @@ impl Repair {
         // replicas in one failure domain.
         let finished = self.received.len().min(MAX_MOVES_IN_ENTRY * 8);
         if finished > 0
-            && let Some(version) = cx.propose(&CatalogCommand::FinishMoves(self.received[..finished].to_vec()))
+            && let Some(version) =
+                cx.propose(&CatalogCommand::FinishMoves(self.received[..finished].to_vec()))
         {
             self.received.drain(..finished);
             self.proposed = version;
@@ -115,7 +117,12 @@ impl Repair {
         }
     }
 
-    fn plan(&mut self, cx: &ControlContext, sessions: &Sessions, placement: &ReplicaPlacement) -> Vec<ReplicaMove> {
+    fn plan(
+        &mut self,
+        cx: &ControlContext,
+        sessions: &Sessions,
+        placement: &ReplicaPlacement,
+    ) -> Vec<ReplicaMove> {
         let tables = &cx.catalog.tables;
         let mut load: BTreeMap<WorkerId, usize> = BTreeMap::new();
         let earlier = mem::take(&mut self.planned_at);
@@ -157,7 +164,13 @@ impl Repair {
         moves
     }
 
-    fn is_due(&self, cx: &ControlContext, sessions: &Sessions, file: &TableFile, health: &ReplicaHealth) -> bool {
+    fn is_due(
+        &self,
+        cx: &ControlContext,
+        sessions: &Sessions,
+        file: &TableFile,
+        health: &ReplicaHealth,
+    ) -> bool {
         let interrupted_a_job = |holder| {
             let lost_at = self.lost_at.get(&holder);
             lost_at.is_some_and(|&at| cx.catalog.jobs.all_open().any(|job| job.accepted <= at))
@@ -172,8 +185,15 @@ impl Repair {
     }
 
     /// Whether the file has a move that adds a replica, and that may still be expected to finish.
-    fn is_moving(&self, cx: &ControlContext, sessions: &Sessions, file: &TableFile, health: &ReplicaHealth) -> bool {
-        let adds_a_replica = |planned: &&ReplicaMove| planned.from.is_none_or(|from| !health.intact.contains(&from));
+    fn is_moving(
+        &self,
+        cx: &ControlContext,
+        sessions: &Sessions,
+        file: &TableFile,
+        health: &ReplicaHealth,
+    ) -> bool {
+        let adds_a_replica =
+            |planned: &&ReplicaMove| planned.from.is_none_or(|from| !health.intact.contains(&from));
         cx.catalog.tables.move_of(file.id).filter(adds_a_replica).is_some_and(|planned| {
             let age = self.planned_at.get(&planned.planned).map_or(Duration::ZERO, |&at| cx.uptime - at);
             age < if sessions.has_replica(planned.to, file.id) { MOVE_TIMEOUT } else { MOVE_RETRY_DELAY }
@@ -182,8 +202,15 @@ impl Repair {
 }
 
 impl ReplicaHealth {
-    fn of(cx: &ControlContext, sessions: &Sessions, placement: &ReplicaPlacement, table: &TableVersion, file: &TableFile) -> Self {
-        let mut intact: Vec<_> = file.holders().filter(|&holder| sessions.has_replica(holder, file.id)).collect();
+    fn of(
+        cx: &ControlContext,
+        sessions: &Sessions,
+        placement: &ReplicaPlacement,
+        table: &TableVersion,
+        file: &TableFile,
+    ) -> Self {
+        let mut intact: Vec<_> =
+            file.holders().filter(|&holder| sessions.has_replica(holder, file.id)).collect();
         let readable = intact.len();
         intact.retain(|&holder| !cx.catalog.members.is_draining(holder));
         Self {
@@ -203,7 +230,9 @@ impl ReplicaHealth {
     ) -> Option<ReplicaMove> {
         let usable = |worker| {
             let has_room = sessions.get(worker).is_some_and(|session| {
-                session.is_active() && !session.is_missing(file.id) && session.resources.free_disk > file.size + DISK_RESERVE
+                session.is_active()
+                    && !session.is_missing(file.id)
+                    && session.resources.free_disk > file.size + DISK_RESERVE
             });
             has_room && !file.is_held_by(worker) && has_time(worker)
         };
@@ -220,7 +249,12 @@ impl ReplicaHealth {
 
 /// Asks consensus to remove each draining worker that no file, job or upload needs. Consensus then waits
 /// until the others have a quorum without it.
-pub(super) fn finish_drains(cx: &mut ControlContext, sessions: &Sessions, jobs: &JobManager, placement: &ReplicaPlacement) {
+pub(super) fn finish_drains(
+    cx: &mut ControlContext,
+    sessions: &Sessions,
+    jobs: &JobManager,
+    placement: &ReplicaPlacement,
+) {
     let (members, tables) = (&cx.catalog.members, &cx.catalog.tables);
     let may_leave = |&(worker, since): &(WorkerId, CatalogVersion)| {
         let is_missed = |(_, table, file): (FileRef, &TableVersion, &TableFile)| {

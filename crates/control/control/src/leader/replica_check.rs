@@ -21,7 +21,10 @@ impl ReplicaCheck {
         let holders: BTreeSet<WorkerId> =
             files.iter().flat_map(|file| file.holders.iter().copied()).collect();
         let copysets: BTreeSet<&Vec<WorkerId>> = files.iter().map(|file| &file.holders).collect();
-        Self { number: sessions.start_replica_check(holders), copysets: copysets.into_iter().cloned().collect() }
+        Self {
+            number: sessions.start_replica_check(holders),
+            copysets: copysets.into_iter().cloned().collect(),
+        }
     }
 
     pub fn is_answered(&mut self, sessions: &Sessions) -> bool {

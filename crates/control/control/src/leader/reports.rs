@@ -133,8 +133,9 @@ pub(super) fn jobs(cx: &ControlContext, jobs: &JobManager) -> Vec<JobSummary> {
 }
 
 pub(super) fn tables(cx: &ControlContext, sessions: &Sessions) -> Vec<TableSummary> {
-    let copies =
-        |file: &TableFile| file.holders().filter(|&holder| sessions.has_replica(holder, file.id)).count() as u32;
+    let copies = |file: &TableFile| {
+        file.holders().filter(|&holder| sessions.has_replica(holder, file.id)).count() as u32
+    };
     let summary = |(name, version): (&str, _)| {
         let table = cx.catalog.tables.get(version)?;
         Some(TableSummary {

@@ -9,16 +9,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, JobId, JobMetadata, MAX_FILE_SIZE, TableManifest, StoredFile, WorkerId,
+    ByteCount, Failure, FailureKind, JobId, JobMetadata, MAX_FILE_SIZE, StoredFile, TableManifest, WorkerId,
 };
 
 use super::repair::DISK_RESERVE;
 use super::replica_check::ReplicaCheck;
 use super::waiting::{RequestAction, WaitFor, propose};
-use super::{Leader, confirm_save, chunked_proposal, placement, reports};
+use super::{Leader, chunked_proposal, confirm_save, placement, reports};
 use crate::catalog::{CatalogCommand, MAX_REPLICAS, NewJob, listing, refusal};
 use crate::context::ControlContext;
-use crate::protocol::{ReadTarget, ReaderId, ClientReply, ClientRequest, JobSubmission, UploadRequest};
+use crate::protocol::{ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest};
 
 const MAX_COPYSETS: u32 = 4096;
 const MAX_NAME_BYTES: usize = 255;
@@ -30,19 +30,33 @@ const SHORTAGE_RETENTION: Duration = Duration::from_secs(30);
 const MAX_SHORTAGES: usize = 256;
 
 impl Leader {
-    pub(super) fn plan_request(&mut self, cx: &mut ControlContext, request: &ClientRequest) -> Result<RequestAction, Failure> {
+    pub(super) fn plan_request(
+        &mut self,
+        cx: &mut ControlContext,
+        request: &ClientRequest,
+    ) -> Result<RequestAction, Failure> {
         Ok(match request {
-            ClientRequest::Cluster => RequestAction::Reply(ClientReply::Cluster(reports::cluster(cx, &self.sessions, &self.jobs))),
+            ClientRequest::Cluster => {
+                RequestAction::Reply(ClientReply::Cluster(reports::cluster(cx, &self.sessions, &self.jobs)))
+            }
             ClientRequest::Submit(submission) => self.submit(cx, submission)?,
-            ClientRequest::CheckRetry { id, fingerprint } => match cx.catalog.check_retry(*id, Some(fingerprint))? {
-                true => RequestAction::Reply(ClientReply::Done),
-                false if self.waiting.is_submitting(*id) => RequestAction::Busy,
-                false => RequestAction::IfCurrent(ClientReply::NotFound),
-            },
-            &(ClientRequest::Job(id) | ClientRequest::Watch(id) | ClientRequest::Cancel(id)) => self.job_request(cx, id, request),
+            ClientRequest::CheckRetry { id, fingerprint } => {
+                match cx.catalog.check_retry(*id, Some(fingerprint))? {
+                    true => RequestAction::Reply(ClientReply::Done),
+                    false if self.waiting.is_submitting(*id) => RequestAction::Busy,
+                    false => RequestAction::IfCurrent(ClientReply::NotFound),
+                }
+            }
+            &(ClientRequest::Job(id) | ClientRequest::Watch(id) | ClientRequest::Cancel(id)) => {
+                self.job_request(cx, id, request)
+            }
             ClientRequest::Jobs => RequestAction::IfCurrent(ClientReply::Jobs(reports::jobs(cx, &self.jobs))),
-            ClientRequest::JobsUnconfirmed => RequestAction::Reply(ClientReply::Jobs(reports::jobs(cx, &self.jobs))),
-            ClientRequest::Tables => RequestAction::IfCurrent(ClientReply::Tables(reports::tables(cx, &self.sessions))),
+            ClientRequest::JobsUnconfirmed => {
+                RequestAction::Reply(ClientReply::Jobs(reports::jobs(cx, &self.jobs)))
+            }
+            ClientRequest::Tables => {
+                RequestAction::IfCurrent(ClientReply::Tables(reports::tables(cx, &self.sessions)))
+            }
             ClientRequest::Open { what, reader } => RequestAction::IfCurrent(self.open(cx, what, *reader)?),
             &ClientRequest::Renew { version, reader } => match self.leases.hold(cx, version, reader)? {
                 true => RequestAction::Reply(ClientReply::Done),
@@ -75,7 +89,11 @@ impl Leader {
         })
     }
 
-    fn submit(&mut self, cx: &mut ControlContext, submission: &JobSubmission) -> Result<RequestAction, Failure> {
+    fn submit(
+        &mut self,
+        cx: &mut ControlContext,
+        submission: &JobSubmission,
+    ) -> Result<RequestAction, Failure> {
         let &JobSubmission { id, ref fingerprint, as_of, reads, ref plan, ref label } = submission;
         if cx.catalog.check_retry(id, fingerprint.as_deref())? {
             return Ok(RequestAction::Reply(ClientReply::Done));
@@ -151,7 +169,8 @@ impl Leader {
         if self.short_of_disk.len() < MAX_SHORTAGES {
             self.short_of_disk.entry(id).or_insert(cx.uptime);
         }
-        let may_be_stale = self.short_of_disk.get(&id).is_some_and(|&since| cx.uptime < since + MAX_RESOURCES_AGE);
+        let may_be_stale =
+            self.short_of_disk.get(&id).is_some_and(|&since| cx.uptime < since + MAX_RESOURCES_AGE);
         if may_be_stale { Ok(false) } else { Err(refusal) }
     }
 
@@ -177,11 +196,18 @@ impl Leader {
                     RequestAction::Busy
                 }
             }
-            _ => RequestAction::IfCurrent(ClientReply::Job(Box::new(self.jobs.report(cx, &self.sessions, id)))),
+            _ => {
+                RequestAction::IfCurrent(ClientReply::Job(Box::new(self.jobs.report(cx, &self.sessions, id))))
+            }
         }
     }
 
-    fn open(&mut self, cx: &ControlContext, what: &ReadTarget, reader: ReaderId) -> Result<ClientReply, Failure> {
+    fn open(
+        &mut self,
+        cx: &ControlContext,
+        what: &ReadTarget,
+        reader: ReaderId,
+    ) -> Result<ClientReply, Failure> {
         let tables = &cx.catalog.tables;
         let version = match what {
             ReadTarget::Table(name) => tables.named(name),
@@ -250,7 +276,10 @@ impl Leader {
                 "{worker} has the last replica of part of table {name}: bring it back, or drop the table first"
             )));
         }
-        Ok(cx.consensus.remove(cx.now, worker).map_or(RequestAction::Busy, |()| RequestAction::Wait(WaitFor::Removal(worker))))
+        Ok(cx
+            .consensus
+            .remove(cx.now, worker)
+            .map_or(RequestAction::Busy, |()| RequestAction::Wait(WaitFor::Removal(worker))))
     }
 }
 

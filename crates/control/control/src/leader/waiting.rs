@@ -7,11 +7,11 @@ use tidewater_consensus::ReadId;
 use tidewater_types::{JobId, WorkerId};
 
 use super::replica_check::ReplicaCheck;
-use super::{Leader, confirm_save, chunked_proposal};
+use super::{Leader, chunked_proposal, confirm_save};
 use crate::catalog::{CatalogCommand, listing};
 use crate::context::ControlContext;
 use crate::event::CallId;
-use crate::protocol::{ClientReply, ClientRequest, CatalogVersion, WATCH_TIMEOUT};
+use crate::protocol::{CatalogVersion, ClientReply, ClientRequest, WATCH_TIMEOUT};
 
 /// After this long, the client is told to try again.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -58,7 +58,9 @@ impl PendingRequests {
     }
 
     pub fn is_submitting(&self, id: JobId) -> bool {
-        self.0.values().any(|(wait, _)| matches!(wait, WaitFor::Entry { submits, .. } if *submits == Some(id)))
+        self.0
+            .values()
+            .any(|(wait, _)| matches!(wait, WaitFor::Entry { submits, .. } if *submits == Some(id)))
     }
 }
 
@@ -109,8 +111,9 @@ impl Leader {
     }
 
     pub(super) fn job_ended(&mut self, cx: &mut ControlContext, id: JobId) {
-        for (call_id, _) in
-            self.waiting.take(|wait, _| matches!(wait, WaitFor::Watching(it) | WaitFor::JobEnd(it) if *it == id))
+        for (call_id, _) in self
+            .waiting
+            .take(|wait, _| matches!(wait, WaitFor::Watching(it) | WaitFor::JobEnd(it) if *it == id))
         {
             self.serve(cx, call_id, ClientRequest::Job(id), false);
         }
@@ -164,8 +167,12 @@ impl Leader {
                 && let ClientRequest::Publish { id, name, manifest } = *request
             {
                 let files = chunked_proposal::last(cx, id, &listing::pack(&manifest.files));
-                let action =
-                    propose(cx, &CatalogCommand::Publish { id, name, schema: manifest.schema, files }, None, None);
+                let action = propose(
+                    cx,
+                    &CatalogCommand::Publish { id, name, schema: manifest.schema, files },
+                    None,
+                    None,
+                );
                 self.apply_action(cx, call_id, action);
             }
         }
@@ -178,8 +185,17 @@ impl Leader {
         self.waiting.0.insert(call_id, (wait, cx.uptime + timeout));
     }
 
-    fn serve(&mut self, cx: &mut ControlContext, call_id: CallId, request: ClientRequest, is_confirmed: bool) {
-        match self.plan_request(cx, &request).unwrap_or_else(|failure| RequestAction::IfCurrent(ClientReply::Refused(failure))) {
+    fn serve(
+        &mut self,
+        cx: &mut ControlContext,
+        call_id: CallId,
+        request: ClientRequest,
+        is_confirmed: bool,
+    ) {
+        match self
+            .plan_request(cx, &request)
+            .unwrap_or_else(|failure| RequestAction::IfCurrent(ClientReply::Refused(failure)))
+        {
             RequestAction::IfCurrent(_) if !is_confirmed => match cx.confirm() {
                 Some(read) => self.wait(cx, call_id, WaitFor::Confirmation(read, Box::new(request))),
                 None => cx.redirect(call_id),
@@ -203,6 +219,7 @@ pub(super) fn propose(
     submits: Option<JobId>,
     then: Option<ClientRequest>,
 ) -> RequestAction {
-    cx.propose(command)
-        .map_or(RequestAction::Busy, |at| RequestAction::Wait(WaitFor::Entry { at, submits, then: then.map(Box::new) }))
+    cx.propose(command).map_or(RequestAction::Busy, |at| {
+        RequestAction::Wait(WaitFor::Entry { at, submits, then: then.map(Box::new) })
+    })
 }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::sync::Arc;
 
-use tidewater_types::{AttemptId, JobId, JobPlan, RunRedirect, TaskOutput, TaskDescription, TaskError, TaskKey};
+use tidewater_types::{
+    AttemptId, JobId, JobPlan, RunRedirect, TaskDescription, TaskError, TaskKey, TaskOutput,
+};
 
 use crate::channel::Channel;
 use crate::context::ControlContext;
@@ -106,7 +108,11 @@ impl Attempts {
     }
 
     /// Fills the free slots, and returns the actions that start those attempts.
-    pub fn start(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>) -> Vec<ControlAction> {
+    pub fn start(
+        &mut self,
+        cx: &mut ControlContext,
+        events: &mut Channel<WorkerEvent>,
+    ) -> Vec<ControlAction> {
         let mut starting = Vec::new();
         while self.running.len() < self.slots
             && !self.is_isolating(cx)
@@ -121,11 +127,17 @@ impl Attempts {
                         .entry(task.job)
                         .and_modify(|job| job.timeline.record_activity(task.stage, cx.age(task.job)));
                     let plans = cx.catalog.jobs.plan_bytes();
-                    starting.push(ControlAction::StartAttempt { plan, plans, task: Arc::unwrap_or_clone(task) });
+                    starting.push(ControlAction::StartAttempt {
+                        plan,
+                        plans,
+                        task: Arc::unwrap_or_clone(task),
+                    });
                 }
-                Err(error) => {
-                    events.push(WorkerEvent::Ended { job: task.job, attempt: task.attempt, result: Err(error) })
-                }
+                Err(error) => events.push(WorkerEvent::Ended {
+                    job: task.job,
+                    attempt: task.attempt,
+                    result: Err(error),
+                }),
             }
         }
         if mem::take(&mut self.relocations_are_stale) {
@@ -160,7 +172,13 @@ impl Attempts {
         events.push(WorkerEvent::Ended { job, attempt, result });
     }
 
-    pub fn cancel(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>, job: JobId, attempt: AttemptId) {
+    pub fn cancel(
+        &mut self,
+        cx: &mut ControlContext,
+        events: &mut Channel<WorkerEvent>,
+        job: JobId,
+        attempt: AttemptId,
+    ) {
         let waiting = self.waiting.iter().position(|it| (it.task.job, it.task.attempt) == (job, attempt));
         if waiting.and_then(|at| self.waiting.remove(at)).is_some() {
             events.push(WorkerEvent::Ended { job, attempt, result: Err(TaskError::Cancelled) });
@@ -168,7 +186,13 @@ impl Attempts {
         self.cancel_running(cx, |key| key == (job, attempt));
     }
 
-    pub fn redirect(&mut self, cx: &mut ControlContext, job: JobId, attempt: AttemptId, moves: Arc<[RunRedirect]>) {
+    pub fn redirect(
+        &mut self,
+        cx: &mut ControlContext,
+        job: JobId,
+        attempt: AttemptId,
+        moves: Arc<[RunRedirect]>,
+    ) {
         match self.waiting.iter_mut().find(|it| (it.task.job, it.task.attempt) == (job, attempt)) {
             Some(waiting) => {
                 Arc::make_mut(&mut waiting.task).sources = waiting.task.sources.redirected(&moves)
@@ -221,7 +245,12 @@ impl Attempts {
         }
     }
 
-    fn plan(&mut self, cx: &ControlContext, id: JobId, accepted: CatalogVersion) -> Result<Arc<JobPlan>, TaskError> {
+    fn plan(
+        &mut self,
+        cx: &ControlContext,
+        id: JobId,
+        accepted: CatalogVersion,
+    ) -> Result<Arc<JobPlan>, TaskError> {
         let open = cx.catalog.jobs.open(id).filter(|open| open.accepted == accepted);
         let open = open.ok_or(TaskError::Cancelled)?;
         if let Some(job) = self.jobs.get(&id) {

@@ -22,7 +22,8 @@ impl CrashReporter {
 
     /// Reads the previous process's note. A note that cannot be decoded is ignored.
     pub fn recover(&mut self, note: &[u8], cause: Option<CrashCause>, in_data_thread: bool) {
-        let Ok(CrashNote { incarnation, running, has_several_jobs, mut unreported }) = postcard::from_bytes(note)
+        let Ok(CrashNote { incarnation, running, has_several_jobs, mut unreported }) =
+            postcard::from_bytes(note)
         else {
             return;
         };
@@ -63,6 +64,7 @@ fn is_logged(cx: &ControlContext, report: &CrashReport) -> bool {
     report.suspects.iter().all(|suspect| {
         let open = cx.catalog.jobs.open(suspect.job).filter(|open| open.accepted == suspect.accepted);
         cx.catalog.version >= suspect.accepted
-            && open.is_none_or(|open| open.crashes.iter().any(|crash| crash.incarnation == report.incarnation))
+            && open
+                .is_none_or(|open| open.crashes.iter().any(|crash| crash.incarnation == report.incarnation))
     })
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_consensus::Membership;
-use tidewater_types::{AttemptId, JobId, WorkerLoad, TaskOutput, TaskError, WorkerId};
+use tidewater_types::{AttemptId, JobId, TaskError, TaskOutput, WorkerId, WorkerLoad};
 
 use self::attempts::Attempts;
 use self::crashes::CrashReporter;
@@ -20,7 +20,10 @@ use crate::channel::{Batch, Channel};
 use crate::context::ControlContext;
 use crate::crash::CrashCause;
 use crate::event::ControlAction;
-use crate::message::{SessionMessage, HealthReport, WorkerEvent, WorkerCommand, CommandBatch, Heartbeat, SessionId, WorkerResources};
+use crate::message::{
+    CommandBatch, HealthReport, Heartbeat, SessionId, SessionMessage, WorkerCommand, WorkerEvent,
+    WorkerResources,
+};
 
 /// The heartbeat interval of an idle worker. Six consecutive heartbeats must be lost for it to be declared
 /// dead.
@@ -84,14 +87,24 @@ impl Worker {
                 WorkerCommand::Liveness { changes } => {
                     changes.iter().for_each(|&(worker, alive)| self.set_alive(cx, worker, alive));
                 }
-                WorkerCommand::Run { task, accepted, counts } => self.attempts.enqueue(task, accepted, counts),
-                WorkerCommand::Cancel(job, attempt) => self.attempts.cancel(cx, &mut self.channel, job, attempt),
-                WorkerCommand::Redirect(job, attempt, moves) => self.attempts.redirect(cx, job, attempt, moves),
+                WorkerCommand::Run { task, accepted, counts } => {
+                    self.attempts.enqueue(task, accepted, counts)
+                }
+                WorkerCommand::Cancel(job, attempt) => {
+                    self.attempts.cancel(cx, &mut self.channel, job, attempt)
+                }
+                WorkerCommand::Redirect(job, attempt, moves) => {
+                    self.attempts.redirect(cx, job, attempt, moves)
+                }
                 WorkerCommand::Drop(job, attempt) => self.attempts.drop_run(cx, job, attempt),
-                WorkerCommand::ReplicaCheck(number) => self.channel.push(WorkerEvent::ReplicaCheckAck(number)),
+                WorkerCommand::ReplicaCheck(number) => {
+                    self.channel.push(WorkerEvent::ReplicaCheckAck(number))
+                }
                 WorkerCommand::Slow(slowness) => self.health.slowness = slowness,
                 WorkerCommand::Probe(probe) => cx.act(ControlAction::Probe(probe)),
-                WorkerCommand::CurrentVersion { query_id, version } => self.reconciler.handle_current_version(query_id, version),
+                WorkerCommand::CurrentVersion { query_id, version } => {
+                    self.reconciler.handle_current_version(query_id, version)
+                }
             }
         }
     }
@@ -128,7 +141,10 @@ impl Worker {
             CatalogChange::JobEnded(_) => self.attempts.drop_ended_jobs(cx),
             CatalogChange::FileMoved { .. } => self.attempts.files_moved(),
             CatalogChange::Files => self.reconciler.mark_dirty(),
-            CatalogChange::Draining(_) | CatalogChange::JobAccepted(_) | CatalogChange::CrashLogged(_) | CatalogChange::JobsAged => {}
+            CatalogChange::Draining(_)
+            | CatalogChange::JobAccepted(_)
+            | CatalogChange::CrashLogged(_)
+            | CatalogChange::JobsAged => {}
         }
     }
 
@@ -201,7 +217,8 @@ impl Worker {
         let Some(leader) = cx.leader.filter(|_| is_eligible) else { return };
         let in_session = self.is_in_session(cx);
         while cx.now >= self.next_heartbeat || (in_session && self.channel.has_unsent()) {
-            self.next_heartbeat = cx.now + if self.attempts.has_jobs() { BUSY_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
+            self.next_heartbeat =
+                cx.now + if self.attempts.has_jobs() { BUSY_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
             let batch = if in_session { self.channel.next_batch() } else { Batch::default() };
             let report = Heartbeat {
                 session_id: self.session_id,

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use tidewater_types::{ByteCount, FileId, JobId, WorkerId};
 
-use crate::catalog::{Catalog, TableFile, FileRef};
+use crate::catalog::{Catalog, FileRef, TableFile};
 use crate::channel::Channel;
 use crate::context::ControlContext;
 use crate::event::ControlAction;
@@ -116,7 +116,8 @@ impl ReplicaReconciler {
         let Some((_, size, since)) = self.fetching.take_if(|(fetching, ..)| *fetching == file) else {
             return;
         };
-        let longest = MAX_THROTTLE_DELAY.min(Duration::from_secs_f64(size.0 as f64 / MIN_THROTTLED_BYTES_PER_SECOND));
+        let longest =
+            MAX_THROTTLE_DELAY.min(Duration::from_secs_f64(size.0 as f64 / MIN_THROTTLED_BYTES_PER_SECOND));
         self.throttled_until = cx.now + ((cx.now - since) * THROTTLE_FACTOR).min(longest);
         if !self.has(file) {
             self.missing.insert(file, cx.now + FETCH_RETRY_DELAY);
@@ -143,7 +144,12 @@ impl ReplicaReconciler {
         }
     }
 
-    pub(super) fn tick(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>, down: &BTreeSet<WorkerId>) {
+    pub(super) fn tick(
+        &mut self,
+        cx: &mut ControlContext,
+        events: &mut Channel<WorkerEvent>,
+        down: &BTreeSet<WorkerId>,
+    ) {
         if cx.now < self.next_sweep || (!mem::take(&mut self.has_changed) && self.missing.is_empty()) {
             return;
         }
@@ -158,8 +164,9 @@ impl ReplicaReconciler {
         while self.fetching.is_none()
             && let Some(&at) = self.to_fetch.last()
         {
-            let is_missing =
-                |file: &&TableFile| is_listed(cx, file) && self.files.get(&file.id).is_none_or(LocalFile::needs_fetch);
+            let is_missing = |file: &&TableFile| {
+                is_listed(cx, file) && self.files.get(&file.id).is_none_or(LocalFile::needs_fetch)
+            };
             if let Some(file) = cx.catalog.tables.file(at).filter(is_missing) {
                 let jobs_run = cx.catalog.jobs.all_open().next().is_some();
                 if jobs_run && cx.now < self.throttled_until && sources(cx, file, down) >= 2 {

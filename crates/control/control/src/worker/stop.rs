@@ -19,7 +19,11 @@ pub(super) struct Stop {
 
 impl Stop {
     pub fn new(now: Duration) -> Self {
-        Self { grace_ends: Duration::MAX, no_leader_deadline: now + NO_LEADER_TIMEOUT, is_acknowledged: false }
+        Self {
+            grace_ends: Duration::MAX,
+            no_leader_deadline: now + NO_LEADER_TIMEOUT,
+            is_acknowledged: false,
+        }
     }
 
     pub fn shorten(&mut self, now: Duration, grace: Duration) {
@@ -37,6 +41,7 @@ impl Stop {
     }
 
     pub fn is_due(&self, now: Duration) -> bool {
-        self.is_acknowledged || now >= self.no_leader_deadline.min(self.grace_ends.saturating_add(FINAL_HEARTBEAT_TIMEOUT))
+        self.is_acknowledged
+            || now >= self.no_leader_deadline.min(self.grace_ends.saturating_add(FINAL_HEARTBEAT_TIMEOUT))
     }
 }

@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use tidewater_control::protocol::{
-    ClusterStatus, ReadTarget, ReaderId, ClientReply, ClientRequest, JobSubmission, UploadRequest, CatalogVersion, WorkerState,
+    CatalogVersion, ClientReply, ClientRequest, ClusterStatus, JobSubmission, ReadTarget, ReaderId,
+    UploadRequest, WorkerState,
 };
-use tidewater_control::{ControlEvent, CallId};
+use tidewater_control::{CallId, ControlEvent};
 use tidewater_types::{
-    ByteCount, OutputDestination, Exchange, FileId, InputFormat, JobInput, InputFile, JobId, JobPlan, JobReport, JobState,
-    FileLocation, TableManifest, StoredFile, WorkerId,
+    ByteCount, Exchange, FileId, FileLocation, InputFile, InputFormat, JobId, JobInput, JobPlan, JobReport,
+    JobState, OutputDestination, StoredFile, TableManifest, WorkerId,
 };
 
 use crate::cluster::{SECOND, TestCluster};
@@ -152,7 +153,11 @@ impl TestCluster {
     }
 
     pub fn drop_request(&mut self, name: &str) -> ClientRequest {
-        ClientRequest::DropTable { id: JobId(self.next_id()), name: name.into(), as_of: self.cluster_status().as_of }
+        ClientRequest::DropTable {
+            id: JobId(self.next_id()),
+            name: name.into(),
+            as_of: self.cluster_status().as_of,
+        }
     }
 
     /// Submits a job with one split for each file of a table.

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_consensus::{ConsensusConfig, PersistentState, LogWrite};
+use tidewater_consensus::{ConsensusConfig, LogWrite, PersistentState};
 use tidewater_control::protocol::ClientReply;
-use tidewater_control::{ControlAction, ControlPlane, ControlEvent, ControlMessage, CallId, WorkerResources};
+use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
 use tidewater_types::{
-    AttemptId, ByteCount, FileId, JobId, JobPlan, Member, TaskOutput, StageKind, StoredFile, TaskDescription, TaskError,
-    TaskStats, WorkerId,
+    AttemptId, ByteCount, FileId, JobId, JobPlan, Member, StageKind, StoredFile, TaskDescription, TaskError,
+    TaskOutput, TaskStats, WorkerId,
 };
 
 pub const MS: Duration = Duration::from_millis(1);
@@ -93,8 +93,9 @@ impl TestCluster {
 
     /// Crashes two holders of a file, other than the leader.
     pub fn crash_two_holders(&mut self, file: FileId) {
-        let holds =
-            |&index: &usize| self.machines[index].disk.files.contains_key(&file) && self.leader() != Some(index);
+        let holds = |&index: &usize| {
+            self.machines[index].disk.files.contains_key(&file) && self.leader() != Some(index)
+        };
         let holders: Vec<_> = (0..self.machines.len()).filter(holds).take(2).collect();
         holders.into_iter().for_each(|index| self.crash(index));
     }
@@ -103,7 +104,8 @@ impl TestCluster {
         self.crash(index);
         let (address, failure_domain) = (address_of(index), format!("machine {index}"));
         let me = Member { id: WorkerId(0), address, failure_domain, memory: ByteCount::mib(64), cores: 1 };
-        let mut config = ConsensusConfig::new(me, (0..self.founders).map(address_of).collect(), self.next_id());
+        let mut config =
+            ConsensusConfig::new(me, (0..self.founders).map(address_of).collect(), self.next_id());
         config.snapshot_threshold = ByteCount::kib(2);
         let Disk { log, files } = self.machines[index].disk.clone();
         let mut control = ControlPlane::new(config, log, self.now);
@@ -202,7 +204,8 @@ impl TestCluster {
             if control.poll_timeout() <= self.now {
                 control.handle(self.now, ControlEvent::Timeout);
             }
-            while let Some(first) = self.machines[index].due.first_entry().filter(|it| it.key().0 <= self.now) {
+            while let Some(first) = self.machines[index].due.first_entry().filter(|it| it.key().0 <= self.now)
+            {
                 let due = first.remove();
                 let machine = &self.machines[index];
                 if matches!(due, Pending::LogWrite(_)) && machine.is_full && !machine.runs.is_empty() {
@@ -234,10 +237,20 @@ impl TestCluster {
     }
 
     /// Each split has one row, and they all fall in range 0.
-    fn attempt(&mut self, index: usize, task: &TaskDescription, stage: StageKind, is_last: bool) -> Result<TaskOutput, TaskError> {
-        for peer in task.sources.iter().map(|source| source.holder).chain(task.replica_targets.iter().copied()) {
+    fn attempt(
+        &mut self,
+        index: usize,
+        task: &TaskDescription,
+        stage: StageKind,
+        is_last: bool,
+    ) -> Result<TaskOutput, TaskError> {
+        for peer in
+            task.sources.iter().map(|source| source.holder).chain(task.replica_targets.iter().copied())
+        {
             let machine = self.machines.iter().enumerate().find(|(_, machine)| machine.id == Some(peer));
-            if machine.is_none_or(|(peer_index, it)| peer_index != index && (it.control.is_none() || it.is_paused)) {
+            if machine
+                .is_none_or(|(peer_index, it)| peer_index != index && (it.control.is_none() || it.is_paused))
+            {
                 return Err(TaskError::Peer { peer, detail: "silent".into() });
             }
         }
@@ -252,12 +265,14 @@ impl TestCluster {
         let mut files = Vec::new();
         if is_last {
             stats.grouped_rows = if task.ranges.start == 0 { task.coverage.count().into() } else { 0 };
-            let holders: Vec<_> = [self.id(index)].into_iter().chain(task.replica_targets.iter().copied()).collect();
+            let holders: Vec<_> =
+                [self.id(index)].into_iter().chain(task.replica_targets.iter().copied()).collect();
             let id = FileId(self.next_id());
             for &holder in &holders {
                 let peer_index = self.index_of(holder);
                 self.machines[peer_index].disk.files.insert(id, (task.job, true));
-                let stored = Pending::ControlEvent(ControlEvent::FileStored { file: id, owner: task.job }.into());
+                let stored =
+                    Pending::ControlEvent(ControlEvent::FileStored { file: id, owner: task.job }.into());
                 self.serial += 1;
                 self.machines[peer_index].due.insert((self.now, self.serial), stored);
             }
@@ -270,7 +285,9 @@ impl TestCluster {
     fn act(&mut self, index: usize, action: ControlAction) {
         let machine = &mut self.machines[index];
         match action {
-            ControlAction::Send { to, message } => self.send(index, to["host:".len()..].parse().unwrap(), &message),
+            ControlAction::Send { to, message } => {
+                self.send(index, to["host:".len()..].parse().unwrap(), &message)
+            }
             ControlAction::WriteLog(write) => self.schedule(index, MS, Pending::LogWrite(write)),
             ControlAction::Reply { call_id, reply } => assert!(self.replies.insert(call_id, reply).is_none()),
             ControlAction::StartAttempt { plan, task, .. } => {
@@ -291,7 +308,8 @@ impl TestCluster {
             ControlAction::CancelAttempt { job, attempt } if self.cancels_at_once => {
                 let is_it = |due: &Pending| matches!(due, Pending::Attempt(task, ..) if (task.job, task.attempt) == (job, attempt));
                 if machine.due.extract_if(.., |_, due| is_it(due)).count() > 0 {
-                    let ended = ControlEvent::AttemptEnded { job, attempt, result: Err(TaskError::Cancelled) };
+                    let ended =
+                        ControlEvent::AttemptEnded { job, attempt, result: Err(TaskError::Cancelled) };
                     self.schedule(index, MS, Pending::ControlEvent(ended.into()));
                 }
             }
@@ -311,7 +329,10 @@ impl TestCluster {
             }
             ControlAction::Removed { drained } => (machine.removed, machine.control) = (Some(drained), None),
             ControlAction::Stop => self.crash(index),
-            ControlAction::CancelAttempt { .. } | ControlAction::Probe(_) | ControlAction::Membership(_) | ControlAction::SaveCrashNote(_) => {}
+            ControlAction::CancelAttempt { .. }
+            | ControlAction::Probe(_)
+            | ControlAction::Membership(_)
+            | ControlAction::SaveCrashNote(_) => {}
         }
     }
 
@@ -330,7 +351,11 @@ impl TestCluster {
         };
         for &delay in delays {
             let message = ControlMessage::decode(message.encode().concat().into()).unwrap();
-            self.schedule(to, wait + delay * MS, Pending::ControlEvent(ControlEvent::Message(message).into()));
+            self.schedule(
+                to,
+                wait + delay * MS,
+                Pending::ControlEvent(ControlEvent::Message(message).into()),
+            );
         }
     }
 
@@ -341,7 +366,11 @@ impl TestCluster {
         if let Some(&(owner, _)) = copies.find(|held| held.1) {
             self.store(index, file.id, owner);
         }
-        self.schedule(index, 10 * MS + self.fetch_delay, Pending::ControlEvent(ControlEvent::FetchEnded(file.id).into()));
+        self.schedule(
+            index,
+            10 * MS + self.fetch_delay,
+            Pending::ControlEvent(ControlEvent::FetchEnded(file.id).into()),
+        );
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_control::protocol::{ReadTarget, ClientReply, ClientRequest};
+use tidewater_control::protocol::{ClientReply, ClientRequest, ReadTarget};
 use tidewater_control::{ControlEvent, WorkerResources};
 use tidewater_types::{ByteCount, FailureKind, JobId, JobState, StageId};
 
@@ -267,10 +267,14 @@ fn a_cancelled_job_publishes_nothing_and_leaves_nothing() {
 #[test]
 fn jobs_are_refused_or_queued_when_disk_is_short() {
     let mut cluster = TestCluster::new(3);
-    let needing =
-        |disks: u64| tidewater_types::JobPlan { peak_disk: ByteCount(FREE_DISK.0 * disks), ..plan(30, 100, None) };
+    let needing = |disks: u64| tidewater_types::JobPlan {
+        peak_disk: ByteCount(FREE_DISK.0 * disks),
+        ..plan(30, 100, None)
+    };
     let too_large = cluster.submission(needing(4));
-    let ClientReply::Refused(failure) = cluster.request(ClientRequest::Submit(too_large.clone())) else { panic!() };
+    let ClientReply::Refused(failure) = cluster.request(ClientRequest::Submit(too_large.clone())) else {
+        panic!()
+    };
     assert_eq!(failure.kind, FailureKind::Refused);
     assert_eq!(cluster.request(ClientRequest::Job(too_large.id)), ClientReply::NotFound);
 
@@ -289,7 +293,14 @@ fn a_job_is_not_refused_for_the_runs_of_one_that_has_just_ended() {
     let first = cluster.submit(large());
     for index in 0..3 {
         let free_disk = ByteCount(FREE_DISK.0 / 2);
-        cluster.inject(index, ControlEvent::Resources(WorkerResources { device: index as u64, free_disk, ..WorkerResources::default() }));
+        cluster.inject(
+            index,
+            ControlEvent::Resources(WorkerResources {
+                device: index as u64,
+                free_disk,
+                ..WorkerResources::default()
+            }),
+        );
     }
     cluster.finish(first);
     let second = cluster.submit(large());
@@ -299,7 +310,12 @@ fn a_job_is_not_refused_for_the_runs_of_one_that_has_just_ended() {
 #[test]
 fn a_disk_that_workers_share_is_counted_once() {
     let mut cluster = TestCluster::new(3);
-    (0..3).for_each(|index| cluster.inject(index, ControlEvent::Resources(WorkerResources { free_disk: FREE_DISK, ..WorkerResources::default() })));
+    (0..3).for_each(|index| {
+        cluster.inject(
+            index,
+            ControlEvent::Resources(WorkerResources { free_disk: FREE_DISK, ..WorkerResources::default() }),
+        )
+    });
     cluster.run_for(SECOND);
     let mut submission = cluster.submission(plan(1, 1, None));
     submission.plan.peak_disk = FREE_DISK + FREE_DISK;
@@ -398,7 +414,12 @@ fn a_long_list_of_files_is_published_whole_whoever_dies_while_it_is_sent() {
 fn a_job_is_not_refused_for_disk_that_has_just_been_freed() {
     let mut cluster = TestCluster::new(3);
     let measure = |cluster: &mut TestCluster, free_disk| {
-        (0..3).for_each(|index| cluster.inject(index, ControlEvent::Resources(WorkerResources { free_disk, ..WorkerResources::default() })));
+        (0..3).for_each(|index| {
+            cluster.inject(
+                index,
+                ControlEvent::Resources(WorkerResources { free_disk, ..WorkerResources::default() }),
+            )
+        });
     };
     measure(&mut cluster, ByteCount(0));
     cluster.run_for(SECOND);

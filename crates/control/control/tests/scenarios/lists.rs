@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidewater_control::protocol::{LEASE_DURATION, ClientReply, ClientRequest, JobSubmission};
-use tidewater_types::{ByteCount, InputFile, FileLocation};
+use tidewater_control::protocol::{ClientReply, ClientRequest, JobSubmission, LEASE_DURATION};
+use tidewater_types::{ByteCount, FileLocation, InputFile};
 
 use crate::client::plan;
 use crate::cluster::{MS, SECOND, TestCluster};

@@ -2,10 +2,10 @@
 //! failures, and these tests state what should happen and how soon.
 
 mod client;
+mod cluster;
 mod jobs;
 mod lists;
 mod members;
 mod request_ids;
 mod stops;
 mod tables;
-mod cluster;

@@ -119,7 +119,9 @@ fn a_drained_worker_leaves_once_its_copies_have_and_jobs_follow_them() {
         let job = cluster.scan("scans", 500);
         let index = if drain_the_leader { cluster.leader().unwrap() } else { cluster.follower() };
         assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(index))), ClientReply::Done);
-        cluster.run_until(5 * SECOND, |cluster| cluster.machines.iter().any(|machine| !machine.relocated.is_empty()));
+        cluster.run_until(5 * SECOND, |cluster| {
+            cluster.machines.iter().any(|machine| !machine.relocated.is_empty())
+        });
         cluster.run_until(20 * SECOND, |cluster| cluster.machines[index].removed == Some(true));
         assert!(cluster.is_fully_replicated(&table));
         assert_eq!(cluster.finish(job).redone.tasks, 0);

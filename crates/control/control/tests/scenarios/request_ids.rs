@@ -1,6 +1,8 @@
 //! Tests of a request id that is used again, for the same request or for a different one.
 
-use tidewater_control::protocol::{RequestFingerprint, InputFingerprint, ClientReply, ClientRequest, JobSubmission};
+use tidewater_control::protocol::{
+    ClientReply, ClientRequest, InputFingerprint, JobSubmission, RequestFingerprint,
+};
 use tidewater_types::FailureKind;
 
 use crate::client::plan;
@@ -23,9 +25,15 @@ fn submission(cluster: &mut TestCluster, fingerprint: RequestFingerprint, table:
 }
 
 /// Sends both a submission and a retry check, whose replies must agree.
-fn is_taken_for_a_retry(cluster: &mut TestCluster, first: &JobSubmission, fingerprint: RequestFingerprint) -> bool {
-    let reply =
-        cluster.request(ClientRequest::Submit(JobSubmission { fingerprint: Some(fingerprint.into()), ..first.clone() }));
+fn is_taken_for_a_retry(
+    cluster: &mut TestCluster,
+    first: &JobSubmission,
+    fingerprint: RequestFingerprint,
+) -> bool {
+    let reply = cluster.request(ClientRequest::Submit(JobSubmission {
+        fingerprint: Some(fingerprint.into()),
+        ..first.clone()
+    }));
     assert_eq!(cluster.request(ClientRequest::CheckRetry { id: first.id, fingerprint }), reply);
     match reply {
         ClientReply::Done => true,
@@ -56,7 +64,10 @@ fn check_retries(cluster: &mut TestCluster, first: &JobSubmission) {
 fn another_request_is_refused_by_every_leader_and_after_the_report_is_forgotten() {
     let mut cluster = TestCluster::new(3);
     let first = submission(&mut cluster, FIRST, "totals");
-    assert_eq!(cluster.request(ClientRequest::CheckRetry { id: first.id, fingerprint: FIRST }), ClientReply::NotFound);
+    assert_eq!(
+        cluster.request(ClientRequest::CheckRetry { id: first.id, fingerprint: FIRST }),
+        ClientReply::NotFound
+    );
     assert_eq!(cluster.request(ClientRequest::Submit(first.clone())), ClientReply::Done);
     check_retries(&mut cluster, &first);
     cluster.restart(cluster.leader().unwrap());
@@ -91,7 +102,8 @@ fn of_two_requests_that_race_for_an_id_exactly_one_is_accepted() {
 #[test]
 fn a_job_that_replaced_its_own_input_is_recognized_until_another_replaces_it() {
     let mut cluster = TestCluster::new(3);
-    let current = |cluster: &mut TestCluster| with_input(InputFingerprint::Table(cluster.open("t").unwrap().0));
+    let current =
+        |cluster: &mut TestCluster| with_input(InputFingerprint::Table(cluster.open("t").unwrap().0));
     cluster.put("t", 2);
     let before = current(&mut cluster);
     let first = submission(&mut cluster, before, "t");

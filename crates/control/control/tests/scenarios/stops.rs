@@ -13,7 +13,9 @@ const GRACE: Duration = Duration::from_secs(10);
 /// Asks the machines to stop, and returns the time until all have exited.
 fn stop(cluster: &mut TestCluster, machines: &[usize]) -> Duration {
     machines.iter().for_each(|&index| cluster.inject(index, ControlEvent::Stop { grace: GRACE }));
-    cluster.run_until(GRACE + 2 * SECOND, |cluster| machines.iter().all(|&index| cluster.machines[index].control.is_none()))
+    cluster.run_until(GRACE + 2 * SECOND, |cluster| {
+        machines.iter().all(|&index| cluster.machines[index].control.is_none())
+    })
 }
 
 #[test]
@@ -54,7 +56,8 @@ fn a_worker_that_a_long_job_needs_goes_when_its_grace_is_over() {
 #[test]
 fn a_leader_hands_over_to_one_that_stays() {
     let mut cluster = TestCluster::new(5);
-    let (leader, follower, term) = (cluster.leader().unwrap(), cluster.follower(), cluster.cluster_status().term);
+    let (leader, follower, term) =
+        (cluster.leader().unwrap(), cluster.follower(), cluster.cluster_status().term);
     assert!(stop(&mut cluster, &[leader, follower]) < SECOND);
     assert_eq!(cluster.cluster_status().term, term + 1);
 }

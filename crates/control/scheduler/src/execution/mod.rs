@@ -195,8 +195,9 @@ impl Execution {
     /// Cancels the attempts that run on a worker or send it a replica. The caller must requeue their tasks.
     pub fn cancel_attempts_involving(&mut self, worker: WorkerIdx, now: Duration) -> Vec<TaskId> {
         let id = self.workers[worker].id;
-        let involved =
-            self.attempts().filter(|(_, worker_running, it)| *worker_running == worker || it.replicas.contains(&id));
+        let involved = self
+            .attempts()
+            .filter(|(_, worker_running, it)| *worker_running == worker || it.replicas.contains(&id));
         let involved: Vec<_> = involved.map(|(task, worker_running, _)| (task, worker_running)).collect();
         involved.iter().for_each(|&(task, worker_running)| self.cancel(task, worker_running, now));
         involved.into_iter().map(|(task, _)| task).collect()

@@ -41,8 +41,10 @@ impl Execution {
         if self.graph[stage].batches[batch as usize].missing == 1 {
             let tasks = self.graph[stage].tasks_of(batch).map(|index| TaskId::whole(stage, index));
             for task in tasks.flat_map(|task| self.graph.first_step(task)).collect::<Vec<_>>() {
-                let queued: Vec<_> =
-                    self.workers_running(task).filter(|&worker| self.attempt(task, worker).is_queued).collect();
+                let queued: Vec<_> = self
+                    .workers_running(task)
+                    .filter(|&worker| self.attempt(task, worker).is_queued)
+                    .collect();
                 queued.into_iter().for_each(|worker| self.cancel(task, worker, now));
                 for worker in self.workers_running(task).collect::<Vec<_>>() {
                     self.redirect(task, worker, Arc::default());

@@ -11,7 +11,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_types::{self as model, ByteCount, Failure, JobPlan, HashRanges};
+use tidewater_types::{self as model, ByteCount, Failure, HashRanges, JobPlan};
 
 use super::locality::LocalityGroup;
 use super::reduce_side::ReduceSideMerge;
@@ -359,8 +359,9 @@ fn check_task_count(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), F
     let mut tasks = u64::from(splits);
     let mut pieces = u64::from(splits);
     for exchange_plan in &plan.exchanges {
-        let merges =
-            |level: &model::MergeLevel| pieces.div_ceil(level.batch_pieces.max(1).into()) * u64::from(level.parts);
+        let merges = |level: &model::MergeLevel| {
+            pieces.div_ceil(level.batch_pieces.max(1).into()) * u64::from(level.parts)
+        };
         tasks += exchange_plan.merges.iter().map(merges).sum::<u64>() + u64::from(exchange_plan.ranges);
         pieces = exchange_plan.ranges.into();
     }
@@ -377,12 +378,17 @@ fn check_shape(plan: &JobPlan) -> Result<(), Failure> {
     let divides = |exchange_plan: &model::Exchange| {
         let parts = exchange_plan.merges.iter().map(|level| level.parts).chain([exchange_plan.ranges]);
         let mut steps = parts.scan(1, |before, parts| Some((std::mem::replace(before, parts), parts)));
-        exchange_plan.ranges <= MAX_RANGES && steps.all(|(before, parts)| parts > 0 && parts.is_multiple_of(before))
+        exchange_plan.ranges <= MAX_RANGES
+            && steps.all(|(before, parts)| parts > 0 && parts.is_multiple_of(before))
     };
     if plan.exchanges.is_empty() || plan.stages().count() > MAX_STAGES {
         return Err(Failure::invalid(format!("a plan needs an exchange, and at most {MAX_STAGES} stages")));
     }
-    if plan.exchanges.iter().any(|exchange_plan| exchange_plan.is_reduce_side_merge && exchange_plan.merges.len() != 1) {
+    if plan
+        .exchanges
+        .iter()
+        .any(|exchange_plan| exchange_plan.is_reduce_side_merge && exchange_plan.merges.len() != 1)
+    {
         return Err(Failure::invalid("a reduce-side merge must have exactly one merge level"));
     }
     match plan.exchanges.iter().find(|exchange_plan| !divides(exchange_plan)) {

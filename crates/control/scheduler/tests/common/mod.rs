@@ -3,13 +3,19 @@
 use bytes::Bytes;
 use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{
-    ByteCount, OutputDestination, Exchange, FileId, InputFormat, JobInput, InputFile, JobPlan, MergeLevel, FileLocation, Member,
-    TaskOutput, StoredFile, TaskDescription, TaskStats, WorkerId,
+    ByteCount, Exchange, FileId, FileLocation, InputFile, InputFormat, JobInput, JobPlan, Member, MergeLevel,
+    OutputDestination, StoredFile, TaskDescription, TaskOutput, TaskStats, WorkerId,
 };
 
 pub fn member(id: u64, label: u64, slots: u32) -> Member {
     let memory = ByteCount::mib(if slots == 1 { 64 } else { 1024 });
-    Member { id: WorkerId(id), address: String::new(), failure_domain: format!("rack {label}"), memory, cores: slots }
+    Member {
+        id: WorkerId(id),
+        address: String::new(),
+        failure_domain: format!("rack {label}"),
+        memory,
+        cores: slots,
+    }
 }
 
 /// Returns a table with three replicas of each file, placed as `table put` would place them.

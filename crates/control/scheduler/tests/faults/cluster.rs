@@ -13,10 +13,10 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use tidewater_scheduler::{CompletedJob, ReplicaPlacement, JobScheduler, SchedulerAction};
+use tidewater_scheduler::{CompletedJob, JobScheduler, ReplicaPlacement, SchedulerAction};
 use tidewater_types::{
-    AttemptId, ByteCount, Coverage, Failure, FileId, Fragment, JobId, JobPlan, FileLocation, Member,
-    Partitioning, TaskOutput, InputSplits, StageKind, StoredFile, TaskDescription, TaskError, TaskStats, WorkerId,
+    AttemptId, ByteCount, Coverage, Failure, FileId, FileLocation, Fragment, InputSplits, JobId, JobPlan,
+    Member, Partitioning, StageKind, StoredFile, TaskDescription, TaskError, TaskOutput, TaskStats, WorkerId,
 };
 
 const TICK_MS: u64 = 100;
@@ -363,7 +363,8 @@ impl SimCluster {
         let mut peers = sources.chain(task.replica_targets.iter().map(|&peer| (peer, true)));
         let fails = |&(peer, writes): &(WorkerId, bool)| {
             let machine = &self.machines[peer.0 as usize];
-            let is_degraded = machine.health == Health::HungDisk || (writes && machine.health == Health::FullDisk);
+            let is_degraded =
+                machine.health == Health::HungDisk || (writes && machine.health == Health::FullDisk);
             !machine.is_alive || is_degraded || self.cuts.contains(&(worker, peer.0 as usize))
         };
         peers.find(fails).map(|(peer, _)| peer.0 as usize)
@@ -427,7 +428,8 @@ impl SimCluster {
                     covers.iter().map(rows_of).sum::<u64>() * u64::from(self.plan.grouping_sets);
             }
         }
-        let holders = [WorkerId(worker as u64)].into_iter().chain(task.replica_targets.iter().copied()).collect();
+        let holders =
+            [WorkerId(worker as u64)].into_iter().chain(task.replica_targets.iter().copied()).collect();
         // The model stores the file's range in its row count.
         let file =
             StoredFile { id: FileId(value), size: ByteCount(1), rows: task.ranges.start.into(), holders };
@@ -497,11 +499,14 @@ impl SimCluster {
         assert!(saved.eq(values), "the result is not exact");
         assert_eq!(finished.receipt.kept_rows, (0..self.splits.count()).map(rows_of).sum::<u64>());
         assert_eq!(self.scheduler.report().input.rows, u64::from(self.splits.count()) * 1000);
-        let domains: BTreeSet<_> = self.machines.iter().map(|machine| &machine.member.failure_domain).collect();
+        let domains: BTreeSet<_> =
+            self.machines.iter().map(|machine| &machine.member.failure_domain).collect();
         for file in &finished.manifest.files {
             let holders = || file.holders.iter().map(|id| &self.machines[id.0 as usize]);
             let domains_used: BTreeSet<_> = holders().map(|machine| &machine.member.failure_domain).collect();
-            assert!(holders().all(|machine| !machine.is_declared) && domains_used.len() == file.holders.len());
+            assert!(
+                holders().all(|machine| !machine.is_declared) && domains_used.len() == file.holders.len()
+            );
             assert!(domains_used.len() >= domains.len().min(2), "{file:?} has too few copies");
         }
     }

@@ -13,7 +13,10 @@ fn members(count: u64) -> Vec<Member> {
 }
 
 /// Runs the job to its end. An attempt fails if `error_of` gives an error for its worker and its task.
-fn run(members: &[Member], error_of: impl Fn(u64, &TaskDescription) -> Option<TaskError>) -> Result<JobReport, Failure> {
+fn run(
+    members: &[Member],
+    error_of: impl Fn(u64, &TaskDescription) -> Option<TaskError>,
+) -> Result<JobReport, Failure> {
     let mut script = Script::with_members(members);
     while script.scheduler.outcome().is_none() {
         let tasks: Vec<_> = members.iter().filter_map(|it| Some((it.id, script.take(it.id)?))).collect();
@@ -55,7 +58,9 @@ fn any_minority_that_lacks_the_input_is_excluded_with_the_reason() {
 #[test]
 fn a_minority_with_a_stale_view_of_one_file_does_not_fail_the_job() {
     for workers in [3, 9, 101] {
-        let is_stale = |id, task: &TaskDescription| id < workers / 2 && task.stage.0 == 0 && task.coverage.iter().eq([0]);
+        let is_stale = |id, task: &TaskDescription| {
+            id < workers / 2 && task.stage.0 == 0 && task.coverage.iter().eq([0])
+        };
         run(&members(workers), |id, task| is_stale(id, task).then(missing)).unwrap();
     }
 }
@@ -63,7 +68,8 @@ fn a_minority_with_a_stale_view_of_one_file_does_not_fail_the_job() {
 #[test]
 fn a_file_that_no_worker_can_read_fails_the_job_and_names_the_workers() {
     for workers in [1, 3, 101] {
-        let failure = run(&members(workers), |_, task| task.coverage.iter().eq([7]).then(missing)).unwrap_err();
+        let failure =
+            run(&members(workers), |_, task| task.coverage.iter().eq([7]).then(missing)).unwrap_err();
         assert!(failure.message.starts_with("cannot read scans (tried on w"), "{failure}");
     }
 }
@@ -115,7 +121,12 @@ fn failures_on_every_worker_exclude_at_most_half() {
     while script.scheduler.outcome().is_none() {
         for id in (0..10).map(WorkerId) {
             if let Some(task) = script.take(id) {
-                script.scheduler.attempt_failed(id, task.attempt, TaskError::Local("no space".into()), script.now);
+                script.scheduler.attempt_failed(
+                    id,
+                    task.attempt,
+                    TaskError::Local("no space".into()),
+                    script.now,
+                );
             }
         }
         script.advance(Duration::from_millis(100));

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidewater_scheduler::{CrashRecord, JobScheduler};
 use tidewater_types::{
-    ByteCount, Failure, FileId, InputFile, JobId, FileLocation, Member, TaskOutput, TaskDescription, TaskError, TaskKey,
-    TaskStats, WorkerId,
+    ByteCount, Failure, FileId, FileLocation, InputFile, JobId, Member, TaskDescription, TaskError, TaskKey,
+    TaskOutput, TaskStats, WorkerId,
 };
 
 use crate::common::{exchange, member, plan, table};
@@ -95,7 +95,12 @@ fn errors_from_machines_that_are_going_down_do_not_use_up_the_retries() {
     let mut script = Script::new(2 * ROUNDS + 1);
     for _ in 0..ROUNDS {
         let (worker, task) = script.next_task();
-        script.scheduler.attempt_failed(worker, task.attempt, TaskError::Local("I/O error".into()), script.now);
+        script.scheduler.attempt_failed(
+            worker,
+            task.attempt,
+            TaskError::Local("I/O error".into()),
+            script.now,
+        );
         script.scheduler.worker_lost(worker, script.now);
     }
     script.finish();

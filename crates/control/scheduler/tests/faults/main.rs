@@ -2,26 +2,26 @@
 //!
 //! `SEEDS=10000` runs more seeds, and `SEEDS=7..8` replays one.
 
+mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 mod exclusions;
 mod losses;
 mod slow;
 mod splitting;
-mod cluster;
 
 use std::ops::Range;
 use std::time::Duration;
 
+use cluster::{Fault, Health, SimCluster};
 use common::{exchange, member, plan, table};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    ByteCount, Exchange, FailureKind, InputFile, JobId, JobPlan, FileLocation, Member, WorkerId,
+    ByteCount, Exchange, FailureKind, FileLocation, InputFile, JobId, JobPlan, Member, WorkerId,
 };
-use cluster::{Fault, Health, SimCluster};
 
 fn seeds(default: u64) -> Range<u64> {
     let Ok(text) = std::env::var("SEEDS") else { return 0..default };
@@ -254,7 +254,11 @@ fn a_straggler_gets_a_speculative_attempt() {
     let mut cluster = grid();
     cluster.plan_fault(10_000, Fault::Degrade(5, Health::Slow));
     cluster.run().unwrap();
-    assert!(cluster.scheduler.report().redone.speculative_attempts > 0 && cluster.now_ms < 19_000, "{}", cluster.now_ms);
+    assert!(
+        cluster.scheduler.report().redone.speculative_attempts > 0 && cluster.now_ms < 19_000,
+        "{}",
+        cluster.now_ms
+    );
 }
 
 #[test]
@@ -300,7 +304,8 @@ fn a_malformed_plan_is_refused() {
     for exchanges in
         [vec![], vec![exchange(0, &[])], vec![exchange(9, &[(2, 2, 2)])], vec![exchange(4, &[(0, 2, 2)])]]
     {
-        let mut cluster = SimCluster::new(1, &members, plan(table(&members, 1, 1, ByteCount::mib(1)), exchanges));
+        let mut cluster =
+            SimCluster::new(1, &members, plan(table(&members, 1, 1, ByteCount::mib(1)), exchanges));
         assert_eq!(cluster.run().unwrap_err().kind, FailureKind::Invalid);
         cluster.scheduler.report();
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    ByteCount, InputFile, JobId, FileLocation, LoadMetric, Member, TaskOutput, Slowdown, TaskDescription, TaskError, TaskStats,
-    WorkerId,
+    ByteCount, FileLocation, InputFile, JobId, LoadMetric, Member, Slowdown, TaskDescription, TaskError,
+    TaskOutput, TaskStats, WorkerId,
 };
 
 use crate::common::{exchange, member, plan, table};

@@ -6,8 +6,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidewater_types::{ByteCount, Exchange, Fragment, TaskOutput};
 
-use crate::common::{exchange, member, plan, table};
 use crate::cluster::{Fault, SimCluster};
+use crate::common::{exchange, member, plan, table};
 use crate::{plan_random_faults, random_cluster, random_plan, reduce_side_exchange, seeds};
 
 #[test]
@@ -53,7 +53,8 @@ fn splits_under_faults_never_change_the_answer() {
 fn a_new_leader_keeps_the_merged_runs_of_unequal_parts() {
     let members: Vec<_> = (0..12).map(|id| member(id, id, 1)).collect();
     let shape = Exchange { is_reduce_side_merge: true, ..exchange(12 * 8, &[(12, 6, 30)]) };
-    let mut cluster = SimCluster::new(0, &members, plan(table(&members, 36, 4, ByteCount::mib(1)), vec![shape]));
+    let mut cluster =
+        SimCluster::new(0, &members, plan(table(&members, 36, 4, ByteCount::mib(1)), vec![shape]));
     cluster.plan_fault(5_000, Fault::NewLeader);
     cluster.run().unwrap();
     assert!(cluster.merged_ranges.len() == 12, "the parts stay as they were: {:?}", cluster.merged_ranges);
@@ -64,7 +65,8 @@ fn a_new_leader_keeps_the_merged_runs_of_unequal_parts() {
 fn a_fragment_that_reports_other_buckets_fails_the_job() {
     let members: Vec<_> = (0..4).map(|id| member(id, id, 1)).collect();
     let shape = Exchange { is_splittable: true, ..exchange(20, &[]) };
-    let mut cluster = SimCluster::new(0, &members, plan(table(&members, 8, 2, ByteCount::mib(1)), vec![shape]));
+    let mut cluster =
+        SimCluster::new(0, &members, plan(table(&members, 8, 2, ByteCount::mib(1)), vec![shape]));
     cluster.tamper = |sealed: &mut TaskOutput| {
         if let Some(Fragment::Reduce(_, buckets)) = &mut sealed.fragment {
             buckets.end -= 1;

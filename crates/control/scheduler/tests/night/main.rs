@@ -102,7 +102,9 @@ fn equal_machines_receive_evenly_beside_a_hot_value_and_split_nothing_without_on
 #[test]
 #[ignore = "prints a table, and checks nothing"]
 fn table_as_planned() {
-    println!("workers seed | seconds, busy seconds and receive_skew: clean, and with a loss at 30, 60 and 90%");
+    println!(
+        "workers seed | seconds, busy seconds and receive_skew: clean, and with a loss at 30, 60 and 90%"
+    );
     for (workers, seed) in
         [100, 188, 800].into_iter().flat_map(|workers| (0..4).map(move |seed| (workers, seed)))
     {

@@ -13,8 +13,8 @@ use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    AttemptId, ByteCount, Exchange, Fragment, JobId, JobPlan, JobReport, StageKind, TaskDescription, TaskError, TaskStats,
-    WorkerId,
+    AttemptId, ByteCount, Exchange, Fragment, JobId, JobPlan, JobReport, StageKind, TaskDescription,
+    TaskError, TaskStats, WorkerId,
 };
 
 use crate::common::{exchange, member, plan, seal, table};
@@ -169,7 +169,8 @@ impl NightModel {
                 }
             }
             // Reports arrive a step late, so a worker with nothing queued idles for a round trip.
-            for (worker, SimAttempt { task, oversize, stats, .. }) in std::mem::replace(&mut reports, cluster.work())
+            for (worker, SimAttempt { task, oversize, stats, .. }) in
+                std::mem::replace(&mut reports, cluster.work())
             {
                 let id = WorkerId(worker as u64);
                 match oversize {
@@ -252,7 +253,10 @@ impl Cluster {
                     let worker = worker.0 as usize;
                     let mut attempts = std::mem::take(&mut self.machines[worker].attempts);
                     for attempt in attempts.iter_mut().filter(|attempt| attempt.task.attempt == id) {
-                        let task = TaskDescription { sources: attempt.task.sources.redirected(&moves), ..attempt.task.clone() };
+                        let task = TaskDescription {
+                            sources: attempt.task.sources.redirected(&moves),
+                            ..attempt.task.clone()
+                        };
                         *attempt = SimAttempt { left: attempt.left, ..self.estimate_cost(worker, task) };
                     }
                     self.machines[worker].attempts = attempts;
@@ -315,7 +319,8 @@ impl Cluster {
         let holders = || file.holders().iter().map(|id| id.0 as usize);
         if holders().all(|holder| holder != worker) {
             let wire_s = input.split_size.0 as f64 * WIRE_BYTE_S;
-            attempt.sources
+            attempt
+                .sources
                 .extend(holders().find(|&it| !self.machines[it].is_dead).map(|holder| (holder, wire_s)));
             attempt.own_s += wire_s;
         }
@@ -352,7 +357,8 @@ impl Cluster {
             attempt.sources.push((source.holder.0 as usize, wire_s + RUN_READ_S * source.runs.len() as f64));
             attempt.own_s += wire_s;
         }
-        attempt.oversize = is_oversize.then_some(TaskError::InputTooLarge { bytes_by_holder, received: ByteCount(0) });
+        attempt.oversize =
+            is_oversize.then_some(TaskError::InputTooLarge { bytes_by_holder, received: ByteCount(0) });
         input
     }
 
@@ -377,12 +383,17 @@ impl Cluster {
                 && !attempt.sources.iter().any(|&(source, _)| is_stuck[source])
             {
                 let done = free_s / attempt.own_s;
-                attempt.sources
-                    .iter()
-                    .for_each(|&(source, cost_s)| self.serving_backlog_s[source] += cost_s * done.min(attempt.left));
+                attempt.sources.iter().for_each(|&(source, cost_s)| {
+                    self.serving_backlog_s[source] += cost_s * done.min(attempt.left)
+                });
                 free_s -= attempt.own_s * attempt.left;
                 attempt.left -= done;
-                ended.extend(machine.attempts.pop_front_if(|attempt| attempt.left <= 0.0).map(|attempt| (worker, attempt)));
+                ended.extend(
+                    machine
+                        .attempts
+                        .pop_front_if(|attempt| attempt.left <= 0.0)
+                        .map(|attempt| (worker, attempt)),
+                );
             }
             self.serving_backlog_s[worker] = (self.serving_backlog_s[worker] - free_s.max(0.0)).max(0.0);
         }

@@ -67,13 +67,23 @@ impl Sum {
     }
 
     /// Appends each row's value as a sum of its own.
-    pub fn encode(self, field: &Field, array: &dyn Array, vectors: &mut Vec<ColumnVector>) -> Result<(), Failure> {
+    pub fn encode(
+        self,
+        field: &Field,
+        array: &dyn Array,
+        vectors: &mut Vec<ColumnVector>,
+    ) -> Result<(), Failure> {
         let nulls = ordinal::nulls(array);
         match (self, array.data_type()) {
             (Self::Short { .. }, _) => {
-                vectors.extend([fill_nulls(ordinal::words(field, array)?, nulls.as_ref(), 0), ColumnVector::ZERO]);
+                vectors.extend([
+                    fill_nulls(ordinal::words(field, array)?, nulls.as_ref(), 0),
+                    ColumnVector::ZERO,
+                ]);
             }
-            (Self::Long { .. }, DataType::UInt64) => vectors.extend(long_limbs(&widen::<u64, _>(array, nulls))),
+            (Self::Long { .. }, DataType::UInt64) => {
+                vectors.extend(long_limbs(&widen::<u64, _>(array, nulls)))
+            }
             (Self::Long { .. }, _) if nulls.is_none() => vectors.extend(long_limbs(&ordinal::native(array))),
             (Self::Long { .. }, _) => vectors.extend(long_limbs(&widen::<i128, _>(array, nulls))),
             (Self::Float, _) => vectors.extend(float::encode(&doubles(array))),
@@ -390,8 +400,11 @@ mod tests {
         let mut sums = vec![0i64; float::OUTLIERS];
         let mut outliers = Vec::new();
         batches.iter().for_each(|values| add_batch(&mut sums, &mut outliers, &encode(values), values.len()));
-        let outliers =
-            if outliers.is_empty() { ColumnVector::ZERO } else { ColumnVector::strings([&outliers[..]].into_iter()) };
+        let outliers = if outliers.is_empty() {
+            ColumnVector::ZERO
+        } else {
+            ColumnVector::strings([&outliers[..]].into_iter())
+        };
         sums.into_iter().map(ColumnVector::Constant).chain([outliers]).collect()
     }
 
@@ -479,7 +492,9 @@ mod tests {
 
     #[test]
     fn money_packs_into_two_vectors_and_a_distinct_sum_does_not_depend_on_its_batch() {
-        let used = |vectors: Vec<ColumnVector>| Vec::from_iter((0..float::VECTORS).filter(|&at| !vectors[at].is_zero()));
+        let used = |vectors: Vec<ColumnVector>| {
+            Vec::from_iter((0..float::VECTORS).filter(|&at| !vectors[at].is_zero()))
+        };
         assert_eq!(used(float::encode(&[0.01, 0.0, -49.99])), [float::SCALED, float::RESIDUAL]);
         let with_outliers = float::encode(&[0.01, f64::NAN, 1e250, -49.99]);
         assert_eq!(used(with_outliers), [float::SCALED, float::RESIDUAL, float::OUTLIERS]);

@@ -43,8 +43,10 @@ impl GroupLayout {
     /// Only minima and maxima are stored at first, because they are the only states that a zero can change.
     pub fn new(schema: &TableSchema) -> Self {
         let vectors = schema.keys + schema.ops.len();
-        let empty = Self { offsets: vec![RowOffset::Absent; vectors], present: Vec::new(), initial_row: Vec::new() };
-        let extremes = (0..vectors).filter(|&vector| matches!(schema.op(vector), Some(MergeOp::Min | MergeOp::Max)));
+        let empty =
+            Self { offsets: vec![RowOffset::Absent; vectors], present: Vec::new(), initial_row: Vec::new() };
+        let extremes =
+            (0..vectors).filter(|&vector| matches!(schema.op(vector), Some(MergeOp::Min | MergeOp::Max)));
         empty.with_vectors(schema, extremes.map(|vector| (vector, false)))
     }
 
@@ -73,7 +75,8 @@ impl GroupLayout {
 
     /// Returns the vectors of a batch that are not zero and are not stored yet.
     pub fn missing<'a>(&'a self, vectors: &'a [ColumnVector]) -> impl Iterator<Item = usize> + 'a {
-        (0..vectors.len()).filter(|&vector| self.offsets[vector] == RowOffset::Absent && !vectors[vector].is_zero())
+        (0..vectors.len())
+            .filter(|&vector| self.offsets[vector] == RowOffset::Absent && !vectors[vector].is_zero())
     }
 
     /// The width that a row would have with this many more vectors.
@@ -83,8 +86,9 @@ impl GroupLayout {
 
     /// Rewrites `groups` rows in a wider layout, in place.
     pub fn convert(&self, wider: &Self, words: &mut [i64], groups: usize) {
-        let positions =
-            |&(vector, _): &(usize, bool)| self.offsets[vector].position().zip(wider.offsets[vector].position());
+        let positions = |&(vector, _): &(usize, bool)| {
+            self.offsets[vector].position().zip(wider.offsets[vector].position())
+        };
         let moves: Vec<_> = self.present.iter().filter_map(positions).collect();
         let mut row = wider.initial_row.clone();
         for group in (0..groups).rev() {

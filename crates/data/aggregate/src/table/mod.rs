@@ -8,8 +8,8 @@
 
 mod heap;
 mod layout;
-mod probe;
 mod perfect_hash;
+mod probe;
 mod update;
 
 use std::sync::Arc;
@@ -18,9 +18,9 @@ use tidewater_sys::PageBuffer;
 
 use crate::duplicates::Duplicates;
 use crate::state::MergeOp;
-use crate::{BATCH_BYTES, BATCH_ROWS, ColumnarBatch, ColumnVector, random_seed};
+use crate::{BATCH_BYTES, BATCH_ROWS, ColumnVector, ColumnarBatch, random_seed};
 use heap::StringHeap;
-use layout::{RowOffset, GroupLayout, inversion};
+use layout::{GroupLayout, RowOffset, inversion};
 use perfect_hash::PerfectHashCache;
 
 /// A slot of the index has 24 bits for a group's number.
@@ -168,7 +168,11 @@ impl GroupTable {
         }
         if !new_vectors.is_empty() {
             new_vectors.sort_by_key(|&vector| update::looks_sparse(&batch.vectors[vector]));
-            self.widen(new_vectors.into_iter().map(|vector| (vector, matches!(batch.vectors[vector], ColumnVector::Bytes(_)))));
+            self.widen(
+                new_vectors
+                    .into_iter()
+                    .map(|vector| (vector, matches!(batch.vectors[vector], ColumnVector::Bytes(_)))),
+            );
         }
         if groups > self.capacity {
             // The capacity is a power of two where possible, so that the next task can reuse this task's pages.

@@ -6,7 +6,7 @@ use tidewater_sys::prefetch;
 use super::heap::StringHeap;
 use super::layout::RowOffset;
 use super::perfect_hash::UNKNOWN;
-use super::{SLOTS_PER_GROUP, GroupTable};
+use super::{GroupTable, SLOTS_PER_GROUP};
 use crate::{ColumnVector, hash_vectors};
 
 const GROUP_MASK: u32 = (1 << 24) - 1;
@@ -121,8 +121,10 @@ impl GroupTable {
     fn find_by_hash(&mut self, keys: &[ColumnVector], rows: usize) -> Vec<u32> {
         let buffers = self.key_words(keys, rows);
         let words: Vec<(usize, &[i64])> = buffers.iter().map(|(at, words)| (*at, &words[..])).collect();
-        let string = |(place, vector)| if let &RowOffset::String(at) = place { Some((at, vector)) } else { None };
-        let strings: Vec<(usize, &ColumnVector)> = self.layout.offsets().iter().zip(keys).filter_map(string).collect();
+        let string =
+            |(place, vector)| if let &RowOffset::String(at) = place { Some((at, vector)) } else { None };
+        let strings: Vec<(usize, &ColumnVector)> =
+            self.layout.offsets().iter().zip(keys).filter_map(string).collect();
         hash_vectors(keys, rows, self.seed, &mut self.hashes);
         match words[..] {
             _ if !strings.is_empty() => self.probe(WithStrings(Words(&words), &strings)),

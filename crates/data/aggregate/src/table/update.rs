@@ -66,7 +66,8 @@ impl GroupTable {
             if matches!(records, ColumnVector::Constant(word) if *word == op.identity()) {
                 continue;
             }
-            let at = self.layout.offsets()[vector].position().expect("a place for each vector that is not zero");
+            let at =
+                self.layout.offsets()[vector].position().expect("a place for each vector that is not zero");
             let source = || UpdateInput::new(vector, at, op, records, groups.len());
             match op {
                 MergeOp::Add { .. } if looks_sparse(records) => sparse_sums.push(source()),
@@ -91,7 +92,8 @@ impl GroupTable {
 
         let mut overflows = Vec::new();
         for (first, groups) in (0..).step_by(STEP_ROWS).zip(groups.chunks(STEP_ROWS)) {
-            let mut step = UpdateStep { rows: self.rows.words_mut(), width, first, groups, overflows: &mut overflows };
+            let mut step =
+                UpdateStep { rows: self.rows.words_mut(), width, first, groups, overflows: &mut overflows };
             passes.iter().for_each(|pass| step.run(pass));
         }
         overflows.into_iter().for_each(|wrap| self.carry(wrap));
@@ -293,7 +295,13 @@ fn transposed(vectors: [&[[i64; SIMD_WORDS]]; SIMD_WORDS], block: usize) -> [i64
 /// `wrapped` is negative where a sum wrapped.
 #[cold]
 #[inline(never)]
-fn record_overflows(overflows: &mut Vec<Overflow>, group: u32, sums: &SimdWindow, wrapped: i64x4, addend: i64x4) {
+fn record_overflows(
+    overflows: &mut Vec<Overflow>,
+    group: u32,
+    sums: &SimdWindow,
+    wrapped: i64x4,
+    addend: i64x4,
+) {
     for word in (0..SIMD_WORDS).filter(|&word| wrapped.to_array()[word] < 0) {
         record_overflow(
             overflows,

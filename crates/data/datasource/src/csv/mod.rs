@@ -21,15 +21,19 @@ use self::records::RecordReader;
 pub(crate) use self::records::find_split_points;
 pub(crate) use self::types::{TypeEvidence, parse};
 use crate::budget::{BATCH_ROWS, ScanMemory};
-use crate::range_reader::OpenFile;
-use crate::scan::{DecodedColumns, ScanStats, RowFilter, ScanOutput, SliceReader};
 use crate::error::{Result, ScanError};
+use crate::range_reader::OpenFile;
+use crate::scan::{DecodedColumns, RowFilter, ScanOutput, ScanStats, SliceReader};
 
 /// The read buffer for a file's first lines.
 const HEADER_READ_BYTES: usize = 128 << 10;
 
 /// Returns a file's column names, and what its first `rows` rows show about their types.
-pub(crate) fn infer_columns(file: &OpenFile, rows: usize, budget: &ScanMemory) -> Result<Vec<(String, TypeEvidence)>> {
+pub(crate) fn infer_columns(
+    file: &OpenFile,
+    rows: usize,
+    budget: &ScanMemory,
+) -> Result<Vec<(String, TypeEvidence)>> {
     let mut records = RecordReader::open(file, 0..file.size, HEADER_READ_BYTES, budget)?;
     let remaining_bytes = file.size - records.position();
     let start = records.peek()?;
@@ -138,7 +142,12 @@ pub(crate) struct CsvSlice {
 }
 
 impl CsvSlice {
-    pub fn open(file: &OpenFile, slice: &Range<u64>, wanted: &SchemaRef, budget: &ScanMemory) -> Result<Self> {
+    pub fn open(
+        file: &OpenFile,
+        slice: &Range<u64>,
+        wanted: &SchemaRef,
+        budget: &ScanMemory,
+    ) -> Result<Self> {
         let mut records = RecordReader::open(
             &file.stage_ranges([[slice.clone()]], budget)?,
             slice.clone(),
@@ -151,7 +160,9 @@ impl CsvSlice {
             wanted.fields().iter().map(|field| match names.iter().position(|name| name == field.name()) {
                 // A file with no header has no rows either.
                 None if names.is_empty() => Ok(0),
-                None => Err(ScanError::InvalidData("the file has no such column".into()).in_column(field.name())),
+                None => {
+                    Err(ScanError::InvalidData("the file has no such column".into()).in_column(field.name()))
+                }
                 Some(position) => Ok(position),
             });
         Ok(Self {
@@ -181,7 +192,8 @@ impl SliceReader for CsvSlice {
             }
         }
         let (rows, file_bytes) = (starts.len(), self.records.position() - from);
-        let read = ScanStats { file_bytes, rows: rows as u64, wanted_bytes: file_bytes, ..ScanStats::default() };
+        let read =
+            ScanStats { file_bytes, rows: rows as u64, wanted_bytes: file_bytes, ..ScanStats::default() };
         self.stats = self.stats.merge(read);
         let arrays = texts.iter_mut().zip(self.wanted.fields()).map(|(text, field)| {
             let (text, data_type) = (text.finish(), field.data_type());

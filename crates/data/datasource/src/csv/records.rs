@@ -7,9 +7,9 @@ use tidewater_sys::MemoryReservation;
 
 use super::quotes::QuoteState;
 use crate::budget::ScanMemory;
-use crate::range_reader::{RangeReader, OpenFile};
-use crate::byte_stream::{MAX_LOOKAHEAD, ByteStream};
+use crate::byte_stream::{ByteStream, MAX_LOOKAHEAD};
 use crate::error::{Result, ScanError};
+use crate::range_reader::{OpenFile, RangeReader};
 
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 
@@ -100,7 +100,9 @@ impl RecordReader {
                 ReadRecordResult::OutputFull => self.grow(self.bytes.len() / 4, 0)?,
                 ReadRecordResult::OutputEndsFull => self.grow(0, self.ends.len())?,
                 ReadRecordResult::InputEmpty if is_end => {
-                    return Err(ScanError::InvalidData("a quote is never closed: the file may be truncated".into()));
+                    return Err(ScanError::InvalidData(
+                        "a quote is never closed: the file may be truncated".into(),
+                    ));
                 }
                 ReadRecordResult::InputEmpty => {}
             }
@@ -126,10 +128,13 @@ impl RecordReader {
     pub fn with_line_number(&self, offset: u64, error: ScanError) -> ScanError {
         let count_lines = || {
             let mut lines = 1;
-            self.reader.file.reader_at(0..offset, 512 << 10, &ScanMemory::new(0))?.for_each_chunk(offset as usize, |piece| {
-                lines += memchr::memchr_iter(b'\n', piece).count() as u64;
-                Ok(())
-            })?;
+            self.reader.file.reader_at(0..offset, 512 << 10, &ScanMemory::new(0))?.for_each_chunk(
+                offset as usize,
+                |piece| {
+                    lines += memchr::memchr_iter(b'\n', piece).count() as u64;
+                    Ok(())
+                },
+            )?;
             Ok(lines)
         };
         match error {

@@ -5,7 +5,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use tidewater_types::{ByteCount, Failure, InputFormat, InputFile, FileLocation};
+use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
 use super::table_format::{self, MARKERS, Marker};
 use super::{ListedFile, WILDCARDS, check_skippable, format_of, is_hidden, wildcards};
@@ -68,7 +68,8 @@ impl Walker {
         for entry in entries {
             let child = entry.path();
             let is_link = entry.file_type().map_err(|error| unreadable(&child, &error))?.is_symlink();
-            let canonical_child = if is_link { canonical(&child)? } else { canonical_path.join(entry.file_name()) };
+            let canonical_child =
+                if is_link { canonical(&child)? } else { canonical_path.join(entry.file_name()) };
             self.visit(&child, &canonical_child, depth + 1)?;
         }
         Ok(())
@@ -102,7 +103,11 @@ impl Walker {
 
     /// Refuses a folder that is the root of a table format, or lies below one. `may_have` says which markers
     /// to look for in the folder itself.
-    fn check_not_table_format(&mut self, canonical_path: &Path, may_have: impl Fn(&Marker) -> bool) -> Result<(), Failure> {
+    fn check_not_table_format(
+        &mut self,
+        canonical_path: &Path,
+        may_have: impl Fn(&Marker) -> bool,
+    ) -> Result<(), Failure> {
         for folder in canonical_path.ancestors() {
             if self.plain_folders.contains(folder) {
                 break;

@@ -13,7 +13,7 @@ mod wildcards;
 
 use glob::{MatchOptions, Pattern};
 use tidewater_s3::S3Url;
-use tidewater_types::{Failure, InputFormat, InputFile};
+use tidewater_types::{Failure, InputFile, InputFormat};
 
 use crate::parquet::MAGIC;
 

@@ -3,13 +3,13 @@
 use std::collections::{HashMap, HashSet};
 
 use glob::Pattern;
-use tidewater_s3::{S3ErrorKind, ListedObject, S3Url};
-use tidewater_types::{ByteCount, Failure, InputFormat, InputFile, FileLocation};
+use tidewater_s3::{ListedObject, S3ErrorKind, S3Url};
+use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
 use super::table_format::{self, MARKERS, Marker};
 use super::{
-    SHELL_MATCH_OPTIONS, ListedFile, STARTED_MARKER, SUCCESS_MARKER, WILDCARDS, check_skippable, format_by_suffix, format_of,
-    is_hidden_by_wildcard,
+    ListedFile, SHELL_MATCH_OPTIONS, STARTED_MARKER, SUCCESS_MARKER, WILDCARDS, check_skippable,
+    format_by_suffix, format_of, is_hidden_by_wildcard,
 };
 use crate::parallel::{THREADS, parallel_map};
 use crate::parquet::MAGIC;
@@ -80,7 +80,10 @@ fn matching(url: &S3Url, mut listed: Vec<ListedObject>) -> Result<Vec<ListedObje
 }
 
 /// `otherwise` is the format to assume if neither the name nor the content shows one.
-fn listed_object(listed: ListedObject, otherwise: Option<InputFormat>) -> Result<Option<ListedFile>, Failure> {
+fn listed_object(
+    listed: ListedObject,
+    otherwise: Option<InputFormat>,
+) -> Result<Option<ListedFile>, Failure> {
     let object = listed.into_object().map_err(tidewater_s3::S3Error::into_client_failure)?;
     let path = object.url.to_string();
     let format = format_of(&path, || {

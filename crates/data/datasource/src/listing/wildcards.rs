@@ -26,7 +26,9 @@ pub(super) fn expand(pattern: &str) -> Result<Vec<PathBuf>, Failure> {
             if part == "**" {
                 add_folders(folder, pattern, 0, &mut matches)?;
             } else if part.contains(WILDCARDS) {
-                matches.extend(children(&folder, pattern, |name| matcher.matches_with(name, SHELL_MATCH_OPTIONS))?);
+                matches.extend(children(&folder, pattern, |name| {
+                    matcher.matches_with(name, SHELL_MATCH_OPTIONS)
+                })?);
             } else if exists(&folder.join(part))? {
                 matches.push(folder.join(part));
             }

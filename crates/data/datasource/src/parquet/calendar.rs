@@ -16,8 +16,8 @@ use parquet::basic::Type;
 
 use super::statistics::short_bytes;
 use super::thrift::{FieldType, ThriftReader};
-use crate::range_reader::RangeReader;
 use crate::error::{Result, ScanError, corrupt};
+use crate::range_reader::RangeReader;
 
 /// 1582-10-15, in days since 1970.
 const FIRST_GREGORIAN_DAY: i64 = -141_427;

@@ -8,17 +8,17 @@ use arrow::datatypes::DataType;
 use parquet::basic::Type;
 
 use super::convert::{check_precision, decimal_from_bytes};
-use super::encodings::{ValueEncoding, PLAIN, PLAIN_DICTIONARY, RLE};
+use super::encodings::{PLAIN, PLAIN_DICTIONARY, RLE, ValueEncoding};
 use super::footer::{ColumnChunk, LeafColumn};
-use super::rle::DefinitionLevels;
 use super::page::{Codec, PageStream};
+use super::rle::DefinitionLevels;
 use super::thrift::{FieldType, ThriftReader, required};
 use super::values::{PageRows, ValueDecoder, value_decoder};
 use crate::budget::ScanMemory;
-use crate::range_reader::RangeReader;
-use crate::schema::stored_type;
 use crate::byte_stream::{ByteStream, unexpected_eof};
 use crate::error::{Result, ScanError, corrupt};
+use crate::range_reader::RangeReader;
+use crate::schema::stored_type;
 
 /// Rows that share a page with wanted ones are decoded and dropped, this many at a time.
 const SKIP_STEP_ROWS: u64 = 1024;
@@ -66,7 +66,13 @@ impl ColumnReader {
             leaf,
             logical: logical.clone(),
             chunks: Box::new(chunks),
-            chunk: ColumnChunk { bytes: 0..0, codec: Codec::Uncompressed, uncompressed_size: 0, dictionary_size: 0, rows: 0 },
+            chunk: ColumnChunk {
+                bytes: 0..0,
+                codec: Codec::Uncompressed,
+                uncompressed_size: 0,
+                dictionary_size: 0,
+                rows: 0,
+            },
             always_compressed,
             page,
             checksum: None,
@@ -128,12 +134,17 @@ impl ColumnReader {
                 let width = self.logical.primitive_width().unwrap_or(0).max(size_of::<u64>());
                 count = count.max(self.page.budget.decode_ahead / width).min(self.without_levels);
             }
-            let nulls = self.definition_levels.as_mut().map_or(Ok(None), |definition_levels| definition_levels.read(count))?;
-            (self.with_levels, self.without_levels) = (PageRows { count, nulls }, self.without_levels - count);
+            let nulls = self
+                .definition_levels
+                .as_mut()
+                .map_or(Ok(None), |definition_levels| definition_levels.read(count))?;
+            (self.with_levels, self.without_levels) =
+                (PageRows { count, nulls }, self.without_levels - count);
         }
         let array = self.values.read(&mut self.page, &mut self.encoding_state, &self.with_levels)?;
         self.with_levels.count -= array.len();
-        self.with_levels.nulls = self.with_levels.nulls.take().map(|nulls| nulls.slice(array.len(), self.with_levels.count));
+        self.with_levels.nulls =
+            self.with_levels.nulls.take().map(|nulls| nulls.slice(array.len(), self.with_levels.count));
         if self.with_levels.count + self.without_levels == 0 {
             self.end_page()?;
         }
@@ -193,7 +204,8 @@ impl ColumnReader {
             return Ok(());
         }
         reader.seek(body)?;
-        (self.checksum, reader.checksum) = (header.checksum, header.checksum.map(|_| crc32fast::Hasher::new()));
+        (self.checksum, reader.checksum) =
+            (header.checksum, header.checksum.map(|_| crc32fast::Hasher::new()));
         match header.page_type {
             PageType::Dictionary { count, encoding } => self.load_dictionary(header.size, count, encoding)?,
             PageType::Data(data) => self.start_data(header.size, &data)?,
@@ -226,7 +238,8 @@ impl ColumnReader {
                     return Err(ScanError::Unsupported(format!("encoding {encoding} of NULLs")));
                 } else if self.leaf.is_optional {
                     let length = u32::from_le_bytes(page.array()?) as usize;
-                    self.definition_levels = Some(DefinitionLevels::load(page, length.min(page.remaining_len()), budget)?);
+                    self.definition_levels =
+                        Some(DefinitionLevels::load(page, length.min(page.remaining_len()), budget)?);
                 }
             }
             LevelLayout::V2 { repetition, definition, is_compressed } => {
@@ -234,8 +247,11 @@ impl ColumnReader {
                 page.reader.skip(repetition)?;
                 let definition_levels = DefinitionLevels::load(&mut page.reader, definition, budget)?;
                 self.definition_levels = self.leaf.is_optional.then_some(definition_levels);
-                let codec =
-                    if is_compressed || self.always_compressed { self.chunk.codec } else { Codec::Uncompressed };
+                let codec = if is_compressed || self.always_compressed {
+                    self.chunk.codec
+                } else {
+                    Codec::Uncompressed
+                };
                 page.start(codec, size)?;
             }
         }

@@ -8,12 +8,12 @@ use parquet::basic::Type;
 use tidewater_sys::MemoryReservation;
 
 use super::footer::LeafColumn;
-use super::rle::RleDecoder;
 use super::page::PageStream;
+use super::rle::RleDecoder;
 use crate::budget::ScanMemory;
-use crate::spillable::{GatherRange, SpillableBuffer};
 use crate::byte_stream::{ByteStream, unexpected_eof};
 use crate::error::{Result, ScanError, corrupt};
+use crate::spillable::{GatherRange, SpillableBuffer};
 
 /// The encoding of the current page's values, with its decoder's state.
 pub(super) enum ValueEncoding {
@@ -47,12 +47,23 @@ impl ValueEncoding {
             (DELTA_BINARY_PACKED, Type::INT32 | Type::INT64, Some(width)) => {
                 other(Box::new(DeltaBinaryPackedDecoder::start(page, width)?))
             }
-            (DELTA_LENGTH_BYTE_ARRAY, Type::BYTE_ARRAY, _) => other(Box::new(DeltaLengthByteArrayDecoder::load(page, rows)?)),
-            (DELTA_BYTE_ARRAY, Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY, _) => {
-                let (prefixes, suffixes) = (DeltaLengthByteArrayDecoder::load(page, rows)?, DeltaLengthByteArrayDecoder::load(page, rows)?);
-                other(Box::new(DeltaByteArrayDecoder { prefixes, suffixes, last: ValueBuffer::new(64 << 10, &page.budget) }))
+            (DELTA_LENGTH_BYTE_ARRAY, Type::BYTE_ARRAY, _) => {
+                other(Box::new(DeltaLengthByteArrayDecoder::load(page, rows)?))
             }
-            (BYTE_STREAM_SPLIT, _, Some(width @ 1..=256)) => other(Box::new(ByteStreamSplitDecoder::load(page, width)?)),
+            (DELTA_BYTE_ARRAY, Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY, _) => {
+                let (prefixes, suffixes) = (
+                    DeltaLengthByteArrayDecoder::load(page, rows)?,
+                    DeltaLengthByteArrayDecoder::load(page, rows)?,
+                );
+                other(Box::new(DeltaByteArrayDecoder {
+                    prefixes,
+                    suffixes,
+                    last: ValueBuffer::new(64 << 10, &page.budget),
+                }))
+            }
+            (BYTE_STREAM_SPLIT, _, Some(width @ 1..=256)) => {
+                other(Box::new(ByteStreamSplitDecoder::load(page, width)?))
+            }
             _ => Err(ScanError::Unsupported(format!("encoding {encoding} of {} values", leaf.physical))),
         }
     }
@@ -264,7 +275,13 @@ struct ByteStreamSplitDecoder {
 impl ByteStreamSplitDecoder {
     fn load(page: &mut PageStream, width: usize) -> Result<Self> {
         let count = page.remaining_len() / width;
-        Ok(Self { buffer: page.buffer_remaining()?, width, count, taken: 0, gathered: vec![[0; GATHER_VALUES]; width] })
+        Ok(Self {
+            buffer: page.buffer_remaining()?,
+            width,
+            count,
+            taken: 0,
+            gathered: vec![[0; GATHER_VALUES]; width],
+        })
     }
 }
 
@@ -297,11 +314,13 @@ pub(super) struct SpilledDictionary {
 
 impl SpilledDictionary {
     pub fn load(page: &mut PageStream, count: usize, width: Option<usize>) -> Result<Self> {
-        let mut offsets = SpillableBuffer::new(if width.is_some() { 4 } else { 4 + 4 * count }, &page.budget)?;
+        let mut offsets =
+            SpillableBuffer::new(if width.is_some() { 4 } else { 4 + 4 * count }, &page.budget)?;
         if let Some(max_value_len) = width {
             return Ok(Self { values: page.buffer_remaining()?, offsets, width, count, max_value_len });
         }
-        let (mut values, mut end, mut max_value_len) = (SpillableBuffer::new(page.remaining_len(), &page.budget)?, 0u32, 0);
+        let (mut values, mut end, mut max_value_len) =
+            (SpillableBuffer::new(page.remaining_len(), &page.budget)?, 0u32, 0);
         offsets.append(&end.to_le_bytes())?;
         for _ in 0..count {
             let length = plain_length(page, None)?;
@@ -325,7 +344,8 @@ impl SpilledDictionary {
         let ranges: Vec<_> = if let Some(width) = self.width {
             indices.iter().map(|&index| index as usize * width..(index as usize + 1) * width).collect()
         } else {
-            let gathers = sorted().map(|(index, row)| GatherRange { from: 4 * index..4 * index + 8, to: 8 * row });
+            let gathers =
+                sorted().map(|(index, row)| GatherRange { from: 4 * index..4 * index + 8, to: 8 * row });
             let mut offsets = vec![[[0; 4]; 2]; indices.len()];
             self.offsets.gather(&Vec::from_iter(gathers), offsets.as_flattened_mut().as_flattened_mut())?;
             let offset = |bound| u32::from_le_bytes(bound) as usize;

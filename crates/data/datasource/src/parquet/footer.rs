@@ -20,9 +20,9 @@ use super::page::Codec;
 use super::statistics::{Statistics, read_created_by, read_known_orders};
 use super::thrift::{FieldType, ThriftReader, required};
 use crate::budget::ScanMemory;
-use crate::range_reader::{RangeReader, OpenFile};
 use crate::byte_stream::ByteStream;
 use crate::error::{Result, ScanError, corrupt};
+use crate::range_reader::{OpenFile, RangeReader};
 
 pub(crate) const MAGIC: &[u8; 4] = b"PAR1";
 /// About what the library allocates for each element of a schema.
@@ -148,7 +148,8 @@ impl Footer {
         is_needed: Option<IsNeeded>,
         budget: &ScanMemory,
     ) -> Result<RowGroupSelection> {
-        let mut selection = RowGroupSelection { chunks: vec![Vec::new(); wanted.len()], ..RowGroupSelection::default() };
+        let mut selection =
+            RowGroupSelection { chunks: vec![Vec::new(); wanted.len()], ..RowGroupSelection::default() };
         let (mut last, mut stated_rows) = (2, None);
         let (mut chunks, mut statistics) = (Vec::new(), Vec::new());
         let mut known_orders = vec![false; wanted.len()];
@@ -171,8 +172,11 @@ impl Footer {
                         let is_pruned = is_here && is_needed.is_some_and(|it| !it(&statistics, rows));
                         selection.pruned_row_groups += u64::from(is_pruned);
                         selection.add(wanted, &chunks, rows, is_here && !is_pruned)?;
-                        let kept_bytes =
-                            selection.chunks.iter().map(|kept| kept.capacity() * size_of::<ColumnChunk>()).sum();
+                        let kept_bytes = selection
+                            .chunks
+                            .iter()
+                            .map(|kept| kept.capacity() * size_of::<ColumnChunk>())
+                            .sum();
                         if kept_bytes > 2 * budget.read_ahead {
                             return Err(budget.too_large(kept_bytes, "a list of row groups"));
                         }
@@ -233,7 +237,13 @@ impl Footer {
 }
 
 impl RowGroupSelection {
-    fn add(&mut self, wanted: &[LeafColumn], chunks: &[ColumnChunkMetadata], rows: u64, is_kept: bool) -> Result<()> {
+    fn add(
+        &mut self,
+        wanted: &[LeafColumn],
+        chunks: &[ColumnChunkMetadata],
+        rows: u64,
+        is_kept: bool,
+    ) -> Result<()> {
         self.file_row_groups += 1;
         self.file_rows = self.file_rows.saturating_add(rows);
         self.rows = self.rows.saturating_add(if is_kept { rows } else { 0 });
@@ -286,7 +296,10 @@ impl ColumnChunkMetadata {
     }
 }
 
-fn column_chunk(reader: &mut RangeReader, mut statistics: Option<&mut Statistics>) -> Result<ColumnChunkMetadata> {
+fn column_chunk(
+    reader: &mut RangeReader,
+    mut statistics: Option<&mut Statistics>,
+) -> Result<ColumnChunkMetadata> {
     let mut metadata = ColumnChunkMetadata::default();
     reader.fields(|reader, id, kind| match (id, kind) {
         (1, _) if reader.fill(1)?.first() != Some(&0) => {
@@ -294,7 +307,9 @@ fn column_chunk(reader: &mut RangeReader, mut statistics: Option<&mut Statistics
         }
         (3, FieldType::STRUCT) => {
             let read = reader.numbers_and(|reader, id, kind| match (id, kind, &mut statistics) {
-                (STATISTICS, FieldType::STRUCT, Some(slot)) => Statistics::read(reader).map(|read| **slot = read),
+                (STATISTICS, FieldType::STRUCT, Some(slot)) => {
+                    Statistics::read(reader).map(|read| **slot = read)
+                }
                 _ => reader.skip_value(kind),
             });
             read.map(|numbers| metadata.numbers = numbers)

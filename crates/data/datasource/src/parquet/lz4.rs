@@ -6,10 +6,10 @@
 
 use super::page::{WINDOW_MEMORY, decompress_whole};
 use crate::budget::ScanMemory;
-use crate::range_reader::RangeReader;
-use crate::spillable::SpillableBuffer;
 use crate::byte_stream::ByteStream;
 use crate::error::{Result, ScanError, corrupt};
+use crate::range_reader::RangeReader;
+use crate::spillable::SpillableBuffer;
 
 const MAX_OFFSET: usize = u16::MAX as usize;
 const MIN_MATCH: usize = 4;
@@ -18,7 +18,12 @@ const WINDOW_BYTES: usize = 256 << 10;
 
 /// Decompresses the rest of the reader's current range to `size` bytes. Some writers use Hadoop's codec number
 /// and leave out its frames, so a page that `may_be_framed` is tried both ways.
-pub(super) fn decompress(reader: &mut RangeReader, may_be_framed: bool, size: usize, budget: &ScanMemory) -> Result<SpillableBuffer> {
+pub(super) fn decompress(
+    reader: &mut RangeReader,
+    may_be_framed: bool,
+    size: usize,
+    budget: &ScanMemory,
+) -> Result<SpillableBuffer> {
     let page = reader.remaining();
     let length = (page.end - page.start) as usize;
     if let Ok(mut reserved) = budget.reserve(length + size, "an LZ4 page") {
@@ -75,7 +80,12 @@ fn stream_frames(input: &mut impl ByteStream, size: usize, budget: &ScanMemory) 
     window.finish()
 }
 
-fn stream_raw(input: &mut impl ByteStream, length: usize, size: usize, budget: &ScanMemory) -> Result<SpillableBuffer> {
+fn stream_raw(
+    input: &mut impl ByteStream,
+    length: usize,
+    size: usize,
+    budget: &ScanMemory,
+) -> Result<SpillableBuffer> {
     let mut window = Window::new(size, budget)?;
     if stream_block(input, length, size, &mut window)? != size {
         return Err(malformed());
@@ -225,7 +235,10 @@ mod tests {
             [vec![0, 0, 0, 7], block(b"tide"), block(b"wat"), vec![0, 0, 0, 2], block(b"er")].concat();
         let mut out = [0; 9];
         assert_eq!((decompress_frames_in_memory(&compressed, &mut out), &out), (Some(()), b"tidewater"));
-        assert_eq!(contents(stream_frames(&mut &compressed[..], 9, &ScanMemory::new(0)), 9).unwrap(), b"tidewater");
+        assert_eq!(
+            contents(stream_frames(&mut &compressed[..], 9, &ScanMemory::new(0)), 9).unwrap(),
+            b"tidewater"
+        );
     }
 
     proptest! {

@@ -15,9 +15,9 @@ mod convert;
 mod created_by;
 mod encodings;
 mod footer;
-mod rle;
-mod page;
 mod lz4;
+mod page;
+mod rle;
 mod snappy;
 mod statistics;
 mod thrift;
@@ -30,15 +30,15 @@ use arrow::array::{Array, ArrayRef, new_null_array};
 use arrow::datatypes::{DataType, Field, SchemaRef};
 
 use self::column::ColumnReader;
-use self::footer::{ColumnChunk, FileColumn, RowGroupSelection, LeafColumn};
+use self::footer::{ColumnChunk, FileColumn, LeafColumn, RowGroupSelection};
 pub(crate) use self::footer::{Footer, MAGIC};
 use self::page::{Codec, WINDOW_MEMORY};
 use self::statistics::Statistics;
 use crate::budget::{BATCH_ROWS, ScanMemory};
-use crate::range_reader::OpenFile;
-use crate::scan::{DecodedColumns, ScanStats, RowFilter, ScanOutput, SliceReader};
-use crate::schema::stored_type;
 use crate::error::{Result, ScanError, corrupt};
+use crate::range_reader::OpenFile;
+use crate::scan::{DecodedColumns, RowFilter, ScanOutput, ScanStats, SliceReader};
+use crate::schema::stored_type;
 
 /// Reads the row groups of one slice of a file.
 ///
@@ -124,7 +124,8 @@ impl ParquetSlice {
         self.columns.clear();
         let row_groups = self.next_pass();
         let pass = Vec::from_iter(self.chunks.iter().map(|chunks| &chunks[row_groups.clone()]));
-        let rows = |chunks: &&[ColumnChunk]| chunks.iter().map(|chunk| chunk.rows).fold(0, u64::saturating_add);
+        let rows =
+            |chunks: &&[ColumnChunk]| chunks.iter().map(|chunk| chunk.rows).fold(0, u64::saturating_add);
         self.rows_left_in_pass = pass.first().map_or(self.rows_left, rows) - self.row_in_group;
         assert!(
             (1..=self.rows_left).contains(&self.rows_left_in_pass),
@@ -132,12 +133,15 @@ impl ParquetSlice {
         );
 
         // Read buffers are proportional to their columns' sizes, so that all columns read equally many rows ahead.
-        let size =
-            |chunks: &[ColumnChunk]| chunks.iter().map(|chunk| chunk.bytes.end - chunk.bytes.start).sum::<u64>();
+        let size = |chunks: &[ColumnChunk]| {
+            chunks.iter().map(|chunk| chunk.bytes.end - chunk.bytes.start).sum::<u64>()
+        };
         let total = pass.iter().map(|chunks| size(chunks)).sum::<u64>().max(1);
-        let budget = &if needs_little_memory(&pass) { self.budget.with_read_slab(total) } else { self.budget.clone() };
+        let budget =
+            &if needs_little_memory(&pass) { self.budget.with_read_slab(total) } else { self.budget.clone() };
         let fields = self.wanted.fields();
-        let variable_width = fields.iter().filter(|field| field.data_type().primitive_width().is_none()).count();
+        let variable_width =
+            fields.iter().filter(|field| field.data_type().primitive_width().is_none()).count();
         let max_batch_bytes = budget.batch / 2 / variable_width.max(1);
         let readers = pass.iter().map(|chunks| chunks.iter().map(|chunk| chunk.bytes.clone()));
         let file = self.file.stage_ranges(readers, budget)?;
@@ -148,7 +152,15 @@ impl ParquetSlice {
             let memory = (budget.read_ahead as f64 * size(chunks) as f64 / total as f64) as usize;
             let reader = file.range_reader(chunks.iter().map(|chunk| chunk.bytes.clone()), memory, budget)?;
             let chunks = row_groups.clone().map(move |row_group| shared[row_group].clone());
-            ColumnReader::new(leaf, field.data_type(), chunks, self.always_compressed, reader, max_batch_bytes, budget)
+            ColumnReader::new(
+                leaf,
+                field.data_type(),
+                chunks,
+                self.always_compressed,
+                reader,
+                max_batch_bytes,
+                budget,
+            )
         };
         let columns = self.leaves.iter().zip(fields).map(|(leaf, field)| {
             leaf.map(|leaf| open(leaf, field).map_err(|error| error.in_column(field.name()))).transpose()
@@ -290,7 +302,11 @@ fn needs_little_memory(columns: &[&[ColumnChunk]]) -> bool {
     const MAX_COLUMNS: usize = 48;
     let largest = |chunks: &&[ColumnChunk]| chunks.iter().map(|chunk| chunk.dictionary_size).max();
     columns.len() <= MAX_COLUMNS
-        && columns.iter().copied().flatten().all(|chunk| matches!(chunk.codec, Codec::Uncompressed | Codec::Snappy))
+        && columns
+            .iter()
+            .copied()
+            .flatten()
+            .all(|chunk| matches!(chunk.codec, Codec::Uncompressed | Codec::Snappy))
         && columns.iter().filter_map(largest).sum::<u64>() <= SMALL_DICTIONARIES
 }
 
@@ -326,7 +342,10 @@ fn find_leaf(columns: &[FileColumn], wanted: &Field) -> Result<Option<LeafColumn
         (DataType::Int64, DataType::Duration(_)) => {}
         (DataType::Timestamp(found, Some(_)), DataType::Timestamp(stored, Some(_))) if found == stored => {}
         (found, _) => {
-            return Err(ScanError::InvalidData(format!("it is {found} here, and {} elsewhere", wanted.data_type())));
+            return Err(ScanError::InvalidData(format!(
+                "it is {found} here, and {} elsewhere",
+                wanted.data_type()
+            )));
         }
     }
     column.leaf.map(Some).ok_or_else(|| ScanError::Unsupported(format!("the nested type {}", column.logical)))

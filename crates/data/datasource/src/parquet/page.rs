@@ -15,10 +15,10 @@ use zstd::zstd_safe::DCtx;
 use super::lz4;
 use super::snappy::{self, BLOCK};
 use crate::budget::{ScanMemory, SpillableReservation};
+use crate::byte_stream::{ByteStream, MAX_LOOKAHEAD};
+use crate::error::{Result, ScanError, corrupt};
 use crate::range_reader::RangeReader;
 use crate::spillable::SpillableBuffer;
-use crate::byte_stream::{MAX_LOOKAHEAD, ByteStream};
-use crate::error::{Result, ScanError, corrupt};
 
 /// The label of the reservation for a decompressor's window. It appears in the error if the reservation fails.
 pub(super) const WINDOW_MEMORY: &str = "a compressed page's window";
@@ -119,15 +119,22 @@ impl PageStream {
         self.source = match codec {
             _ if size == 0 => PageSource::Plain,
             // Different sizes mean that the page is compressed after all, or that its header is damaged.
-            Codec::Uncompressed if self.reader.remaining().end - self.reader.remaining().start != size as u64 => {
+            Codec::Uncompressed
+                if self.reader.remaining().end - self.reader.remaining().start != size as u64 =>
+            {
                 return Err(wrong_size());
             }
             Codec::Uncompressed => PageSource::Plain,
-            Codec::Snappy if self.reader.varint()? == size as u64 => PageSource::Snappy(self.reader.remaining()),
-            Codec::Snappy => return Err(wrong_size()),
-            Codec::Lz4Raw | Codec::Lz4Hadoop => {
-                PageSource::Buffered(lz4::decompress(&mut self.reader, codec == Codec::Lz4Hadoop, size, &self.budget)?)
+            Codec::Snappy if self.reader.varint()? == size as u64 => {
+                PageSource::Snappy(self.reader.remaining())
             }
+            Codec::Snappy => return Err(wrong_size()),
+            Codec::Lz4Raw | Codec::Lz4Hadoop => PageSource::Buffered(lz4::decompress(
+                &mut self.reader,
+                codec == Codec::Lz4Hadoop,
+                size,
+                &self.budget,
+            )?),
             Codec::Gzip | Codec::Brotli | Codec::Zstd => PageSource::Buffered(self.decompress_stream(codec)?),
         };
         Ok(())
@@ -180,7 +187,8 @@ impl PageStream {
         }
         let length = (self.reader.remaining().end - self.reader.remaining().start) as usize;
         let out = &mut self.window[MAX_LOOKAHEAD..][..self.size];
-        let mut decompress = |compressed: &[u8]| ZSTD.with_borrow_mut(|context| context.decompress(out, compressed));
+        let mut decompress =
+            |compressed: &[u8]| ZSTD.with_borrow_mut(|context| context.decompress(out, compressed));
         let decompressed = if let Some(compressed) = self.reader.fill(1)?.get(..length) {
             decompress(compressed)
         } else if let Ok(_reserved) = self.budget.reserve(length, "a compressed page") {

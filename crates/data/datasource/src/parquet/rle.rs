@@ -28,7 +28,13 @@ impl RleDecoder {
         if bit_width > 32 {
             return Err(corrupt("dictionary indices are too wide"));
         }
-        Ok(Self { bit_width: bit_width.into(), rle_left: 0, rle_value: 0, groups_left: 0, spare: ([0; GROUP], 0) })
+        Ok(Self {
+            bit_width: bit_width.into(),
+            rle_left: 0,
+            rle_value: 0,
+            groups_left: 0,
+            spare: ([0; GROUP], 0),
+        })
     }
 
     /// Returns a decoder for `PLAIN` booleans, which are bit-packed with no run headers.

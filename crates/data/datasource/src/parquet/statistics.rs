@@ -28,10 +28,10 @@ use super::convert::decimal_from_bytes;
 use super::created_by::CreatedBy;
 use super::footer::LeafColumn;
 use super::thrift::{FieldType, ThriftReader};
-use crate::range_reader::RangeReader;
-use crate::schema::stored_type;
 use crate::byte_stream::ByteStream;
 use crate::error::Result;
+use crate::range_reader::RangeReader;
+use crate::schema::stored_type;
 
 /// A longer bound is ignored, so that a footer cannot increase a scan's memory.
 const MAX_BOUND_BYTES: usize = 128;

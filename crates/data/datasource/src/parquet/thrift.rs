@@ -59,8 +59,12 @@ pub(super) trait ThriftReader: ByteStream + Sized {
         let mut numbers = [None; N];
         self.fields(|input, id, kind| {
             match (numbers.get_mut(id as usize), kind) {
-                (Some(number), FieldType::I16 | FieldType::I32 | FieldType::I64) => *number = Some(input.zigzag()?),
-                (Some(number), FieldType::TRUE | FieldType::FALSE) => *number = Some((kind == FieldType::TRUE).into()),
+                (Some(number), FieldType::I16 | FieldType::I32 | FieldType::I64) => {
+                    *number = Some(input.zigzag()?)
+                }
+                (Some(number), FieldType::TRUE | FieldType::FALSE) => {
+                    *number = Some((kind == FieldType::TRUE).into())
+                }
                 _ => visit(input, id, kind)?,
             }
             Ok(())

@@ -12,7 +12,9 @@ use parquet::basic::Type;
 use super::convert::{
     big_endian, decimal_from_bytes, each, int96_timestamps, narrow_signed, narrow_unsigned, try_each,
 };
-use super::encodings::{ValueEncoding, ValueBuffer, SpilledDictionary, invalid_dictionary_index, plain_length};
+use super::encodings::{
+    SpilledDictionary, ValueBuffer, ValueEncoding, invalid_dictionary_index, plain_length,
+};
 use super::footer::LeafColumn;
 use super::page::PageStream;
 use crate::budget::{ScanMemory, SpillableReservation};
@@ -55,7 +57,12 @@ pub(super) trait ValueDecoder: Send {
     }
 
     /// Decodes all the rows, or only the first few if they are wide.
-    fn read(&mut self, page: &mut PageStream, encoded: &mut ValueEncoding, rows: &PageRows) -> Result<ArrayRef>;
+    fn read(
+        &mut self,
+        page: &mut PageStream,
+        encoded: &mut ValueEncoding,
+        rows: &PageRows,
+    ) -> Result<ArrayRef>;
 }
 
 /// Returns the decoder for a leaf column of this type, whose batches may take `max_batch_bytes`.
@@ -71,9 +78,17 @@ pub(super) fn value_decoder(
         convert: Convert<T>,
         scratch: ValueBuffer,
     ) -> Box<dyn ValueDecoder> {
-        Box::new(FixedWidthDecoder { data_type, width, convert, dictionary: Dictionary::None, indices: Vec::new(), scratch })
+        Box::new(FixedWidthDecoder {
+            data_type,
+            width,
+            convert,
+            dictionary: Dictionary::None,
+            indices: Vec::new(),
+            scratch,
+        })
     }
-    let (same, width, scratch) = (data_type.clone(), leaf.width.unwrap_or(0), ValueBuffer::new(max_batch_bytes, budget));
+    let (same, width, scratch) =
+        (data_type.clone(), leaf.width.unwrap_or(0), ValueBuffer::new(max_batch_bytes, budget));
     Ok(match (leaf.physical, data_type) {
         (Type::BOOLEAN, _) => fixed(same, 1, |plain, _, out| each(plain, out, |[byte]| byte), scratch),
         (Type::INT32, DataType::Int8) => {
@@ -149,7 +164,12 @@ enum Dictionary<T> {
 
 /// Adds the next value to `out`, in any encoding but a dictionary's.
 #[inline]
-fn next_value(page: &mut PageStream, encoded: &mut ValueEncoding, width: Option<usize>, out: &mut ValueBuffer) -> Result<()> {
+fn next_value(
+    page: &mut PageStream,
+    encoded: &mut ValueEncoding,
+    width: Option<usize>,
+    out: &mut ValueBuffer,
+) -> Result<()> {
     match encoded {
         ValueEncoding::Plain => {
             let length = plain_length(page, width)?;
@@ -163,7 +183,11 @@ fn next_value(page: &mut PageStream, encoded: &mut ValueEncoding, width: Option<
 /// A page is under 2 GiB, so a dictionary has fewer than 2^31 entries, and its indices fit an `i32`.
 fn check_indices(indices: &[u32], entries: usize) -> Result<()> {
     let max_index = indices.iter().fold(0, |max_index, &index| max_index.max(index));
-    if indices.is_empty() || (max_index as usize) < entries { Ok(()) } else { Err(invalid_dictionary_index()) }
+    if indices.is_empty() || (max_index as usize) < entries {
+        Ok(())
+    } else {
+        Err(invalid_dictionary_index())
+    }
 }
 
 /// Converts `PLAIN` values of the given width to Arrow's native values.
@@ -194,7 +218,12 @@ impl<T: ArrowNativeType> FixedWidthDecoder<T> {
         Ok(values)
     }
 
-    fn read_present(&mut self, page: &mut PageStream, encoded: &mut ValueEncoding, count: usize) -> Result<Vec<T>> {
+    fn read_present(
+        &mut self,
+        page: &mut PageStream,
+        encoded: &mut ValueEncoding,
+        count: usize,
+    ) -> Result<Vec<T>> {
         match (encoded, &mut self.dictionary) {
             (ValueEncoding::Plain, _) => self.read_plain(page, count),
             (ValueEncoding::DictionaryIndices(indices), Dictionary::InMemory { values, .. }) => {
@@ -249,8 +278,14 @@ impl<T: ArrowNativeType> ValueDecoder for FixedWidthDecoder<T> {
         Ok(())
     }
 
-    fn read(&mut self, page: &mut PageStream, encoded: &mut ValueEncoding, rows: &PageRows) -> Result<ArrayRef> {
-        let values = Buffer::from_vec(rows.insert_null_slots(self.read_present(page, encoded, rows.present())?));
+    fn read(
+        &mut self,
+        page: &mut PageStream,
+        encoded: &mut ValueEncoding,
+        rows: &PageRows,
+    ) -> Result<ArrayRef> {
+        let values =
+            Buffer::from_vec(rows.insert_null_slots(self.read_present(page, encoded, rows.present())?));
         if self.data_type == DataType::Boolean {
             let bits = BooleanBuffer::collect_bool(rows.count, |row| values[row] != 0);
             return Ok(Arc::new(BooleanArray::new(bits, rows.nulls.clone())));
@@ -281,7 +316,12 @@ impl ByteArrayDecoder {
     }
 
     /// Reads `PLAIN` values for as long as they are short and already buffered, and returns whether it read any rows.
-    fn read_short_plain(&mut self, page: &mut PageStream, rows: &PageRows, ends: &mut Vec<i32>) -> Result<bool> {
+    fn read_short_plain(
+        &mut self,
+        page: &mut PageStream,
+        rows: &PageRows,
+        ends: &mut Vec<i32>,
+    ) -> Result<bool> {
         /// Copying this many bytes and then dropping some is faster than copying a varying number.
         const SHORT: usize = 64;
         let window = page.fill(1)?;
@@ -308,12 +348,19 @@ impl ByteArrayDecoder {
         Ok(ends.len() - 1 > first)
     }
 
-    fn read_each(&mut self, page: &mut PageStream, encoded: &mut ValueEncoding, rows: &PageRows) -> Result<ArrayRef> {
+    fn read_each(
+        &mut self,
+        page: &mut PageStream,
+        encoded: &mut ValueEncoding,
+        rows: &PageRows,
+    ) -> Result<ArrayRef> {
         self.scratch.clear();
         let mut ends = Vec::with_capacity(rows.count + 1);
         ends.push(0);
         let is_plain = matches!(encoded, ValueEncoding::Plain) && self.width.is_none();
-        while ends.len() <= rows.count && (ends.len() == 1 || self.scratch.bytes.len() < self.scratch.max_batch_bytes) {
+        while ends.len() <= rows.count
+            && (ends.len() == 1 || self.scratch.bytes.len() < self.scratch.max_batch_bytes)
+        {
             if is_plain && self.read_short_plain(page, rows, &mut ends)? {
                 continue;
             }
@@ -340,7 +387,8 @@ impl ValueDecoder for ByteArrayDecoder {
         let size = page.remaining_len() - if self.width.is_none() { 4 * count } else { 0 };
         let Some(reservation) = page.budget.try_reserve_spillable(size + 4 * count) else {
             let spilled = SpilledDictionary::load(page, count, self.width)?;
-            (self.max_value_len, self.dictionary) = (spilled.max_value_len.max(1), Dictionary::Spilled(spilled));
+            (self.max_value_len, self.dictionary) =
+                (spilled.max_value_len.max(1), Dictionary::Spilled(spilled));
             return Ok(());
         };
         let (mut ends, mut bytes) = (Vec::with_capacity(count + 1), Vec::with_capacity(size));
@@ -352,13 +400,23 @@ impl ValueDecoder for ByteArrayDecoder {
             ends.push(bytes.len() as i32);
             self.max_value_len = self.max_value_len.max(length);
         }
-        self.dictionary = Dictionary::InMemory { values: self.array(ends, bytes, None)?, _reservation: reservation };
+        self.dictionary =
+            Dictionary::InMemory { values: self.array(ends, bytes, None)?, _reservation: reservation };
         Ok(())
     }
 
-    fn read(&mut self, page: &mut PageStream, encoded: &mut ValueEncoding, rows: &PageRows) -> Result<ArrayRef> {
+    fn read(
+        &mut self,
+        page: &mut PageStream,
+        encoded: &mut ValueEncoding,
+        rows: &PageRows,
+    ) -> Result<ArrayRef> {
         let indices = match (&mut *encoded, &self.dictionary) {
-            (ValueEncoding::DictionaryIndices(indices), Dictionary::InMemory { values, .. }) if !values.is_empty() => indices,
+            (ValueEncoding::DictionaryIndices(indices), Dictionary::InMemory { values, .. })
+                if !values.is_empty() =>
+            {
+                indices
+            }
             (ValueEncoding::DictionaryIndices(indices), Dictionary::Spilled(_)) => indices,
             _ => return self.read_each(page, encoded, rows),
         };
@@ -370,7 +428,8 @@ impl ValueDecoder for ByteArrayDecoder {
         let values = match &mut self.dictionary {
             Dictionary::InMemory { values, .. } => values,
             Dictionary::Spilled(dictionary) => {
-                let (lengths, mut end) = (rows.insert_null_slots(dictionary.gather(&keys, &mut self.scratch)?), 0);
+                let (lengths, mut end) =
+                    (rows.insert_null_slots(dictionary.gather(&keys, &mut self.scratch)?), 0);
                 let ends = [0].into_iter().chain(lengths).map(|length| {
                     end += length as i32;
                     end
@@ -381,7 +440,8 @@ impl ValueDecoder for ByteArrayDecoder {
             Dictionary::None => return Err(invalid_dictionary_index()),
         };
         check_indices(&keys, values.len())?;
-        let keys = Int32Array::new(ScalarBuffer::from(Buffer::from_vec(rows.insert_null_slots(keys))), rows.nulls);
+        let keys =
+            Int32Array::new(ScalarBuffer::from(Buffer::from_vec(rows.insert_null_slots(keys))), rows.nulls);
         // SAFETY: every key was checked above, or is the zero of a NULL, and the dictionary is not empty.
         // Arrow's own check has a branch for each key, and costs as much as decoding them.
         Ok(Arc::new(unsafe { DictionaryArray::new_unchecked(keys, values.clone()) }))

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use tidewater_datasource::{PathOpener, cast_to_schema, build_input, resolve_table, scan};
+use tidewater_datasource::{PathOpener, build_input, cast_to_schema, resolve_table, scan};
 use tidewater_types::{ByteCount, FailureKind, InputSplits, TaskError};
 
 const MEMORY: usize = 1 << 20;
@@ -24,7 +24,8 @@ fn batches(path: &Path, split_size: u64) -> Result<Vec<RecordBatch>, TaskError> 
     let source = resolve_table(path.to_str().unwrap())?;
     let input = build_input(&source, ByteCount(split_size), &PathOpener)?;
     let splits = InputSplits::new(&input);
-    let one = |split| scan(&input, splits.get(&input, split), source.schema.clone(), MEMORY, Arc::new(PathOpener));
+    let one =
+        |split| scan(&input, splits.get(&input, split), source.schema.clone(), MEMORY, Arc::new(PathOpener));
     (0..splits.count()).flat_map(one).collect()
 }
 

@@ -12,7 +12,10 @@ use arrow::array::*;
 use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DataType, Int32Type, Schema, TimeUnit};
 use rand::prelude::*;
-use tidewater_datasource::{FileOpener, PathOpener, ReadAt, ResultWriter, RowFilter, ScanOutput, cast_to_schema, build_input, resolve_table, scan};
+use tidewater_datasource::{
+    FileOpener, PathOpener, ReadAt, ResultWriter, RowFilter, ScanOutput, build_input, cast_to_schema,
+    resolve_table, scan,
+};
 use tidewater_types::{ByteCount, InputFile, InputSplits, TaskError};
 
 use crate::parquet_writers::edit_row_groups;
@@ -370,18 +373,25 @@ fn a_result_is_read_back_with_the_types_of_its_table() {
     let mut random = StdRng::seed_from_u64(0);
     let zoned = DataType::Timestamp(TimeUnit::Microsecond, Some("+02:00".into()));
     let seconds = Arc::new(TimestampSecondArray::from_iter_values(0..60_000)) as ArrayRef;
-    let data_types = data_types().into_iter().map(|(data_type, _)| data_type).chain([DataType::Duration(TimeUnit::Second)]);
-    let columns: Vec<_> = data_types.map(|data_type| random_column(&data_type, 60_000, &mut random)).collect();
+    let data_types = data_types()
+        .into_iter()
+        .map(|(data_type, _)| data_type)
+        .chain([DataType::Duration(TimeUnit::Second)]);
+    let columns: Vec<_> =
+        data_types.map(|data_type| random_column(&data_type, 60_000, &mut random)).collect();
     let others = [cast(&seconds, &zoned).unwrap(), seconds, new_null_array(&DataType::Null, 60_000)];
     let rows = table(columns.into_iter().chain(others));
     let mut writer = ResultWriter::new(File::create(&path).unwrap(), rows.schema(), 1 << 20).unwrap();
     writer.write(&rows).unwrap();
     writer.finish().unwrap();
 
-    let input = build_input(&resolve_table(path.to_str().unwrap()).unwrap(), ByteCount::mib(1024), &PathOpener).unwrap();
+    let input =
+        build_input(&resolve_table(path.to_str().unwrap()).unwrap(), ByteCount::mib(1024), &PathOpener)
+            .unwrap();
     let schema =
         tidewater_datasource::decode_schema(&tidewater_datasource::encode_schema(&rows.schema())).unwrap();
-    let batches = scan(&input, InputSplits::new(&input).get(&input, 0), schema.clone(), MEMORY, Arc::new(PathOpener));
+    let batches =
+        scan(&input, InputSplits::new(&input).get(&input, 0), schema.clone(), MEMORY, Arc::new(PathOpener));
     let batches: Vec<_> = batches.map(|batch| cast_to_schema(&batch.unwrap(), &schema).unwrap()).collect();
     assert!(arrow::compute::concat_batches(&schema, &batches).unwrap() == rows);
 }

@@ -96,7 +96,8 @@ fn numbers(path: &Path) -> Vec<i64> {
 fn prunable_row_groups(path: &Path, column: usize) -> u64 {
     let source = resolve_table(path.to_str().unwrap()).unwrap();
     let input = build_input(&source, ByteCount(WHOLE_FILE), &PathOpener).unwrap();
-    let batches = scan(&input, InputSplits::new(&input).get(&input, 0), source.schema, MEMORY, Arc::new(PathOpener));
+    let batches =
+        scan(&input, InputSplits::new(&input).get(&input, 0), source.schema, MEMORY, Arc::new(PathOpener));
     let mut batches = batches.with_pruning(Box::new(move |bounds| bounds[column].is_none()));
     batches.by_ref().for_each(|batch| drop(batch.unwrap()));
     batches.pruned_row_groups()

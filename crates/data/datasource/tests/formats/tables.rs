@@ -80,7 +80,8 @@ fn a_file_that_changes_during_a_scan_fails_it() {
     write(&path, &[("n", numbers(0..2_000_000))]);
     let source = resolve_table(path.to_str().unwrap()).unwrap();
     let input = build_input(&source, ByteCount::mib(1024), &PathOpener).unwrap();
-    let mut batches = scan(&input, InputSplits::new(&input).get(&input, 0), source.schema, MEMORY, Arc::new(PathOpener));
+    let mut batches =
+        scan(&input, InputSplits::new(&input).get(&input, 0), source.schema, MEMORY, Arc::new(PathOpener));
     batches.next().unwrap().unwrap();
     File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     assert!(batches.find_map(Result::err).unwrap().to_string().contains("a.parquet changed"));

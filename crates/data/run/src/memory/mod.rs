@@ -24,7 +24,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_sys::{MemoryPool, PAGE_BYTES, PagePool, PageBuffer, MemoryReservation, PagePoolReservation};
+use tidewater_sys::{MemoryPool, MemoryReservation, PAGE_BYTES, PageBuffer, PagePool, PagePoolReservation};
 use tidewater_types::{JobId, RunBudget, StageId};
 
 pub(crate) use self::group::RunGroup;

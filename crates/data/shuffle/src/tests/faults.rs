@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tidewater_rpc::Connection;
 
 use super::*;
-use crate::protocol::{TransferHeader, ServeError, MAX_MESSAGE_BYTES};
+use crate::protocol::{MAX_MESSAGE_BYTES, ServeError, TransferHeader};
 
 const SOURCE: WorkerId = WorkerId(2);
 /// Each transfer then has at most 1,000 bytes.
@@ -114,7 +114,9 @@ fn a_reader_that_is_redirected_part_way_through_a_source_reads_no_row_twice() {
         let mut is_inside_lost_source = false;
         let outcome = (0..BUCKETS).try_for_each(|bucket| {
             while let Some(transfer) = fetcher.next(&mut TaskStats::default())? {
-                let [RunSegment { run, bytes }] = transfer.segments[..] else { panic!("each source has one run") };
+                let [RunSegment { run, bytes }] = transfer.segments[..] else {
+                    panic!("each source has one run")
+                };
                 fetched.entry((run, bucket)).or_default().extend(&transfer.data[..bytes as usize]);
                 transfers += 1;
                 if transfers == redirect_after {

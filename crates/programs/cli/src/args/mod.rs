@@ -13,10 +13,10 @@ use std::time::Duration;
 use clap::{ArgGroup, Args, Parser, Subcommand, value_parser};
 use tidewater_client::PlannerLimits;
 use tidewater_rpc::ClusterId;
-use tidewater_types::{ByteCount, JobId, WorkerBudget, IoLimits, WorkerId};
+use tidewater_types::{ByteCount, IoLimits, JobId, WorkerBudget, WorkerId};
 
 use self::deadline::Deadline;
-use self::security::{CredentialsCommand, CredentialArgs, AccessArgs};
+use self::security::{AccessArgs, CredentialArgs, CredentialsCommand};
 pub use self::servers::{NodeArgs, ServeArgs};
 use crate::local::MAX_WORKERS;
 use crate::terminal::rows::Format;

@@ -67,7 +67,8 @@ impl AccessArgs {
     /// CSV.
     pub fn allowed(&self, by_default: bool) -> Result<AllowedPaths, Failure> {
         let is_free = by_default && self.allow_paths.is_empty();
-        let allowed = if is_free { AllowedPaths::unrestricted() } else { AllowedPaths::only(&self.allow_paths)? };
+        let allowed =
+            if is_free { AllowedPaths::unrestricted() } else { AllowedPaths::only(&self.allow_paths)? };
         Ok(self.keys.credentials.iter().fold(allowed, |allowed, folder| allowed.deny(folder)))
     }
 }

@@ -9,7 +9,7 @@ use tidewater_types::ByteCount;
 
 use super::logging::LoggingArgs;
 use super::security::ListenerArgs;
-use super::{LeaderTimeout, ClusterIdArgs, PlanningArgs, memory_cap, named_path};
+use super::{ClusterIdArgs, LeaderTimeout, PlanningArgs, memory_cap, named_path};
 
 #[derive(Debug, Args)]
 pub struct ServeArgs {

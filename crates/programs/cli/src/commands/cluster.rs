@@ -6,11 +6,11 @@ use std::time::Instant;
 use serde::Serialize;
 use tidewater_client::{ClusterStatus, WorkerState, WorkerStatus};
 use tidewater_rpc::ClusterId;
-use tidewater_types::{ByteCount, QuorumRisk, Resource, IoLimits, WorkerId};
+use tidewater_types::{ByteCount, IoLimits, QuorumRisk, Resource, WorkerId};
 
 use super::{ClusterLocation, connect, warn_of_quorum_risk};
 use crate::args::security::AccessArgs;
-use crate::args::{ClusterCommand, ClusterSize, ClusterArgs};
+use crate::args::{ClusterArgs, ClusterCommand, ClusterSize};
 use crate::error::Result;
 use crate::local::{LocalCluster, LocalWorker};
 use crate::terminal::report::percent;
@@ -49,7 +49,10 @@ async fn up(folder: &Path, size: ClusterSize, access: &AccessArgs) -> Result<()>
     ));
     warn_of_quorum_risk(started.quorum_risk);
     if !started.paused.is_empty() {
-        note(format!("These workers are paused by a signal, and were left alone: {}.", started.paused.join(", ")));
+        note(format!(
+            "These workers are paused by a signal, and were left alone: {}.",
+            started.paused.join(", ")
+        ));
     }
     Ok(())
 }
@@ -224,7 +227,8 @@ impl Status {
                 WorkerState::Up => "up",
                 WorkerState::Joining => "joining",
             };
-            let detail = |text: fn(&WorkerDetails) -> String| worker.details.as_ref().map(text).unwrap_or_default();
+            let detail =
+                |text: fn(&WorkerDetails) -> String| worker.details.as_ref().map(text).unwrap_or_default();
             vec![
                 worker.id.clone(),
                 state.into(),
@@ -235,7 +239,10 @@ impl Status {
                 detail(|details| details.free_disk_bytes.to_string()),
             ]
         });
-        print(table(&["worker", "state", "address", "failure domain", ">cores", ">peak memory", ">free disk"], rows))?;
+        print(table(
+            &["worker", "state", "address", "failure domain", ">cores", ">peak memory", ">free disk"],
+            rows,
+        ))?;
         if let Some(id) = &self.cluster_id {
             note(format!("The cluster's id is {id}."));
         }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Client, JobIdentity, JobOptions, PlanOverrides, Planner, PlannerLimits, CheckedQuery};
+use tidewater_client::{
+    CheckedQuery, Client, JobIdentity, JobOptions, PlanOverrides, Planner, PlannerLimits,
+};
 use tidewater_datagen::{DatasetSpec, ROLLUP};
 use tidewater_types::OutputDestination;
 
@@ -31,7 +33,10 @@ pub async fn demo(DemoArgs { rows, size }: DemoArgs) -> Result<()> {
     let scans = temporary.folder().join("scans");
     note(format!("Making {}, 30% of them at one hub.", count(rows, "sample scan")));
     interrupts
-        .guard(super::scans::write(DatasetSpec { rows_per_file: ROWS_PER_FILE, ..DatasetSpec::new(1, rows) }, &scans))
+        .guard(super::scans::write(
+            DatasetSpec { rows_per_file: ROWS_PER_FILE, ..DatasetSpec::new(1, rows) },
+            &scans,
+        ))
         .await?;
 
     let cluster = interrupts.guard(temporary.start(size)).await?;
@@ -66,7 +71,9 @@ async fn run_query(
     let options = JobOptions { destination, overrides: PlanOverrides::default() };
     let prepared = interrupts
         .guard(async {
-            client.prepare(CheckedQuery::check(sql, tables, Planner::new(PLANNER_LIMITS)).await?, options).await
+            client
+                .prepare(CheckedQuery::check(sql, tables, Planner::new(PLANNER_LIMITS)).await?, options)
+                .await
         })
         .await?;
     let name = JobIdentity::new(None);

@@ -6,11 +6,11 @@ use tidewater_types::{JobId, JobReport};
 
 use super::connect;
 use super::monitor::JobMonitor;
-use crate::args::{DeliveryArgs, JobCommand, JobArgs, JobSelector};
+use crate::args::{DeliveryArgs, JobArgs, JobCommand, JobSelector};
 use crate::error::{Error, Result};
 use crate::interrupt::Interrupts;
-use crate::terminal::text_table::TextTable;
 use crate::terminal::report::{describe, state_name, summary};
+use crate::terminal::text_table::TextTable;
 use crate::terminal::{duration, note, print, print_json, screen_width};
 
 /// The minimum and maximum width of a job's SQL in the list.

@@ -3,8 +3,8 @@
 pub mod cluster;
 pub mod credentials;
 pub mod demo;
-mod monitor;
 pub mod job;
+mod monitor;
 pub mod node;
 pub mod recover;
 pub mod run;
@@ -19,7 +19,7 @@ use tidewater_client::{Client, OutputLocation, TableSnapshot};
 use tidewater_types::QuorumRisk;
 
 use crate::args::security::CredentialArgs;
-use crate::args::{LeaderTimeout, ClusterIdArgs, ClusterArgs};
+use crate::args::{ClusterArgs, ClusterIdArgs, LeaderTimeout};
 use crate::error::{Error, Result};
 use crate::local::LocalCluster;
 use crate::terminal::rows::{Format, RowPrinter};

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use tidewater_client::{Client, RequestFingerprint, OutputLocation, ReadTarget};
+use tidewater_client::{Client, OutputLocation, ReadTarget, RequestFingerprint};
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState};
 use tokio::time::timeout;
 

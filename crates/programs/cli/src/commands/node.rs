@@ -14,7 +14,8 @@ pub fn serve(node: NodeArgs) -> Result<()> {
     if let Some(parent) = node.die_with {
         local::die_with(parent)?;
     }
-    let _held = node.lock_file.map(|lock| local::lock_exclusive(&lock).map_err(invalid_path(&lock))).transpose()?;
+    let _held =
+        node.lock_file.map(|lock| local::lock_exclusive(&lock).map_err(invalid_path(&lock))).transpose()?;
     node.logging.start();
     let credentials = node.listener.access.keys.of_worker()?;
     if credentials.is_none() {

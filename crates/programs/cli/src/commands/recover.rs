@@ -1,7 +1,7 @@
 //! `tidewater recover`, which exports tables from the data folders of a cluster that cannot run.
 
 use indicatif::HumanCount;
-use tidewater_recovery::{RecoveryReport, RecoveredTable};
+use tidewater_recovery::{RecoveredTable, RecoveryReport};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 
 use crate::args::RecoverArgs;

@@ -1,14 +1,14 @@
 //! `tidewater run`, which checks a query, plans it, submits it, follows the job and fetches the result.
 
 use tidewater_client::{
-    Client, CostEstimate, ExplainMode, InputFingerprint, JobIdentity, JobOptions, PlanOverrides, Planner, PreparedJob, CheckedQuery,
-    check_table_names,
+    CheckedQuery, Client, CostEstimate, ExplainMode, InputFingerprint, JobIdentity, JobOptions,
+    PlanOverrides, Planner, PreparedJob, check_table_names,
 };
-use tidewater_types::{OutputDestination, Failure, FailureKind, IoLimits};
+use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination};
 
 use super::monitor::JobMonitor;
 use super::{ClusterLocation, warn_of_single_replica};
-use crate::args::{RunArgs, PlanOverrideArgs};
+use crate::args::{PlanOverrideArgs, RunArgs};
 use crate::error::{Error, Result, invalid_path};
 use crate::interrupt::Interrupts;
 use crate::local::{TemporaryCluster, hypothetical_members, size_for_one_query};
@@ -100,7 +100,11 @@ impl QueryRun {
         // Bad SQL is refused without a cluster. With a request id the error waits, because a retry is valid
         // even after its input has been deleted.
         let query = if self.name.repeatable { query } else { Ok(query?) };
-        let client = ClusterLocation::of(cluster)?.connect(self.args.pin, &self.args.keys, self.args.leader_timeout)?;
+        let client = ClusterLocation::of(cluster)?.connect(
+            self.args.pin,
+            &self.args.keys,
+            self.args.leader_timeout,
+        )?;
         match with_spinner(PLANNING, async { client.prepare(query?, self.options()).await }).await {
             Ok(prepared) => {
                 if self.name.repeatable && prepared.explain != ExplainMode::Plan {
@@ -137,7 +141,10 @@ impl QueryRun {
         self.monitor.bind_to_request(fingerprint, false)
     }
 
-    async fn prepare_without_cluster(&mut self, query: CheckedQuery) -> Result<Option<(Client, Option<PreparedJob>)>> {
+    async fn prepare_without_cluster(
+        &mut self,
+        query: CheckedQuery,
+    ) -> Result<Option<(Client, Option<PreparedJob>)>> {
         if let Some(table) = query.cluster_table() {
             let advice = format!("give --table {table}=PATH, or --cluster for a cluster's tables");
             return Err(Failure::invalid(format!("there is no table \"{table}\": {advice}")).into());
@@ -177,7 +184,10 @@ impl QueryRun {
         let PlanOverrideArgs { fan_in, levels, merge_on_reducers, task_memory, split_size, compress } =
             self.args.tuning;
         JobOptions {
-            destination: OutputDestination { table: self.args.save.clone(), replicas: self.args.replicas.replicas },
+            destination: OutputDestination {
+                table: self.args.save.clone(),
+                replicas: self.args.replicas.replicas,
+            },
             overrides: PlanOverrides {
                 fan_in,
                 levels,
@@ -220,7 +230,10 @@ async fn submit(client: &Client, name: JobIdentity, prepared: Option<PreparedJob
 }
 
 /// Runs work that survives the first Ctrl-C, and is abandoned at the second.
-async fn until_second_interrupt(work: impl Future<Output = Result<()>>, interrupts: &Interrupts) -> Result<()> {
+async fn until_second_interrupt(
+    work: impl Future<Output = Result<()>>,
+    interrupts: &Interrupts,
+) -> Result<()> {
     let abandoned = async {
         interrupts.wait_for(1).await;
         tokio::select! {

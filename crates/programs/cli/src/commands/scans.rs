@@ -5,14 +5,14 @@ use std::io::{self, BufWriter};
 use std::path::Path;
 
 use tidewater_client::{JobIdentity, ReadTarget};
-use tidewater_datagen::{ResultDigest, DatasetSpec, ROLLUP};
-use tidewater_types::{OutputDestination, Failure};
+use tidewater_datagen::{DatasetSpec, ROLLUP, ResultDigest};
+use tidewater_types::{Failure, OutputDestination};
 use tokio::task::JoinSet;
 
 use super::connect;
 use super::monitor::JobMonitor;
 use super::run::run_job;
-use crate::args::{DeliveryArgs, DatasetArgs, ScansCommand, ClusterArgs};
+use crate::args::{ClusterArgs, DatasetArgs, DeliveryArgs, ScansCommand};
 use crate::error::{Error, Result, invalid_path};
 use crate::interrupt::Interrupts;
 use crate::local::usable_cores;
@@ -22,7 +22,8 @@ pub async fn execute(command: ScansCommand) -> Result<()> {
     match command {
         ScansCommand::Write { dir, night } => write(night.into(), &dir).await,
         ScansCommand::Save { name, night, replicas, target } => {
-            save(night.into(), OutputDestination { table: Some(name), replicas: replicas.replicas }, &target).await
+            save(night.into(), OutputDestination { table: Some(name), replicas: replicas.replicas }, &target)
+                .await
         }
         ScansCommand::Sql => Ok(print(ROLLUP.trim_end())?),
         ScansCommand::Expect { night } => Ok(print(DatasetSpec::from(night).reference())?),
@@ -70,7 +71,8 @@ async fn digest(name: String, target: &ClusterArgs) -> Result<ResultDigest> {
     let batches = snapshot.batches();
     let not_a_rollup =
         move |error| Failure::invalid(format!("{name} is not a result of the rollup: {error}"));
-    let digesting = move || batches.map(|batch| Ok(ResultDigest::of_batch(&batch?).map_err(&not_a_rollup)?)).sum();
+    let digesting =
+        move || batches.map(|batch| Ok(ResultDigest::of_batch(&batch?).map_err(&not_a_rollup)?)).sum();
     let digest = tokio::task::spawn_blocking(digesting).await.map_err(io::Error::from)?;
     snapshot.close().await;
     digest

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::SocketAddr;
 
 use tidewater_client::check_table_names;
-use tidewater_gateway::{Gateway, GatewayListener, BearerToken};
+use tidewater_gateway::{BearerToken, Gateway, GatewayListener};
 use tidewater_rpc::credentials::{self, GATEWAY_FILE, TOKEN_FILE};
 use tidewater_types::Failure;
 use tidewater_worker::QueuedStderr;
@@ -21,7 +21,11 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
     args.logging.start();
     check_table_names(&args.tables)?;
     let token = read_token(&args)?;
-    let client = ClusterLocation::of(&args.cluster)?.connect(args.pin, &args.listener.access.keys, args.leader_timeout)?;
+    let client = ClusterLocation::of(&args.cluster)?.connect(
+        args.pin,
+        &args.listener.access.keys,
+        args.leader_timeout,
+    )?;
     let (flight, http) = (listen(&args, args.flight).await?, listen(&args, args.http).await?);
     // The gateway reads only the tables that its operator has named, so any path is allowed by default.
     let allowed = args.listener.access.allowed(true)?;

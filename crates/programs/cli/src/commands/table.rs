@@ -4,8 +4,8 @@ use serde_json::json;
 use tidewater_client::{OutputLocation, ReadTarget, TableSummary};
 use tidewater_types::{ByteCount, TableManifest};
 
-use super::{connect, export, print_rows, warn_of_single_replica, warn_of_quorum_risk};
-use crate::args::{TableCommand, ClusterArgs};
+use super::{connect, export, print_rows, warn_of_quorum_risk, warn_of_single_replica};
+use crate::args::{ClusterArgs, TableCommand};
 use crate::error::Result;
 use crate::interrupt::Interrupts;
 use crate::terminal::rows::Format;
@@ -32,8 +32,9 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             // The first file's id identifies this version among all versions of all tables, in any cluster.
             let version = manifest.files.first().map_or("no rows".into(), |file| format!("file {}", file.id));
             let owner = format!("table {name}, with {version}");
-            let exported =
-                interrupts.guard(async { export(&snapshot, &OutputLocation::check(&dir, owner).await?).await }).await;
+            let exported = interrupts
+                .guard(async { export(&snapshot, &OutputLocation::check(&dir, owner).await?).await })
+                .await;
             snapshot.close().await;
             exported?;
             report(&format!("Wrote {name} to {}", dir.display()), &name, &manifest, &target)

@@ -33,7 +33,9 @@ use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::ClusterId;
 use tidewater_sys::available_memory;
 use tidewater_types::{ByteCount, Failure, FailureKind, Member, WorkerId};
-use tidewater_worker::{DEFAULT_RUNTIME_DIR, DataFolderLayout, departure_marker, mark_departure, remove_restart_markers};
+use tidewater_worker::{
+    DEFAULT_RUNTIME_DIR, DataFolderLayout, departure_marker, mark_departure, remove_restart_markers,
+};
 
 pub use process::{die_with, lock_exclusive};
 pub use start::StartedCluster;
@@ -41,7 +43,7 @@ pub use supervisor::supervise;
 pub use temporary::{TemporaryCluster, clean_up};
 
 use crate::args::ClusterSize;
-use crate::args::security::{CredentialArgs, AccessArgs};
+use crate::args::security::{AccessArgs, CredentialArgs};
 use crate::error::{Result, invalid_path};
 
 pub const MAX_WORKERS: u32 = 4096;
@@ -122,7 +124,8 @@ impl LocalCluster {
             }
         };
         cluster.update_access(access)?;
-        let (empty, filled): (Vec<_>, Vec<_>) = cluster.workers().into_iter().partition(LocalWorker::is_removed);
+        let (empty, filled): (Vec<_>, Vec<_>) =
+            cluster.workers().into_iter().partition(LocalWorker::is_removed);
         let (config, present) = (&mut cluster.config, filled.len());
         let usual = if present == 0 { config.founders } else { present };
         let wanted = size.workers.map_or(usual, |workers| workers as usize);
@@ -183,7 +186,12 @@ impl LocalCluster {
     /// Creates a client that is pinned to this cluster's id, unless another id is given.
     ///
     /// It uses the cluster's own credentials unless others are given, and none if the cluster has none.
-    pub fn connect(&self, pinned: Option<ClusterId>, given: &CredentialArgs, leader_timeout: Duration) -> Result<Client> {
+    pub fn connect(
+        &self,
+        pinned: Option<ClusterId>,
+        given: &CredentialArgs,
+        leader_timeout: Duration,
+    ) -> Result<Client> {
         let credentials = self.config.credentials.clone().map(|own| given.credentials.clone().unwrap_or(own));
         Ok(Client::pinned(
             self.addresses(),
@@ -368,7 +376,8 @@ fn kill(workers: &[LocalWorker]) -> Result<usize> {
     }
     for (handle, address) in &dying {
         if !process::wait_for_exit(handle, EXIT_TIMEOUT)? {
-            let message = format!("the worker at {address} was killed, but is still there after {EXIT_TIMEOUT:?}");
+            let message =
+                format!("the worker at {address} was killed, but is still there after {EXIT_TIMEOUT:?}");
             return Err(Failure::new(FailureKind::Faults, message).into());
         }
     }

@@ -15,9 +15,9 @@ use tidewater_client::WorkerState;
 use tidewater_types::{Failure, FailureKind, QuorumRisk};
 use tokio::time::{Instant, sleep};
 
-use super::{LocalCluster, LocalWorker, kill, process, lock_cluster};
+use super::{LocalCluster, LocalWorker, kill, lock_cluster, process};
 use crate::args::ClusterSize;
-use crate::args::security::{CredentialArgs, AccessArgs};
+use crate::args::security::{AccessArgs, CredentialArgs};
 use crate::error::{Error, Result};
 
 /// How long a cluster may take to become ready. The same time is added for each 250 workers.
@@ -45,7 +45,12 @@ pub struct StartedCluster {
 
 impl LocalCluster {
     /// Starts every worker that is not running, and returns when all are up.
-    pub async fn up(folder: &Path, size: ClusterSize, access: &AccessArgs, dies_with_client: bool) -> Result<StartedCluster> {
+    pub async fn up(
+        folder: &Path,
+        size: ClusterSize,
+        access: &AccessArgs,
+        dies_with_client: bool,
+    ) -> Result<StartedCluster> {
         let _lock = lock_cluster(folder)?;
         let cluster = Self::create_or_grow(folder, size, access)?;
         let was_stopped = cluster.is_stopped();
@@ -99,14 +104,16 @@ impl StartedCluster {
                 }
                 Err(_) => HashSet::new(),
             };
-            let is_awaited =
-                |worker: &&LocalWorker| !up.contains(&worker.address) && !self.paused.contains(&worker.address);
+            let is_awaited = |worker: &&LocalWorker| {
+                !up.contains(&worker.address) && !self.paused.contains(&worker.address)
+            };
             let awaited = workers.iter().find(is_awaited);
             if all_running && awaited.is_none() && !up.is_empty() {
                 return Ok(());
             }
             if began.elapsed() > limit {
-                let log = awaited.or(workers.first()).map_or(&self.cluster.folder, |worker| &worker.log).display();
+                let log =
+                    awaited.or(workers.first()).map_or(&self.cluster.folder, |worker| &worker.log).display();
                 let message = format!(
                     "only {} of {} workers were up after {limit:?}: see {log}",
                     up.len(),
@@ -175,7 +182,10 @@ impl StartedCluster {
 fn describe_exit(worker: &LocalWorker, reason: &str) -> Failure {
     let log = fs::read_to_string(&worker.log).unwrap_or_default();
     let last_line = log.lines().last().unwrap_or_default();
-    let message =
-        format!("the worker at {} ended ({reason}). {} ends: {last_line}", worker.address, worker.log.display());
+    let message = format!(
+        "the worker at {} ended ({reason}). {} ends: {last_line}",
+        worker.address,
+        worker.log.display()
+    );
     Failure::new(FailureKind::Faults, message)
 }

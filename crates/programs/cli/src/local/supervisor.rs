@@ -80,7 +80,8 @@ impl Supervisor {
             true => (2 * worker.backoff).clamp(MIN_BACKOFF, MAX_BACKOFF),
             false => MIN_BACKOFF,
         };
-        self.crashed.insert((Instant::now() + backoff, worker.local.number), SupervisedWorker { backoff, ..worker });
+        self.crashed
+            .insert((Instant::now() + backoff, worker.local.number), SupervisedWorker { backoff, ..worker });
     }
 
     fn restart_due(&mut self) {
@@ -97,13 +98,16 @@ impl Supervisor {
 
     fn start(&mut self, local: LocalWorker, backoff: Duration) {
         match self.spawn(&local) {
-            Ok(pid) => drop(self.running.insert(pid, SupervisedWorker { local, started: Instant::now(), backoff })),
+            Ok(pid) => {
+                drop(self.running.insert(pid, SupervisedWorker { local, started: Instant::now(), backoff }))
+            }
             Err(error) => report(&local, error),
         }
     }
 
     fn spawn(&self, local: &LocalWorker) -> Result<Pid> {
-        let log = File::options().append(true).create(true).open(&local.log).map_err(invalid_path(&local.log))?;
+        let log =
+            File::options().append(true).create(true).open(&local.log).map_err(invalid_path(&local.log))?;
         let config = &self.cluster.config;
         let mut command = Command::new(&self.program);
         command.arg("node").arg("--data").arg(&local.data).arg("--lock-file").arg(&local.lock);
@@ -116,7 +120,8 @@ impl Supervisor {
             &failure_domain(local.number),
         ]);
         command.args(["--memory", &config.memory.0.to_string()]);
-        command.args(["--cores", &config.cores.unwrap_or(cores_per_worker(config.addresses.len())).to_string()]);
+        command
+            .args(["--cores", &config.cores.unwrap_or(cores_per_worker(config.addresses.len())).to_string()]);
         command.args(config.network_rate.map(|rate| format!("--network-rate={}", rate.0)));
         command.env_remove("TIDEWATER_HEALTH").env_remove("TIDEWATER_RUNTIME_DIR");
         command.env_remove("TIDEWATER_CREDENTIALS").env_remove("TIDEWATER_ALLOW_PATH");

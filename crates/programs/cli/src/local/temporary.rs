@@ -29,7 +29,10 @@ impl TemporaryCluster {
     /// Creates the folder, without starting workers.
     pub fn new() -> Result<Self> {
         let parent_folder = parent_folder();
-        let folder = tempfile::Builder::new().prefix(PREFIX).tempdir_in(&parent_folder).map_err(invalid_path(&parent_folder))?;
+        let folder = tempfile::Builder::new()
+            .prefix(PREFIX)
+            .tempdir_in(&parent_folder)
+            .map_err(invalid_path(&parent_folder))?;
         fs::File::create(folder.path().join(OWNERSHIP_MARKER)).map_err(invalid_path(&parent_folder))?;
         let mut command = Command::new(env::current_exe()?);
         command.arg("clean-up").arg(folder.path()).process_group(0);
@@ -45,7 +48,8 @@ impl TemporaryCluster {
     /// Starts the workers. Await this on the main thread, because the kernel ties a child to the thread that
     /// started it.
     pub async fn start(&mut self, size: ClusterSize) -> Result<&LocalCluster> {
-        let started = LocalCluster::up(&self.folder.join(CLUSTER), size, &AccessArgs::default(), true).await?;
+        let started =
+            LocalCluster::up(&self.folder.join(CLUSTER), size, &AccessArgs::default(), true).await?;
         Ok(&self.started.insert(started).cluster)
     }
 }

@@ -1,9 +1,9 @@
 //! Output for people. Results go to standard output, and everything else goes to standard error.
 
-pub mod text_table;
 pub mod progress;
 pub mod report;
 pub mod rows;
+pub mod text_table;
 
 use std::io::{self, Write};
 

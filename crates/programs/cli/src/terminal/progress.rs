@@ -59,7 +59,8 @@ impl Progress {
         }
         self.excluded_workers = report.excluded_workers.len();
         let time_estimate = time_estimate(report, self.deadline.map(Deadline::seconds_left));
-        let gap = Duration::from_secs(report.seconds as u64 / 10).clamp(LOG_LINE_INTERVALS[0], LOG_LINE_INTERVALS[1]);
+        let gap = Duration::from_secs(report.seconds as u64 / 10)
+            .clamp(LOG_LINE_INTERVALS[0], LOG_LINE_INTERVALS[1]);
         match &mut self.screen {
             Some(screen) => screen.draw(&frame(report, &time_estimate, width_of(&Term::stderr()))),
             None if self.last_line.elapsed() >= gap && report.progress < 1.0 => {
@@ -134,8 +135,10 @@ fn frame(report: &JobReport, time_estimate: &TimeEstimate, width: usize) -> Vec<
     let bar_width = width.saturating_sub(name_width + DETAIL_WIDTH).clamp(6, 30);
     let line = |name: &str, colour: Style, share: f64, detail: String| {
         let done = ((share * bar_width as f64) as usize).min(bar_width);
-        let (done, left) =
-            (colour.apply_to("━".repeat(done)), style_for_stderr().dim().apply_to("─".repeat(bar_width - done)));
+        let (done, left) = (
+            colour.apply_to("━".repeat(done)),
+            style_for_stderr().dim().apply_to("─".repeat(bar_width - done)),
+        );
         format!(
             "  {name:name_width$} {done}{left} {:>3}%  {}",
             (share * 100.0) as u32,
@@ -143,7 +146,8 @@ fn frame(report: &JobReport, time_estimate: &TimeEstimate, width: usize) -> Vec<
         )
     };
     let margin = time_estimate.margin.as_ref().map(|margin| {
-        let colour = if time_estimate.is_late { style_for_stderr().red().bold() } else { style_for_stderr().green() };
+        let colour =
+            if time_estimate.is_late { style_for_stderr().red().bold() } else { style_for_stderr().green() };
         colour.apply_to(margin).to_string()
     });
     let times = time_estimate.times.iter().cloned().chain(margin).collect::<Vec<_>>().join(" · ");
@@ -176,7 +180,8 @@ fn plain_line(report: &JobReport, time_estimate: &TimeEstimate) -> String {
     let busy = report.stages.iter().enumerate().filter(|(_, stage)| stage.running > 0);
     let busy: String =
         busy.map(|(at, stage)| format!("; {} {}", stage.name, tasks(report, at, ", "))).collect();
-    let times = time_estimate.times.iter().chain(&time_estimate.margin).cloned().collect::<Vec<_>>().join(", ");
+    let times =
+        time_estimate.times.iter().chain(&time_estimate.margin).cloned().collect::<Vec<_>>().join(", ");
     format!("Job {} {:3}%: {times}{busy}", report.id, (report.progress * 100.0) as u32)
 }
 

@@ -2,7 +2,7 @@
 
 use indicatif::HumanCount;
 use tidewater_types::{
-    ByteCount, JobReport, JobState, PrunedReport, CoverageReport, SlowWorkerReport, WorkerReport,
+    ByteCount, CoverageReport, JobReport, JobState, PrunedReport, SlowWorkerReport, WorkerReport,
 };
 
 use super::text_table::TextTable;
@@ -60,7 +60,8 @@ pub fn describe_within(report: &JobReport, width: usize) -> String {
     for (name, detail) in details(report) {
         let detail = wrap(&detail, width.saturating_sub(DETAIL_COLUMN), 0);
         lines.extend(
-            detail.lines()
+            detail
+                .lines()
                 .zip([name].into_iter().chain(std::iter::repeat("")))
                 .map(|(line, name)| format!("{name:DETAIL_COLUMN$}{line}")),
         );
@@ -139,8 +140,13 @@ fn details(report: &JobReport) -> Vec<(&'static str, String)> {
     ));
     let spilled: ByteCount = report.stages.iter().map(|stage| stage.spilled_bytes).sum();
     let spill = describe_skew(workers, "wrote", |worker| worker.spilled_bytes);
-    details.push(("spill", spill.map_or(spilled.to_string(), |describe_skew| format!("{spilled}; {describe_skew}"))));
-    details.extend(describe_skew(workers, "received", |worker| worker.received_bytes).map(|detail| ("skew", detail)));
+    details.push((
+        "spill",
+        spill.map_or(spilled.to_string(), |describe_skew| format!("{spilled}; {describe_skew}")),
+    ));
+    details.extend(
+        describe_skew(workers, "received", |worker| worker.received_bytes).map(|detail| ("skew", detail)),
+    );
     details.extend(report.stages.iter().filter(|stage| stage.split > 0).map(|stage| {
         let tasks = count(stage.split.into(), "task");
         (
@@ -148,10 +154,13 @@ fn details(report: &JobReport) -> Vec<(&'static str, String)> {
             format!("{tasks} of stage {}, into {}", stage.name, count(stage.fragments.into(), "fragment")),
         )
     }));
-    details.extend(describe_skew(workers, "peaked at", |worker| worker.peak_rss_bytes).map(|detail| ("memory", detail)));
+    details.extend(
+        describe_skew(workers, "peaked at", |worker| worker.peak_rss_bytes).map(|detail| ("memory", detail)),
+    );
     let lost =
         if redone.lost_workers.is_empty() { "no worker".into() } else { redone.lost_workers.join(", ") };
-    let (tasks, backups) = (count(redone.tasks, "task"), count(redone.speculative_attempts, "backup attempt"));
+    let (tasks, backups) =
+        (count(redone.tasks, "task"), count(redone.speculative_attempts, "backup attempt"));
     details.push(("redone", format!("{tasks} and {} of input; {backups}; lost {lost}", redone.input_bytes)));
     details.extend(report.slow_workers.iter().map(|worker| ("slow", slow_worker(worker))));
     details.extend(report.excluded_workers.iter().map(|worker| {

@@ -100,7 +100,8 @@ fn the_id_can_be_pinned_by_flag_variable_or_file() {
     theirs.run(&["run", "SELECT count(*) FROM t", "--cluster-id", &id]).ended_with(2, &not_found);
     ours.run(&["cluster", "down"]).succeeded();
     assert_eq!(id_of(&ours), id);
-    finish(list_tables(&[&both]).args(["--cluster-id", &id, "--leader-timeout", "3s"])).ended_with(2, &not_found);
+    finish(list_tables(&[&both]).args(["--cluster-id", &id, "--leader-timeout", "3s"]))
+        .ended_with(2, &not_found);
 }
 
 #[test]

@@ -99,7 +99,8 @@ fn frozen_workers_at_the_head_of_the_list_hold_nothing_up() {
 fn without_a_majority_the_client_names_the_job_to_ask_about() {
     let cluster = Cluster::start(3);
     let followers: Vec<_> = cluster.workers().into_iter().filter(|worker| !worker.leader).collect();
-    let client = cluster.spawn(&["run", ENDLESS, "--table", &endless(cluster.path("")), "--leader-timeout", "10s"]);
+    let client =
+        cluster.spawn(&["run", ENDLESS, "--table", &endless(cluster.path("")), "--leader-timeout", "10s"]);
     let id = running_job(&cluster);
     followers.iter().for_each(|worker| worker.signal(Signal::STOP));
     client.wait().ended_with(4, &format!("job show {id}"));

@@ -153,7 +153,10 @@ fn the_report_has_its_fields_on_success_and_on_failure() {
     }
     assert_eq!((&report["state"], &report["progress"]), (&json!("succeeded"), &json!(1.0)));
     assert_eq!([&report["input"]["rows"], &report["output"]["rows"], &report["output"]["copies"]], [3, 2, 3]);
-    assert_eq!(cluster.run_json(&["job", "show", report["id"].as_str().unwrap()])["output"], report["output"]);
+    assert_eq!(
+        cluster.run_json(&["job", "show", report["id"].as_str().unwrap()])["output"],
+        report["output"]
+    );
 
     run("SELECT sum(CAST(city AS INT)) FROM t", &["--output", &output]).ended_with(1, "cast");
     assert_eq!(read_json(&path)["error"]["kind"], "data");

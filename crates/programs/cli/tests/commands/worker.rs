@@ -172,7 +172,8 @@ fn a_reboot_while_another_of_three_is_down_says_what_to_do() {
     let empty_memory = tempfile::tempdir_in(tidewater_worker::DEFAULT_RUNTIME_DIR).unwrap();
     let restart = |more: &[&str]| {
         let (data, address) = (workers[1].data_dir.to_str().unwrap(), &workers[1].address);
-        let node = ["node", "--data", data, "--listen", address, "--memory", "64MiB", "--failure-domain", "second"];
+        let node =
+            ["node", "--data", data, "--listen", address, "--memory", "64MiB", "--failure-domain", "second"];
         Running::start(command(&node).arg("--runtime-dir").arg(empty_memory.path()).args(more))
     };
     let unproven = restart(&[]);

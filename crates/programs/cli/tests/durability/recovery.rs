@@ -190,7 +190,9 @@ fn a_save_that_cannot_reach_a_second_machine_has_an_unknown_outcome_until_it_can
     machines.signal(2, Signal::STOP);
     // Other changes are still committed, by the two `a` workers.
     machines.run(&["table", "drop", "other"]).ended_with(2, "no table");
-    machines.run(&["job", "wait", job.trim(), "--leader-timeout", "5s"]).ended_with(4, "not confirmed as saved");
+    machines
+        .run(&["job", "wait", job.trim(), "--leader-timeout", "5s"])
+        .ended_with(4, "not confirmed as saved");
     machines.signal(2, Signal::CONT);
     machines.run(&["job", "wait", job.trim()]).ended_with(0, WARNING);
 }

@@ -43,7 +43,9 @@ fn a_reduce_side_merge_is_exact_and_sends_each_row_once() {
         let [map, merge, reduce, ..] = &report["stages"].as_array().unwrap()[..] else { panic!("{report}") };
         let bytes = |stage: &Value, name: &str| stage[name].as_u64().unwrap();
         let (made, fetched) = (bytes(map, "run_bytes"), bytes(merge, "received_bytes"));
-        if report["redone"]["speculative_attempts"] == 0 && [map, merge, reduce].into_iter().all(is_undisturbed) {
+        if report["redone"]["speculative_attempts"] == 0
+            && [map, merge, reduce].into_iter().all(is_undisturbed)
+        {
             assert!(
                 made / 2 < fetched && fetched < made / 10 * 9,
                 "{fetched} of {made} bytes; a quarter are local"

@@ -5,7 +5,7 @@ use std::path::Path;
 use tidewater_audit::history::Fault::*;
 use tidewater_audit::nemesis::Episode;
 use tidewater_audit::testbed::TestbedOptions;
-use tidewater_audit::workload::{WorkloadOptions, ServiceOptions};
+use tidewater_audit::workload::{ServiceOptions, WorkloadOptions};
 
 use crate::{LOAD, assert_no_violations, common, layout, start};
 
@@ -66,7 +66,11 @@ fn the_network_is_partitioned() {
 fn the_network_is_partitioned_one_way() {
     check(
         5,
-        &[Episode::of_leader(&[DropOutbound]), Episode::of_leader(&[DropInbound]), Episode::of_followers(&[DropOutbound, DropInbound])],
+        &[
+            Episode::of_leader(&[DropOutbound]),
+            Episode::of_leader(&[DropInbound]),
+            Episode::of_followers(&[DropOutbound, DropInbound]),
+        ],
     );
 }
 

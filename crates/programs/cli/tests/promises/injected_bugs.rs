@@ -6,8 +6,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use tidewater_audit::check::{Promise, CheckReport};
-use tidewater_audit::history::{HistoryEvent, Fault, now};
+use tidewater_audit::check::{CheckReport, Promise};
+use tidewater_audit::history::{Fault, HistoryEvent, now};
 use tidewater_audit::nemesis::await_recovery;
 use tidewater_audit::testbed::TestbedOptions;
 use tidewater_audit::trial::Trial;
@@ -63,7 +63,8 @@ fn a_skipped_fsync_is_caught() {
         Command::new("cc").args(["-shared", "-o", "plant.so", "plant.c"]).current_dir(&plant).status();
     assert!(built.unwrap().success());
     let line = format!("LD_PRELOAD='{}/plant.so' exec TIDEWATER \"$@\"", plant.path().display());
-    let (trial, _folder) = start(&TestbedOptions { program: wrapper(plant.path(), &line), ..layout(3) }, LOAD);
+    let (trial, _folder) =
+        start(&TestbedOptions { program: wrapper(plant.path(), &line), ..layout(3) }, LOAD);
     let report = power_cut(trial).unwrap();
     assert!(report.breaks(Promise::Saved), "{report}");
 }

@@ -18,7 +18,8 @@ fn a_reader_that_loses_the_majority_half_way_says_so() {
     // Each reader is stopped once it has begun to fetch. One that has almost finished by then is discarded.
     let reader = eventually("a reader to be caught half way", || {
         let _ = fs::remove_dir_all(cluster.path("output"));
-        let mut reader = cluster.spawn(&["table", "get", "t", &cluster.path("output"), "--leader-timeout", "5s"]);
+        let mut reader =
+            cluster.spawn(&["table", "get", "t", &cluster.path("output"), "--leader-timeout", "5s"]);
         let is_fetching = eventually("the reader to begin", || {
             is_staging(&cluster.path("")).then_some(true).or(reader.has_ended().then_some(false))
         });

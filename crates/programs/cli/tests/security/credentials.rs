@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 
 use crate::common::{Cluster, Running, command, eventually, scratch, tidewater};
-use crate::{TestCredentials, TOTALS, TOTALS_CSV, trips};
+use crate::{TOTALS, TOTALS_CSV, TestCredentials, trips};
 
 #[test]
 fn keys_are_made_private_and_refused_once_they_are_not() {
@@ -106,7 +106,10 @@ fn a_cluster_with_credentials_serves_only_their_holders_and_tells_no_secret() {
     for path in exposed {
         keys.assert_no_secret(&path, &String::from_utf8_lossy(&fs::read(&path).unwrap()));
     }
-    keys.assert_no_secret("the status", &(cluster.run_json(&["cluster", "status"]).to_string() + &ran.stderr));
+    keys.assert_no_secret(
+        "the status",
+        &(cluster.run_json(&["cluster", "status"]).to_string() + &ran.stderr),
+    );
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
-use tidewater_rpc::{Connection, Credentials, Dialer, PeerIdentity, Service, NetErrorKind};
-use tidewater_types::{ByteCount, FileId, JobId, TableManifest, StoredFile, WorkerId};
+use tidewater_rpc::{Connection, Credentials, Dialer, NetErrorKind, PeerIdentity, Service};
+use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TableManifest, WorkerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -69,7 +69,9 @@ impl Flood {
                 Ok(ClientReply::Refused(why)) if service == Service::Client && start.len() > 4 => {
                     assert!(why.message.contains("malformed"))
                 }
-                refusal => assert!(matches!(refusal, Err(NetErrorKind::Closed | NetErrorKind::Io(_))), "{refusal:?}"),
+                refusal => {
+                    assert!(matches!(refusal, Err(NetErrorKind::Closed | NetErrorKind::Io(_))), "{refusal:?}")
+                }
             }
         }
         for size in [3_000u32, 400_000, 1_000_000, 4_000_000].into_iter().cycle().take(40) {

@@ -4,10 +4,10 @@
 mod common;
 
 mod credentials;
+mod flood;
 mod gateway;
 mod paths;
 mod plans;
-mod flood;
 
 use std::fs;
 use std::path::Path;
@@ -17,8 +17,8 @@ use tempfile::TempDir;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_datasource::{PathOpener, resolve_table};
 use tidewater_plan::PlanOverrides;
-use tidewater_rpc::{Connection, Dialer, PeerIdentity, NetError, Service};
-use tidewater_types::{OutputDestination, Failure, JobId, JobPlan};
+use tidewater_rpc::{Connection, Dialer, NetError, PeerIdentity, Service};
+use tidewater_types::{Failure, JobId, JobPlan, OutputDestination};
 
 use crate::common::{Cluster, HANG_TIMEOUT, scratch, tidewater};
 
@@ -97,7 +97,9 @@ impl RawClient {
     }
 
     fn cluster(&mut self) -> tidewater_control::protocol::ClusterStatus {
-        let Ok(ClientReply::Cluster(cluster)) = self.ask(&ClientRequest::Cluster) else { panic!("no leader") };
+        let Ok(ClientReply::Cluster(cluster)) = self.ask(&ClientRequest::Cluster) else {
+            panic!("no leader")
+        };
         cluster
     }
 
@@ -134,7 +136,9 @@ impl RawClient {
         if let ClientReply::Refused(failure) = self.ask(&ClientRequest::Submit(submission))? {
             return Ok(Some(failure));
         }
-        for request in std::iter::repeat_n(ClientRequest::Watch(id), watches).chain([ClientRequest::Cancel(id)]) {
+        for request in
+            std::iter::repeat_n(ClientRequest::Watch(id), watches).chain([ClientRequest::Cancel(id)])
+        {
             if let ClientReply::Job(report) = self.ask(&request)?
                 && report.state.has_ended()
             {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use tidewater_types::{InputFile, FileLocation};
+use tidewater_types::{FileLocation, InputFile};
 
 use crate::common::Cluster;
 use crate::{RawClient, TOTALS, TOTALS_CSV, trips};

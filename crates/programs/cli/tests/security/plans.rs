@@ -122,7 +122,8 @@ fn a_corrupt_plan_fails_only_its_job() {
     ));
     let mut cluster = Cluster::start(1);
     let mut raw_client = RawClient::new(&cluster);
-    let levels = |number: usize| PlanOverrides { levels: Some(1 + number as u32 % 2), ..PlanOverrides::default() };
+    let levels =
+        |number: usize| PlanOverrides { levels: Some(1 + number as u32 % 2), ..PlanOverrides::default() };
     let valid: Vec<_> =
         QUERIES.iter().enumerate().map(|(at, sql)| raw_client.plan(sql, &path, levels(at))).collect();
     valid.iter().for_each(|plan| assert_eq!(raw_client.run(plan.clone(), 1000).unwrap(), None));
@@ -157,7 +158,8 @@ fn a_plan_that_is_too_deep_or_too_large_fails_its_job() {
     let mut outcomes = Vec::new();
     for depth in (6..19).map(|power| 1 << power) {
         let program = [&valid.physical_plan[..at], &step.repeat(depth), &valid.physical_plan[at..]].concat();
-        outcomes.push(raw_client.run(JobPlan { physical_plan: program.into(), ..valid.clone() }, 1000).unwrap());
+        outcomes
+            .push(raw_client.run(JobPlan { physical_plan: program.into(), ..valid.clone() }, 1000).unwrap());
     }
     assert_eq!(outcomes[..4], [None, None, None, None]);
     assert!(outcomes.last().unwrap().as_ref().unwrap().message.contains("malformed"));

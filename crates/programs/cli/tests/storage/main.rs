@@ -3,14 +3,14 @@
 #[path = "../common/mod.rs"]
 mod common;
 
-mod partitions;
 mod output;
+mod partitions;
 mod proxy;
 mod reading;
 mod refusals;
-mod temp_files;
 mod server;
 mod spark;
+mod temp_files;
 
 use common::{Cluster, duckdb, read_json};
 use serde_json::Value;

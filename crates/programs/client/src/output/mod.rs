@@ -15,7 +15,7 @@ use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::{ByteCount, InputFile, StoredFile};
 
 use self::folder::LocalFolder;
-use self::s3::{S3Folder, PartFile};
+use self::s3::{PartFile, S3Folder};
 use crate::{Error, Result, TableSnapshot, run_blocking};
 
 const MAX_CONCURRENT_FILES: usize = 8;
@@ -87,7 +87,8 @@ impl TableSnapshot {
     async fn export_to_s3(&self, export: &S3Folder, fetched: &impl Fn(ByteCount)) -> Result<()> {
         let empty = self.manifest().files.is_empty().then(|| self.empty_file()).transpose()?;
         let stored = self.manifest().files.iter().enumerate().map(|(index, file)| PartFile::of(index, file));
-        let parts: Vec<PartFile> = stored.chain(empty.as_ref().map(|bytes| PartFile::empty(bytes.len()))).collect();
+        let parts: Vec<PartFile> =
+            stored.chain(empty.as_ref().map(|bytes| PartFile::empty(bytes.len()))).collect();
         let (folder, wanted) = (export.clone(), parts.clone());
         let sent = run_blocking(move || {
             let sent = folder.begin(&wanted)?;
@@ -103,7 +104,8 @@ impl TableSnapshot {
             }
             let (export, part, file) = (export.clone(), parts[index].clone(), files[index].clone());
             let remote = self.client.remote.clone();
-            run_blocking(move || export.send(&part, |offset, count| read(&*remote, &file, offset, count))).await
+            run_blocking(move || export.send(&part, |offset, count| read(&*remote, &file, offset, count)))
+                .await
         };
         self.copy_files(upload, fetched).await?;
         let export = export.clone();

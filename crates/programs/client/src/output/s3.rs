@@ -13,7 +13,7 @@
 
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER};
-use tidewater_s3::{S3ErrorKind, ListedObject, S3Url};
+use tidewater_s3::{ListedObject, S3ErrorKind, S3Url};
 use tidewater_types::{Failure, FailureKind, FileId, StoredFile};
 
 use crate::fingerprint::request_digests;
@@ -75,7 +75,11 @@ impl S3Folder {
         let has = |name| existing.iter().any(|part| part.name == name);
         export.is_complete = has(SUCCESS_MARKER);
         if has(STARTED_MARKER) {
-            let owner = export.folder.join(STARTED_MARKER).read_text().map_err(tidewater_s3::S3Error::into_client_failure)?;
+            let owner = export
+                .folder
+                .join(STARTED_MARKER)
+                .read_text()
+                .map_err(tidewater_s3::S3Error::into_client_failure)?;
             export.check_owner(&owner)?;
             export.started = Some(owner);
         } else if !existing.is_empty() {
@@ -162,7 +166,8 @@ impl S3Folder {
 
 impl From<tidewater_s3::S3Error> for Error {
     fn from(error: tidewater_s3::S3Error) -> Self {
-        let kind = if error.kind == S3ErrorKind::Unavailable { FailureKind::Faults } else { FailureKind::Data };
+        let kind =
+            if error.kind == S3ErrorKind::Unavailable { FailureKind::Faults } else { FailureKind::Data };
         Failure::new(kind, error.to_string()).into()
     }
 }

@@ -13,13 +13,18 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tidewater_datasource::{AllowedPaths, FileOpener, PathOpener, ReadAt, InputTable, decode_schema, encode_schema, resolve_table_with};
+use tidewater_datasource::{
+    AllowedPaths, FileOpener, InputTable, PathOpener, ReadAt, decode_schema, encode_schema,
+    resolve_table_with,
+};
 use tidewater_plan::PlannedJob;
-use tidewater_sql::{PLANNING_STACK_BYTES, StatementPlan, PruningPredicate};
+use tidewater_sql::{PLANNING_STACK_BYTES, PruningPredicate, StatementPlan};
 use tidewater_sys::{DirectFile, child, process};
-use tidewater_types::{ByteCount, Failure, PartitionColumns, InputFormat, InputFile, TaskError};
+use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, PartitionColumns, TaskError};
 
-use super::protocol::{BoundStatement, JobRequest, StatementKind, PlannerStep, ToChild, ToParent, encode_batch};
+use super::protocol::{
+    BoundStatement, JobRequest, PlannerStep, StatementKind, ToChild, ToParent, encode_batch,
+};
 use crate::InputFingerprint;
 use crate::fingerprint::digest_files;
 
@@ -84,7 +89,9 @@ impl Session {
         }
         match step {
             PlannerStep::TableName { sql } => reply(self.with_sql_stack(|| tidewater_sql::table_name(&sql))),
-            PlannerStep::AnyTableName { sql } => reply(self.with_sql_stack(|| tidewater_sql::any_table_name(&sql))),
+            PlannerStep::AnyTableName { sql } => {
+                reply(self.with_sql_stack(|| tidewater_sql::any_table_name(&sql)))
+            }
             PlannerStep::OpenPath { path, allowed } => reply(self.open_path(&path, allowed)),
             PlannerStep::OpenTable { files, schema } => reply(self.open_table(files, &schema)),
             PlannerStep::Describe { sql, schema } => reply(self.describe(&sql, &schema)),
@@ -119,7 +126,8 @@ impl Session {
 
     fn open_table(&mut self, files: Vec<InputFile>, schema: &[u8]) -> Result<(), Failure> {
         let schema = decode_schema(schema)?;
-        let source = InputTable { format: InputFormat::Parquet, files, schema, folders: PartitionColumns::default() };
+        let source =
+            InputTable { format: InputFormat::Parquet, files, schema, folders: PartitionColumns::default() };
         self.input = Some((source, Arc::new(TableFiles(self.parent.clone()))));
         Ok(())
     }
@@ -129,7 +137,9 @@ impl Session {
         let reading = self.with_sql_stack(|| tidewater_sql::plan_statement(sql, &schema))?;
         Ok(match reading {
             // A job's statement is planned again when it is bound.
-            StatementPlan::Job(job) => (StatementKind::Job(job.explain), encode_schema(&job.query.result_schema())),
+            StatementPlan::Job(job) => {
+                (StatementKind::Job(job.explain), encode_schema(&job.query.result_schema()))
+            }
             StatementPlan::Selection(ref selection) => {
                 let result = encode_schema(&selection.result_schema());
                 self.reading = Some(reading);
@@ -139,7 +149,9 @@ impl Session {
     }
 
     fn start_selection(&mut self) -> Result<(), Failure> {
-        let Some(StatementPlan::Selection(selection)) = self.reading.take() else { return Err(out_of_order()) };
+        let Some(StatementPlan::Selection(selection)) = self.reading.take() else {
+            return Err(out_of_order());
+        };
         let input = self.input.take();
         let (sender, rows) = mpsc::sync_channel(BATCHES_AHEAD);
         let select = move || {
@@ -154,8 +166,10 @@ impl Session {
                     if let Some(sieve) = &sieve {
                         source.prune(&columns, &|extents| sieve.may_match(extents));
                     }
-                    selection
-                        .apply(crate::fetch::read(InputTable { schema: columns, ..source }, sieve, open), emit)
+                    selection.apply(
+                        crate::fetch::read(InputTable { schema: columns, ..source }, sieve, open),
+                        emit,
+                    )
                 }
                 // A statement with no FROM reads one row of no columns.
                 None => {
@@ -201,7 +215,8 @@ impl Session {
             0 => InputFingerprint::Absent,
             _ => InputFingerprint::Files { listed, read: digest_files(&source.files) },
         };
-        let csv_size = if source.format == InputFormat::Csv { size_of_files(&source.files) } else { ByteCount(0) };
+        let csv_size =
+            if source.format == InputFormat::Csv { size_of_files(&source.files) } else { ByteCount(0) };
         let binding = BoundStatement { explain: statement.explain, state, csv_size };
         self.input = Some((source, open));
         self.reading = Some(StatementPlan::Job(statement));
@@ -209,7 +224,8 @@ impl Session {
     }
 
     fn plan_job(&mut self, request: JobRequest) -> Result<PlannedJob, Failure> {
-        let (Some(StatementPlan::Job(statement)), Some((source, open))) = (self.reading.take(), self.input.take())
+        let (Some(StatementPlan::Job(statement)), Some((source, open))) =
+            (self.reading.take(), self.input.take())
         else {
             return Err(out_of_order());
         };

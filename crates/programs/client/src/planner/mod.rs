@@ -80,7 +80,11 @@ impl Planner {
     }
 
     /// Lists the files at a path and makes them the input. Returns their schema and their total size.
-    pub(crate) async fn open_path(&self, path: &str, allowed: &AllowedPaths) -> Result<(SchemaRef, ByteCount)> {
+    pub(crate) async fn open_path(
+        &self,
+        path: &str,
+        allowed: &AllowedPaths,
+    ) -> Result<(SchemaRef, ByteCount)> {
         let step = PlannerStep::OpenPath { path: path.into(), allowed: allowed.clone() };
         let (schema, size): (Bytes, _) = self.run(step).await?;
         Ok((decode_schema(&schema)?, size))
@@ -118,9 +122,15 @@ impl Planner {
 
     /// Combines [`Planner::open_path`] and [`Planner::bind`], and prunes the files that the statement rules
     /// out.
-    pub(crate) async fn bind_path(&self, sql: &str, path: &str, allowed: &AllowedPaths) -> Result<BoundStatement> {
-        let binding: BoundStatement =
-            self.run(PlannerStep::BindPath { sql: sql.into(), path: path.into(), allowed: allowed.clone() }).await?;
+    pub(crate) async fn bind_path(
+        &self,
+        sql: &str,
+        path: &str,
+        allowed: &AllowedPaths,
+    ) -> Result<BoundStatement> {
+        let binding: BoundStatement = self
+            .run(PlannerStep::BindPath { sql: sql.into(), path: path.into(), allowed: allowed.clone() })
+            .await?;
         self.extend_timeout_for(binding.csv_size, CSV_BYTES_PER_SECOND).await;
         Ok(binding)
     }

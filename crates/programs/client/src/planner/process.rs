@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_datasource::FileOpener;
-use tidewater_sys::child::{self, LastOutput, CapturedStderr};
+use tidewater_sys::child::{self, CapturedStderr, LastOutput};
 use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::{ByteCount, Failure, FailureKind, InputFile};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
@@ -42,14 +42,22 @@ impl PlannerProcess {
     }
 
     /// Runs a step and returns its encoded outcome. After an error, the process is dead.
-    pub async fn run(&mut self, step: PlannerStep, table_files: Option<Arc<dyn FileOpener>>) -> Result<Bytes, Failure> {
+    pub async fn run(
+        &mut self,
+        step: PlannerStep,
+        table_files: Option<Arc<dyn FileOpener>>,
+    ) -> Result<Bytes, Failure> {
         match self.exchange(step, table_files).await {
             Ok(reply) => Ok(reply),
             Err(error) => Err(self.explain_death(error).await),
         }
     }
 
-    async fn exchange(&mut self, step: PlannerStep, table_files: Option<Arc<dyn FileOpener>>) -> io::Result<Bytes> {
+    async fn exchange(
+        &mut self,
+        step: PlannerStep,
+        table_files: Option<Arc<dyn FileOpener>>,
+    ) -> io::Result<Bytes> {
         let (mut reader, mut writer) = self.socket.split();
         writer.write_all(&child::encode(&ToChild::Run { step, memory: self.memory })?).await?;
         loop {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_datasource::AllowedPaths;
 use tidewater_plan::PlanOverrides;
 use tidewater_sql::ExplainMode;
-use tidewater_types::{ByteCount, OutputDestination, Failure, InputFile, Member, IoLimits, TaskError};
+use tidewater_types::{ByteCount, Failure, InputFile, IoLimits, Member, OutputDestination, TaskError};
 
 use crate::InputFingerprint;
 

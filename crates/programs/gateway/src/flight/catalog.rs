@@ -102,7 +102,9 @@ fn batch(command: Command, tables: &[(String, SchemaRef)]) -> Result<RecordBatch
             builder.build()
         }
         Command::CommandGetTables(request) => list(request, tables),
-        Command::CommandGetSqlInfo(request) => server().and_then(|server| request.into_builder(&server).build()),
+        Command::CommandGetSqlInfo(request) => {
+            server().and_then(|server| request.into_builder(&server).build())
+        }
         Command::CommandGetPrimaryKeys(_) => Ok(no_primary_keys()),
         Command::CommandGetImportedKeys(_)
         | Command::CommandGetExportedKeys(_)

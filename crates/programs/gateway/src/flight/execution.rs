@@ -8,10 +8,10 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use tidewater_client::{
-    Client, Error, ExplainMode, JobIdentity, JobOptions, Planner, PreparedJob, CheckedQuery, ReadTarget, Result, TableSnapshot,
-    StatementKind, TableHandle,
+    CheckedQuery, Client, Error, ExplainMode, JobIdentity, JobOptions, Planner, PreparedJob, ReadTarget,
+    Result, StatementKind, TableHandle, TableSnapshot,
 };
-use tidewater_types::{OutputDestination, Failure, FailureKind, JobId, JobReport, JobState};
+use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination};
 use tokio::runtime::Handle;
 
 use crate::Gateway;
@@ -79,7 +79,11 @@ impl CheckedStatement {
         abandoned: impl Future<Output = ()>,
     ) -> Result<QueryResult> {
         if self.kind == StatementKind::Selection {
-            return Ok(QueryResult::Selected { planner: self.planner, schema: self.result, table: self.table });
+            return Ok(QueryResult::Selected {
+                planner: self.planner,
+                schema: self.result,
+                table: self.table,
+            });
         }
         close(self.table).await;
         let (client, mut abandoned) = (&gateway.client, std::pin::pin!(abandoned));
@@ -92,7 +96,9 @@ impl CheckedStatement {
         job.submit(client, prepared).await?;
         let report = cancellable(&mut abandoned, job.follow(client)).await?;
         Ok(match explain {
-            ExplainMode::No => QueryResult::Result(client.open(ReadTarget::Result(job.name.id)).await?.into()),
+            ExplainMode::No => {
+                QueryResult::Result(client.open(ReadTarget::Result(job.name.id)).await?.into())
+            }
             _ => QueryResult::Text(format!("{explanation}\n{}", (gateway.describe)(&report))),
         })
     }
@@ -100,7 +106,8 @@ impl CheckedStatement {
 
 async fn prepare(gateway: &Gateway, sql: String, planner: Planner) -> Result<PreparedJob> {
     let destination = OutputDestination { table: None, replicas: RESULT_COPIES };
-    let query = CheckedQuery::check_within(sql, gateway.tables.clone(), gateway.allowed.clone(), planner).await?;
+    let query =
+        CheckedQuery::check_within(sql, gateway.tables.clone(), gateway.allowed.clone(), planner).await?;
     gateway.client.prepare(query, JobOptions { destination, overrides: Default::default() }).await
 }
 
@@ -199,7 +206,8 @@ impl QueryResult {
         abandoned: impl Future<Output = ()>,
         mut emit: impl FnMut(RecordBatch) -> Result<()>,
     ) -> Result<()> {
-        let schema_mismatch = |error: arrow::error::ArrowError| Error::from(Failure::internal(error.to_string()));
+        let schema_mismatch =
+            |error: arrow::error::ArrowError| Error::from(Failure::internal(error.to_string()));
         match self {
             Self::Result(snapshot) => snapshot.batches().try_for_each(|batch| emit(batch?)),
             Self::Selected { planner, table, .. } => {

@@ -10,8 +10,8 @@
 //!
 //! Left out: writing, transactions, sessions and Substrait.
 
-mod execution;
 mod catalog;
+mod execution;
 mod prepared;
 mod queries;
 mod status;
@@ -40,7 +40,7 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming};
 
 pub use self::queries::QueryRegistry;
-use self::status::{malformed, internal, unsupported};
+use self::status::{internal, malformed, unsupported};
 use crate::Gateway;
 
 /// A prepared statement's handle may hold the longest SQL text twice.

@@ -75,8 +75,11 @@ pub async fn bind(
         [row] => row.columns(),
         _ => return Err(Status::invalid_argument("a query takes one row of parameters")),
     };
-    handle.bound =
-        Some(Placeholders::find(&handle.written).and_then(|placeholders| placeholders.bind(values)).map_err(status)?);
+    handle.bound = Some(
+        Placeholders::find(&handle.written)
+            .and_then(|placeholders| placeholders.bind(values))
+            .map_err(status)?,
+    );
     Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle.encode_to_vec().into()) })
 }
 

@@ -23,7 +23,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
-use super::execution::{QueryResult, CheckedStatement, JobGuard, client_gone, cancellable};
+use super::execution::{CheckedStatement, JobGuard, QueryResult, cancellable, client_gone};
 use super::status::{internal, status};
 use crate::Gateway;
 
@@ -164,17 +164,19 @@ impl QueryRegistry {
         let (ticket, schema) = (Bytes::from_owner(rand::random::<[u8; 16]>()), answer.schema());
         let (task, fetched) = oneshot::channel();
         self.unfetched.lock().insert(ticket.clone(), (schema.clone(), task));
-        let download = match caller.send(Ok(ReadyResult { ticket: ticket.clone(), schema, rows: answer.rows() })) {
-            Ok(()) => timeout(TICKET_LIFETIME, fetched).await.ok().and_then(Result::ok),
-            Err(_) => None,
-        };
+        let download =
+            match caller.send(Ok(ReadyResult { ticket: ticket.clone(), schema, rows: answer.rows() })) {
+                Ok(()) => timeout(TICKET_LIFETIME, fetched).await.ok().and_then(Result::ok),
+                Err(_) => None,
+            };
         self.unfetched.lock().remove(&ticket);
         let Some(Download { rows, outcome }) = download else {
             answer.close().await;
             return Err(client_gone());
         };
         let (sent, answer) =
-            run_blocking(move || Ok((answer.read(rows.closed(), |batch| send(&rows, batch)), answer))).await?;
+            run_blocking(move || Ok((answer.read(rows.closed(), |batch| send(&rows, batch)), answer)))
+                .await?;
         let _ = outcome.send(sent.clone());
         answer.close().await;
         sent
@@ -188,9 +190,10 @@ fn send(rows: &mpsc::Sender<RecordBatch>, batch: RecordBatch) -> Result<()> {
     }
     Handle::current().block_on(rows.send_timeout(batch, READER_IDLE_TIMEOUT)).map_err(|error| match error {
         SendTimeoutError::Closed(_) => client_gone(),
-        SendTimeoutError::Timeout(_) => {
-            Failure::new(FailureKind::Cancelled, format!("the client took no rows for {READER_IDLE_TIMEOUT:?}"))
-                .into()
-        }
+        SendTimeoutError::Timeout(_) => Failure::new(
+            FailureKind::Cancelled,
+            format!("the client took no rows for {READER_IDLE_TIMEOUT:?}"),
+        )
+        .into(),
     })
 }

@@ -17,8 +17,8 @@ use serde_json::{Value, json};
 use tidewater_client::{JobSummary, TableSummary, WorkerStatus, unix_ms};
 
 use super::auth::header_contains;
-use super::view::{WorkerHealth, JobView, STALE_AFTER, ClusterView};
 use super::poller::ClusterPoller;
+use super::view::{ClusterView, JobView, STALE_AFTER, WorkerHealth};
 
 /// Requests within this time share one response, so that open pages do not take threads from queries.
 const CACHE_LIFETIME: Duration = Duration::from_millis(250);
@@ -35,7 +35,11 @@ pub async fn overview(State(poller): State<Arc<ClusterPoller>>, headers: HeaderM
 }
 
 /// The report that `job show --json` gives, or null while the job is queued.
-pub async fn job(State(poller): State<Arc<ClusterPoller>>, Path(id): Path<String>, headers: HeaderMap) -> Response {
+pub async fn job(
+    State(poller): State<Arc<ClusterPoller>>,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+) -> Response {
     let view = poller.view();
     match id.parse().ok().and_then(|id| view.job(id)) {
         Some(job) => Json::new(&json!(job.report)).respond(&headers),

@@ -71,7 +71,10 @@ async fn sign_in(token: &BearerToken, request: Request) -> Response {
         return form("That is not this gateway’s token.");
     }
     let session = session(token, unix_ms(SystemTime::now() + SESSION_LIFETIME));
-    let cookie = format!("{COOKIE_NAME}{session}; Max-Age={}; {COOKIE_ATTRIBUTES}{secure}", SESSION_LIFETIME.as_secs());
+    let cookie = format!(
+        "{COOKIE_NAME}{session}; Max-Age={}; {COOKIE_ATTRIBUTES}{secure}",
+        SESSION_LIFETIME.as_secs()
+    );
     ([(SET_COOKIE, cookie)], Redirect::to("/")).into_response()
 }
 

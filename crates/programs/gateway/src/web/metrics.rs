@@ -22,8 +22,8 @@ use serde::Serialize;
 use tidewater_client::{TableSummary, WorkerState, WorkerStatus};
 use tidewater_types::{FailureKind, JobReport, JobState};
 
-use super::view::{WorkerHealth, JobView, ClusterView};
 use super::poller::ClusterPoller;
+use super::view::{ClusterView, JobView, WorkerHealth};
 
 type Labels = Vec<(&'static str, String)>;
 /// A metric's name, its help text, and a function that gives its value for one item, if it has one.
@@ -43,7 +43,9 @@ const OPEN_JOB_METRICS: [Metric<JobView>; 5] = [
     ("job_progress_ratio", "The progress of an open job, from 0 to 1", |it| Some(it.summary.progress)),
     ("job_age_seconds", "The time since the job was accepted", |it| Some(it.summary.seconds)),
     ("job_remaining_seconds", "The job's estimated remaining time", JobView::seconds_left),
-    ("job_deadline_timestamp_seconds", "The job's deadline", |it| Some(it.summary.label.due_ms? as f64 / 1e3)),
+    ("job_deadline_timestamp_seconds", "The job's deadline", |it| {
+        Some(it.summary.label.due_ms? as f64 / 1e3)
+    }),
     ("job_lost_workers", "Workers lost during the job", |it| {
         Some(it.report.as_ref()?.redone.lost_workers.len() as f64)
     }),
@@ -66,7 +68,9 @@ const ENDED_JOB_METRICS: [Metric<JobReport, u64>; 6] = [
     ("input_rows", "Rows that ended jobs read", |it| it.input.rows),
     ("input_bytes", "Input bytes of ended jobs", |it| it.input.bytes.0),
     ("shuffle_bytes", "Bytes that ended jobs shuffled", |it| it.shuffle.bytes.0),
-    ("spilled_bytes", "Bytes that ended jobs spilled", |it| it.stages.iter().map(|stage| stage.spilled_bytes.0).sum()),
+    ("spilled_bytes", "Bytes that ended jobs spilled", |it| {
+        it.stages.iter().map(|stage| stage.spilled_bytes.0).sum()
+    }),
     ("redone_input_bytes", "Input bytes that ended jobs read more than once", |it| it.redone.input_bytes.0),
     ("redone_tasks", "Tasks that ended jobs ran again", |it| it.redone.tasks),
 ];

@@ -10,8 +10,8 @@
 mod api;
 mod auth;
 mod metrics;
-mod view;
 mod poller;
+mod view;
 
 use std::sync::Arc;
 use std::time::Duration;

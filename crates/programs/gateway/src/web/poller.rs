@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use super::api::OverviewCache;
 use super::metrics::JobCounters;
-use super::view::{JobView, ClusterView};
+use super::view::{ClusterView, JobView};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(800);
 /// Tables are also polled as soon as a job has saved one.
@@ -129,8 +129,11 @@ impl ClusterPoller {
             let answers = stream::iter(members).map(|member| async move {
                 self.client.is_answering(&member.address).await.then_some(member.id)
             });
-            let reachable =
-                answers.buffer_unordered(MAX_CONCURRENT_PROBES).filter_map(std::future::ready).collect().await;
+            let reachable = answers
+                .buffer_unordered(MAX_CONCURRENT_PROBES)
+                .filter_map(std::future::ready)
+                .collect()
+                .await;
             self.update(|view| view.reachable = (!view.is_current()).then_some(reachable));
         }
     }

@@ -139,8 +139,10 @@ mod tests {
             let summary = JobSummary { id: JobId(id), state, progress: 1.0, seconds: 1.0, sql, table, label };
             Arc::new(JobView::new(summary, None))
         };
-        let mut view =
-            ClusterView { ended: vec![job(0, Some("totals")), job(1, None), job(2, None)], ..ClusterView::default() };
+        let mut view = ClusterView {
+            ended: vec![job(0, Some("totals")), job(1, None), job(2, None)],
+            ..ClusterView::default()
+        };
         let listed = HashSet::from([JobId(2)]);
         view.evict_unlisted(&listed);
         assert_eq!(view.ended.iter().map(|job| job.summary.id.0).collect::<Vec<_>>(), [0, 2]);

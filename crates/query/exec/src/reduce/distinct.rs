@@ -9,16 +9,18 @@
 
 use std::ops::Range;
 
-use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, ColumnarBatch, DistinctCounter, Grouping, RecordKind, RecordKindId};
-use tidewater_record::{RowBlock, BucketBuffer, RowDecoder};
+use tidewater_aggregate::{
+    BATCH_BYTES, BATCH_ROWS, ColumnarBatch, DistinctCounter, Grouping, RecordKind, RecordKindId,
+};
+use tidewater_record::{BucketBuffer, RowBlock, RowDecoder};
 use tidewater_run::{Buckets, Run, RunBuilder};
 use tidewater_types::{Failure, TaskError};
 
 use super::ReduceContext;
 use super::external_aggregate::ExternalHashAggregate;
 use crate::reader::ShuffleReader;
-use crate::writer::{ShuffleWriter, PartitionWriter};
 use crate::services::InputStats;
+use crate::writer::{PartitionWriter, ShuffleWriter};
 
 const PARTITION_ROWS: u64 = 4 << 10;
 const PARTITION_BYTES: u64 = BATCH_BYTES as u64 / 2;
@@ -68,7 +70,10 @@ fn estimated_rows(bytes: u64, input: &InputStats) -> u64 {
 }
 
 /// Cuts each of a span's buckets into partitions, by further bits of the same hash.
-fn partitions_for(span: &Range<u32>, ReduceContext { attempt, exchange, input, budget }: ReduceContext) -> Buckets {
+fn partitions_for(
+    span: &Range<u32>,
+    ReduceContext { attempt, exchange, input, budget }: ReduceContext,
+) -> Buckets {
     let (buckets, _) = attempt.input_buckets(exchange, attempt.job.plan.exchanges[exchange].merges.len());
     let bytes = input.bytes_in(span);
     let wanted = (estimated_rows(bytes, input) / PARTITION_ROWS).max(bytes / PARTITION_BYTES);
@@ -113,15 +118,16 @@ impl DistinctReducer<'_> {
     ) -> Result<(), TaskError> {
         let grouping = self.grouping;
         let mut decoder = RowDecoder::new(BATCH_ROWS, BATCH_BYTES);
-        let mut add = |rows: &mut PartitionWriter<RunBuilder>, id, records: ColumnarBatch| match grouping.kind(id) {
-            RecordKind::Rows { .. } if are_presorted => {
-                Err(Failure::data("a row is too large for the memory cap: give the workers more memory")
-                    .into())
-            }
-            RecordKind::Rows { .. } => rows.push(id, &records),
-            RecordKind::Pairs { .. } => self.pairs.add(id, &records),
-            partials @ RecordKind::Partials { .. } => self.output.add(partials, &records),
-        };
+        let mut add =
+            |rows: &mut PartitionWriter<RunBuilder>, id, records: ColumnarBatch| match grouping.kind(id) {
+                RecordKind::Rows { .. } if are_presorted => {
+                    Err(Failure::data("a row is too large for the memory cap: give the workers more memory")
+                        .into())
+                }
+                RecordKind::Rows { .. } => rows.push(id, &records),
+                RecordKind::Pairs { .. } => self.pairs.add(id, &records),
+                partials @ RecordKind::Partials { .. } => self.output.add(partials, &records),
+            };
         reader.read_blocks(span, |block| {
             let is_moved = match grouping.kind(block.kind) {
                 RecordKind::Rows { .. } if are_presorted => rows.push_block(&block)?,
@@ -195,7 +201,8 @@ impl DistinctReducer<'_> {
         self.reduce.attempt.report_progress();
         self.output.add_measures(column, rows)?;
         (0..grouping.sets()).try_for_each(|set| {
-            self.pairs.add(grouping.id(RecordKind::Pairs { column, set }), &grouping.pairs_of(column, set, rows))
+            self.pairs
+                .add(grouping.id(RecordKind::Pairs { column, set }), &grouping.pairs_of(column, set, rows))
         })
     }
 

@@ -4,7 +4,7 @@
 //! table are partitioned by another hash into a temporary run. Each partition is then aggregated in turn, in as
 //! many passes as it takes.
 
-use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, ColumnarBatch, Combiner, BatchSink, RecordKindId};
+use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnarBatch, Combiner, RecordKindId};
 use tidewater_record::RowDecoder;
 use tidewater_run::{Buckets, RunBuilder};
 use tidewater_types::{Failure, TaskError};
@@ -43,7 +43,9 @@ impl OverflowSpill<'_> {
         self.table_bytes += (batch.group_bytes() * batch.rows) as u64;
         let ReduceContext { attempt, exchange, budget, .. } = self.reduce;
         let buckets = Buckets::all((budget.overflow / BLOCK_BYTES).clamp(8, 1024) as u32);
-        let start = || PartitionWriter::temporary(attempt, exchange, FIRST_DEPTH + self.pass, buckets, budget.overflow);
+        let start = || {
+            PartitionWriter::temporary(attempt, exchange, FIRST_DEPTH + self.pass, buckets, budget.overflow)
+        };
         let partition_writer = self.partition_writer.get_or_insert_with(start);
         // Every partition by key contains every record kind. If the kinds' empty tables alone would crowd the
         // memory, as those of a large CUBE do, the first pass partitions by kind instead.
@@ -88,7 +90,8 @@ impl<'a> ExternalHashAggregate<'a> {
         // Groups that still overflow after several passes are very large, and two of them must fit to be combined.
         let min_bytes = if overflow.pass >= 3 { 4 * attempt.job.physical.budget.max_record() } else { 0 };
         // The old tables were sized for other records, and would hold on to memory that these need.
-        *table = Combiner::new(&attempt.job.grouping, budget.table.max(min_bytes), attempt.job.physical.hot_share);
+        *table =
+            Combiner::new(&attempt.job.grouping, budget.table.max(min_bytes), attempt.job.physical.hot_share);
         // The size that fits is an estimate. Each pass halves it, so that a wrong estimate cannot recur for ever.
         let share = 0.6 / f64::from(1 << (overflow.pass - 1));
         let fitting = run.bytes() as f64 * share * budget.table as f64 / table_bytes as f64;

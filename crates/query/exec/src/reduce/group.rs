@@ -1,7 +1,7 @@
 //! The reduce task that merges each group's partials, and computes the result's rows from them.
 
 use tidewater_aggregate::RecordKind;
-use tidewater_sql::{ResultRows, GroupEvaluator};
+use tidewater_sql::{GroupEvaluator, ResultRows};
 use tidewater_types::{TaskError, TaskStats};
 
 use super::ReduceContext;
@@ -34,7 +34,8 @@ fn finish_groups(
     let job = reduce.attempt.job;
     let spans = reduce.spans((reduce.budget.table / UNPACKED_GROWTH).min(MAX_SPAN_BYTES));
     let mut reader = reduce.read(&spans)?;
-    let (evaluator, mut groups) = (GroupEvaluator::new(&job.physical.query)?, ExternalHashAggregate::new(reduce));
+    let (evaluator, mut groups) =
+        (GroupEvaluator::new(&job.physical.query)?, ExternalHashAggregate::new(reduce));
     for span in &spans {
         reader.read_span(span, &mut |id, partials| groups.add(id, &partials))?;
         groups.finish(&mut |id, groups| {

@@ -1,7 +1,7 @@
 //! The reduce tasks, each of which reads one range from all the runs of an exchange.
 
-mod external_aggregate;
 mod distinct;
+mod external_aggregate;
 mod group;
 mod order;
 mod result;

@@ -3,7 +3,7 @@
 //! The plan's range bounds select that task. With LIMIT or OFFSET there is only one.
 
 use arrow::array::{Array, BinaryArray};
-use tidewater_aggregate::{ColumnarBatch, ColumnVector, RecordKindId};
+use tidewater_aggregate::{ColumnVector, ColumnarBatch, RecordKindId};
 use tidewater_sort::ExternalSorter;
 use tidewater_sql::ResultRows;
 use tidewater_types::{Failure, TaskError};
@@ -69,7 +69,9 @@ impl<'a> SortWriter<'a> {
 
     pub fn finish(mut self) -> Result<(), TaskError> {
         if let Some(sorter) = self.top_k {
-            drain(self.reduce, sorter, |keys, payloads| send(self.reduce, &mut self.partition_writer, keys, payloads))?;
+            drain(self.reduce, sorter, |keys, payloads| {
+                send(self.reduce, &mut self.partition_writer, keys, payloads)
+            })?;
         }
         self.partition_writer.finish()
     }
@@ -83,7 +85,10 @@ fn send(
 ) -> Result<(), TaskError> {
     let range_bounds = &reduce.attempt.job.physical.range_bounds;
     let range = |row| range_bounds.partition_point(|bound| &bound[..] <= keys.value(row)) as u32;
-    let rows = ColumnarBatch { rows: keys.len(), vectors: vec![ColumnVector::Bytes(keys.clone()), ColumnVector::Bytes(payloads)] };
+    let rows = ColumnarBatch {
+        rows: keys.len(),
+        vectors: vec![ColumnVector::Bytes(keys.clone()), ColumnVector::Bytes(payloads)],
+    };
     partition_writer.push_to((0..rows.rows).map(range), RecordKindId(0), &rows)
 }
 

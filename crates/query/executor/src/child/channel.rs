@@ -9,7 +9,7 @@ use tidewater_sys::child;
 use tidewater_sys::{SharedMemory, SharedSlice};
 use tidewater_types::TaskError;
 
-use crate::protocol::{ExecutorCall, Delivery, SharedLayout};
+use crate::protocol::{Delivery, ExecutorCall, SharedLayout};
 
 /// Threads make one call at a time. If the worker disconnects during a call, the process exits.
 pub struct Channel {

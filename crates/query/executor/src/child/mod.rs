@@ -14,13 +14,13 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use tidewater_exec::PreparedJob;
-use tidewater_sys::{SharedMemory, child, retain_free_pages, process, retained_page_bytes};
-use tidewater_types::{ByteCount, JobPlan, WorkerBudget, TaskError};
+use tidewater_sys::{SharedMemory, child, process, retain_free_pages, retained_page_bytes};
+use tidewater_types::{ByteCount, JobPlan, TaskError, WorkerBudget};
 
 pub use self::allocator::ExecutorAllocator;
 use self::channel::Channel;
 use self::services::{RemoteServices, TableFiles};
-use crate::protocol::{ExecutorCall, LaunchTask, SharedLayout, ExecutorSetup};
+use crate::protocol::{ExecutorCall, ExecutorSetup, LaunchTask, SharedLayout};
 
 /// Runs attempts until the worker disconnects. Call it before any thread is started.
 pub fn main() -> ExitCode {
@@ -76,7 +76,10 @@ fn serve() -> io::Result<()> {
             process::release_free_memory();
         }
         socket = channel.lock();
-        child::send(&mut *socket, &ExecutorCall::Finished { outcome, spare_bytes: retained_page_bytes() as u64 })?;
+        child::send(
+            &mut *socket,
+            &ExecutorCall::Finished { outcome, spare_bytes: retained_page_bytes() as u64 },
+        )?;
     }
 }
 

@@ -16,10 +16,10 @@ use tidewater_exec::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, Work
 use tidewater_run::{Buckets, SpillSink, SpillSummary};
 use tidewater_storage::{LocalReplica, ReplicaReader};
 use tidewater_sys::{DirectFile, PageBuffer, SharedSlice, align_down};
-use tidewater_types::{InputFile, FileLocation, TaskError};
+use tidewater_types::{FileLocation, InputFile, TaskError};
 
 use super::channel::Channel;
-use crate::protocol::{ExecutorCall, Delivery};
+use crate::protocol::{Delivery, ExecutorCall};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// The buffer that joins the Parquet writer's small writes into fewer calls.
@@ -191,7 +191,8 @@ impl ReadAt for TableFile {
         while start < bytes.end {
             let end = bytes.end.min(align_down(start) + self.channel.staging_bytes() as u64);
             let chunk = unfilled.split_off_mut(..(end - start) as usize).expect("within the wanted bytes");
-            self.channel.read(&ExecutorCall::ReadTableFile { file: self.file.clone(), bytes: start..end }, chunk)?;
+            self.channel
+                .read(&ExecutorCall::ReadTableFile { file: self.file.clone(), bytes: start..end }, chunk)?;
             start = end;
         }
         Ok(filled)

@@ -64,7 +64,10 @@ impl MemoryMonitor {
         let mut state = self.0.lock();
         for (pid, resident) in measured {
             // Keep the old high-water mark, for `record_peak_of` to compare with.
-            state.executors.entry(pid).and_modify(|known| *known = ResidentMemory { peak: known.peak, ..resident });
+            state
+                .executors
+                .entry(pid)
+                .and_modify(|known| *known = ResidentMemory { peak: known.peak, ..resident });
         }
         let now = state.total_with(worker);
         state.peak = state.peak.max(now).max(worker.peak);

@@ -1,10 +1,10 @@
 //! The worker's side: it starts executors, runs attempts in them, and keeps the runs that they produce.
 
-mod usage;
-mod permits;
 mod memory;
+mod permits;
 mod process;
 mod session;
+mod usage;
 
 use std::io;
 use std::path::PathBuf;
@@ -15,20 +15,22 @@ use parking_lot::Mutex;
 use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::{Connection, Dialer};
 use tidewater_run::RunMemory;
-use tidewater_shuffle::{AttemptHandle, StoredRun, RunStore, ShuffleService};
+use tidewater_shuffle::{AttemptHandle, RunStore, ShuffleService, StoredRun};
 use tidewater_storage::ReplicaStore;
 use tidewater_sys::{CancellationToken, PagePoolReservation};
-use tidewater_types::{AttemptId, ByteCount, Failure, JobId, JobPlan, WorkerBudget, TaskOutput, TaskDescription, TaskError};
+use tidewater_types::{
+    AttemptId, ByteCount, Failure, JobId, JobPlan, TaskDescription, TaskError, TaskOutput, WorkerBudget,
+};
 use tokio::runtime::Handle;
 
-pub use self::usage::ResourceUsage;
-use self::usage::UsageMonitor;
-use self::permits::MemoryPermit;
-pub use self::permits::SlotMemory;
 use self::memory::MemoryMonitor;
 pub use self::memory::MemoryUsage;
-use self::process::{ExecutorLoss, Executor};
+use self::permits::MemoryPermit;
+pub use self::permits::SlotMemory;
+use self::process::{Executor, ExecutorLoss};
 use self::session::{AttemptOutput, AttemptSession};
+pub use self::usage::ResourceUsage;
+use self::usage::UsageMonitor;
 use crate::protocol::ExecutorSetup;
 
 /// Expressions are decoded and evaluated by recursion, on an executor's main thread.
@@ -248,7 +250,8 @@ impl TaskSlot {
             Some(executor) => executor,
             None => {
                 let temp_dir = worker.folder.join(format!("slot-{}", self.number));
-                let setup = ExecutorSetup { memory: worker.memory, allowed: worker.allowed.clone(), temp_dir };
+                let setup =
+                    ExecutorSetup { memory: worker.memory, allowed: worker.allowed.clone(), temp_dir };
                 Executor::start(&setup, worker.monitor.clone(), &worker.usage_monitor)
                     .map_err(ExecutorLoss::NotStarted)?
             }

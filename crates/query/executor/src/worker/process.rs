@@ -9,13 +9,13 @@ use std::process::Child;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use tidewater_sys::child::{self, LastOutput, CapturedStderr};
+use tidewater_sys::child::{self, CapturedStderr, LastOutput};
 use tidewater_sys::{CancellationToken, SharedMemory, process};
-use tidewater_types::{ByteCount, JobPlan, WorkerBudget, StageId, TaskDescription, TaskError, TaskStats};
+use tidewater_types::{ByteCount, JobPlan, StageId, TaskDescription, TaskError, TaskStats, WorkerBudget};
 
-use super::usage::{UsageMonitor, Registration};
 use super::memory::MemoryMonitor;
-use crate::protocol::{ExecutorCall, LaunchTask, SharedLayout, ExecutorSetup};
+use super::usage::{Registration, UsageMonitor};
+use crate::protocol::{ExecutorCall, ExecutorSetup, LaunchTask, SharedLayout};
 
 /// How often a wait for the executor is interrupted to check on it.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);

@@ -9,14 +9,16 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 use tidewater_datasource::FileOpener;
-use tidewater_run::{Buckets, Run, RunBuilder, ChecksumSeed, SpillSink};
-use tidewater_shuffle::{AttemptHandle, ShuffleFetcher, MapOutputStats};
+use tidewater_run::{Buckets, ChecksumSeed, Run, RunBuilder, SpillSink};
+use tidewater_shuffle::{AttemptHandle, MapOutputStats, ShuffleFetcher};
 use tidewater_storage::ReplicatedWriter;
 use tidewater_sys::{DirectFile, SharedMemory, SharedSlice};
-use tidewater_types::{Coverage, Failure, InputFile, FileLocation, StoredFile, TaskDescription, TaskError, TaskStats};
+use tidewater_types::{
+    Coverage, Failure, FileLocation, InputFile, StoredFile, TaskDescription, TaskError, TaskStats,
+};
 
 use super::ExecutorPool;
-use crate::protocol::{ExecutorCall, Delivery, SharedLayout};
+use crate::protocol::{Delivery, ExecutorCall, SharedLayout};
 
 /// What an attempt produced: a run, or in the last stage the result's files.
 pub struct AttemptOutput {
@@ -85,7 +87,9 @@ impl<'a> AttemptSession<'a> {
             ExecutorCall::StartFetch { spans, memory } => encode(self.start_fetch(spans, memory)),
             ExecutorCall::NextTransfer => encode(self.next_transfer()),
             ExecutorCall::CreateRun(buckets) => encode(self.create_run(buckets)),
-            ExecutorCall::ReserveSpillMemory(bytes) => encode(self.run().and_then(|run| run.reserve_memory(bytes))),
+            ExecutorCall::ReserveSpillMemory(bytes) => {
+                encode(self.run().and_then(|run| run.reserve_memory(bytes)))
+            }
             ExecutorCall::AppendSpill { bytes, bucket_ends } => {
                 encode(self.staged(bytes).and_then(|blocks| self.run()?.append(&blocks, &bucket_ends)))
             }
@@ -167,8 +171,10 @@ impl<'a> AttemptSession<'a> {
         let TaskDescription { job, attempt, stage, .. } = *self.task;
         let path = self.worker.folder.join(format!("{job}-{attempt}.run"));
         let memory = self.worker.run_memory.clone();
-        self.run =
-            Some(RunBuilder::new(path.clone(), ChecksumSeed::new(job, attempt), buckets, memory).with_stage(job, stage));
+        self.run = Some(
+            RunBuilder::new(path.clone(), ChecksumSeed::new(job, attempt), buckets, memory)
+                .with_stage(job, stage),
+        );
         Ok(path)
     }
 
@@ -188,8 +194,12 @@ impl<'a> AttemptSession<'a> {
 
     fn create_result_file(&mut self, memory: usize) -> Result<(), TaskError> {
         require(self.open_file.is_none())?;
-        self.open_file =
-            Some(self.worker.store.create(self.task.job, &self.task.replica_targets, memory, &self.attempt.cancel)?);
+        self.open_file = Some(self.worker.store.create(
+            self.task.job,
+            &self.task.replica_targets,
+            memory,
+            &self.attempt.cancel,
+        )?);
         Ok(())
     }
 

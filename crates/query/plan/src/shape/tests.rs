@@ -1,6 +1,6 @@
 //! Tests of the topology that the planner chooses for rows like the rollup's, on several kinds of machine.
 
-use tidewater_types::{WorkerBudget, IoLimits};
+use tidewater_types::{IoLimits, WorkerBudget};
 
 use super::*;
 use crate::OperatorBudgets;
@@ -13,14 +13,20 @@ fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, speeds: I
     let rows = rows_each * f64::from(workers);
     let flows = [ExchangeFlow {
         kind: ExchangeKind::Distinct,
-        parts: vec![RecordFlow { records: rows, record_bytes: 24.0, key_stats: None, compression_ratio: 0.82 }],
+        parts: vec![RecordFlow {
+            records: rows,
+            record_bytes: 24.0,
+            key_stats: None,
+            compression_ratio: 0.82,
+        }],
         max_ranges: u32::MAX,
         producer: OperatorBudgets { buffer: share(62), ..OperatorBudgets::default() },
         merger: OperatorBudgets { buffer: share(62), ..OperatorBudgets::default() },
         reducer: OperatorBudgets { rows: share(35), table: share(5), ..OperatorBudgets::default() },
     }];
     let slots = workers * plan.slots;
-    let cluster = ClusterModel { workers, slots, memory, run_memory: plan.runs, speeds, shares_one_host: false };
+    let cluster =
+        ClusterModel { workers, slots, memory, run_memory: plan.runs, speeds, shares_one_host: false };
     let bytes = ByteCount((rows * 28.0) as u64);
     let splits = (bytes.0 / cluster.split_size(bytes, rows, plan.task).0) as u32;
     let map = Phase { load: Load::scan(6.0 * rows, bytes.0 as f64), tasks: splits };

@@ -11,7 +11,7 @@ use datafusion_common::config::ConfigOptions;
 
 use crate::compile::compile;
 use crate::scalar::{Literal, ScalarExpr};
-use crate::{functions, budget};
+use crate::{budget, functions};
 
 const INTEGERS: [i64; 12] =
     [i64::MIN, i64::MIN + 1, -(1 << 32), -(1 << 31), -1, 0, 1, 2, (1 << 31) - 1, 1 << 32, 1 << 62, i64::MAX];
@@ -179,7 +179,9 @@ fn check_no_panic(calls: Vec<Call>) {
     let mut panics = BTreeMap::<String, Vec<String>>::new();
     for call in &calls {
         for row in call.rows() {
-            if let Some(mask) = call.constant_masks().into_iter().find(|&mask| call.evaluate(&row, mask).is_err()) {
+            if let Some(mask) =
+                call.constant_masks().into_iter().find(|&mask| call.evaluate(&row, mask).is_err())
+            {
                 panics
                     .entry(call.text.clone())
                     .or_default()

@@ -8,7 +8,7 @@ use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode, Tre
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_expr::expr::AggregateFunction;
 use datafusion_expr::{Expr, cast, when};
-use tidewater_aggregate::{AggregateExpr, DistinctEffect, AggregateFunctionRef};
+use tidewater_aggregate::{AggregateExpr, AggregateFunctionRef, DistinctEffect};
 
 use super::lower::{ExprLowerer, display_name};
 use super::scope::{Item, Scope, column, item_named, unique};
@@ -25,9 +25,15 @@ pub fn split(scope: &Scope, clauses: Clauses) -> Result<AggregateQuery> {
     let mut splitter = AggregateSplitter::new(scope);
     let sets = clauses.sets.into_iter().map(|keys| splitter.set(keys)).collect::<Result<_>>()?;
     let items = &clauses.items;
-    let select = items.iter().map(|item| splitter.rewrite_over_groups(&item.expr, &[])).collect::<Result<Vec<_>>>()?;
-    let having = clauses.having.as_ref().map(|having| splitter.rewrite_over_groups(having, items)).transpose()?;
-    let order = clauses.order.iter().map(|sort| splitter.rewrite_over_groups(&sort.expr, items)).collect::<Result<Vec<_>>>()?;
+    let select =
+        items.iter().map(|item| splitter.rewrite_over_groups(&item.expr, &[])).collect::<Result<Vec<_>>>()?;
+    let having =
+        clauses.having.as_ref().map(|having| splitter.rewrite_over_groups(having, items)).transpose()?;
+    let order = clauses
+        .order
+        .iter()
+        .map(|sort| splitter.rewrite_over_groups(&sort.expr, items))
+        .collect::<Result<Vec<_>>>()?;
 
     let columns = splitter.columns();
     let rows = ExprLowerer::new(scope.context, schema_of(&columns));
@@ -129,14 +135,18 @@ impl<'a> AggregateSplitter<'a> {
             let key = self.key_position(&expr).filter(|_| expr.any_column_refs() || expr == *whole);
             let rewritten = match (key, &expr) {
                 (Some(key), _) => column(&self.keys[key].text),
-                (None, Expr::AggregateFunction(call)) => match AggregateFunctionRef::named(call.func.name()) {
-                    Some(function) => column(&self.aggregate(function, call)?),
-                    None => column(&self.grouping(call)?),
-                },
+                (None, Expr::AggregateFunction(call)) => {
+                    match AggregateFunctionRef::named(call.func.name()) {
+                        Some(function) => column(&self.aggregate(function, call)?),
+                        None => column(&self.grouping(call)?),
+                    }
+                }
                 (None, Expr::Column(ungrouped)) => match item_named(aliases, &ungrouped.name) {
                     Some(item) => self.rewrite_over_groups(&item.expr, &[])?,
                     None => {
-                        return plan_err!("column \"{ungrouped}\" must be in GROUP BY or inside an aggregate");
+                        return plan_err!(
+                            "column \"{ungrouped}\" must be in GROUP BY or inside an aggregate"
+                        );
                     }
                 },
                 _ => return Ok(Transformed::no(expr)),
@@ -164,7 +174,8 @@ impl<'a> AggregateSplitter<'a> {
                 DistinctEffect::Deduplicates => true,
                 DistinctEffect::Unsupported => return not_impl_err!("{name} with DISTINCT"),
             };
-        let filter_text = params.filter.as_ref().map(|filter| format!(" FILTER (WHERE {})", display_name(filter)));
+        let filter_text =
+            params.filter.as_ref().map(|filter| format!(" FILTER (WHERE {})", display_name(filter)));
         let filter_text = filter_text.unwrap_or_default();
         let text = format!(
             "{name}({}{}){filter_text}",
@@ -221,8 +232,9 @@ impl<'a> AggregateSplitter<'a> {
             );
         }
         let keys = params.args.iter().map(|key| {
-            self.key_position(key)
-                .ok_or_else(|| plan_datafusion_err!("GROUPING of {}, which is not in GROUP BY", display_name(key)))
+            self.key_position(key).ok_or_else(|| {
+                plan_datafusion_err!("GROUPING of {}, which is not in GROUP BY", display_name(key))
+            })
         });
         let keys = keys.collect::<Result<Vec<_>>>()?;
         if let Some((_, name)) = self.groupings.iter().find(|(known, _)| *known == keys) {
@@ -236,12 +248,16 @@ impl<'a> AggregateSplitter<'a> {
 
     /// The table's columns that are read.
     fn columns(&self) -> Vec<Column> {
-        let exprs = self.keys.iter().chain(&self.arguments).map(|row_expr| &row_expr.expr).chain(&self.scope.filter);
+        let exprs =
+            self.keys.iter().chain(&self.arguments).map(|row_expr| &row_expr.expr).chain(&self.scope.filter);
         let used: HashSet<_> = exprs.flat_map(Expr::column_refs).map(|column| &column.name).collect();
         let table: &Schema = self.scope.table.as_arrow();
         let fields = table.fields().iter().filter(|field| used.contains(field.name()));
         fields
-            .map(|field| Column { name: field.name().clone(), data_type: SerializedType(field.data_type().clone()) })
+            .map(|field| Column {
+                name: field.name().clone(),
+                data_type: SerializedType(field.data_type().clone()),
+            })
             .collect()
     }
 

@@ -104,7 +104,9 @@ impl ContextProvider for Context {
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
         let function = AggregateFunctionRef::named(name).filter(is_callable);
-        let name = function.map(AggregateFunctionRef::name).or((canonical_name(name) == GROUPING).then_some(GROUPING))?;
+        let name = function
+            .map(AggregateFunctionRef::name)
+            .or((canonical_name(name) == GROUPING).then_some(GROUPING))?;
         let signature = Signature::variadic_any(Volatility::Immutable);
         Some(Arc::new(DeclaredAggregate { name, function, signature }.into()))
     }
@@ -130,7 +132,12 @@ impl ContextProvider for Context {
     }
 
     fn udaf_names(&self) -> Vec<String> {
-        AggregateFunctionRef::all().filter(is_callable).map(AggregateFunctionRef::name).chain([GROUPING]).map(String::from).collect()
+        AggregateFunctionRef::all()
+            .filter(is_callable)
+            .map(AggregateFunctionRef::name)
+            .chain([GROUPING])
+            .map(String::from)
+            .collect()
     }
 
     fn higher_order_function_names(&self) -> Vec<String> {

@@ -87,7 +87,8 @@ fn with_datafusion_coercion(function: &ScalarUDF, args: Vec<TypedExpr>) -> Resul
         let types: Vec<_> = args.iter().map(|it| it.storage.to_string()).collect();
         return plan_err!("{name} cannot take the arguments ({})", types.join(", "));
     };
-    let keeps_nanoseconds = name == "to_timestamp_nanos" || args.iter().any(|it| has_nanoseconds(&it.storage));
+    let keeps_nanoseconds =
+        name == "to_timestamp_nanos" || args.iter().any(|it| has_nanoseconds(&it.storage));
     let args = args.into_iter().zip(wanted).map(|(value, field)| value.cast(field.data_type()));
     let result = TypedExpr::call(name, args.collect::<Result<_>>()?)?;
     match result.storage.clone() {
@@ -141,8 +142,8 @@ fn round(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
         }
         // DataFusion goes through a double, which changes integers above 2^53.
         ("ceil" | "floor", 1) if nominal.is_integer() => {
-            let storage =
-                rules::wider_type(&rules::nominal_type(&storage), &DataType::Int64).expect("both are numbers");
+            let storage = rules::wider_type(&rules::nominal_type(&storage), &DataType::Int64)
+                .expect("both are numbers");
             return Ok(args.remove(0).cast(&storage)?.with_nominal(DataType::Int64));
         }
         (_, 1) if nominal.is_integer() => args.remove(0),
@@ -195,7 +196,9 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
                 TypedExpr::constant(per_larger_unit)?,
             );
         }
-        ("power", [DataType::Float64, DataType::Float64]) => return TypedExpr::call(kernels::POWER.name(), args),
+        ("power", [DataType::Float64, DataType::Float64]) => {
+            return TypedExpr::call(kernels::POWER.name(), args);
+        }
         ("sqrt", [DataType::Float64]) => return TypedExpr::call(kernels::SQUARE_ROOT.name(), args),
         ("ln" | "log" | "log2" | "log10", _) if types.iter().all(DataType::is_floating) => {
             args = args.into_iter().map(|value| value.through(kernels::IF_POSITIVE)).collect::<Result<_>>()?

@@ -37,7 +37,7 @@ use tidewater_types::Failure;
 pub use self::parameters::Placeholders;
 pub use self::syntax::{CATALOG, SCHEMA};
 use crate::compile::root_cause;
-use crate::{ExplainMode, Selection, JobStatement};
+use crate::{ExplainMode, JobStatement, Selection};
 
 /// The stack is large enough to copy and drop the deepest tree that the longest query can produce.
 pub const PLANNING_STACK_BYTES: usize = 256 << 20;
@@ -84,9 +84,13 @@ fn read(sql: &str, schema: &Schema) -> Result<StatementPlan> {
     let clauses = select::Clauses::read(&scope, &syntax)?;
     match (clauses.aggregates, syntax.explain) {
         (true, _) if syntax.table.is_none() => Err(plan_datafusion_err!("{NO_TABLE}")),
-        (true, explain) => Ok(StatementPlan::Job(JobStatement { explain, query: aggregation::split(&scope, clauses)? })),
+        (true, explain) => {
+            Ok(StatementPlan::Job(JobStatement { explain, query: aggregation::split(&scope, clauses)? }))
+        }
         (false, _) if !clauses.order.is_empty() => not_impl_err!("ORDER BY in {NO_AGGREGATE}"),
-        (false, ExplainMode::No) => Ok(StatementPlan::Selection(Selection(aggregation::split(&scope, clauses)?))),
+        (false, ExplainMode::No) => {
+            Ok(StatementPlan::Selection(Selection(aggregation::split(&scope, clauses)?)))
+        }
         (false, _) => not_impl_err!("EXPLAIN of {NO_AGGREGATE}"),
     }
 }

@@ -29,9 +29,11 @@ pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<T
                 false => arithmetic(left, operator, right),
             }
         }
-        StringConcat => {
-            with_datafusion_coercion(argument(left, Parameter::Text)?, operator, argument(right, Parameter::Text)?)
-        }
+        StringConcat => with_datafusion_coercion(
+            argument(left, Parameter::Text)?,
+            operator,
+            argument(right, Parameter::Text)?,
+        ),
         RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch => {
             with_datafusion_coercion(left, operator, rewrite_text(kernels::REGEX_PATTERN, right)?)
         }
@@ -140,7 +142,9 @@ fn decimal_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> 
         }
         IntegerDivide => {
             let operands = vec![left, right, TypedExpr::null(&DataType::Decimal128(38, 0))?];
-            return Ok(TypedExpr::call(kernels::DECIMAL_QUOTIENT.name(), operands)?.with_nominal(DataType::Int64));
+            return Ok(
+                TypedExpr::call(kernels::DECIMAL_QUOTIENT.name(), operands)?.with_nominal(DataType::Int64)
+            );
         }
         Plus => kernels::DECIMAL_ADD,
         Minus => kernels::DECIMAL_SUBTRACT,
@@ -149,7 +153,8 @@ fn decimal_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> 
         _ => kernels::DECIMAL_REMAINDER,
     };
     let storage = Digits { whole: exact.whole.max(nominal.whole), ..nominal }.data_type();
-    Ok(TypedExpr::call(kernel.name(), vec![left, right, TypedExpr::null(&storage)?])?.with_nominal(nominal.data_type()))
+    Ok(TypedExpr::call(kernel.name(), vec![left, right, TypedExpr::null(&storage)?])?
+        .with_nominal(nominal.data_type()))
 }
 
 fn bitwise(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
@@ -164,7 +169,8 @@ fn bitwise(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<Type
         };
         // The distance counts modulo the width of the nominal type, which is INT at least.
         let nominal = if left.nominal == DataType::Int64 { DataType::Int64 } else { DataType::Int32 };
-        let storage = if left.storage.primitive_width() > Some(4) { DataType::Int64 } else { nominal.clone() };
+        let storage =
+            if left.storage.primitive_width() > Some(4) { DataType::Int64 } else { nominal.clone() };
         let distance = right.binary(BitwiseAnd, TypedExpr::constant(63i64)?)?;
         let shifted = left.cast(&nominal)?.binary(operator, distance.cast(&nominal)?)?;
         return Ok(shifted.cast(&storage)?.with_nominal(nominal));
@@ -192,7 +198,9 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
     let right = coerce::at_least_microseconds(right)?;
     match (&left.storage, operator, &right.storage) {
         (Null, Minus, point) if is_point(point) => time_arithmetic(TypedExpr::null(point)?, Minus, right),
-        (point, Minus, Null) if is_point(point) => time_arithmetic(left.clone(), Minus, TypedExpr::null(point)?),
+        (point, Minus, Null) if is_point(point) => {
+            time_arithmetic(left.clone(), Minus, TypedExpr::null(point)?)
+        }
         (Null, _, _) => TypedExpr::null(&coerce::as_duration(right)?.storage),
         (_, _, Null) => TypedExpr::null(&coerce::as_duration(left)?.storage),
         (length, Plus, Utf8) if is_length_of_time(length) => time_arithmetic(right, Plus, left),

@@ -13,9 +13,9 @@ use datafusion_common::{Result, ScalarValue, plan_err};
 use datafusion_expr::Operator;
 
 use super::rules;
+use crate::budget;
 use crate::compile::compile;
 use crate::kernels::Kernel;
-use crate::budget;
 use crate::scalar::{Literal, Operation, ScalarExpr, SerializedType};
 
 /// Aliases, BETWEEN and COALESCE repeat their operands, so a short text can make a vast expression.

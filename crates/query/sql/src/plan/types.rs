@@ -35,7 +35,11 @@ pub fn logical(data_type: &DataType) -> Option<DataType> {
 }
 
 /// Returns the types to which an aggregate's arguments are coerced. `call` names the call in error messages.
-pub fn arguments_of(function: AggregateFunctionRef, call: &str, arguments: &[DataType]) -> Result<Vec<DataType>> {
+pub fn arguments_of(
+    function: AggregateFunctionRef,
+    call: &str,
+    arguments: &[DataType],
+) -> Result<Vec<DataType>> {
     let parameters = function.parameters();
     if arguments.len() != parameters.len() {
         return match parameters.len() {

@@ -26,7 +26,12 @@ const MAX_AGE_STEP: Duration = Duration::from_secs(60);
 
 impl JobManager {
     /// Refuses a job that would not fit even after the other jobs have released their disk space.
-    pub fn check_disk(&self, cx: &ControlContext, sessions: &Sessions, needed: ByteCount) -> Result<(), Failure> {
+    pub fn check_disk(
+        &self,
+        cx: &ControlContext,
+        sessions: &Sessions,
+        needed: ByteCount,
+    ) -> Result<(), Failure> {
         let room = self.reclaimable_disk(cx, sessions).max(self.recent_reclaimable_disk(cx));
         if needed > room {
             return Err(refusal(format!(
@@ -95,6 +100,8 @@ impl JobManager {
     }
 
     fn recent_reclaimable_disk(&self, cx: &ControlContext) -> ByteCount {
-        self.last_cleanup.filter(|(ended, _)| cx.uptime < *ended + CLEANUP_PERIOD).map_or(ByteCount(0), |(_, room)| room)
+        self.last_cleanup
+            .filter(|(ended, _)| cx.uptime < *ended + CLEANUP_PERIOD)
+            .map_or(ByteCount(0), |(_, room)| room)
     }
 }

@@ -39,7 +39,11 @@ pub(super) fn replay(cx: &ControlContext, open: &OpenJob, schedule: &mut JobSche
     for &TaskCrash { task, worker, incarnation, cause, is_conclusive } in open.crashes.iter() {
         if is_member(worker) {
             let cause = Failure::new(FailureKind::Faults, format!("{worker} {cause} (see its log)"));
-            schedule.task_crashed(task, CrashRecord { worker, id: incarnation, cause, is_conclusive }, cx.uptime);
+            schedule.task_crashed(
+                task,
+                CrashRecord { worker, id: incarnation, cause, is_conclusive },
+                cx.uptime,
+            );
         }
     }
 }

@@ -20,14 +20,14 @@ use std::time::Duration;
 use tidewater_consensus::MAX_COMMAND_BYTES;
 use tidewater_scheduler::{CompletedJob, JobScheduler, SchedulerAction};
 use tidewater_types::{
-    AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, MIN_WORKERS_FOR_DEDICATED_LEADER, RedoneReport,
-    TaskOutput, TaskError, WorkerId,
+    AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, MIN_WORKERS_FOR_DEDICATED_LEADER,
+    RedoneReport, TaskError, TaskOutput, WorkerId,
 };
 
 use self::exclusions::Exclusions;
 use self::running::RunningJob;
-use super::sessions::{Session, Sessions};
 use super::reports::{self, WorkerLists};
+use super::sessions::{Session, Sessions};
 use crate::catalog::{CatalogCommand, OpenJob};
 use crate::context::ControlContext;
 use crate::history::{AttemptCounts, Timeline};
@@ -131,7 +131,14 @@ impl JobManager {
     }
 
     /// Adopts output from an earlier session. Its job was admitted then, so it does not queue again.
-    pub fn adopt(&mut self, cx: &ControlContext, sessions: &Sessions, worker: WorkerId, id: JobId, sealed: TaskOutput) {
+    pub fn adopt(
+        &mut self,
+        cx: &ControlContext,
+        sessions: &Sessions,
+        worker: WorkerId,
+        id: JobId,
+        sealed: TaskOutput,
+    ) {
         if let Some(open) = cx.catalog.jobs.open(id) {
             self.start(cx, sessions, open).schedule.adopt(worker, sealed, cx.uptime);
         }
@@ -171,7 +178,9 @@ impl JobManager {
         let Some(job) = self.running.get_mut(&id) else { return };
         job.attempts = job.attempts.saturating_sub(1);
         match result {
-            Ok(sealed) => job.update_schedule(|schedule| schedule.attempt_succeeded(worker, sealed, cx.uptime)),
+            Ok(sealed) => {
+                job.update_schedule(|schedule| schedule.attempt_succeeded(worker, sealed, cx.uptime))
+            }
             Err(error) => {
                 if !matches!(error, TaskError::Cancelled | TaskError::InputTooLarge { .. }) {
                     tracing::warn!(job = %id, %attempt, %worker, %error, "attempt failed");
@@ -336,7 +345,9 @@ impl JobManager {
                     SchedulerAction::Redirect(worker, attempt, moves) => {
                         sessions.send(worker, WorkerCommand::Redirect(id, attempt, moves))
                     }
-                    SchedulerAction::DropRun(worker, attempt) => sessions.send(worker, WorkerCommand::Drop(id, attempt)),
+                    SchedulerAction::DropRun(worker, attempt) => {
+                        sessions.send(worker, WorkerCommand::Drop(id, attempt))
+                    }
                 }
             }
         }

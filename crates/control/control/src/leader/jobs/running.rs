@@ -10,8 +10,8 @@ use crate::catalog::listing;
 use crate::context::ControlContext;
 use crate::history::{AttemptCounts, Timeline};
 use crate::leader::chunked_proposal;
-use crate::leader::sessions::Sessions;
 use crate::leader::replica_check::ReplicaCheck;
+use crate::leader::sessions::Sessions;
 use crate::protocol::CatalogVersion;
 
 pub(super) struct RunningJob {
@@ -100,8 +100,9 @@ impl RunningJob {
             }
         }
         if let (Ok(finished), true) = (outcome, saves(cx, id)) {
-            let replica_check =
-                self.replica_check.get_or_insert_with(|| ReplicaCheck::begin(sessions, &finished.manifest.files));
+            let replica_check = self
+                .replica_check
+                .get_or_insert_with(|| ReplicaCheck::begin(sessions, &finished.manifest.files));
             return replica_check.is_answered(sessions).then(|| outcome.clone());
         }
         Some(outcome.clone())

@@ -32,7 +32,8 @@ impl Sessions {
     /// Updates the suspects, and returns those that are no longer silent.
     pub fn review_suspects(&mut self, cx: &ControlContext) -> Vec<WorkerId> {
         let silent_for = |time| {
-            let is_silent = move |session: &Session| session.is_ready() && cx.uptime - session.last_heartbeat_at >= time;
+            let is_silent =
+                move |session: &Session| session.is_ready() && cx.uptime - session.last_heartbeat_at >= time;
             self.sessions.iter().filter(move |(_, session)| is_silent(session)).map(|(&worker, _)| worker)
         };
         let silent: BTreeSet<_> = silent_for(SUSPICION_TIMEOUT).collect();
@@ -41,7 +42,8 @@ impl Sessions {
             tracing::info!(%worker, "was wrongly suspected");
             self.suspicion_cooldown_until = cx.uptime + SUSPICION_COOLDOWN;
         }
-        let are_few = silent_for(LATE_HEARTBEAT).count() <= self.sessions.len().div_ceil(WORKERS_PER_LATE_WORKER);
+        let are_few =
+            silent_for(LATE_HEARTBEAT).count() <= self.sessions.len().div_ceil(WORKERS_PER_LATE_WORKER);
         if are_few && cx.uptime >= self.suspicion_cooldown_until {
             self.suspects = silent;
         }

@@ -15,7 +15,10 @@ use self::liveness::{DEATH_TIMEOUT, DEATH_TIMEOUT_AFTER_SYNC};
 use super::slow::SlowWorkers;
 use crate::channel::Channel;
 use crate::context::ControlContext;
-use crate::message::{SessionMessage, WorkerEvent, WorkerCommand, CommandBatch, Heartbeat, SessionId, ShutdownUrgency, WorkerResources};
+use crate::message::{
+    CommandBatch, Heartbeat, SessionId, SessionMessage, ShutdownUrgency, WorkerCommand, WorkerEvent,
+    WorkerResources,
+};
 
 /// When a stage begins, every worker is sent a task at once, and each task may list thousands of runs. No
 /// more tasks are assigned while this many bytes are unacknowledged.
@@ -114,7 +117,8 @@ impl Session {
 
 impl Sessions {
     pub fn new(cx: &ControlContext, sync_deadline: Duration, down: &BTreeSet<WorkerId>) -> Self {
-        let awaited = cx.catalog.members.iter().map(|member| (member.id, sync_deadline + DEATH_TIMEOUT_AFTER_SYNC));
+        let awaited =
+            cx.catalog.members.iter().map(|member| (member.id, sync_deadline + DEATH_TIMEOUT_AFTER_SYNC));
         let presumed_dead = down.iter().copied().filter(|&id| cx.catalog.members.get(id).is_some()).collect();
         Self {
             awaited: awaited.collect(),
@@ -138,7 +142,9 @@ impl Sessions {
 
     /// Returns the stopping workers that have finished their sync or can wait no longer.
     pub fn stopping(&self) -> impl Iterator<Item = (WorkerId, ShutdownUrgency)> {
-        let urgency = |session: &Session| session.stop.filter(|&stop| session.is_ready() || stop == ShutdownUrgency::Now);
+        let urgency = |session: &Session| {
+            session.stop.filter(|&stop| session.is_ready() || stop == ShutdownUrgency::Now)
+        };
         self.sessions.iter().filter_map(move |(&worker, session)| Some((worker, urgency(session)?)))
     }
 
@@ -175,7 +181,8 @@ impl Sessions {
     pub fn send(&mut self, worker: WorkerId, command: WorkerCommand) {
         if let Some(session) = self.sessions.get_mut(&worker) {
             let memory_size = command.memory_size();
-            (session.memory_size, self.memory_size) = (session.memory_size + memory_size, self.memory_size + memory_size);
+            (session.memory_size, self.memory_size) =
+                (session.memory_size + memory_size, self.memory_size + memory_size);
             session.channel.push(command);
             self.due.insert(worker);
         }
@@ -184,7 +191,9 @@ impl Sessions {
     /// Sends a replica check to these workers, and returns its number.
     pub fn start_replica_check(&mut self, workers: impl IntoIterator<Item = WorkerId>) -> u64 {
         self.replica_checks += 1;
-        workers.into_iter().for_each(|worker| self.send(worker, WorkerCommand::ReplicaCheck(self.replica_checks)));
+        workers
+            .into_iter()
+            .for_each(|worker| self.send(worker, WorkerCommand::ReplicaCheck(self.replica_checks)));
         self.replica_checks
     }
 
@@ -205,7 +214,12 @@ impl Sessions {
         }
     }
 
-    pub fn handle_heartbeat(&mut self, cx: &mut ControlContext, worker: WorkerId, report: Heartbeat) -> HeartbeatOutcome {
+    pub fn handle_heartbeat(
+        &mut self,
+        cx: &mut ControlContext,
+        worker: WorkerId,
+        report: Heartbeat,
+    ) -> HeartbeatOutcome {
         let Some(session) = self.sessions.get_mut(&worker) else {
             if self.awaited.remove(&worker).is_some() {
                 if self.presumed_dead.contains(&worker) {
@@ -227,9 +241,11 @@ impl Sessions {
             let previous_incarnation = Some(session.incarnation);
             let ended = self.close(worker);
             self.open(cx, worker, report.incarnation, previous_incarnation);
-            return ended.map_or(HeartbeatOutcome::Nothing, |session| HeartbeatOutcome::Restarted(Box::new(session)));
+            return ended
+                .map_or(HeartbeatOutcome::Nothing, |session| HeartbeatOutcome::Restarted(Box::new(session)));
         }
-        (session.last_heartbeat_at, session.votes, session.resources) = (cx.uptime, report.votes, report.resources);
+        (session.last_heartbeat_at, session.votes, session.resources) =
+            (cx.uptime, report.votes, report.resources);
         session.stop = session.stop.max(report.stopping);
         if report.session_id != session.session_id {
             return HeartbeatOutcome::Nothing;
@@ -266,7 +282,11 @@ impl Sessions {
     pub fn flush(&mut self, cx: &mut ControlContext) {
         while let Some(worker) = self.due.pop_first() {
             let Some(session) = self.sessions.get_mut(&worker) else { continue };
-            let commands = CommandBatch { session_id: session.session_id, incarnation: session.incarnation, batch: session.channel.next_batch() };
+            let commands = CommandBatch {
+                session_id: session.session_id,
+                incarnation: session.incarnation,
+                batch: session.channel.next_batch(),
+            };
             cx.send(worker, SessionMessage::CommandBatch(commands));
             if session.channel.has_unsent() {
                 self.due.insert(worker);
@@ -274,7 +294,13 @@ impl Sessions {
         }
     }
 
-    fn open(&mut self, cx: &ControlContext, worker: WorkerId, incarnation: u64, previous_incarnation: Option<u64>) {
+    fn open(
+        &mut self,
+        cx: &ControlContext,
+        worker: WorkerId,
+        incarnation: u64,
+        previous_incarnation: Option<u64>,
+    ) {
         self.sessions_opened += 1;
         let session = Session {
             session_id: SessionId { term: cx.term, serial: self.sessions_opened },

@@ -14,7 +14,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_types::{WorkerLoad, LoadMetric, ResourceProbe, Resource, Slowdown, WorkerId};
+use tidewater_types::{LoadMetric, Resource, ResourceProbe, Slowdown, WorkerId, WorkerLoad};
 
 use super::meters::{Meters, Summary};
 use crate::message::WorkerCommand;
@@ -142,8 +142,9 @@ impl SlowWorkers {
     /// Acts on what has been recorded since the last review. Returns commands that start probes or announce
     /// changes.
     pub(in crate::leader) fn review(&mut self, now: Duration) -> Vec<(WorkerId, WorkerCommand)> {
-        let is_over =
-            |trial: &mut ProbeTrial| now >= trial.deadline || trial.results.iter().all(|(_, it)| it.is_some());
+        let is_over = |trial: &mut ProbeTrial| {
+            now >= trial.deadline || trial.results.iter().all(|(_, it)| it.is_some())
+        };
         for trial in self.trials.extract_if(.., is_over).collect::<Vec<_>>() {
             self.conclude(&trial, now);
         }
@@ -294,7 +295,8 @@ impl SlowWorkers {
             peers.extend(self.healthy_peers(worker, measure, now).into_iter().cycle().take(LINK_PROBE_PEERS));
         }
         self.workers.entry(worker).and_modify(|history| history.probing_until = now + PROBE_TIMEOUT);
-        self.commands.push((worker, WorkerCommand::Probe(ResourceProbe { metric: measure, max_rate, peers })));
+        self.commands
+            .push((worker, WorkerCommand::Probe(ResourceProbe { metric: measure, max_rate, peers })));
     }
 
     /// Workers that share a resource would divide it between their probes, so they take turns.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use tidewater_types::{WorkerLoad, LoadMetric, WorkerId};
+use tidewater_types::{LoadMetric, WorkerId, WorkerLoad};
 
 /// A saturated resource is a symptom if its rate is below the median divided by this.
 const SUSPECT_FACTOR: u64 = 3;
@@ -79,7 +79,12 @@ impl Meters {
     }
 
     /// Returns the measures by which a worker seems to be held back, or to hold others back.
-    pub fn symptoms(&self, worker: WorkerId, summary: &Summary, now: Duration) -> impl Iterator<Item = LoadMetric> {
+    pub fn symptoms(
+        &self,
+        worker: WorkerId,
+        summary: &Summary,
+        now: Duration,
+    ) -> impl Iterator<Item = LoadMetric> {
         let load = self.load(worker, now).copied().unwrap_or_default();
         let is_awaited = summary.awaited.contains(&worker);
         LoadMetric::ALL.into_iter().filter(move |&measure| {

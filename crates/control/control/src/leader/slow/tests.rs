@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_types::{WorkerLoad, LoadMetric, Utilization, WorkerId};
+use tidewater_types::{LoadMetric, Utilization, WorkerId, WorkerLoad};
 
 use super::SlowWorkers;
 use crate::message::WorkerCommand;
@@ -85,7 +85,8 @@ fn a_tenth_of_any_resource_is_slow_after_two_windows_and_its_trials() {
 fn a_slow_link_is_found_while_every_processor_and_disk_is_busy() {
     for measure in [LoadMetric::Inbound, LoadMetric::Outbound] {
         let busy = usage(100, 1000);
-        let load = |id| WorkerLoad { processor: busy, disk: busy, ..saturated(measure, first_has_a_tenth)(id) };
+        let load =
+            |id| WorkerLoad { processor: busy, disk: busy, ..saturated(measure, first_has_a_tenth)(id) };
         assert_eq!(TestCluster::new(16, 1, first_has_a_tenth).run(4, load), [(0, measure)]);
     }
 }
@@ -119,14 +120,20 @@ fn a_source_that_sends_as_fast_as_the_last_controls_is_not_probed_again() {
     assert_eq!(cluster.run(50, saturated(LoadMetric::Outbound, |_| 1000)), []);
     assert_eq!(cluster.probes, 3);
     cluster.capacity = first_has_a_tenth;
-    assert_eq!(cluster.run(4, saturated(LoadMetric::Outbound, first_has_a_tenth)), [(0, LoadMetric::Outbound)]);
+    assert_eq!(
+        cluster.run(4, saturated(LoadMetric::Outbound, first_has_a_tenth)),
+        [(0, LoadMetric::Outbound)]
+    );
 }
 
 #[test]
 fn a_link_that_stays_slow_in_either_direction_is_not_cleared() {
     for slow_direction in [LoadMetric::Inbound, LoadMetric::Outbound] {
         let mut cluster = TestCluster::new(16, 1, first_has_a_tenth);
-        assert_eq!(cluster.run(4, saturated(LoadMetric::Inbound, first_has_a_tenth)), [(0, LoadMetric::Inbound)]);
+        assert_eq!(
+            cluster.run(4, saturated(LoadMetric::Inbound, first_has_a_tenth)),
+            [(0, LoadMetric::Inbound)]
+        );
         for _ in 0..100 {
             cluster.now += WINDOW;
             for (worker, command) in cluster.slow.review(cluster.now) {
@@ -139,7 +146,8 @@ fn a_link_that_stays_slow_in_either_direction_is_not_cleared() {
 
 #[test]
 fn a_slow_disk_that_keeps_the_processor_busy_is_harmless() {
-    let load = |id| WorkerLoad { processor: usage(90, 1000), ..saturated(LoadMetric::Disk, first_has_a_tenth)(id) };
+    let load =
+        |id| WorkerLoad { processor: usage(90, 1000), ..saturated(LoadMetric::Disk, first_has_a_tenth)(id) };
     assert_eq!(TestCluster::new(16, 1, first_has_a_tenth).run(20, load), []);
 }
 
