@@ -151,6 +151,7 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
             partition_columns: Default::default(),
         },
         exchanges: vec![exchange(4, grid), exchange(1, Vec::new())],
+        extension: None,
         physical_plan: Default::default(),
         result_schema: Default::default(),
         destination: OutputDestination { table: Some("totals".into()), replicas: 3 },

@@ -146,6 +146,7 @@ pub fn plan(
             split_size: ByteCount(FILE_SIZE.0 / 2),
         },
         exchanges: (0..random.random_range(1..=2)).map(|_| exchange(random, size)).collect(),
+        extension: None,
         physical_plan: vec![random.random_range(2..60)].into(),
         result_schema: Bytes::new(),
         estimates: Default::default(),

@@ -9,6 +9,9 @@ use crate::{ByteCount, HotKeyTracker, JobInput, StageId};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobPlan {
     pub sql: String,
+    /// The name of the executor's extension that runs the tasks, if the job is not a query. `physical_plan` then holds
+    /// that extension's own parameters.
+    pub extension: Option<String>,
     pub input: JobInput,
     /// There is at least one exchange. The reduce tasks of each feed the next, and those of the last write the
     /// result.

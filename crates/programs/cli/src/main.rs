@@ -7,6 +7,7 @@
 mod args;
 mod commands;
 mod error;
+mod generator;
 mod interrupt;
 mod local;
 mod terminal;
@@ -31,7 +32,7 @@ static ALLOCATOR: tidewater_executor::ExecutorAllocator = tidewater_executor::Ex
 fn main() -> ExitCode {
     abort_on_panic();
     if std::env::args_os().skip(1).eq([tidewater_executor::ARGUMENT]) {
-        return tidewater_executor::main();
+        return tidewater_executor::main(&[generator::EXTENSION]);
     }
     if std::env::args_os().skip(1).eq([tidewater_client::PLANNER_ARGUMENT]) {
         tidewater_sys::retain_free_pages(CLIENT_SPARE_PAGES);

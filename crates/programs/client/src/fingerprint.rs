@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use std::path::{self, PathBuf};
 
 use tidewater_control::protocol::{ClientReply, ClientRequest, InputFingerprint, RequestFingerprint};
-use tidewater_plan::PlanOverrides;
+use tidewater_planner::PlanOverrides;
 use tidewater_s3::S3Url;
 use tidewater_types::{InputFile, JobId};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};

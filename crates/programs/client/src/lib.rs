@@ -44,7 +44,7 @@ pub use tidewater_control::protocol::{
     ClusterStatus, InputFingerprint, JobSummary, ReadTarget, RequestFingerprint, TableSummary, WorkerState,
     WorkerStatus,
 };
-pub use tidewater_plan::{CostEstimate, PlanOverrides};
+pub use tidewater_planner::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::ExplainMode;
 
 use crate::leader::LeaderClient;

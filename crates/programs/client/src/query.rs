@@ -6,11 +6,12 @@ use tidewater_control::protocol::{
     CatalogVersion, ClientRequest, InputFingerprint, JobSubmission, ReadTarget, RequestFingerprint,
     WorkerState,
 };
-use tidewater_datagen::DatasetSpec;
 use tidewater_datasource::AllowedPaths;
-use tidewater_plan::{CostEstimate, PlanOverrides, PlannedJob};
+use tidewater_planner::{CostEstimate, PlanOverrides, PlannedJob};
 use tidewater_sql::ExplainMode;
-use tidewater_types::{Failure, FailureKind, IoLimits, JobId, JobMetadata, Member, OutputDestination};
+use tidewater_types::{
+    Failure, FailureKind, IoLimits, JobId, JobMetadata, JobPlan, Member, OutputDestination,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fingerprint::fingerprint;
@@ -204,14 +205,11 @@ impl Client {
         })
     }
 
-    /// Prepares a job in which the workers generate a table of sample scans.
-    pub async fn prepare_scans(
-        &self,
-        night: DatasetSpec,
-        destination: OutputDestination,
-    ) -> Result<PreparedJob> {
-        let planned = tidewater_plan::plan_scans(night, destination.clone())?;
-        let options = JobOptions { destination, overrides: PlanOverrides::default() };
+    /// Prepares a job that has no input, from a plan that the caller has made.
+    pub async fn prepare_plan(&self, plan: JobPlan) -> Result<PreparedJob> {
+        let planned = PlannedJob { plan, explanation: String::new(), estimate: CostEstimate::default() };
+        let options =
+            JobOptions { destination: planned.plan.destination.clone(), overrides: PlanOverrides::default() };
         Ok(PreparedJob {
             fingerprint: fingerprint(&planned.plan.sql, None, InputFingerprint::Absent, &options),
             explain: ExplainMode::No,

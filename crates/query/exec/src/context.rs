@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_aggregate::Grouping;
-use tidewater_plan::PhysicalPlan;
+use tidewater_physical_plan::PhysicalPlan;
 use tidewater_record::Codebook;
 use tidewater_run::{Buckets, ChecksumSeed, RunBuilder, RunMemory, RunWriter, SpillSink};
 use tidewater_types::{
@@ -32,7 +32,7 @@ impl JobContext {
     pub fn prepare(plan: Arc<JobPlan>, mut physical: PhysicalPlan, task_memory: ByteCount) -> Self {
         let max_block_bytes = 4 * physical.budget.max_record() + (256 << 10);
         let available_budget =
-            tidewater_plan::task_budget(task_memory, &physical.query, physical.reads_object_store);
+            tidewater_physical_plan::task_budget(task_memory, &physical.query, physical.reads_object_store);
         physical.budget = physical.budget.limited_to(available_budget.available);
         let physical = Arc::new(physical);
         let grouping = Arc::new(physical.grouping());

@@ -19,15 +19,13 @@ mod merge;
 mod reader;
 mod reduce;
 mod repartition;
-mod scans;
 mod services;
 mod writer;
 
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_datagen::DatasetSpec;
-use tidewater_plan::JobKind;
+use tidewater_physical_plan::PhysicalPlan;
 use tidewater_types::{
     ByteCount, Fragment, JobPlan, StageKind, TaskDescription, TaskError, TaskStats, WorkerBudget,
 };
@@ -36,33 +34,19 @@ use crate::context::{JobContext, TaskContext};
 pub use crate::services::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 
 /// A job's plan, validated and prepared for any of its tasks.
-pub struct PreparedJob(PreparedKind);
-
-enum PreparedKind {
-    Query(Box<JobContext>),
-    Scans(DatasetSpec),
-}
+pub struct PreparedJob(JobContext);
 
 impl PreparedJob {
     /// The plan is checked against the worker's `memory`. Its tasks divide `budget` among their buffers.
     pub fn new(plan: Arc<JobPlan>, memory: WorkerBudget, budget: ByteCount) -> Result<Self, TaskError> {
-        Ok(Self(match JobKind::of(&plan, memory.task)? {
-            JobKind::Query(physical) => {
-                PreparedKind::Query(JobContext::prepare(plan, *physical, budget).into())
-            }
-            JobKind::Scans(dataset) => PreparedKind::Scans(dataset),
-        }))
+        let physical = PhysicalPlan::decode(&plan, memory.task)?;
+        Ok(Self(JobContext::prepare(plan, physical, budget)))
     }
 
     /// The memory that a task may allocate, if its process may have this much in all.
     pub fn allocation_limit(&self, memory: ByteCount) -> ByteCount {
-        match &self.0 {
-            PreparedKind::Query(job) => tidewater_types::TaskBudget::allocation_limit(
-                memory,
-                ByteCount(job.physical.query.footprint().program_text as u64),
-            ),
-            PreparedKind::Scans(_) => memory,
-        }
+        let program_text = ByteCount(self.0.physical.query.footprint().program_text as u64);
+        tidewater_types::TaskBudget::allocation_limit(memory, program_text)
     }
 
     /// Runs one attempt on this thread. Its temporary files go in the folder `temp_dir`.
@@ -72,10 +56,7 @@ impl PreparedJob {
         services: &dyn WorkerServices,
         temp_dir: &Path,
     ) -> Result<TaskStats, TaskError> {
-        let job = match &self.0 {
-            PreparedKind::Query(job) => job,
-            PreparedKind::Scans(dataset) => return scans::run(dataset, task, services),
-        };
+        let job = &self.0;
         let attempt = TaskContext::new(job, task, services, temp_dir);
         let stats = match job.plan.stage(task.stage) {
             StageKind::Map => map::run(&attempt),

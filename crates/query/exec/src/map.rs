@@ -4,9 +4,9 @@ use arrow::array::RecordBatch;
 use hashbrown::HashSet;
 use tidewater_aggregate::{BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, hash_vectors};
 use tidewater_datasource::{RowFilter, ScanOutput};
-use tidewater_plan::{DistinctRoute, OperatorBudgets, PhysicalPlan};
+use tidewater_physical_plan::{DistinctRoute, PhysicalPlan};
 use tidewater_sql::{EvaluatedRows, PruningPredicate, RowEvaluator};
-use tidewater_types::{Failure, TaskError, TaskStats};
+use tidewater_types::{Failure, OperatorBudgets, TaskError, TaskStats};
 
 use crate::context::{JobContext, TaskContext};
 use crate::writer::ShuffleWriter;

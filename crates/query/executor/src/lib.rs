@@ -21,7 +21,8 @@ mod child;
 mod protocol;
 mod worker;
 
-pub use child::{ExecutorAllocator, main};
+pub use child::{ExecutorAllocator, Extension, main};
+pub use tidewater_exec::WorkerServices;
 pub use tidewater_shuffle::AttemptHandle;
 pub use worker::{ExecutorPool, ExecutorPoolConfig, MemoryUsage, ResourceUsage, SlotMemory, TaskSlot};
 

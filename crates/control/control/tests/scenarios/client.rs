@@ -37,6 +37,7 @@ pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
             is_reduce_side_merge: false,
             is_splittable: false,
         }],
+        extension: None,
         physical_plan: Bytes::new(),
         result_schema: Bytes::new(),
         destination: OutputDestination { table: table.map(String::from), replicas: 3 },

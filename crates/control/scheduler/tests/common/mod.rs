@@ -54,6 +54,7 @@ pub fn plan(input: JobInput, exchanges: Vec<Exchange>) -> JobPlan {
         sql: String::new(),
         input,
         exchanges,
+        extension: None,
         physical_plan: Bytes::new(),
         result_schema: Bytes::new(),
         destination: OutputDestination { table: Some("totals".into()), replicas: 3 },

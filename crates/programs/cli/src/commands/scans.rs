@@ -56,7 +56,7 @@ pub async fn write(night: DatasetSpec, folder: &Path) -> Result<()> {
 
 async fn save(night: DatasetSpec, destination: OutputDestination, target: &ClusterArgs) -> Result<()> {
     let (client, interrupts, name) = (connect(target)?, Interrupts::listen()?, JobIdentity::new(None));
-    let prepared = interrupts.guard(client.prepare_scans(night, destination)).await?;
+    let prepared = interrupts.guard(client.prepare_plan(crate::generator::plan(night, destination)?)).await?;
     let mut monitor = JobMonitor::new(name.id, DeliveryArgs::default()).await?;
     monitor.expect_save();
     run_job(&client, name, Some(prepared), &mut monitor, &interrupts).await?;

@@ -16,7 +16,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_datasource::{PathOpener, resolve_table};
-use tidewater_plan::PlanOverrides;
+use tidewater_planner::PlanOverrides;
 use tidewater_rpc::{Connection, Dialer, NetError, PeerIdentity, Service};
 use tidewater_types::{Failure, JobId, JobPlan, OutputDestination};
 
@@ -108,7 +108,7 @@ impl RawClient {
         let source = resolve_table(path).unwrap();
         let query = tidewater_sql::plan(sql, &source.schema).unwrap().query;
         let (destination, open) = (OutputDestination { table: None, replicas: 2 }, &PathOpener);
-        let request = tidewater_plan::PlanRequest {
+        let request = tidewater_planner::PlanRequest {
             sql,
             query,
             source: &source,
@@ -119,7 +119,7 @@ impl RawClient {
             destination,
             overrides,
         };
-        tidewater_plan::plan(request).unwrap().plan
+        tidewater_planner::plan(request).unwrap().plan
     }
 
     /// Runs a plan, and returns its failure if it fails. A job that outlasts `watches` polls is cancelled.

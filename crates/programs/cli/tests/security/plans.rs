@@ -7,7 +7,7 @@ use std::fs;
 
 use rand::prelude::*;
 use tidewater_fuzz::mutate;
-use tidewater_plan::PlanOverrides;
+use tidewater_planner::PlanOverrides;
 use tidewater_types::{ByteCount, JobPlan};
 
 use crate::common::{Cluster, duckdb, peak_mib, scratch};
@@ -108,8 +108,7 @@ fn corrupt(valid: &JobPlan, random: &mut StdRng) -> Option<JobPlan> {
         1 | 2 => plan.physical_plan = rename(&valid.physical_plan, random).into(),
         _ => plan.physical_plan = mutate(&valid.physical_plan, random).into(),
     }
-    let is_query = matches!(postcard::from_bytes(&plan.physical_plan), Ok(tidewater_plan::JobKind::Query(_)));
-    is_query.then_some(plan)
+    postcard::from_bytes::<tidewater_physical_plan::PhysicalPlan>(&plan.physical_plan).ok().map(|_| plan)
 }
 
 #[test]

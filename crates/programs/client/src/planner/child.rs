@@ -17,7 +17,7 @@ use tidewater_datasource::{
     AllowedPaths, FileOpener, InputTable, PathOpener, ReadAt, decode_schema, encode_schema,
     resolve_table_with,
 };
-use tidewater_plan::PlannedJob;
+use tidewater_planner::PlannedJob;
 use tidewater_sql::{PLANNING_STACK_BYTES, PruningPredicate, StatementPlan};
 use tidewater_sys::{DirectFile, child, process};
 use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, PartitionColumns, TaskError};
@@ -230,7 +230,7 @@ impl Session {
             return Err(out_of_order());
         };
         let JobRequest { sql, workers, speeds, is_encrypted, destination, overrides } = request;
-        tidewater_plan::plan(tidewater_plan::PlanRequest {
+        tidewater_planner::plan(tidewater_planner::PlanRequest {
             sql: &sql,
             query: statement.query,
             source: &source,

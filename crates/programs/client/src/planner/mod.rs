@@ -21,7 +21,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tidewater_datasource::{AllowedPaths, FileOpener, InputTable, decode_schema, encode_schema};
-use tidewater_plan::PlannedJob;
+use tidewater_planner::PlannedJob;
 use tidewater_types::{ByteCount, Failure, FailureKind};
 use tokio::sync::Mutex;
 use tokio::time::timeout;

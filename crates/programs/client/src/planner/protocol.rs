@@ -9,7 +9,7 @@ use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::AllowedPaths;
-use tidewater_plan::PlanOverrides;
+use tidewater_planner::PlanOverrides;
 use tidewater_sql::ExplainMode;
 use tidewater_types::{ByteCount, Failure, InputFile, IoLimits, Member, OutputDestination, TaskError};
 
@@ -66,7 +66,7 @@ pub struct BoundStatement {
     pub csv_size: ByteCount,
 }
 
-/// The arguments of [`tidewater_plan::plan`], without the query and its input.
+/// The arguments of [`tidewater_planner::plan`], without the query and its input.
 #[derive(Serialize, Deserialize)]
 pub struct JobRequest {
     pub sql: String,

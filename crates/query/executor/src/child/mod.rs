@@ -13,18 +13,29 @@ use std::os::fd::AsFd;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use tidewater_exec::PreparedJob;
+use tidewater_exec::{PreparedJob, WorkerServices};
 use tidewater_sys::{SharedMemory, child, process, retain_free_pages, retained_page_bytes};
-use tidewater_types::{ByteCount, JobPlan, TaskError, WorkerBudget};
+use tidewater_types::{ByteCount, Failure, JobPlan, TaskDescription, TaskError, TaskStats, WorkerBudget};
 
 pub use self::allocator::ExecutorAllocator;
 use self::channel::Channel;
 use self::services::{RemoteServices, TableFiles};
 use crate::protocol::{ExecutorCall, ExecutorSetup, LaunchTask, SharedLayout};
 
+/// A kind of job other than a query, which the program adds to its executors.
+///
+/// The cluster schedules, retries and commits such a job like any other, so `run` must be deterministic.
+#[derive(Clone, Copy)]
+pub struct Extension {
+    /// The value of [`JobPlan::extension`] that selects it.
+    pub name: &'static str,
+    /// Runs one attempt. The plan comes from a client, and has not been validated.
+    pub run: fn(&JobPlan, &TaskDescription, &dyn WorkerServices) -> Result<TaskStats, TaskError>,
+}
+
 /// Runs attempts until the worker disconnects. Call it before any thread is started.
-pub fn main() -> ExitCode {
-    match serve() {
+pub fn main(extensions: &[Extension]) -> ExitCode {
+    match serve(extensions) {
         Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
             eprintln!("{error}. Only a worker can start an executor.");
             ExitCode::FAILURE
@@ -33,7 +44,7 @@ pub fn main() -> ExitCode {
     }
 }
 
-fn serve() -> io::Result<()> {
+fn serve(extensions: &[Extension]) -> io::Result<()> {
     let mut socket = child::attach(c"tidewater-task")?;
     ExecutorAllocator::abort_on_failure();
     let shared = SharedMemory::map(File::from(io::stdout().as_fd().try_clone_to_owned()?))?;
@@ -66,11 +77,20 @@ fn serve() -> io::Result<()> {
             process::limit_private_memory(limit.0)?;
         }
         let job = job.as_mut().expect("the first attempt comes with its plan");
-        let outcome = job.prepare(&memory, budget).and_then(|job| {
-            process::limit_private_memory(job.allocation_limit(limit).0)
-                .expect("a soft limit can be changed");
-            job.run(&task, &services, &temp_dir)
-        });
+        let outcome = match &job.plan.extension {
+            Some(name) => match extensions.iter().find(|extension| extension.name == name) {
+                Some(extension) => (extension.run)(&job.plan, &task, &services),
+                None => {
+                    Err(Failure::invalid("the plan is for a kind of job that this worker does not know")
+                        .into())
+                }
+            },
+            None => job.prepare(&memory, budget).and_then(|job| {
+                process::limit_private_memory(job.allocation_limit(limit).0)
+                    .expect("a soft limit can be changed");
+                job.run(&task, &services, &temp_dir)
+            }),
+        };
         // The next task may need the heap's free memory as one large mapping.
         if memory.is_tight() {
             process::release_free_memory();

@@ -5,33 +5,23 @@
 
 use tidewater_types::{ByteCount, Failure, JobPlan, TaskBudget, decode_untrusted, ensure_valid};
 
+use crate::aggregation::{DistinctRoute, ExchangeKind, ExchangeSpec, PhysicalPlan};
 use crate::overhead::QueryOverhead;
-use crate::{DistinctRoute, ExchangeKind, ExchangeSpec, JobKind, PhysicalPlan};
 
 /// A task keeps a few words for each bucket that it fills.
 const TASK_BYTES_PER_BUCKET: u64 = 128;
 
-impl JobKind {
-    /// Decodes and validates the plan. `task_memory` is the memory that this worker has for one task.
-    pub fn of(plan: &JobPlan, task_memory: ByteCount) -> Result<Self, Failure> {
+impl PhysicalPlan {
+    /// Decodes and validates a job's physical plan. `task_memory` is the memory that this worker has for one task.
+    pub fn decode(plan: &JobPlan, task_memory: ByteCount) -> Result<Self, Failure> {
         let malformed =
             |_| Failure::invalid("the plan is malformed, too large, or from another version of Tidewater");
-        let work = decode_untrusted(&plan.physical_plan, ByteCount(task_memory.0 / 2)).map_err(malformed)?;
-        match &work {
-            Self::Query(physical) => physical.check(plan, task_memory)?,
-            Self::Scans(dataset) => {
-                let is_direct =
-                    matches!(&plan.exchanges[..], [only] if only.merges.is_empty() && !only.is_splittable);
-                let has_files =
-                    dataset.rows_per_file > 0 && dataset.files() == u64::from(plan.exchanges[0].ranges);
-                ensure_valid(is_direct && has_files, "its number of tasks differs from its number of files")?;
-            }
-        }
-        Ok(work)
+        let physical: Self =
+            decode_untrusted(&plan.physical_plan, ByteCount(task_memory.0 / 2)).map_err(malformed)?;
+        physical.check(plan, task_memory)?;
+        Ok(physical)
     }
-}
 
-impl PhysicalPlan {
     fn check(&self, plan: &JobPlan, task_memory: ByteCount) -> Result<(), Failure> {
         self.query.check()?;
         QueryOverhead::of(&self.query).check_task(task_memory)?;

@@ -7,7 +7,7 @@
 use tidewater_aggregate::StateSize;
 use tidewater_datasource::WRITER_BYTES_PER_COLUMN;
 use tidewater_sql::AggregateQuery;
-use tidewater_types::{ByteCount, Failure, TaskBudget};
+use tidewater_types::{ByteCount, Failure, QueryRequirements, TaskBudget};
 
 /// Each column vector has an entry in every batch and layout in flight, even while it is all zeros. A sum of
 /// doubles has 12 column vectors.
@@ -26,12 +26,12 @@ const FREE_BYTES: usize = 1 << 20;
 const MAX_VECTORS: usize = 60_000;
 
 /// The cost of one more column vector of a key, in a query with this many record kinds.
-pub(crate) fn key_vector_bytes(kinds: usize) -> usize {
+pub fn key_vector_bytes(kinds: usize) -> usize {
     VECTOR_BYTES + kinds * VECTOR_BYTES_PER_SET
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct QueryOverhead {
+pub struct QueryOverhead {
     vectors: usize,
     aggregates: usize,
     result: usize,
@@ -120,7 +120,7 @@ impl QueryOverhead {
 }
 
 /// The error for a query that does not fit this `cap`. It suggests the smallest round cap that `is_enough`.
-pub(crate) fn refusal(
+pub fn refusal(
     problem: &str,
     remedy: &str,
     cap: ByteCount,
@@ -139,4 +139,19 @@ fn larger_caps(cap: ByteCount) -> impl Iterator<Item = ByteCount> {
     const MAX_CAP: u64 = 1 << 40;
     let next = |&cap: &u64| Some((cap + 1).next_multiple_of(1 << cap.max(8 << 20).ilog2() >> 3));
     std::iter::successors(Some(cap.0), next).skip(1).take_while(|&cap| cap <= MAX_CAP).map(ByteCount)
+}
+
+/// The budget that remains of a `task`'s memory after the job's code and the query's overhead are subtracted.
+pub fn task_budget(task: ByteCount, query: &AggregateQuery, reads_s3: bool) -> TaskBudget {
+    let overhead = ByteCount(QueryOverhead::of(query).bytes());
+    let program_text = ByteCount(query.footprint().program_text as u64);
+    TaskBudget::new(
+        task,
+        QueryRequirements {
+            has_expressions: query.has_computed_expressions(),
+            program_text,
+            reads_s3,
+            overhead,
+        },
+    )
 }

@@ -3,34 +3,20 @@
 //! Everything that decides *where* a record goes is fixed here, so that all attempts agree on it.
 
 use serde::{Deserialize, Serialize};
-use tidewater_aggregate::{Grouping, KeyDictionary, RecordKindId};
-use tidewater_datagen::DatasetSpec;
-use tidewater_record::PresetFields;
+use tidewater_aggregate::{Grouping, KeyDictionary, RecordKind, RecordKindId};
+use tidewater_record::{Codebook, Preset, PresetFields};
 use tidewater_sql::AggregateQuery;
-use tidewater_types::{ByteCount, TaskBudget};
+use tidewater_types::{ByteCount, MapRequirements, OperatorBudgets, TaskBudget};
 
 /// The sample is always hashed with this seed, so that the same input gives the same estimates and the same plan.
 /// Values that are chosen to collide under it can only spoil an estimate, or be taken for hot.
 const SAMPLE_SEED: u64 = 0x243f_6a88_85a3_08d3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum JobKind {
-    Query(Box<PhysicalPlan>),
-    /// A job that generates sample scans.
-    Scans(DatasetSpec),
-}
-
-impl JobKind {
-    pub(crate) fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("plain data")
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PhysicalPlan {
     pub query: AggregateQuery,
-    pub(crate) key_dictionaries: Vec<KeyDictionary>,
-    pub(crate) argument_dictionaries: Vec<KeyDictionary>,
+    pub key_dictionaries: Vec<KeyDictionary>,
+    pub argument_dictionaries: Vec<KeyDictionary>,
     /// The route of each DISTINCT column.
     pub routes: Vec<DistinctRoute>,
     /// The DISTINCT column whose rows carry the measures (the inputs of the other aggregates) through the first
@@ -38,9 +24,9 @@ pub struct PhysicalPlan {
     pub measure_carrier: Option<usize>,
     /// Whether the map is expected to combine enough records to justify a large hash table. If not, a small table
     /// catches the hot keys, and the run buffer gets the rest of the memory.
-    pub(crate) map_combines: bool,
+    pub map_combines: bool,
     /// The size of the input's Parquet dictionaries, as seen in the sample.
-    pub(crate) input_dictionaries: ByteCount,
+    pub input_dictionaries: ByteCount,
     /// Whether the input is in S3, whose client takes some of each task's memory.
     pub reads_object_store: bool,
     pub exchanges: Vec<ExchangeSpec>,
@@ -49,7 +35,7 @@ pub struct PhysicalPlan {
     /// Whether rows are given width classes and ranks, which save bytes and cost time.
     pub compresses: bool,
     /// The layout of each DISTINCT column's rows, if one suits nearly all of the sample.
-    pub(crate) presets: Vec<Option<PresetFields>>,
+    pub presets: Vec<Option<PresetFields>>,
     /// The map sorts each of its buckets into this many sub-buckets.
     pub map_sub_buckets: u32,
     pub budget: TaskBudget,
@@ -57,7 +43,7 @@ pub struct PhysicalPlan {
     pub hot_share: f64,
     /// All the seeds that route records derive from this one. It is drawn at random for each job, so that no input
     /// can be crafted to fall into one range, or into one partition of every spill pass.
-    pub(crate) job_seed: u64,
+    pub job_seed: u64,
 }
 
 /// What the reduce tasks of one exchange do, and how their input is sorted for them.
@@ -112,7 +98,7 @@ impl PhysicalPlan {
         hash >> 16 << 16
     }
 
-    pub(crate) fn new(query: AggregateQuery, task_memory: ByteCount, workers: u32, compresses: bool) -> Self {
+    pub fn new(query: AggregateQuery, task_memory: ByteCount, workers: u32, compresses: bool) -> Self {
         Self {
             key_dictionaries: vec![KeyDictionary::default(); query.keys().len()],
             argument_dictionaries: vec![KeyDictionary::default(); query.arguments().len()],
@@ -131,6 +117,10 @@ impl PhysicalPlan {
             hot_share: 1.0 / (16.0 * f64::from(workers)),
             job_seed: SAMPLE_SEED,
         }
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("plain data")
     }
 
     pub fn grouping(&self) -> Grouping {
@@ -153,5 +143,43 @@ impl PhysicalPlan {
     /// `depth`, because all of its records share the high bits of the first hash.
     pub fn seed(&self, exchange: usize, depth: u32, kind: RecordKindId) -> u64 {
         self.job_seed ^ ((1 + exchange as u64) << 40 | u64::from(depth) << 32 | u64::from(kind.0))
+    }
+
+    /// Returns `None` if the fields are invalid, as those of a forged plan may be.
+    pub fn preset(&self, grouping: &Grouping, column: usize, fields: &PresetFields) -> Option<Preset> {
+        let kind = grouping.id(RecordKind::Rows { column });
+        let common = |vector| grouping.common(vector).cloned();
+        Preset::new(fields, grouping.value_range(column), self.seed(0, 0, kind), common)
+    }
+
+    pub fn codebook(&self, grouping: &Grouping) -> Codebook {
+        let presets = (0..grouping.distinct_columns()).zip(&self.presets).filter_map(|(column, fields)| {
+            let preset = self.preset(grouping, column, fields.as_ref()?)?;
+            Some((grouping.id(RecordKind::Rows { column }), preset.into()))
+        });
+        Codebook { presets: presets.collect(), uses_classes: self.compresses }
+    }
+
+    pub fn map_budget(&self) -> OperatorBudgets {
+        let columns = self.query.columns().fields().len();
+        self.budget.map(MapRequirements {
+            columns,
+            dictionaries: self.input_dictionaries,
+            combines: self.map_combines,
+        })
+    }
+
+    pub fn merge_budget(&self, kind: ExchangeKind) -> OperatorBudgets {
+        self.budget.merge(kind == ExchangeKind::Distinct && self.sends_only_rows())
+    }
+
+    pub fn reduce_budget(&self, kind: ExchangeKind) -> OperatorBudgets {
+        let result_columns = self.query.result_schema().fields().len();
+        match kind {
+            ExchangeKind::Distinct => self.budget.distinct(self.routes_by_value()),
+            ExchangeKind::Group if self.query.is_ordered() => self.budget.group_to_order(),
+            ExchangeKind::Group => self.budget.group(result_columns),
+            ExchangeKind::Order => self.budget.order(result_columns),
+        }
     }
 }

@@ -1,9 +1,8 @@
 //! Tests of the topology that the planner chooses for rows like the rollup's, on several kinds of machine.
 
-use tidewater_types::{IoLimits, WorkerBudget};
+use tidewater_types::{IoLimits, OperatorBudgets, WorkerBudget};
 
 use super::*;
-use crate::OperatorBudgets;
 use crate::strategy::RecordFlow;
 
 /// The first exchange's topology.

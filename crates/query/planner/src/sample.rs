@@ -8,13 +8,12 @@ use tidewater_aggregate::{
     ColumnarBatch, EncodedInput, Grouping, InputEncoder, KeyDictionary, RecordKind, hash_vectors,
 };
 use tidewater_datasource::{FileOpener, InputTable, max_value_len};
+use tidewater_physical_plan::{PhysicalPlan, key_vector_bytes};
 use tidewater_sql::{AggregateQuery, EvaluatedRows, RowEvaluator};
 use tidewater_types::{ByteCount, Failure, HotKeyTracker};
 
-use crate::PhysicalPlan;
 use crate::cardinality::{CardinalityEstimate, FrequencySpectrum};
 use crate::compression::{RowEncoding, packed_bytes};
-use crate::overhead::key_vector_bytes;
 use crate::range_bounds::SortKeys;
 
 const MAX_ROWS: usize = 128 << 10;

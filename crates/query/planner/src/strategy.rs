@@ -1,10 +1,10 @@
 //! Chooses which records the map sends, and estimates the data that flows through each exchange.
 
-use tidewater_types::ByteCount;
+use tidewater_physical_plan::{DistinctRoute, ExchangeKind, PhysicalPlan};
+use tidewater_types::OperatorBudgets;
 
-use crate::explain::format_count;
 use crate::sample::{DistinctColumnStats, KeyStats, SampleStats};
-use crate::{DistinctRoute, ExchangeKind, OperatorBudgets, PhysicalPlan};
+use crate::text::{format_count, size};
 
 /// Sums are wider than their terms, so a partial is about this many times the size of a row.
 const PARTIAL_GROWTH: f64 = 1.7;
@@ -244,10 +244,6 @@ fn flows(
     let all =
         [(ExchangeKind::Distinct, distinct), (ExchangeKind::Group, partials), (ExchangeKind::Order, result)];
     all.into_iter().filter(|(_, parts)| !parts.is_empty()).map(flow).collect()
-}
-
-pub fn size(bytes: f64) -> ByteCount {
-    ByteCount(bytes as u64)
 }
 
 fn by_pair_reason(name: &str, column: &DistinctColumnStats, as_pairs: f64, as_rows: f64) -> String {

@@ -1,30 +1,18 @@
 //! The text of `EXPLAIN`: a plan's stages, their memory, and the reason for each choice.
 
 use arrow::datatypes::{DataType, TimeUnit};
+use tidewater_physical_plan::{ExchangeKind, PhysicalPlan};
 use tidewater_sql::PruningPredicate;
 use tidewater_types::{
-    ByteCount, InputFormat, IoLimits, JobInput, JobPlan, Member, PartitionColumns, WorkerBudget,
+    ByteCount, InputFormat, IoLimits, JobInput, JobPlan, Member, OperatorBudgets, PartitionColumns,
+    WorkerBudget,
 };
 
 use crate::cost::{ClusterModel, CostEstimate};
 use crate::sample::SampleStats;
 use crate::shape::{PlannedExchange, Topology};
-use crate::strategy::{Strategy, size};
-use crate::{ExchangeKind, OperatorBudgets, PhysicalPlan};
-
-/// Formats a count with about three significant digits.
-pub fn format_count(count: f64) -> String {
-    match count {
-        ..1e4 => format!("{count:.0}"),
-        ..1e6 => format!("{:.0} thousand", count / 1e3),
-        ..1e9 => format!("{:.1} million", count / 1e6),
-        _ => format!("{:.1} billion", count / 1e9),
-    }
-}
-
-fn pluralize(count: u32, what: &str) -> String {
-    format!("{count} {what}{}", if count == 1 { "" } else { "s" })
-}
+use crate::strategy::Strategy;
+use crate::text::{format_count, pluralize, size};
 
 pub struct Explanation<'a> {
     pub plan: &'a JobPlan,

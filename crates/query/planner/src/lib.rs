@@ -6,21 +6,19 @@
 //! what they really receive and spill the excess.
 
 mod cardinality;
-mod check;
 mod compression;
 mod cost;
 mod explain;
-mod memory;
-mod overhead;
-mod physical;
+mod overrides;
 mod range_bounds;
 mod sample;
-mod scans;
 mod shape;
 mod strategy;
+mod text;
 
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::{FileOpener, InputTable};
+use tidewater_physical_plan::{ExchangeKind, PhysicalPlan, QueryOverhead, refusal, task_budget};
 use tidewater_sql::AggregateQuery;
 use tidewater_types::{
     ByteCount, Failure, FileList, InputSplits, IoLimits, JobPlan, JobReport,
@@ -28,34 +26,13 @@ use tidewater_types::{
 };
 
 pub use cost::CostEstimate;
-pub use memory::task_budget;
-pub use physical::{DistinctRoute, ExchangeKind, ExchangeSpec, JobKind, PhysicalPlan};
-pub use scans::plan_scans;
-pub use tidewater_types::OperatorBudgets;
+pub use overrides::PlanOverrides;
 
 use crate::cost::{ClusterModel, Load};
 use crate::explain::Explanation;
-use crate::overhead::{QueryOverhead, refusal};
 use crate::sample::SampleStats;
 use crate::shape::Phase;
 use crate::strategy::Strategy;
-
-/// Settings that replace the planner's own choices.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct PlanOverrides {
-    pub fan_in: Option<u32>,
-    pub levels: Option<u32>,
-    /// Whether an exchange of one level is a reduce-side merge.
-    pub merge_on_reducers: Option<bool>,
-    /// A limit on a task's memory, below what the workers could give it.
-    pub task_memory: Option<ByteCount>,
-    pub split_size: Option<ByteCount>,
-    pub compress: Option<bool>,
-    /// Link and disk speeds that replace those that the workers state.
-    pub speeds: IoLimits,
-    /// Plans as if the input were this large. Such a plan can be explained, and must not be run.
-    pub input_size: Option<ByteCount>,
-}
 
 pub struct PlanRequest<'a> {
     pub sql: &'a str,
@@ -138,7 +115,8 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     physical.exchanges = planned.iter().map(|planned| planned.spec).collect();
     let first = &planned[0];
     let reduce_buckets = first.exchange.ranges * first.spec.buckets_per_range;
-    physical.subdivide_map_buckets(
+    compression::subdivide_map_buckets(
+        &mut physical,
         first.exchange.merges.first().map_or(reduce_buckets, |_| first.exchange.level_buckets(0)),
         sample.rows / f64::from(splits.max(1)),
         first.flow.parts.iter().filter(|part| part.key_stats.is_none()).map(|part| part.record_bytes).sum(),
@@ -154,9 +132,10 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let disk = if sample.ignores_filter { 0.0 } else { runs + result * f64::from(destination.replicas) };
     let mut plan = JobPlan {
         sql: sql.into(),
+        extension: None,
         input,
         exchanges: planned.iter().map(|planned| planned.exchange.clone()).collect(),
-        physical_plan: JobKind::Query(physical.clone().into()).to_bytes().into(),
+        physical_plan: physical.to_bytes().into(),
         result_schema: tidewater_datasource::encode_schema(&physical.query.result_schema()),
         grouping_sets: physical.query.sets().len() as u32,
         peak_disk: ByteCount(disk as u64),
@@ -214,23 +193,4 @@ fn spans_hosts(workers: &[Member]) -> bool {
 
 fn memory_of(worker: &Member) -> WorkerBudget {
     WorkerBudget::new(worker.memory, worker.cores)
-}
-
-impl PlanOverrides {
-    const MIN_SPLIT_SIZE: ByteCount = ByteCount::kib(1);
-
-    fn check(&self) -> Result<(), Failure> {
-        let refusal = if self.fan_in.is_some_and(|fan_in| fan_in < 2) {
-            "--fan-in must be at least 2".into()
-        } else if self.levels.is_some_and(|levels| !(1..=shape::MAX_LEVELS).contains(&levels)) {
-            format!("--levels must be from 1 to {}", shape::MAX_LEVELS)
-        } else if self.task_memory.is_some_and(|memory| memory < TaskBudget::MIN) {
-            format!("--task-memory is too small to work: give at least {}", TaskBudget::MIN)
-        } else if self.split_size.is_some_and(|size| size < Self::MIN_SPLIT_SIZE) {
-            format!("--split-size must be at least {}", Self::MIN_SPLIT_SIZE)
-        } else {
-            return Ok(());
-        };
-        Err(Failure::invalid(refusal))
-    }
 }

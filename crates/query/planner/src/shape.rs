@@ -11,13 +11,13 @@
 
 use std::fmt;
 
+use tidewater_physical_plan::{ExchangeKind, ExchangeSpec};
 use tidewater_types::{ByteCount, Exchange, MergeLevel, RunBudget};
 
 use crate::cost::{ClusterModel, CostEstimate, Load};
+use crate::overrides::{MAX_LEVELS, PlanOverrides};
 use crate::strategy::ExchangeFlow;
-use crate::{ExchangeKind, ExchangeSpec, PlanOverrides};
 
-pub const MAX_LEVELS: u32 = 16;
 /// The planner considers no more levels than this, unless the user asks for them.
 const MAX_AUTOMATIC_LEVELS: u32 = 3;
 /// Each peer costs a worker two connections, so it has at most one peer for this much of its cap.

@@ -1,9 +1,8 @@
 //! Chooses how the rows of a DISTINCT column are encoded, and measures the size of encoded records.
 
 use tidewater_aggregate::{EncodedInput, Grouping, RecordKind};
-use tidewater_record::{Codebook, ColumnarBatch, Preset, PresetFields, RecordKindId, encoded_bytes};
-
-use crate::PhysicalPlan;
+use tidewater_physical_plan::PhysicalPlan;
+use tidewater_record::{Codebook, ColumnarBatch, PresetFields, RecordKindId, encoded_bytes};
 
 /// Each doubling of a map's buckets saves one bit of every row's hash. Beyond this many buckets, their write
 /// positions no longer stay in the processor's cache.
@@ -58,32 +57,15 @@ pub fn packed_bytes(batch: &ColumnarBatch) -> usize {
     encoded_bytes(RecordKindId(0), [(batch, vec![0; batch.rows])].into_iter(), &Codebook::default(), 1)
 }
 
-impl PhysicalPlan {
-    /// Returns `None` if the fields are invalid, as those of a forged plan may be.
-    fn preset(&self, grouping: &Grouping, column: usize, fields: &PresetFields) -> Option<Preset> {
-        let kind = grouping.id(RecordKind::Rows { column });
-        let common = |vector| grouping.common(vector).cloned();
-        Preset::new(fields, grouping.value_range(column), self.seed(0, 0, kind), common)
-    }
-
-    pub fn codebook(&self, grouping: &Grouping) -> Codebook {
-        let presets = (0..grouping.distinct_columns()).zip(&self.presets).filter_map(|(column, fields)| {
-            let preset = self.preset(grouping, column, fields.as_ref()?)?;
-            Some((grouping.id(RecordKind::Rows { column }), preset.into()))
-        });
-        Codebook { presets: presets.collect(), uses_classes: self.compresses }
-    }
-
-    /// Makes the map sort its rows more finely than into the first level's `buckets`, if that makes the rows
-    /// shorter.
-    pub(crate) fn subdivide_map_buckets(&mut self, buckets: u32, rows_per_split: f64, row_bytes: f64) {
-        let codebook = self.codebook(&self.grouping());
-        if codebook.presets.iter().any(|(_, preset)| preset.is_hashed()) {
-            let spill_rows = rows_per_split.min(self.map_budget().buffer as f64 / row_bytes);
-            let limit = ((spill_rows / MIN_BLOCK_ROWS) as u32).clamp(1, MAX_MAP_BUCKETS / 2 * 3);
-            // A bit is saved only when the count passes a power of two.
-            let count = (1 << ((limit / buckets).max(1) * buckets).ilog2()) as u32;
-            self.map_sub_buckets = count.div_ceil(buckets);
-        }
+/// Makes the map sort its rows more finely than into the first level's `buckets`, if that makes the rows
+/// shorter.
+pub fn subdivide_map_buckets(physical: &mut PhysicalPlan, buckets: u32, rows_per_split: f64, row_bytes: f64) {
+    let codebook = physical.codebook(&physical.grouping());
+    if codebook.presets.iter().any(|(_, preset)| preset.is_hashed()) {
+        let spill_rows = rows_per_split.min(physical.map_budget().buffer as f64 / row_bytes);
+        let limit = ((spill_rows / MIN_BLOCK_ROWS) as u32).clamp(1, MAX_MAP_BUCKETS / 2 * 3);
+        // A bit is saved only when the count passes a power of two.
+        let count = (1 << ((limit / buckets).max(1) * buckets).ilog2()) as u32;
+        physical.map_sub_buckets = count.div_ceil(buckets);
     }
 }

@@ -1,0 +1,11 @@
+//! The physical plan: the part of a job's plan that only its tasks read.
+//!
+//! The planner writes it in the client, and every executor decodes and validates it. Workers depend on this crate
+//! and not on the planner, so they never run its sampling or its cost model.
+
+mod aggregation;
+mod check;
+mod overhead;
+
+pub use aggregation::{DistinctRoute, ExchangeKind, ExchangeSpec, PhysicalPlan};
+pub use overhead::{QueryOverhead, key_vector_bytes, refusal, task_budget};
