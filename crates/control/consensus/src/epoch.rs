@@ -21,7 +21,6 @@ use tidewater_types::WorkerId;
 
 use crate::Membership;
 use crate::membership::IncarnationId;
-use crate::state::LogPosition;
 
 /// A worker's later epochs compare greater. The default is the epoch in which the worker was admitted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,16 +29,6 @@ pub(crate) struct RecoveryEpoch {
     membership_version: u64,
     number: u32,
     incarnation: IncarnationId,
-}
-
-/// What a voter keeps in its log so that its next process can continue the same epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ContinuityClaim {
-    pub epoch: RecoveryEpoch,
-    /// The claim is valid only for this version of the membership. A majority of a later membership need not
-    /// intersect the quorum that recorded a later epoch.
-    pub membership_version: u64,
-    pub min_position: LogPosition,
 }
 
 /// The latest known epoch of each worker that has had more than one.

@@ -200,7 +200,7 @@ impl Consensus {
     /// At the leader, returns the members that have fsynced the entry at `index`. It is empty until that
     /// entry is applied.
     pub fn members_holding(&self, index: u64) -> impl Iterator<Item = &Member> {
-        self.node().into_iter().flat_map(move |node| node.members_holding(index))
+        self.node().into_iter().flat_map(move |node| node.cx.members_holding(index))
     }
 
     /// Starts a linearizable read, which will see everything that any leader has committed so far.
@@ -222,7 +222,7 @@ impl Consensus {
         is_allowed: impl Fn(WorkerId) -> bool,
     ) -> Result<(), ConsensusError> {
         self.as_leader(now, |node| {
-            node.transfer_leadership(is_allowed);
+            node.cx.transfer_leadership(is_allowed);
             Ok(())
         })
     }
@@ -231,7 +231,7 @@ impl Consensus {
     /// should derive this from the replicated state, so that all of them agree.
     pub fn set_busy(&mut self, is_busy: bool) {
         if let Phase::Joined(node) = &mut self.phase {
-            node.is_busy = is_busy;
+            node.cx.is_busy = is_busy;
         }
     }
 
@@ -275,12 +275,12 @@ impl Consensus {
     }
 
     pub fn id(&self) -> Option<WorkerId> {
-        self.node().map(RaftNode::id)
+        self.node().map(|node| node.cx.id())
     }
 
     /// The cluster's id, which the founder drew at random. It is known as soon as this worker's id is.
     pub fn cluster(&self) -> Option<u64> {
-        self.node().map(RaftNode::cluster)
+        self.node().map(|node| node.cx.identity.cluster.0)
     }
 
     pub fn term(&self) -> u64 {
@@ -292,7 +292,7 @@ impl Consensus {
     }
 
     pub fn membership(&self) -> &Arc<Membership> {
-        self.node().map_or(Membership::empty(), RaftNode::membership)
+        self.node().map_or(Membership::empty(), |node| &node.cx.membership)
     }
 
     /// Whether this worker has a leader, and holds every entry that its disk may have lost.
@@ -302,7 +302,7 @@ impl Consensus {
 
     /// Whether this worker restarted with other memory or cores than the membership lists for it.
     pub fn has_outdated_resources(&self) -> bool {
-        self.node().is_some_and(RaftNode::has_outdated_resources)
+        self.node().is_some_and(|node| node.cx.has_outdated_resources())
     }
 
     /// Whether this worker has restarted, and too few peers have answered to show what its disk may have
@@ -318,7 +318,7 @@ impl Consensus {
 
     /// Whether a write has been pending for so long that this worker has stopped following the log.
     pub fn is_disk_stalled(&self, now: Duration) -> bool {
-        self.node().is_some_and(|node| node.is_disk_stalled(now))
+        self.node().is_some_and(|node| node.cx.is_disk_stalled(now))
     }
 
     fn node(&self) -> Option<&RaftNode> {
@@ -335,7 +335,7 @@ impl Consensus {
     ) -> Result<T, ConsensusError> {
         let Phase::Joined(node) = &mut self.phase else { return Err(ConsensusError::NotLeader) };
         node.advance_clock(now);
-        let result = if node.is_leading() { act(node) } else { Err(ConsensusError::NotLeader) };
+        let result = if node.cx.is_leading() { act(node) } else { Err(ConsensusError::NotLeader) };
         self.process_ready(now);
         result
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::WorkerId;
 
 use crate::Membership;
-use crate::epoch::ContinuityClaim;
+use crate::epoch::RecoveryEpoch;
 use crate::membership::IncarnationId;
 
 /// The founder draws this at random, so that two clusters that use the same addresses never mix.
@@ -82,6 +82,16 @@ impl Snapshot {
         let (membership, state_bytes) = postcard::take_from_bytes::<Membership>(&self.data).ok()?;
         membership.is_valid().then(|| (membership, self.data.slice_ref(state_bytes)))
     }
+}
+
+/// What a voter keeps in its log so that its next process can continue the same epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ContinuityClaim {
+    pub epoch: RecoveryEpoch,
+    /// The claim is valid only for this version of the membership. A majority of a later membership need not
+    /// intersect the quorum that recorded a later epoch.
+    pub membership_version: u64,
+    pub min_position: LogPosition,
 }
 
 /// Identifies one write, and so one state of a log.

@@ -13,14 +13,14 @@
 
 use std::time::Duration;
 
+use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
-use raft::{INVALID_ID, StateRole};
 use rand::Rng;
 use tidewater_types::WorkerId;
 
-use super::{ELECTION_TIMEOUT, QUORUM_TIMEOUT, RaftNode};
+use super::context::{ELECTION_TIMEOUT, QUORUM_TIMEOUT, RaftContext};
+use super::raft_internals::RaftInternals;
 use crate::message::PeerMessage;
-use crate::state::LogPosition;
 
 /// The election timeout while jobs are open and heartbeats are on time.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -36,8 +36,11 @@ const ELECTION_MARGIN: Duration = Duration::from_millis(100);
 const BASE_CANDIDATE_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a rejected pre-candidate waits to win anyway, before it asks the rejecter to campaign.
 const REJECTION_DELAY: Duration = Duration::from_millis(150);
+const MAX_TIMEOUT_DOUBLINGS: u64 = 5;
+/// A campaign that is due waits for pending writes, and checks them again after at least this long.
+const MIN_WRITE_POLL: Duration = Duration::from_millis(10);
 
-pub(super) struct Election {
+pub(super) struct ElectionTimer {
     campaign_at: Duration,
     /// When a message from a leader last arrived.
     leader_heard_at: Duration,
@@ -51,7 +54,7 @@ pub(super) struct Election {
     rejecter: Option<(WorkerId, Duration)>,
 }
 
-impl Election {
+impl ElectionTimer {
     pub fn new(term: u64) -> Self {
         Self {
             campaign_at: Duration::ZERO,
@@ -64,140 +67,104 @@ impl Election {
             rejecter: None,
         }
     }
-}
 
-impl RaftNode {
-    pub(super) fn election_deadline(&self) -> Duration {
-        let lease = self.has_leader().then_some(self.election.leader_heard_at + ELECTION_TIMEOUT);
-        let rejection = self.election.rejecter.map(|(_, at)| at);
-        lease.into_iter().chain(rejection).fold(self.election.campaign_at, Duration::min)
+    pub fn poll_timeout(&self, cx: &RaftContext) -> Duration {
+        let lease = cx.has_leader().then_some(self.leader_heard_at + ELECTION_TIMEOUT);
+        let rejection = self.rejecter.map(|(_, at)| at);
+        lease.into_iter().chain(rejection).fold(self.campaign_at, Duration::min)
     }
 
-    pub(super) fn has_leader(&self) -> bool {
-        self.raw_node.raft.leader_id != INVALID_ID
-    }
-
-    pub(super) fn expire_election(&mut self) {
-        if self.role() == StateRole::Follower && self.now >= self.election.leader_heard_at + ELECTION_TIMEOUT
-        {
-            self.raw_node.raft.leader_id = INVALID_ID;
-        }
-        if self.election.candidacy.is_some_and(|(_, since)| self.now >= since + QUORUM_TIMEOUT) {
-            self.step_down();
+    /// Makes a follower forget a leader that has been silent for the full timeout.
+    pub fn expire_leader(&self, cx: &mut RaftContext) {
+        if cx.role() == StateRole::Follower && cx.now >= self.leader_heard_at + ELECTION_TIMEOUT {
+            cx.raw_node.forget_leader();
         }
     }
 
-    pub(super) fn sync_candidacy(&mut self) {
-        if self.role() != StateRole::Candidate {
-            self.election.candidacy = None;
-        } else if self.election.candidacy.is_none_or(|(term, _)| term != self.term()) {
-            self.election.candidacy = Some((self.term(), self.now));
-            self.election.rejecter = None;
-            self.postpone_campaign();
+    pub fn has_candidacy_expired(&self, now: Duration) -> bool {
+        self.candidacy.is_some_and(|(_, since)| now >= since + QUORUM_TIMEOUT)
+    }
+
+    /// Runs the timers. Returns whether it is this worker's turn to campaign, and if so sets the next turn.
+    pub fn handle_timeout(&mut self, cx: &mut RaftContext) -> bool {
+        if let Some((rejecter, _)) = self.rejecter.take_if(|(_, at)| *at <= cx.now) {
+            cx.send(rejecter, PeerMessage::Campaign);
+        }
+        if cx.role() == StateRole::Leader || cx.now < self.campaign_at {
+            return false;
+        }
+        if !cx.write_queue.is_idle() {
+            let delay = (cx.write_queue.oldest_wait(cx.now) / 2).clamp(MIN_WRITE_POLL, ELECTION_TIMEOUT);
+            self.campaign_at = cx.now + delay;
+            return false;
+        }
+        self.postpone_campaign(cx);
+        true
+    }
+
+    pub fn sync_candidacy(&mut self, cx: &mut RaftContext) {
+        if cx.role() != StateRole::Candidate {
+            self.candidacy = None;
+        } else if self.candidacy.is_none_or(|(term, _)| term != cx.term()) {
+            self.candidacy = Some((cx.term(), cx.now));
+            self.rejecter = None;
+            self.postpone_campaign(cx);
         }
     }
 
-    pub(super) fn record_leader_contact(&mut self) {
-        if self.election.last_leader.is_some() && self.now >= self.election.leader_heard_at + LATE_HEARTBEAT {
-            self.election.cautious_until = self.now + CAUTION_PERIOD;
+    pub fn record_leader_contact(&mut self, cx: &mut RaftContext) {
+        if self.last_leader.is_some() && cx.now >= self.leader_heard_at + LATE_HEARTBEAT {
+            self.cautious_until = cx.now + CAUTION_PERIOD;
         }
-        self.election.last_leader = self.has_leader().then_some(WorkerId(self.raw_node.raft.leader_id));
-        self.election.leader_heard_at = self.now;
-        self.election.leader_term = self.term();
-        self.election.rejecter = None;
-        let uses_busy_timeout = self.is_busy && self.now >= self.election.cautious_until;
-        self.election.timeout = if uses_busy_timeout { BUSY_TIMEOUT } else { ELECTION_TIMEOUT };
-        self.campaign_after(self.election.timeout + ELECTION_MARGIN);
+        self.last_leader = cx.has_leader().then_some(WorkerId(cx.raw_node.raft.leader_id));
+        self.leader_heard_at = cx.now;
+        self.leader_term = cx.term();
+        self.rejecter = None;
+        let uses_busy_timeout = cx.is_busy && cx.now >= self.cautious_until;
+        self.timeout = if uses_busy_timeout { BUSY_TIMEOUT } else { ELECTION_TIMEOUT };
+        self.campaign_after(cx, self.timeout + ELECTION_MARGIN);
     }
 
     /// Returns the last leader other than this worker, if it has been silent for the election timeout.
-    pub fn silent_leader(&self) -> Option<WorkerId> {
-        self.election
-            .last_leader
-            .filter(|_| self.now >= self.election.leader_heard_at + self.election.timeout)
+    pub fn silent_leader(&self, cx: &RaftContext) -> Option<WorkerId> {
+        self.last_leader.filter(|_| cx.now >= self.leader_heard_at + self.timeout)
     }
 
     /// After granting a vote, this worker postpones its own campaign so that the candidate has time to win.
-    pub(super) fn record_vote(&mut self, answer: &Message) {
+    pub fn record_vote(&mut self, cx: &mut RaftContext, answer: &Message) {
         let is_vote = [MessageType::MsgRequestPreVoteResponse, MessageType::MsgRequestVoteResponse];
         if is_vote.contains(&answer.msg_type) && !answer.reject {
-            self.postpone_campaign();
+            self.postpone_campaign(cx);
         }
     }
 
-    pub(super) fn record_rejection(&mut self, rejecter: WorkerId) {
-        if self.role() == StateRole::PreCandidate {
-            self.election.rejecter.get_or_insert((rejecter, self.now + REJECTION_DELAY));
+    pub fn record_rejection(&mut self, cx: &RaftContext, rejecter: WorkerId) {
+        if cx.role() == StateRole::PreCandidate {
+            self.rejecter.get_or_insert((rejecter, cx.now + REJECTION_DELAY));
         }
     }
 
-    /// Returns whether this vote request may be passed to Raft.
-    pub(super) fn consider_candidate(&mut self, request: &Message) -> bool {
-        // A follower keeps a silent leader until a candidate appears, because that leader may still receive
-        // from it.
-        if self.role() == StateRole::Follower && self.silent_leader().is_some() {
-            self.raw_node.raft.leader_id = INVALID_ID;
-        }
-        let admitted =
-            self.eligibility.allows_voting_for(LogPosition { term: request.log_term, index: request.index });
-        if !admitted && !self.has_leader() {
-            self.request_recovery(WorkerId(request.from));
-        }
-        admitted
-    }
-
-    /// `raft-rs` requires a new leader's whole log to be durable. A worker with a stalled disk could not lead
-    /// anyway.
-    pub(super) fn may_campaign(&self) -> bool {
-        self.raw_node.raft.promotable()
-            && self.write_queue.is_idle()
-            && self.eligibility.allows_voting_for(self.last())
-    }
-
-    pub(super) fn handle_campaign_request(&mut self) {
-        if !self.has_leader() && self.role() != StateRole::Candidate {
-            self.election.campaign_at = self.now;
-        }
-    }
-
-    pub(super) fn campaign_if_due(&mut self) {
-        if let Some((rejecter, _)) = self.election.rejecter.take_if(|(_, at)| *at <= self.now) {
-            self.send(rejecter, PeerMessage::Campaign);
-        }
-        if self.role() == StateRole::Leader || self.now < self.election.campaign_at {
-            return;
-        }
-        if !self.write_queue.is_idle() {
-            self.election.campaign_at = self.now
-                + Duration::from_millis(10)
-                    .max(self.write_queue.oldest_wait(self.now) / 2)
-                    .min(ELECTION_TIMEOUT);
-            return;
-        }
-        self.postpone_campaign();
-        if self.may_campaign() {
-            self.raw_node.campaign().expect("Raft never refuses to campaign");
-        } else {
-            // If this worker has been removed, the answers to this query also tell it so.
-            self.coordinate_recovery();
+    pub fn handle_campaign_request(&mut self, cx: &RaftContext) {
+        if !cx.has_leader() && cx.role() != StateRole::Candidate {
+            self.campaign_at = cx.now;
         }
     }
 
     /// Sets the first timer after a start. It is short, because all workers may have started together.
-    pub(super) fn campaign_soon(&mut self) {
-        self.campaign_after(Duration::ZERO);
-        if self.membership.voter_sets().flatten().eq([&self.id()]) {
-            self.election.campaign_at = self.now;
+    pub fn campaign_soon(&mut self, cx: &mut RaftContext) {
+        self.campaign_after(cx, Duration::ZERO);
+        if cx.membership.voter_sets().flatten().eq([&cx.id()]) {
+            self.campaign_at = cx.now;
         }
     }
 
-    pub(super) fn postpone_campaign(&mut self) {
-        let doublings = self.term().saturating_sub(self.election.leader_term).min(5);
-        self.campaign_after((BASE_CANDIDATE_TIMEOUT * (1 << doublings)).min(QUORUM_TIMEOUT));
+    pub fn postpone_campaign(&mut self, cx: &mut RaftContext) {
+        let doublings = cx.term().saturating_sub(self.leader_term).min(MAX_TIMEOUT_DOUBLINGS);
+        self.campaign_after(cx, (BASE_CANDIDATE_TIMEOUT * (1 << doublings)).min(QUORUM_TIMEOUT));
     }
 
-    fn campaign_after(&mut self, wait: Duration) {
-        let window = WINDOW_PER_WORKER * self.membership.len().max(2) as u32;
-        self.election.campaign_at = self.now + wait + self.random.random_range(Duration::ZERO..window);
+    fn campaign_after(&mut self, cx: &mut RaftContext, wait: Duration) {
+        let window = WINDOW_PER_WORKER * cx.membership.len().max(2) as u32;
+        self.campaign_at = cx.now + wait + cx.random.random_range(Duration::ZERO..window);
     }
 }

@@ -12,15 +12,14 @@
 
 use std::time::Duration;
 
-use raft::INVALID_ID;
 use raft::eraftpb::{Message, MessageType};
-use tidewater_types::WorkerId;
 
-use super::{QUORUM_TIMEOUT, RaftNode};
-use crate::epoch::{ContinuityClaim, RecoveryEpoch};
-use crate::membership::IncarnationId;
+use super::context::{QUORUM_TIMEOUT, RaftContext};
+use super::raft_internals::RaftInternals;
+use crate::epoch::RecoveryEpoch;
 use crate::message::{RecoveryResult, RecoveryStatus, Requester};
-use crate::state::LogPosition;
+
+use crate::state::{ContinuityClaim, LogPosition};
 
 pub(super) enum VotingEligibility {
     Recovering { started: Duration, claim: Option<ContinuityClaim> },
@@ -47,20 +46,18 @@ impl VotingEligibility {
     pub fn allows_voting_for(&self, last: LogPosition) -> bool {
         matches!(self, Self::Recovered(recovered) if last >= recovered.min_position)
     }
-}
 
-impl RaftNode {
     pub fn is_recovering(&self) -> bool {
-        matches!(self.eligibility, VotingEligibility::Recovering { .. })
+        matches!(self, Self::Recovering { .. })
     }
 
     pub fn has_resumed(&self) -> bool {
-        matches!(self.eligibility, VotingEligibility::Recovered(RecoveredState { is_resumed: true, .. }))
+        matches!(self, Self::Recovered(RecoveredState { is_resumed: true, .. }))
     }
 
     /// Limits a recovering worker's acknowledgements to committed entries. That is safe, and enough to catch
     /// up.
-    pub(super) fn withhold_support_while_recovering(&self, answer: &mut Message) {
+    pub fn withhold_support_while_recovering(&self, answer: &mut Message) {
         match answer.msg_type {
             _ if !self.is_recovering() => {}
             MessageType::MsgAppendResponse if !answer.reject => {
@@ -72,67 +69,45 @@ impl RaftNode {
     }
 
     /// Returns what the next process may claim, if the restart marker shows that its log is current.
-    pub(super) fn claim(&self) -> Option<ContinuityClaim> {
-        match self.eligibility {
-            VotingEligibility::Recovering { claim, .. } => claim,
-            VotingEligibility::Recovered(RecoveredState { epoch, min_position, .. }) => {
-                Some(ContinuityClaim { epoch, membership_version: self.membership.version(), min_position })
+    pub fn claim(&self, cx: &RaftContext) -> Option<ContinuityClaim> {
+        match *self {
+            Self::Recovering { claim, .. } => claim,
+            Self::Recovered(RecoveredState { epoch, min_position, .. }) => {
+                Some(ContinuityClaim { epoch, membership_version: cx.membership.version(), min_position })
             }
         }
     }
 
-    pub(super) fn requester(&self) -> Requester {
-        let (has_waited_out_votes, status) = match self.eligibility {
-            VotingEligibility::Recovering { started, claim } => (
-                self.now >= started + QUORUM_TIMEOUT,
+    pub fn requester(&self, cx: &RaftContext) -> Requester {
+        let (has_waited_out_votes, status) = match *self {
+            Self::Recovering { started, claim } => (
+                cx.now >= started + QUORUM_TIMEOUT,
                 claim.map_or(RecoveryStatus::Unknown, RecoveryStatus::Claimed),
             ),
-            VotingEligibility::Recovered(_) => (true, RecoveryStatus::Recovered),
+            Self::Recovered(_) => (true, RecoveryStatus::Recovered),
         };
-        Requester { incarnation: self.incarnation(), has_waited_out_votes, status }
+        Requester { incarnation: cx.incarnation(), has_waited_out_votes, status }
     }
 
-    pub(super) fn handle_recovery_result(
-        &mut self,
-        incarnation: IncarnationId,
-        result: RecoveryResult,
-        crash_vector: &[u8],
-    ) {
-        if incarnation != self.incarnation() {
-            return;
-        }
-        // An old disk has also lost the epochs that it recorded for other workers.
-        self.merge_crash_vector(crash_vector);
-        match (&mut self.eligibility, result) {
-            (VotingEligibility::Recovering { claim, .. }, RecoveryResult::ClaimRejected) => *claim = None,
+    pub fn apply_result(&mut self, cx: &mut RaftContext, result: RecoveryResult) {
+        match (&mut *self, result) {
+            (Self::Recovering { claim, .. }, RecoveryResult::ClaimRejected) => *claim = None,
             (
-                &mut VotingEligibility::Recovering {
-                    claim: Some(ContinuityClaim { epoch, min_position, .. }),
-                    ..
-                },
+                &mut Self::Recovering { claim: Some(ContinuityClaim { epoch, min_position, .. }), .. },
                 RecoveryResult::ClaimConfirmed,
             ) => {
-                self.eligibility = VotingEligibility::Recovered(RecoveredState {
-                    epoch,
-                    min_position,
-                    fallback: None,
-                    is_resumed: true,
-                });
+                *self =
+                    Self::Recovered(RecoveredState { epoch, min_position, fallback: None, is_resumed: true });
             }
             (
-                VotingEligibility::Recovering { .. },
+                Self::Recovering { .. },
                 RecoveryResult::Bounds { term, min_position, fallback_position, epoch: Some(epoch) },
             ) => {
-                let fallback = Some((fallback_position, self.now + QUORUM_TIMEOUT));
-                self.eligibility = VotingEligibility::Recovered(RecoveredState {
-                    epoch,
-                    min_position,
-                    fallback,
-                    is_resumed: false,
-                });
-                self.act_as_having_voted_in(term);
+                let fallback = Some((fallback_position, cx.now + QUORUM_TIMEOUT));
+                *self = Self::Recovered(RecoveredState { epoch, min_position, fallback, is_resumed: false });
+                cx.raw_node.act_as_having_voted_in(term);
             }
-            (VotingEligibility::Recovered(recovered), RecoveryResult::Bounds { min_position, epoch, .. }) => {
+            (Self::Recovered(recovered), RecoveryResult::Bounds { min_position, epoch, .. }) => {
                 recovered.min_position = recovered.min_position.min(min_position);
                 recovered.epoch = recovered.epoch.max(epoch.unwrap_or_default());
             }
@@ -140,33 +115,12 @@ impl RaftNode {
         }
     }
 
-    fn act_as_having_voted_in(&mut self, term: u64) {
-        if term > self.term() {
-            self.raw_node.raft.become_follower(term, INVALID_ID);
-        }
-        if term == self.term() && self.raw_node.raft.vote == INVALID_ID {
-            self.raw_node.raft.vote = self.id().0;
-        }
-    }
-
-    pub(super) fn apply_fallback_if_due(&mut self) {
-        if !self.has_leader()
-            && let VotingEligibility::Recovered(recovered) = &mut self.eligibility
-            && let Some((min_position, _)) = recovered.fallback.take_if(|(_, at)| *at <= self.now)
+    pub fn apply_fallback_if_due(&mut self, cx: &RaftContext) {
+        if !cx.has_leader()
+            && let Self::Recovered(recovered) = self
+            && let Some((min_position, _)) = recovered.fallback.take_if(|(_, at)| *at <= cx.now)
         {
             recovered.min_position = recovered.min_position.min(min_position);
-        }
-    }
-
-    pub(super) fn merge_crash_vector(&mut self, encoded: &[u8]) {
-        if self.crash_vector.merge(encoded, &self.membership) {
-            self.write_queue.record_crash_vector(self.now);
-        }
-    }
-
-    pub(super) fn request_recovery_if_needed(&mut self, leader: WorkerId) {
-        if self.is_recovering() {
-            self.request_recovery(leader);
         }
     }
 }

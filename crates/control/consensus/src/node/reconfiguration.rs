@@ -8,19 +8,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use raft::{Progress, StateRole};
+use raft::Progress;
 use rand::seq::IteratorRandom;
 use tidewater_types::{Member, WorkerId};
 
-use super::{ELECTION_TIMEOUT, RaftNode};
-use crate::ConsensusError;
+use super::context::{ELECTION_TIMEOUT, RaftContext};
 use crate::membership::{MemberRecord, MembershipChange};
-use crate::message::{JoinRequest, JoinToken, MessageBody, PeerMessage};
+use crate::message::{JoinRequest, JoinToken, MessageBody};
 use crate::state::NodeIdentity;
 
 /// Join requests beyond this number are ignored, and their senders repeat them.
 const MAX_APPLICANTS: usize = 2048;
 
+/// The changes that the leader has been asked for, and has not proposed yet.
 #[derive(Default)]
 pub(super) struct PendingChanges {
     /// The join requests, by the sender's address.
@@ -28,221 +28,214 @@ pub(super) struct PendingChanges {
     removals: BTreeSet<WorkerId>,
 }
 
-impl RaftNode {
-    pub fn remove(&mut self, id: WorkerId) -> Result<(), ConsensusError> {
-        self.leadership.as_mut().ok_or(ConsensusError::NotLeader)?.pending_changes.removals.insert(id);
-        Ok(())
+/// Asks the leader to correct this worker's own member record.
+pub(super) struct RecordUpdater {
+    next_request_at: Duration,
+}
+
+/// Handles a join request. `pending` is `None` unless this worker leads.
+pub(super) fn handle_join_request(
+    cx: &mut RaftContext,
+    pending: Option<&mut PendingChanges>,
+    request: JoinRequest,
+) {
+    let mut clusters = request.former_cluster.into_iter().chain(request.identity.map(|it| it.cluster));
+    if clusters.any(|cluster| cluster != cx.identity.cluster) {
+        return;
+    }
+    if let Some(identity) = request.identity.filter(|it| cx.membership.has_removed(it.id)) {
+        cx.notify_removed(identity.id, request.member.address);
+    } else if let Some(pending) = pending {
+        pending.add_applicant(cx, request);
+    } else if let Some(leader) = cx.membership.member(WorkerId(cx.raw_node.raft.leader_id)) {
+        let redirect = MessageBody::JoinChallenge { at: leader.address.clone(), token: None };
+        cx.send_to(request.member.address, redirect);
+    }
+}
+
+impl PendingChanges {
+    pub fn remove(&mut self, id: WorkerId) {
+        self.removals.insert(id);
     }
 
-    pub(super) fn handle_join_request(&mut self, request: JoinRequest) {
-        let address = request.member.address.clone();
-        if request.former_cluster.is_some_and(|cluster| cluster != self.identity.cluster) {
-            return;
-        }
-        if let Some(NodeIdentity { cluster, id }) = request.identity {
-            if cluster != self.identity.cluster {
-                return;
-            } else if self.membership.has_removed(id) {
-                return self.notify_removed(id, address);
-            }
-        }
-        if self.role() != StateRole::Leader {
-            if let Some(leader) = self.membership.member(WorkerId(self.raw_node.raft.leader_id)) {
-                self.send_to(address, MessageBody::JoinChallenge { at: leader.address.clone(), token: None });
-            }
-            return;
-        }
+    fn add_applicant(&mut self, cx: &mut RaftContext, request: JoinRequest) {
         if request.identity.is_none()
-            && let Some(id) = self.membership.admitted_as(request.incarnation)
+            && let Some(id) = cx.membership.admitted_as(request.incarnation)
         {
-            return self.accept_join(id);
+            return accept_join(cx, id);
         }
-        let token = JoinToken { issuer: self.incarnation(), last_id: self.membership.last_id() };
-        let is_recent = self.is_recent(&request);
-        let Some(leadership) = &mut self.leadership else { return };
-        let applicants = &mut leadership.pending_changes.applicants;
-        if is_recent && applicants.len() < MAX_APPLICANTS {
-            applicants.insert(address, request);
+        let address = request.member.address.clone();
+        let token = JoinToken { issuer: cx.incarnation(), last_id: cx.membership.last_id() };
+        if is_recent(cx, &request) && self.applicants.len() < MAX_APPLICANTS {
+            self.applicants.insert(address, request);
         } else if request.token != Some(token) {
-            self.send_to(
+            cx.send_to(
                 address,
-                MessageBody::JoinChallenge { at: self.config.me.address.clone(), token: Some(token) },
+                MessageBody::JoinChallenge { at: cx.config.me.address.clone(), token: Some(token) },
             );
         }
     }
 
-    /// A delayed request from a process that has exited must not displace the worker that now has its
-    /// address.
-    fn is_recent(&self, request: &JoinRequest) -> bool {
-        let mut occupants =
-            self.membership.members().filter(|member| member.address == request.member.address);
-        request.token.is_some_and(|token| {
-            token.issuer == self.incarnation() && occupants.all(|it| it.id <= token.last_id)
-        })
-    }
-
-    /// Tells a worker that it has been removed, once that removal is durable on this disk.
-    pub(super) fn notify_removed(&mut self, id: WorkerId, address: String) {
-        let transmit = self.transmit(address, self.body(id, PeerMessage::Removed));
-        self.write_queue.send_when_durable(transmit, &mut self.outbox);
-    }
-
-    pub(super) fn notify_learners(&mut self) {
-        let members = self.membership.members().map(|member| member.id);
-        for id in members.filter(|id| !self.membership.is_voter(*id)).collect::<Vec<_>>() {
-            self.accept_join(id);
-        }
-    }
-
-    fn accept_join(&mut self, id: WorkerId) {
-        if let Some(MemberRecord { member, incarnation }) = self.membership.record(id) {
-            let identity = NodeIdentity { id, ..self.identity };
-            self.send_to(
-                member.address.clone(),
-                MessageBody::JoinAccepted { incarnation: *incarnation, identity },
-            );
-        }
-    }
-
-    pub(super) fn leave_joint_consensus(&mut self) {
-        if !self.membership.is_stable() && self.may_change_membership() {
-            self.notify_learners();
-            self.propose_change(&MembershipChange::LeaveJoint);
-        }
-    }
-
-    pub(super) fn propose_pending_changes(&mut self) {
-        if !self.membership.is_stable() || !self.may_change_membership() {
+    /// Proposes as many of the pending changes as are safe, in one entry.
+    pub fn propose(&mut self, cx: &mut RaftContext) {
+        if !cx.membership.is_stable() || !may_change_membership(cx) {
             return;
         }
-        let Some(leadership) = &mut self.leadership else { return };
-        let applicants = std::mem::take(&mut leadership.pending_changes.applicants);
-        leadership.pending_changes.removals.retain(|id| self.membership.member(*id).is_some());
-        let mut remove = leadership.pending_changes.removals.clone();
-        if remove.remove(&self.id()) && self.membership.len() > 1 {
-            return self.transfer_leadership(|_| true);
+
+        let applicants = std::mem::take(&mut self.applicants);
+        self.removals.retain(|id| cx.membership.member(*id).is_some());
+        let mut remove = self.removals.clone();
+        if remove.remove(&cx.id()) && cx.membership.len() > 1 {
+            return cx.transfer_leadership(|_| true);
         }
-        let records = self.admit_applicants(applicants, &mut remove);
-        let promote = self.promotable_learners(&remove);
-        if !self.has_quorum_without(&remove) {
-            remove.retain(|id| records.iter().any(|record| self.displaces(record, *id)));
+        let records = admit_applicants(cx, applicants, &mut remove);
+        let promote = promotable_learners(cx, &remove);
+        if !has_quorum_without(cx, &remove) {
+            remove.retain(|id| records.iter().any(|record| displaces(cx, record, *id)));
         }
         if !(records.is_empty() && promote.is_empty() && remove.is_empty()) {
-            self.propose_change(&MembershipChange::EnterJoint {
-                records,
-                promote,
-                remove: remove.into_iter().collect(),
-            });
+            propose_change(
+                cx,
+                &MembershipChange::EnterJoint { records, promote, remove: remove.into_iter().collect() },
+            );
         }
     }
+}
 
-    fn admit_applicants(
-        &self,
-        applicants: BTreeMap<String, JoinRequest>,
-        remove: &mut BTreeSet<WorkerId>,
-    ) -> Vec<MemberRecord> {
-        let mut records = Vec::new();
-        let mut last_id = self.membership.last_id();
-        for request in applicants.into_values().filter(|request| self.is_recent(request)) {
-            let record = match request.identity.map(|identity| self.membership.record(identity.id)) {
-                Some(Some(old)) => MemberRecord {
-                    member: Member { id: old.member.id, ..request.member },
-                    incarnation: old.incarnation,
-                },
-                None if self.membership.admitted_as(request.incarnation).is_none() => {
-                    last_id.0 += 1;
-                    MemberRecord {
-                        member: Member { id: last_id, ..request.member },
-                        incarnation: request.incarnation,
-                    }
-                }
-                _ => continue,
-            };
-            let displaces_leader = self.displaces(&record, self.id());
-            if !displaces_leader && self.membership.record(record.member.id) != Some(&record) {
-                let occupant =
-                    self.membership.members().find(|member| member.address == record.member.address);
-                remove.extend(occupant.map(|member| member.id).filter(|id| self.displaces(&record, *id)));
-                records.push(record);
-            }
-        }
-        records
-    }
-
-    /// Only a new worker displaces the member at its address. Two members may simply have swapped addresses.
-    fn displaces(&self, record: &MemberRecord, id: WorkerId) -> bool {
-        record.member.id > self.membership.last_id()
-            && self.membership.member(id).is_some_and(|member| member.address == record.member.address)
-    }
-
-    fn promotable_learners(&self, remove: &BTreeSet<WorkerId>) -> Vec<WorkerId> {
-        let holds_log = |progress: &Progress| progress.matched >= self.membership.version();
-        let members = self.membership.members().map(|member| member.id);
-        members
-            .filter(|id| !self.membership.is_voter(*id) && !remove.contains(id) && self.is_active(*id))
-            .filter(|id| self.raw_node.raft.prs().get(id.0).is_some_and(holds_log))
-            .collect()
-    }
-
-    fn has_quorum_without(&self, remove: &BTreeSet<WorkerId>) -> bool {
-        let staying = || self.membership.voter_sets().flatten().filter(|id| !remove.contains(id));
-        remove.is_empty() || 2 * staying().filter(|id| self.is_active(**id)).count() > staying().count()
-    }
-
-    fn is_active(&self, id: WorkerId) -> bool {
-        id == self.id() || self.raw_node.raft.prs().get(id.0).is_some_and(|progress| progress.recent_active)
-    }
-
-    fn may_change_membership(&self) -> bool {
-        !self.raw_node.raft.has_pending_conf() && self.raw_node.raft.lead_transferee.is_none()
-    }
-
-    fn propose_change(&mut self, change: &MembershipChange) {
-        let encoded = postcard::to_stdvec(change).expect("a change is plain data");
-        // If the log is busy, workers repeat their join requests and the next tick computes the change again.
-        let _ = self.raw_node.propose_conf_change(encoded, change.to_raft(&self.membership));
+impl RecordUpdater {
+    pub fn new(now: Duration) -> Self {
+        Self { next_request_at: now }
     }
 
     /// A worker sends join requests while its member record is wrong, as after a restart with another memory
     /// cap, failure domain or address. A worker with no membership yet sends them too, because it may have
     /// been removed before any leader contacted it.
-    pub(super) fn join_request_deadline(&self) -> Option<Duration> {
-        (self.membership.member(self.id()) != Some(&self.config.me)).then_some(self.next_join_request_at)
+    pub fn poll_timeout(&self, cx: &RaftContext) -> Option<Duration> {
+        (cx.membership.member(cx.id()) != Some(&cx.config.me)).then_some(self.next_request_at)
     }
 
-    pub fn has_outdated_resources(&self) -> bool {
-        let me = &self.config.me;
-        self.membership
-            .member(me.id)
-            .is_some_and(|listed| (listed.memory, listed.cores) != (me.memory, me.cores))
-    }
-
-    /// Sends the request straight to a new leader, so that the worker need not wait for its next random
-    /// attempt.
-    pub(super) fn update_own_record_at(&mut self, leader: WorkerId) {
-        if let Some(leader) = self.membership.member(leader).filter(|_| self.has_outdated_resources()) {
-            self.send_join_request(leader.address.clone(), None);
-        }
-    }
-
-    pub(super) fn update_own_record(&mut self) {
-        if self.join_request_deadline().is_some_and(|at| at <= self.now) {
-            self.next_join_request_at = self.now + ELECTION_TIMEOUT / 2;
-            let member_addresses = self.membership.members().map(|member| &member.address);
-            if let Some(seed_address) = member_addresses.chain(&self.config.peers).choose(&mut self.random) {
-                self.send_join_request(seed_address.clone(), None);
+    pub fn handle_timeout(&mut self, cx: &mut RaftContext) {
+        if self.poll_timeout(cx).is_some_and(|at| at <= cx.now) {
+            self.next_request_at = cx.now + ELECTION_TIMEOUT / 2;
+            let member_addresses = cx.membership.members().map(|member| &member.address);
+            if let Some(seed_address) = member_addresses.chain(&cx.config.peers).choose(&mut cx.random) {
+                send_join_request(cx, seed_address.clone(), None);
             }
         }
     }
+}
 
-    pub(super) fn send_join_request(&mut self, seed_address: String, token: Option<JoinToken>) {
-        let request = JoinRequest {
-            member: self.config.me.clone(),
-            incarnation: self.incarnation(),
-            identity: Some(self.identity),
-            former_cluster: None,
-            token,
-        };
-        self.send_to(seed_address, MessageBody::JoinRequest(Box::new(request)));
+pub(super) fn leave_joint_consensus(cx: &mut RaftContext) {
+    if !cx.membership.is_stable() && may_change_membership(cx) {
+        notify_learners(cx);
+        propose_change(cx, &MembershipChange::LeaveJoint);
     }
+}
+
+pub(super) fn notify_learners(cx: &mut RaftContext) {
+    let members = cx.membership.members().map(|member| member.id);
+    for id in members.filter(|id| !cx.membership.is_voter(*id)).collect::<Vec<_>>() {
+        accept_join(cx, id);
+    }
+}
+
+fn accept_join(cx: &mut RaftContext, id: WorkerId) {
+    if let Some(MemberRecord { member, incarnation }) = cx.membership.record(id) {
+        let identity = NodeIdentity { id, ..cx.identity };
+        cx.send_to(member.address.clone(), MessageBody::JoinAccepted { incarnation: *incarnation, identity });
+    }
+}
+
+/// A delayed request from a process that has exited must not displace the worker that now has its
+/// address.
+fn is_recent(cx: &RaftContext, request: &JoinRequest) -> bool {
+    let mut occupants = cx.membership.members().filter(|member| member.address == request.member.address);
+    request
+        .token
+        .is_some_and(|token| token.issuer == cx.incarnation() && occupants.all(|it| it.id <= token.last_id))
+}
+
+fn admit_applicants(
+    cx: &RaftContext,
+    applicants: BTreeMap<String, JoinRequest>,
+    remove: &mut BTreeSet<WorkerId>,
+) -> Vec<MemberRecord> {
+    let mut records = Vec::new();
+    let mut last_id = cx.membership.last_id();
+    for request in applicants.into_values().filter(|request| is_recent(cx, request)) {
+        let record = match request.identity.map(|identity| cx.membership.record(identity.id)) {
+            Some(Some(old)) => MemberRecord {
+                member: Member { id: old.member.id, ..request.member },
+                incarnation: old.incarnation,
+            },
+            None if cx.membership.admitted_as(request.incarnation).is_none() => {
+                last_id.0 += 1;
+                MemberRecord {
+                    member: Member { id: last_id, ..request.member },
+                    incarnation: request.incarnation,
+                }
+            }
+            _ => continue,
+        };
+        let displaces_leader = displaces(cx, &record, cx.id());
+        if !displaces_leader && cx.membership.record(record.member.id) != Some(&record) {
+            let occupant = cx.membership.members().find(|member| member.address == record.member.address);
+            remove.extend(occupant.map(|member| member.id).filter(|id| displaces(cx, &record, *id)));
+            records.push(record);
+        }
+    }
+    records
+}
+
+/// Only a new worker displaces the member at its address. Two members may simply have swapped addresses.
+fn displaces(cx: &RaftContext, record: &MemberRecord, id: WorkerId) -> bool {
+    record.member.id > cx.membership.last_id()
+        && cx.membership.member(id).is_some_and(|member| member.address == record.member.address)
+}
+
+fn promotable_learners(cx: &RaftContext, remove: &BTreeSet<WorkerId>) -> Vec<WorkerId> {
+    let holds_log = |progress: &Progress| progress.matched >= cx.membership.version();
+    let members = cx.membership.members().map(|member| member.id);
+    members
+        .filter(|id| !cx.membership.is_voter(*id) && !remove.contains(id) && is_active(cx, *id))
+        .filter(|id| cx.raw_node.raft.prs().get(id.0).is_some_and(holds_log))
+        .collect()
+}
+
+fn has_quorum_without(cx: &RaftContext, remove: &BTreeSet<WorkerId>) -> bool {
+    let staying = || cx.membership.voter_sets().flatten().filter(|id| !remove.contains(id));
+    remove.is_empty() || 2 * staying().filter(|id| is_active(cx, **id)).count() > staying().count()
+}
+
+fn is_active(cx: &RaftContext, id: WorkerId) -> bool {
+    id == cx.id() || cx.raw_node.raft.prs().get(id.0).is_some_and(|progress| progress.recent_active)
+}
+
+fn may_change_membership(cx: &RaftContext) -> bool {
+    !cx.raw_node.raft.has_pending_conf() && cx.raw_node.raft.lead_transferee.is_none()
+}
+
+fn propose_change(cx: &mut RaftContext, change: &MembershipChange) {
+    let encoded = postcard::to_stdvec(change).expect("a change is plain data");
+    // If the log is busy, workers repeat their join requests and the next tick computes the change again.
+    let _ = cx.raw_node.propose_conf_change(encoded, change.to_raft(&cx.membership));
+}
+
+/// Sends the request straight to a new leader, so that the worker need not wait for its next random
+/// attempt.
+pub(super) fn update_own_record_at(cx: &mut RaftContext, leader: WorkerId) {
+    if let Some(leader) = cx.membership.member(leader).filter(|_| cx.has_outdated_resources()) {
+        send_join_request(cx, leader.address.clone(), None);
+    }
+}
+
+pub(super) fn send_join_request(cx: &mut RaftContext, seed_address: String, token: Option<JoinToken>) {
+    let request = JoinRequest {
+        member: cx.config.me.clone(),
+        incarnation: cx.incarnation(),
+        identity: Some(cx.identity),
+        former_cluster: None,
+        token,
+    };
+    cx.send_to(seed_address, MessageBody::JoinRequest(Box::new(request)));
 }

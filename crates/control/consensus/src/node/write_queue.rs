@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use crate::epoch::{ContinuityClaim, CrashVector};
+use crate::epoch::CrashVector;
 use crate::log::{self, Log};
 use crate::membership::IncarnationId;
 use crate::message::Transmit;
-use crate::state::{Entry, HardState, NodeIdentity};
+use crate::state::{ContinuityClaim, Entry, HardState, NodeIdentity};
 use crate::{LogWrite, WriteId};
 
 /// This lets a candidate address a large cluster twice. Further messages are dropped, as if they were lost.
