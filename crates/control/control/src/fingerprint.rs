@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_types::{Failure, JobId};
 
-use crate::protocol::CatalogVersion;
+use crate::version::CatalogVersion;
 
 /// Digests of everything in a request that decides what its job computes and saves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

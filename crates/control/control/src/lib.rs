@@ -24,6 +24,7 @@ mod leader;
 mod message;
 pub mod protocol;
 mod replay;
+mod version;
 mod worker;
 
 use std::time::Duration;

@@ -13,6 +13,7 @@ use tidewater_types::{
 };
 
 pub use crate::fingerprint::{InputFingerprint, RequestFingerprint};
+pub use crate::version::CatalogVersion;
 
 /// How long an open version or an upload survives after its latest [`ClientRequest::Renew`] or
 /// [`ClientRequest::Upload`]. A client should renew about five times in this period.
@@ -23,10 +24,6 @@ pub const WATCH_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// No request or reply is larger than this when encoded.
 pub const MAX_MESSAGE_BYTES: usize = WorkerBudget::CLIENT_FRAMES.0 as usize;
-
-/// An index in the replicated log. It also identifies the version of a table that was published there.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct CatalogVersion(pub u64);
 
 /// Identifies one reader of one version. The client draws it at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

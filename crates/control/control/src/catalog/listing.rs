@@ -9,7 +9,7 @@ use std::iter;
 use bytes::Bytes;
 use tidewater_types::{ByteCount, FileId, StoredFile, WorkerId};
 
-use super::MAX_REPLICAS;
+pub(crate) const MAX_REPLICAS: usize = 4;
 
 /// A file's id, its deltas of size and rows, and its holders.
 type Packed = ([u8; 8], i64, i64, u128);

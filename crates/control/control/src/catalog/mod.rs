@@ -22,10 +22,9 @@ use tidewater_types::{
 
 pub(crate) use self::command::{CatalogCommand, Chunk, JobCompletion, NewJob};
 pub(crate) use self::jobs::{Jobs, OpenJob};
+pub(crate) use self::listing::MAX_REPLICAS;
 pub(crate) use self::members::Members;
-pub(crate) use self::tables::{
-    FileRef, MAX_REPLICAS, ReplicaMove, TableFile, TableStatus, TableVersion, Tables,
-};
+pub(crate) use self::tables::{FileRef, ReplicaMove, TableFile, TableStatus, TableVersion, Tables};
 use crate::protocol::{CatalogVersion, ClientReply, RequestFingerprint};
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -10,10 +10,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TableManifest, WorkerId};
 
-use super::{Members, listing};
+use super::Members;
+use super::listing::{self, MAX_REPLICAS};
 use crate::protocol::CatalogVersion;
-
-pub(crate) const MAX_REPLICAS: usize = 4;
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Tables {

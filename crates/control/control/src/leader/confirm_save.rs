@@ -14,16 +14,8 @@ use std::collections::BTreeSet;
 
 use tidewater_types::{Member, QuorumRisk};
 
-use super::waiting::{RequestAction, WaitFor};
 use crate::context::ControlContext;
 use crate::protocol::ClientReply;
-
-pub(super) fn begin(cx: &mut ControlContext) -> RequestAction {
-    match cx.consensus.propose_barrier(cx.now) {
-        Ok(barrier) => RequestAction::Wait(WaitFor::Barrier(barrier)),
-        Err(_) => RequestAction::Busy,
-    }
-}
 
 /// Whether the barrier is fsynced in two failure domains, or in the only one that the cluster has.
 pub(super) fn is_replicated(cx: &ControlContext, barrier: u64) -> bool {

@@ -6,31 +6,27 @@
 
 use tidewater_types::WorkerId;
 
-use super::Leader;
+use super::jobs::JobManager;
+use super::sessions::Sessions;
 use crate::context::ControlContext;
 use crate::message::ShutdownUrgency;
 
-impl Leader {
-    pub(super) fn release_stopping(&mut self, cx: &mut ControlContext) {
-        let stopping: Vec<_> = self.sessions.stopping().collect();
-        if stopping.is_empty() {
-            return;
-        }
-        let is_active_voter =
-            |id: WorkerId| self.sessions.get(id).is_some_and(|session| session.is_active() && session.votes);
-        let has_active_voter = cx.catalog.members.iter().any(|member| is_active_voter(member.id));
-        if has_active_voter && stopping.iter().any(|&(worker, _)| worker == cx.me) {
-            // An error means that this worker no longer leads, which is the goal.
-            let _ = cx.consensus.transfer_leadership(cx.now, is_active_voter);
-            return;
-        }
-        for (worker, stopping) in stopping {
-            // If every worker is stopping, no job can finish, so there is no reason to wait.
-            let may_stop =
-                stopping == ShutdownUrgency::Now || !has_active_voter || !self.jobs.depends_on(worker);
-            if may_stop && let Some(session) = self.sessions.release_stopping(cx, worker) {
-                self.handle_session_lost(cx, worker, &session);
-            }
-        }
+/// Returns the stopping workers that may be released now. If the leader itself is stopping, it starts a transfer of
+/// leadership instead.
+pub(super) fn releasable(cx: &mut ControlContext, sessions: &Sessions, jobs: &JobManager) -> Vec<WorkerId> {
+    let stopping: Vec<_> = sessions.stopping().collect();
+    if stopping.is_empty() {
+        return Vec::new();
     }
+    let has_active_voter = cx.catalog.members.iter().any(|member| sessions.is_active_voter(member.id));
+    if has_active_voter && stopping.iter().any(|&(worker, _)| worker == cx.me) {
+        // An error means that this worker no longer leads, which is the goal.
+        let _ = cx.consensus.transfer_leadership(cx.now, |id| sessions.is_active_voter(id));
+        return Vec::new();
+    }
+    // If every worker is stopping, no job can finish, so there is no reason to wait.
+    let may_stop = |&(worker, urgency): &(WorkerId, ShutdownUrgency)| {
+        urgency == ShutdownUrgency::Now || !has_active_voter || !jobs.depends_on(worker)
+    };
+    stopping.into_iter().filter(may_stop).map(|(worker, _)| worker).collect()
 }

@@ -13,6 +13,7 @@ mod confirm_save;
 mod graceful_shutdown;
 mod jobs;
 mod leases;
+mod placement;
 mod rebalance;
 mod repair;
 mod replica_check;
@@ -22,24 +23,27 @@ mod sessions;
 mod slow;
 mod waiting;
 
-use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_consensus::ReadId;
-use tidewater_scheduler::ReplicaPlacement;
-use tidewater_types::{JobId, WorkerId};
+
+use tidewater_types::WorkerId;
 
 use self::jobs::JobManager;
 use self::leases::Leases;
+use self::placement::PlacementCache;
 use self::repair::Repair;
+use self::requests::RequestHandler;
 use self::sessions::{HeartbeatOutcome, Sessions};
 use self::waiting::PendingRequests;
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
+use crate::event::CallId;
 use crate::message::{Heartbeat, SessionId, WorkerCommand, WorkerEvent};
+use crate::protocol::{CatalogVersion, ClientReply, ClientRequest};
 
 const SYNC_TIMEOUT: Duration = Duration::from_millis(300);
 const SYNC_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(1);
@@ -55,14 +59,11 @@ pub(crate) struct Leader {
     leases: Leases,
     repair: Repair,
     waiting: PendingRequests,
-    /// When each job or upload was first found not to fit on the disks.
-    short_of_disk: BTreeMap<JobId, Duration>,
+    placement: PlacementCache,
     /// The workers' queries for the current catalog version that wait for the next ReadIndex round. All share
     /// one round.
     version_queries: Vec<VersionQuery>,
     confirming: Option<(ReadId, Vec<VersionQuery>)>,
-    /// This cache is rebuilt when it is first needed after a membership change.
-    placement: Option<ReplicaPlacement>,
     next_maintenance: Duration,
 }
 
@@ -91,35 +92,50 @@ impl Leader {
             leases: Leases::new(cx),
             repair: Repair::new(),
             waiting: PendingRequests::default(),
-            short_of_disk: BTreeMap::new(),
+
             version_queries: Vec::new(),
             confirming: None,
-            placement: None,
+            placement: PlacementCache::default(),
             next_maintenance: cx.uptime,
         }
     }
 
-    pub fn handle_heartbeat(&mut self, cx: &mut ControlContext, worker: WorkerId, report: Heartbeat) {
-        let (session_id, is_stopping) = (report.session_id, report.stopping.is_some());
-        let health = report.health.as_deref().copied().unwrap_or_default();
-        match self.sessions.handle_heartbeat(cx, worker, report) {
+    pub fn handle_heartbeat(&mut self, cx: &mut ControlContext, worker: WorkerId, heartbeat: Heartbeat) {
+        let session_id = heartbeat.session_id;
+        let is_stopping = heartbeat.stopping.is_some();
+        let health = heartbeat.health.as_deref().copied().unwrap_or_default();
+        match self.sessions.handle_heartbeat(cx, worker, heartbeat) {
             HeartbeatOutcome::Nothing => {}
             HeartbeatOutcome::Restarted(session) => self.handle_session_lost(cx, worker, &session),
             HeartbeatOutcome::Events { is_first, events } => {
-                self.handle_health_report(cx, worker, is_first, health);
+                self.sessions.record_health(cx, worker, is_first, health);
                 if is_first {
                     self.expected.remove(&worker);
                     self.jobs.worker_up(cx, worker);
                     self.repair.mark_dirty();
                 }
-                events
-                    .into_iter()
-                    .for_each(|events| self.handle_worker_event(cx, worker, session_id, events));
+                events.into_iter().for_each(|event| self.handle_worker_event(cx, worker, session_id, event));
             }
         }
         if is_stopping {
             self.jobs.worker_draining(cx, worker);
         }
+    }
+
+    pub fn handle_request(&mut self, cx: &mut ControlContext, call_id: CallId, request: ClientRequest) {
+        let is_syncing = self.sync_deadline.is_some();
+        let (waiting, mut handler) = self.clients();
+        waiting.add(cx, &mut handler, call_id, request, is_syncing);
+    }
+
+    /// Answers the requests that waited for the log entry at `version`.
+    pub fn applied(&mut self, cx: &mut ControlContext, version: CatalogVersion, reply: ClientReply) {
+        let (waiting, mut handler) = self.clients();
+        waiting.applied(cx, &mut handler, version, reply);
+    }
+
+    pub fn step_down(self, cx: &mut ControlContext) {
+        self.waiting.redirect_all(cx);
     }
 
     pub fn record_backlog(&mut self) {
@@ -135,11 +151,12 @@ impl Leader {
             CatalogChange::JobEnded(id) => {
                 reports::log_end(&cx.catalog, *id);
                 self.jobs.ended(cx, &self.sessions, *id);
-                self.job_ended(cx, *id);
+                let (waiting, mut handler) = self.clients();
+                waiting.job_ended(cx, &mut handler, *id);
                 self.repair.mark_dirty();
             }
             CatalogChange::Draining(worker) => {
-                self.placement = None;
+                self.placement.invalidate();
                 self.jobs.worker_draining(cx, *worker);
             }
             CatalogChange::CrashLogged(id) => self.jobs.crash_logged(cx, *id),
@@ -150,12 +167,12 @@ impl Leader {
     }
 
     pub fn membership_changed(&mut self, cx: &mut ControlContext) {
-        self.placement = None;
+        self.placement.invalidate();
         self.repair.mark_dirty();
         for (worker, session) in self.sessions.sync_membership(cx) {
             self.handle_session_lost(cx, worker, &session);
         }
-        self.answer_removals(cx);
+        self.waiting.answer_removals(cx);
     }
 
     /// Handles a majority's confirmation that this worker still led after `read` was requested.
@@ -169,36 +186,44 @@ impl Leader {
                     .send(worker, WorkerCommand::CurrentVersion { query_id, version: cx.catalog.version });
             }
         }
-        self.answer_reads(cx, read);
+        let (waiting, mut handler) = self.clients();
+        waiting.answer_reads(cx, &mut handler, read);
     }
 
     pub fn tick(&mut self, cx: &mut ControlContext, elapsed: Duration) {
         // Workers that died with the previous leader have no session to close, but their replicas need repair
         // too.
-        if self.sessions.awaits_anyone() {
+        if self.sessions.liveness.awaits_anyone() {
             self.repair.mark_dirty();
         }
         for (worker, session) in self.sessions.tick(cx, elapsed) {
             self.handle_session_lost(cx, worker, &session);
         }
-        for worker in self.expected.extract_if(.., |&worker| self.sessions.down_since(worker).is_some()) {
+        for worker in
+            self.expected.extract_if(.., |&worker| self.sessions.liveness.down_since(worker).is_some())
+        {
             self.jobs.worker_missed(worker);
         }
         if self.confirming.is_none() && !self.version_queries.is_empty() {
             self.confirming = cx.confirm().map(|round| (round, mem::take(&mut self.version_queries)));
         }
-        self.answer_overdue(cx);
+        let (waiting, mut handler) = self.clients();
+        waiting.answer_overdue(cx, &mut handler);
         if self.sync_deadline.is_some() {
             return;
         }
-        self.release_stopping(cx);
+        for worker in graceful_shutdown::releasable(cx, &self.sessions, &self.jobs) {
+            if let Some(session) = self.sessions.release_stopping(cx, worker) {
+                self.handle_session_lost(cx, worker, &session);
+            }
+        }
         self.jobs.sync_suspects(cx, &mut self.sessions);
         self.review_slow_workers(cx);
         self.jobs.tick(cx, &self.sessions);
         if cx.uptime >= self.next_maintenance {
             self.next_maintenance = cx.uptime + MAINTENANCE_INTERVAL;
             self.leases.expire(cx);
-            let placement = placement(&mut self.placement, cx);
+            let placement = self.placement.get(cx);
             self.repair.run_pass(cx, &self.sessions, placement);
             repair::finish_drains(cx, &self.sessions, &self.jobs, placement);
         }
@@ -215,14 +240,38 @@ impl Leader {
             // job.
             self.jobs.tick(cx, &self.sessions);
             self.jobs.advance(cx, &mut self.sessions);
-            self.serve_deferred(cx);
+            let (waiting, mut handler) = self.clients();
+            waiting.serve_deferred(cx, &mut handler);
         }
         if self.sync_deadline.is_none() {
             self.jobs.advance(cx, &mut self.sessions);
-            self.publish_uploads(cx);
-            self.answer_barriers(cx);
+            let (waiting, mut handler) = self.clients();
+            waiting.publish_uploads(cx, &mut handler);
+            self.waiting.answer_barriers(cx);
         }
         self.sessions.flush(cx);
+    }
+
+    fn clients(&mut self) -> (&mut PendingRequests, RequestHandler<'_>) {
+        let Self { waiting, sessions, jobs, leases, placement, .. } = self;
+        (waiting, RequestHandler { sessions, jobs, leases, placement })
+    }
+
+    fn review_slow_workers(&mut self, cx: &mut ControlContext) {
+        for (worker, command) in self.sessions.slow.review(cx.uptime) {
+            self.sessions.send(worker, command);
+        }
+        self.jobs.sync_slow_workers(cx, &self.sessions);
+        let sessions = &self.sessions;
+        if sessions.slow.get(cx.me).is_some() {
+            let is_eligible = |id| {
+                sessions.is_active_voter(id)
+                    && sessions.slow.get(id).is_none()
+                    && !cx.catalog.members.is_draining(id)
+            };
+            // An error means that this worker no longer leads, which is the goal.
+            let _ = cx.consensus.transfer_leadership(cx.now, is_eligible);
+        }
     }
 
     fn handle_worker_event(
@@ -230,9 +279,9 @@ impl Leader {
         cx: &mut ControlContext,
         worker: WorkerId,
         session_id: SessionId,
-        events: WorkerEvent,
+        event: WorkerEvent,
     ) {
-        match events {
+        match event {
             WorkerEvent::ExistingOutput { job, accepted, sealed } => {
                 if cx.catalog.jobs.open(job).is_some_and(|open| open.accepted == accepted) {
                     self.jobs.adopt(cx, &self.sessions, worker, job, Arc::unwrap_or_clone(sealed));
@@ -259,7 +308,7 @@ impl Leader {
                 self.version_queries.push(VersionQuery { worker, session_id, query_id })
             }
             WorkerEvent::Received { file, planned } => self.repair.received(file, planned),
-            WorkerEvent::Crashed(report) => self.jobs.crash_reported(cx, worker, report),
+            WorkerEvent::Crashed(report) => self.jobs.crash_reports.add(cx, worker, report),
             WorkerEvent::MissingReplicas(files) => {
                 self.sessions.set_missing(worker, files);
                 self.repair.mark_dirty();
@@ -274,8 +323,4 @@ impl Leader {
             self.jobs.worker_lost(cx, worker, session);
         }
     }
-}
-
-fn placement<'a>(cache: &'a mut Option<ReplicaPlacement>, cx: &ControlContext) -> &'a ReplicaPlacement {
-    cache.get_or_insert_with(|| ReplicaPlacement::new(cx.catalog.members.active()))
 }

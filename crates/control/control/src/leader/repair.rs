@@ -175,11 +175,12 @@ impl Repair {
             let lost_at = self.lost_at.get(&holder);
             lost_at.is_some_and(|&at| cx.catalog.jobs.all_open().any(|job| job.accepted <= at))
         };
-        let wait = |holder| match sessions.has_stopped(holder) || interrupted_a_job(holder) {
+        let wait = |holder| match sessions.liveness.has_stopped(holder) || interrupted_a_job(holder) {
             true => STOPPED_WORKER_REPAIR_DELAY,
             false => DEAD_WORKER_REPAIR_DELAY,
         };
-        let just_died = |holder| sessions.down_since(holder).is_some_and(|at| cx.uptime - at < wait(holder));
+        let just_died =
+            |holder| sessions.liveness.down_since(holder).is_some_and(|at| cx.uptime - at < wait(holder));
         let may_return = file.holders().filter(|&holder| just_died(holder)).count();
         health.readable == 1 || (health.readable > 1 && health.intact.len() + may_return < health.wanted)
     }

@@ -1,81 +1,12 @@
 //! Builds the leader's reports on jobs, tables and workers.
 
-use std::collections::VecDeque;
-use std::mem;
-
-use bytes::Bytes;
-use tidewater_scheduler::CompletedJob;
 use tidewater_types::{Failure, JobId, JobReport, JobState};
 
-use super::chunked_proposal;
 use super::jobs::JobManager;
 use super::sessions::Sessions;
-use crate::catalog::{Catalog, JobCompletion, TableFile, listing};
+use crate::catalog::{Catalog, TableFile};
 use crate::context::ControlContext;
 use crate::protocol::{ClusterStatus, JobSummary, TableSummary, WorkerState, WorkerStatus};
-
-/// Failure messages are truncated, because they may quote a value from the input and are sent to every
-/// worker.
-const MAX_FAILURE_BYTES: usize = 4096;
-/// Logging a list of N workers makes the leader send N² rows, so a list longer than this is not replicated.
-const MAX_WORKERS_LOGGED: usize = 64;
-/// The retained reports share a size limit, so the reports of jobs shorter than this omit their plans.
-const MIN_SECONDS_TO_KEEP_PLAN: f64 = 1.0;
-const MAX_LIST_BYTES: usize = 256 << 10;
-
-/// The per-worker figures of recent jobs that had too many workers for the log. They are lost when the leader
-/// changes, and the rest of each report is kept.
-#[derive(Default)]
-pub(super) struct WorkerLists(VecDeque<(JobId, Bytes)>);
-
-impl WorkerLists {
-    /// Moves a long list of workers out of a report. Workers that moved no data are dropped first.
-    pub fn take_from(&mut self, id: JobId, report: &mut JobReport) {
-        if report.workers.len() > MAX_WORKERS_LOGGED {
-            report.workers.retain(|worker| worker.spilled_bytes.0 + worker.received_bytes.0 > 0);
-        }
-        if report.workers.len() > MAX_WORKERS_LOGGED {
-            self.0.push_back((id, crate::encode(&mem::take(&mut report.workers))));
-            while self.0.len() > 1
-                && self.0.iter().map(|(_, list)| list.len()).sum::<usize>() > MAX_LIST_BYTES
-            {
-                self.0.pop_front();
-            }
-        }
-    }
-
-    pub fn restore_into(&self, id: JobId, report: &mut JobReport) {
-        if let Some((_, list)) = self.0.iter().rfind(|(of, _)| *of == id) {
-            report.workers = crate::decode_from_log(list);
-        }
-    }
-}
-
-/// Completes a job's report, and encodes it for the log together with the result.
-pub(super) fn ending(
-    cx: &ControlContext,
-    id: JobId,
-    mut report: JobReport,
-    outcome: Result<CompletedJob, Failure>,
-) -> JobCompletion {
-    let result = match outcome {
-        Ok(CompletedJob { manifest, receipt }) => {
-            (report.state, report.progress, report.coverage) = (JobState::Succeeded, 1.0, Some(receipt));
-            Ok((manifest.schema, chunked_proposal::last(cx, id, &listing::pack(&manifest.files))))
-        }
-        Err(Failure { kind, mut message }) => {
-            message.truncate(message.floor_char_boundary(MAX_FAILURE_BYTES));
-            (report.state, report.error) = (JobState::Failed, Some(Failure { kind, message }));
-            (report.output, report.coverage) = Default::default();
-            Err(kind)
-        }
-    };
-    if report.seconds < MIN_SECONDS_TO_KEEP_PLAN {
-        report.plan.clear();
-    }
-    let (progress, seconds, output) = (report.progress, report.seconds, report.output.clone());
-    JobCompletion { result, progress, seconds, output, report: crate::encode(&report) }
-}
 
 /// Returns the report of an ended job. Once the report has been evicted, it has only the outcome and the
 /// output.
@@ -154,7 +85,7 @@ pub(super) fn cluster(cx: &ControlContext, sessions: &Sessions, jobs: &JobManage
     let members = &cx.catalog.members;
     let workers = members.iter().map(|member| {
         let session = sessions.get(member.id);
-        let state = if sessions.is_reported_dead(member.id) {
+        let state = if sessions.liveness.is_reported_dead(member.id) {
             WorkerState::Down
         } else if session.is_some_and(|session| session.is_ready() && session.votes) {
             WorkerState::Up
@@ -173,10 +104,10 @@ pub(super) fn cluster(cx: &ControlContext, sessions: &Sessions, jobs: &JobManage
             disk_size: resources.disk_size,
             speeds: resources.speeds,
             attempts: session.map_or(0, |session| session.attempts.len() as u32),
-            suspected: sessions.is_suspect(member.id),
+            suspected: sessions.suspects.contains(member.id),
             slowness: sessions.slow.get(member.id),
             exclusion: jobs.exclusions.latest(member.id, cx.uptime),
-            down_for: sessions.down_since(member.id).map(|since| cx.uptime.saturating_sub(since)),
+            down_for: sessions.liveness.down_since(member.id).map(|since| cx.uptime.saturating_sub(since)),
         }
     });
     ClusterStatus { leader: cx.me, term: cx.term, as_of: cx.catalog.version, workers: workers.collect() }

@@ -5,57 +5,97 @@
 //! answered when its log entry is applied. Every other reply, including every refusal, waits until a majority
 //! has confirmed the leader's term, which makes reads linearizable.
 
-use std::time::Duration;
-
 use bytes::Bytes;
+use tidewater_consensus::ReadId;
 use tidewater_types::{
     ByteCount, Failure, FailureKind, JobId, JobMetadata, MAX_FILE_SIZE, StoredFile, TableManifest, WorkerId,
 };
 
+use super::jobs::JobManager;
+use super::leases::Leases;
+use super::placement::PlacementCache;
 use super::repair::DISK_RESERVE;
 use super::replica_check::ReplicaCheck;
-use super::waiting::{RequestAction, WaitFor, propose};
-use super::{Leader, chunked_proposal, confirm_save, placement, reports};
+use super::sessions::Sessions;
+use super::{chunked_proposal, reports};
 use crate::catalog::{CatalogCommand, MAX_REPLICAS, NewJob, listing, refusal};
 use crate::context::ControlContext;
-use crate::protocol::{ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest};
+use crate::protocol::{
+    CatalogVersion, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest,
+};
 
 const MAX_COPYSETS: u32 = 4096;
 const MAX_NAME_BYTES: usize = 255;
 /// Job lists show at most this much of a job's SQL and of its request id.
 const MAX_LISTED_BYTES: usize = 120;
-/// A worker measures its disk every second, and its next heartbeat follows within half a second.
-const MAX_RESOURCES_AGE: Duration = Duration::from_millis(1600);
-const SHORTAGE_RETENTION: Duration = Duration::from_secs(30);
-const MAX_SHORTAGES: usize = 256;
 
-impl Leader {
-    pub(super) fn plan_request(
+/// What the leader does next with a request.
+pub(super) enum RequestAction {
+    Reply(ClientReply),
+    /// Send this reply if the leader's term has been confirmed since the request arrived.
+    IfCurrent(ClientReply),
+    Wait(WaitFor),
+    /// The request cannot be served now, so the client must retry.
+    Busy,
+}
+
+pub(super) enum WaitFor {
+    Sync(Box<ClientRequest>),
+    Confirmation(ReadId, Box<ClientRequest>),
+    /// Waits for a log entry. `submits` is the job that the entry submits, if any. `then` is a request to
+    /// serve next, in place of replying [`ClientReply::Done`].
+    Entry {
+        at: CatalogVersion,
+        submits: Option<JobId>,
+        then: Option<Box<ClientRequest>>,
+    },
+    /// A [`ClientRequest::Publish`] of this upload.
+    ReplicaCheck(ReplicaCheck, JobId, Box<ClientRequest>),
+    /// Waits for the job to end, and is answered with its progress at the deadline.
+    Watching(JobId),
+    JobEnd(JobId),
+    Removal(WorkerId),
+    /// A [`ClientRequest::ConfirmSave`], with the index of its barrier entry.
+    Barrier(u64),
+}
+
+/// The parts of the leader that requests act on.
+pub(super) struct RequestHandler<'a> {
+    pub sessions: &'a mut Sessions,
+    pub jobs: &'a mut JobManager,
+    pub leases: &'a mut Leases,
+    pub placement: &'a mut PlacementCache,
+}
+
+impl RequestHandler<'_> {
+    /// `is_submitting` says whether an earlier submission of a job is still waiting for its log entry.
+    pub fn handle(
         &mut self,
         cx: &mut ControlContext,
         request: &ClientRequest,
+        is_submitting: impl Fn(JobId) -> bool,
     ) -> Result<RequestAction, Failure> {
         Ok(match request {
             ClientRequest::Cluster => {
-                RequestAction::Reply(ClientReply::Cluster(reports::cluster(cx, &self.sessions, &self.jobs)))
+                RequestAction::Reply(ClientReply::Cluster(reports::cluster(cx, self.sessions, self.jobs)))
             }
-            ClientRequest::Submit(submission) => self.submit(cx, submission)?,
+            ClientRequest::Submit(submission) => self.submit(cx, submission, is_submitting(submission.id))?,
             ClientRequest::CheckRetry { id, fingerprint } => {
                 match cx.catalog.check_retry(*id, Some(fingerprint))? {
                     true => RequestAction::Reply(ClientReply::Done),
-                    false if self.waiting.is_submitting(*id) => RequestAction::Busy,
+                    false if is_submitting(*id) => RequestAction::Busy,
                     false => RequestAction::IfCurrent(ClientReply::NotFound),
                 }
             }
             &(ClientRequest::Job(id) | ClientRequest::Watch(id) | ClientRequest::Cancel(id)) => {
-                self.job_request(cx, id, request)
+                self.job_request(cx, id, request, is_submitting(id))
             }
-            ClientRequest::Jobs => RequestAction::IfCurrent(ClientReply::Jobs(reports::jobs(cx, &self.jobs))),
+            ClientRequest::Jobs => RequestAction::IfCurrent(ClientReply::Jobs(reports::jobs(cx, self.jobs))),
             ClientRequest::JobsUnconfirmed => {
-                RequestAction::Reply(ClientReply::Jobs(reports::jobs(cx, &self.jobs)))
+                RequestAction::Reply(ClientReply::Jobs(reports::jobs(cx, self.jobs)))
             }
             ClientRequest::Tables => {
-                RequestAction::IfCurrent(ClientReply::Tables(reports::tables(cx, &self.sessions)))
+                RequestAction::IfCurrent(ClientReply::Tables(reports::tables(cx, self.sessions)))
             }
             ClientRequest::Open { what, reader } => RequestAction::IfCurrent(self.open(cx, what, *reader)?),
             &ClientRequest::Renew { version, reader } => match self.leases.hold(cx, version, reader)? {
@@ -77,7 +117,10 @@ impl Leader {
                 check_files(&manifest.files)?;
                 self.publish(cx, *id, manifest, request)?
             }
-            ClientRequest::ConfirmSave => confirm_save::begin(cx),
+            ClientRequest::ConfirmSave => match cx.consensus.propose_barrier(cx.now) {
+                Ok(barrier) => RequestAction::Wait(WaitFor::Barrier(barrier)),
+                Err(_) => RequestAction::Busy,
+            },
             &ClientRequest::Abandon(id) => propose(cx, &CatalogCommand::Abandon(id), None, None),
             &ClientRequest::Drain(worker) | &ClientRequest::Remove(worker)
                 if cx.catalog.members.get(worker).is_none() =>
@@ -93,6 +136,7 @@ impl Leader {
         &mut self,
         cx: &mut ControlContext,
         submission: &JobSubmission,
+        is_submitting: bool,
     ) -> Result<RequestAction, Failure> {
         let &JobSubmission { id, ref fingerprint, as_of, reads, ref plan, ref label } = submission;
         if cx.catalog.check_retry(id, fingerprint.as_deref())? {
@@ -100,14 +144,14 @@ impl Leader {
         }
         // While an earlier try may still be accepted, this one must not be refused, because that would mean
         // that nothing ran.
-        if !self.waiting.is_submitting(id) {
+        if !is_submitting {
             if let Some(table) = &plan.destination.table {
                 check_name(table)?;
                 cx.catalog.members.check_failure_domains()?;
             }
             check_replicas(plan.destination.replicas)?;
             plan.input.check()?;
-            if !self.has_disk(cx, id, plan.peak_disk)? {
+            if !self.jobs.has_disk(cx, self.sessions, id, plan.peak_disk)? {
                 return Ok(RequestAction::Busy);
             }
             cx.catalog.check_memory_budget(0)?;
@@ -115,7 +159,7 @@ impl Leader {
         let encoded = crate::encode(plan);
         if chunked_proposal::is_long(&encoded) {
             // Two tries may have different plans, and their chunks must not mix.
-            if self.waiting.is_submitting(id) {
+            if is_submitting {
                 return Ok(RequestAction::Busy);
             }
             cx.catalog.check_plan(&encoded)?;
@@ -156,31 +200,23 @@ impl Leader {
             cx.catalog.check_memory_budget(manifest.files.len())?;
             return Ok(propose(cx, &next, None, Some(request.clone())));
         }
-        let call = ReplicaCheck::begin(&mut self.sessions, &manifest.files);
+        let call = ReplicaCheck::begin(self.sessions, &manifest.files);
         Ok(RequestAction::Wait(WaitFor::ReplicaCheck(call, id, Box::new(request.clone()))))
     }
 
-    /// Disk space may have been freed since the workers last measured it. So a request that does not fit is
-    /// refused only when every measurement is newer than its first try. Until then this returns false, and
-    /// the client retries.
-    fn has_disk(&mut self, cx: &ControlContext, id: JobId, needed: ByteCount) -> Result<bool, Failure> {
-        let Err(refusal) = self.jobs.check_disk(cx, &self.sessions, needed) else { return Ok(true) };
-        self.short_of_disk.retain(|_, since| cx.uptime < *since + SHORTAGE_RETENTION);
-        if self.short_of_disk.len() < MAX_SHORTAGES {
-            self.short_of_disk.entry(id).or_insert(cx.uptime);
-        }
-        let may_be_stale =
-            self.short_of_disk.get(&id).is_some_and(|&since| cx.uptime < since + MAX_RESOURCES_AGE);
-        if may_be_stale { Ok(false) } else { Err(refusal) }
-    }
-
-    fn job_request(&mut self, cx: &mut ControlContext, id: JobId, request: &ClientRequest) -> RequestAction {
+    fn job_request(
+        &mut self,
+        cx: &mut ControlContext,
+        id: JobId,
+        request: &ClientRequest,
+        is_submitting: bool,
+    ) -> RequestAction {
         if let Some(mut report) = reports::ended_job(&cx.catalog, id) {
             self.jobs.worker_lists.restore_into(id, &mut report);
             return RequestAction::Reply(ClientReply::Job(Box::new(report)));
         }
         if cx.catalog.jobs.open(id).is_none() {
-            return if self.waiting.is_submitting(id) {
+            return if is_submitting {
                 RequestAction::Busy
             } else {
                 RequestAction::IfCurrent(ClientReply::NotFound)
@@ -190,14 +226,14 @@ impl Leader {
             ClientRequest::Watch(_) => RequestAction::Wait(WaitFor::Watching(id)),
             ClientRequest::Cancel(_) => {
                 let cancelled = Failure::new(FailureKind::Cancelled, "the job was cancelled");
-                if self.jobs.end(cx, &self.sessions, id, Err(cancelled)) {
+                if self.jobs.end(cx, self.sessions, id, Err(cancelled)) {
                     RequestAction::Wait(WaitFor::JobEnd(id))
                 } else {
                     RequestAction::Busy
                 }
             }
             _ => {
-                RequestAction::IfCurrent(ClientReply::Job(Box::new(self.jobs.report(cx, &self.sessions, id))))
+                RequestAction::IfCurrent(ClientReply::Job(Box::new(self.jobs.report(cx, self.sessions, id))))
             }
         }
     }
@@ -230,10 +266,10 @@ impl Leader {
         let &UploadRequest { id, as_of, copies, size, first_file, files } = upload;
         check_replicas(copies)?;
         cx.catalog.members.check_failure_domains()?;
-        let placement = placement(&mut self.placement, cx);
+        let placement = self.placement.get(cx);
         if cx.catalog.jobs.upload_copies(id).is_none() {
             let made = usize::from(copies).min(placement.failure_domain_count()) as u64;
-            if !self.has_disk(cx, id, ByteCount(size.0.saturating_mul(made)))? {
+            if !self.jobs.has_disk(cx, self.sessions, id, ByteCount(size.0.saturating_mul(made)))? {
                 return Ok(RequestAction::Busy);
             }
             let again = ClientRequest::Upload(upload.clone());
@@ -250,7 +286,7 @@ impl Leader {
             .map(|file| (id.0 >> 32).wrapping_add(first_file).wrapping_add(file));
         // A slow worker takes a replica only if no other can.
         let choose = |serial| {
-            let is_fast = |worker| usable(worker) && self.sessions.slow.get(worker).is_none();
+            let is_fast = |worker| usable(worker) & self.sessions.slow.get(worker).is_none();
             let mut holders = placement.choose(&[], copies.into(), serial, is_fast);
             holders.extend(placement.choose(&holders, copies.into(), serial, usable));
             holders
@@ -266,7 +302,7 @@ impl Leader {
     }
 
     fn remove(&mut self, cx: &mut ControlContext, worker: WorkerId) -> Result<RequestAction, Failure> {
-        if self.sessions.down_since(worker).is_none() {
+        if self.sessions.liveness.down_since(worker).is_none() {
             return Err(Failure::invalid(format!("{worker} is not down: drain it instead")));
         }
         let tables = &cx.catalog.tables;
@@ -281,6 +317,17 @@ impl Leader {
             .remove(cx.now, worker)
             .map_or(RequestAction::Busy, |()| RequestAction::Wait(WaitFor::Removal(worker))))
     }
+}
+
+pub(super) fn propose(
+    cx: &mut ControlContext,
+    command: &CatalogCommand,
+    submits: Option<JobId>,
+    then: Option<ClientRequest>,
+) -> RequestAction {
+    cx.propose(command).map_or(RequestAction::Busy, |at| {
+        RequestAction::Wait(WaitFor::Entry { at, submits, then: then.map(Box::new) })
+    })
 }
 
 fn listed(text: &str) -> String {

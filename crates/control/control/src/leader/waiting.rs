@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_consensus::ReadId;
-use tidewater_types::{JobId, WorkerId};
+use tidewater_types::JobId;
 
-use super::replica_check::ReplicaCheck;
-use super::{Leader, chunked_proposal, confirm_save};
+use super::requests::{RequestAction, RequestHandler, WaitFor, propose};
+use super::{chunked_proposal, confirm_save};
 use crate::catalog::{CatalogCommand, listing};
 use crate::context::ControlContext;
 use crate::event::CallId;
@@ -21,128 +21,109 @@ const MAX_WAITING: usize = 1024;
 #[derive(Default)]
 pub(super) struct PendingRequests(BTreeMap<CallId, (WaitFor, Duration)>);
 
-pub(super) enum WaitFor {
-    Sync(Box<ClientRequest>),
-    Confirmation(ReadId, Box<ClientRequest>),
-    /// Waits for a log entry. `submits` is the job that the entry submits, if any. `then` is a request to
-    /// serve next, in place of replying [`ClientReply::Done`].
-    Entry {
-        at: CatalogVersion,
-        submits: Option<JobId>,
-        then: Option<Box<ClientRequest>>,
-    },
-    /// A [`ClientRequest::Publish`] of this upload.
-    ReplicaCheck(ReplicaCheck, JobId, Box<ClientRequest>),
-    /// Waits for the job to end, and is answered with its progress at the deadline.
-    Watching(JobId),
-    JobEnd(JobId),
-    Removal(WorkerId),
-    /// A [`ClientRequest::ConfirmSave`], with the index of its barrier entry.
-    Barrier(u64),
-}
-
-/// What the leader does next with a request.
-pub(super) enum RequestAction {
-    Reply(ClientReply),
-    /// Send this reply if the leader's term has been confirmed since the request arrived.
-    IfCurrent(ClientReply),
-    Wait(WaitFor),
-    /// The request cannot be served now, so the client must retry.
-    Busy,
-}
-
 impl PendingRequests {
     fn take(&mut self, mut chosen: impl FnMut(&mut WaitFor, Duration) -> bool) -> Vec<(CallId, WaitFor)> {
         let taken = self.0.extract_if(.., |_, (wait, deadline)| chosen(wait, *deadline));
         taken.map(|(call_id, (wait, _))| (call_id, wait)).collect()
     }
 
-    pub fn is_submitting(&self, id: JobId) -> bool {
+    fn is_submitting(&self, id: JobId) -> bool {
         self.0
             .values()
             .any(|(wait, _)| matches!(wait, WaitFor::Entry { submits, .. } if *submits == Some(id)))
     }
-}
 
-impl Leader {
-    pub fn handle_request(&mut self, cx: &mut ControlContext, call_id: CallId, request: ClientRequest) {
-        if self.waiting.0.len() >= MAX_WAITING {
+    /// Serves a new request, or holds it if the leader's sync has not ended.
+    pub fn add(
+        &mut self,
+        cx: &mut ControlContext,
+        handler: &mut RequestHandler,
+        call_id: CallId,
+        request: ClientRequest,
+        is_syncing: bool,
+    ) {
+        if self.0.len() >= MAX_WAITING {
             cx.redirect(call_id);
-        } else if self.sync_deadline.is_some() {
+        } else if is_syncing {
             self.wait(cx, call_id, WaitFor::Sync(Box::new(request)));
         } else {
-            self.serve(cx, call_id, request, false);
+            self.serve(cx, handler, call_id, request, false);
         }
     }
 
-    pub fn applied(&mut self, cx: &mut ControlContext, version: CatalogVersion, reply: ClientReply) {
+    pub fn applied(
+        &mut self,
+        cx: &mut ControlContext,
+        handler: &mut RequestHandler,
+        version: CatalogVersion,
+        reply: ClientReply,
+    ) {
         for (call_id, wait) in
-            self.waiting.take(|wait, _| matches!(wait, WaitFor::Entry { at, .. } if *at == version))
+            self.take(|wait, _| matches!(wait, WaitFor::Entry { at, .. } if *at == version))
         {
             match wait {
                 WaitFor::Entry { then: Some(request), .. } if reply == ClientReply::Done => {
-                    self.serve(cx, call_id, *request, true)
+                    self.serve(cx, handler, call_id, *request, true)
                 }
                 _ => cx.reply(call_id, reply.clone()),
             }
         }
     }
 
-    pub fn step_down(self, cx: &mut ControlContext) {
-        self.waiting.0.into_keys().for_each(|call_id| cx.redirect(call_id));
+    pub fn redirect_all(self, cx: &mut ControlContext) {
+        self.0.into_keys().for_each(|call_id| cx.redirect(call_id));
     }
 
-    pub(super) fn serve_deferred(&mut self, cx: &mut ControlContext) {
-        for (call_id, wait) in self.waiting.take(|wait, _| matches!(wait, WaitFor::Sync(_))) {
+    pub fn serve_deferred(&mut self, cx: &mut ControlContext, handler: &mut RequestHandler) {
+        for (call_id, wait) in self.take(|wait, _| matches!(wait, WaitFor::Sync(_))) {
             if let WaitFor::Sync(request) = wait {
-                self.serve(cx, call_id, *request, false);
+                self.serve(cx, handler, call_id, *request, false);
             }
         }
     }
 
-    pub(super) fn answer_reads(&mut self, cx: &mut ControlContext, read: ReadId) {
+    pub fn answer_reads(&mut self, cx: &mut ControlContext, handler: &mut RequestHandler, read: ReadId) {
         for (call_id, wait) in
-            self.waiting.take(|wait, _| matches!(wait, WaitFor::Confirmation(it, _) if *it <= read))
+            self.take(|wait, _| matches!(wait, WaitFor::Confirmation(it, _) if *it <= read))
         {
             if let WaitFor::Confirmation(_, request) = wait {
-                self.serve(cx, call_id, *request, true);
+                self.serve(cx, handler, call_id, *request, true);
             }
         }
     }
 
-    pub(super) fn job_ended(&mut self, cx: &mut ControlContext, id: JobId) {
-        for (call_id, _) in self
-            .waiting
-            .take(|wait, _| matches!(wait, WaitFor::Watching(it) | WaitFor::JobEnd(it) if *it == id))
+    pub fn job_ended(&mut self, cx: &mut ControlContext, handler: &mut RequestHandler, id: JobId) {
+        for (call_id, _) in
+            self.take(|wait, _| matches!(wait, WaitFor::Watching(it) | WaitFor::JobEnd(it) if *it == id))
         {
-            self.serve(cx, call_id, ClientRequest::Job(id), false);
+            self.serve(cx, handler, call_id, ClientRequest::Job(id), false);
         }
     }
 
-    pub(super) fn answer_removals(&mut self, cx: &mut ControlContext) {
+    pub fn answer_removals(&mut self, cx: &mut ControlContext) {
         let members = &cx.catalog.members;
         for (call_id, _) in
-            self.waiting.take(|wait, _| matches!(wait, WaitFor::Removal(id) if members.get(*id).is_none()))
+            self.take(|wait, _| matches!(wait, WaitFor::Removal(id) if members.get(*id).is_none()))
         {
             cx.reply(call_id, ClientReply::Done);
         }
     }
 
-    pub(super) fn answer_barriers(&mut self, cx: &mut ControlContext) {
+    pub fn answer_barriers(&mut self, cx: &mut ControlContext) {
         let is_replicated = |wait: &mut WaitFor, _| match wait {
             WaitFor::Barrier(index) => confirm_save::is_replicated(cx, *index),
             _ => false,
         };
-        for (call_id, _) in self.waiting.take(is_replicated) {
+        for (call_id, _) in self.take(is_replicated) {
             cx.reply(call_id, confirm_save::reply(cx));
         }
     }
 
-    pub(super) fn answer_overdue(&mut self, cx: &mut ControlContext) {
-        for (call_id, wait) in self.waiting.take(|_, deadline| cx.uptime >= deadline) {
+    pub fn answer_overdue(&mut self, cx: &mut ControlContext, handler: &mut RequestHandler) {
+        for (call_id, wait) in self.take(|_, deadline| cx.uptime >= deadline) {
             match wait {
                 WaitFor::Watching(id) => {
-                    let mut report = self.jobs.report(cx, &self.sessions, id);
+                    let mut report = handler.jobs.report(cx, handler.sessions, id);
                     report.workers = Vec::new();
                     cx.reply(call_id, ClientReply::Job(Box::new(report)));
                 }
@@ -157,12 +138,12 @@ impl Leader {
         }
     }
 
-    pub(super) fn publish_uploads(&mut self, cx: &mut ControlContext) {
+    pub fn publish_uploads(&mut self, cx: &mut ControlContext, handler: &mut RequestHandler) {
         let is_answered = |wait: &mut WaitFor, _| match wait {
-            WaitFor::ReplicaCheck(call, ..) => call.is_answered(&self.sessions),
+            WaitFor::ReplicaCheck(call, ..) => call.is_answered(handler.sessions),
             _ => false,
         };
-        for (call_id, wait) in self.waiting.take(is_answered) {
+        for (call_id, wait) in self.take(is_answered) {
             if let WaitFor::ReplicaCheck(.., request) = wait
                 && let ClientRequest::Publish { id, name, manifest } = *request
             {
@@ -182,18 +163,19 @@ impl Leader {
         // Deadlines are checked once per tick, so a watch expires one tick before it must be answered.
         let timeout =
             if matches!(wait, WaitFor::Watching(_)) { WATCH_TIMEOUT - crate::TICK } else { REQUEST_TIMEOUT };
-        self.waiting.0.insert(call_id, (wait, cx.uptime + timeout));
+        self.0.insert(call_id, (wait, cx.uptime + timeout));
     }
 
     fn serve(
         &mut self,
         cx: &mut ControlContext,
+        handler: &mut RequestHandler,
         call_id: CallId,
         request: ClientRequest,
         is_confirmed: bool,
     ) {
-        match self
-            .plan_request(cx, &request)
+        match handler
+            .handle(cx, &request, |id| self.is_submitting(id))
             .unwrap_or_else(|failure| RequestAction::IfCurrent(ClientReply::Refused(failure)))
         {
             RequestAction::IfCurrent(_) if !is_confirmed => match cx.confirm() {
@@ -211,15 +193,4 @@ impl Leader {
             RequestAction::Busy => cx.redirect(call_id),
         }
     }
-}
-
-pub(super) fn propose(
-    cx: &mut ControlContext,
-    command: &CatalogCommand,
-    submits: Option<JobId>,
-    then: Option<ClientRequest>,
-) -> RequestAction {
-    cx.propose(command).map_or(RequestAction::Busy, |at| {
-        RequestAction::Wait(WaitFor::Entry { at, submits, then: then.map(Box::new) })
-    })
 }

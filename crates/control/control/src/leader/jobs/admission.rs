@@ -4,14 +4,16 @@
 //! Admission depends on free disk. Space that running jobs and recently ended jobs hold counts as available,
 //! because they will release it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_types::{ByteCount, Failure, FailureKind, JobId};
 
-use super::JobManager;
+use super::running::RunningJobs;
 use crate::catalog::{CatalogCommand, OpenJob, refusal};
 use crate::context::ControlContext;
 use crate::leader::sessions::Sessions;
+use crate::protocol::CatalogVersion;
 
 const MAX_RUNNING: usize = 32;
 /// A job that has been queued this long fails.
@@ -23,16 +25,52 @@ const CLEANUP_PERIOD: Duration = Duration::from_secs(15);
 /// stable leader writes few entries, and leaders that keep restarting lose at most half of the elapsed time.
 const MIN_AGE_STEP: Duration = Duration::from_secs(2);
 const MAX_AGE_STEP: Duration = Duration::from_secs(60);
+/// A worker measures its disk every second, and its next heartbeat follows within half a second.
+const MAX_RESOURCES_AGE: Duration = Duration::from_millis(1600);
+const SHORTAGE_RETENTION: Duration = Duration::from_secs(30);
+const MAX_SHORTAGES: usize = 256;
 
-impl JobManager {
+#[derive(Default)]
+pub(super) struct Admission {
+    /// When each job or upload was first found not to fit on the disks.
+    short_of_disk: BTreeMap<JobId, Duration>,
+    /// When a job last ended, and the disk space that will be free once its runs are deleted.
+    last_cleanup: Option<(Duration, ByteCount)>,
+    /// The position of the latest [`CatalogCommand::RecordAges`].
+    ages_logged_at: CatalogVersion,
+}
+
+impl Admission {
+    /// Disk space may have been freed since the workers last measured it. So a request that does not fit is
+    /// refused only when every measurement is newer than its first try. Until then this returns false, and
+    /// the client retries.
+    pub fn has_disk(
+        &mut self,
+        cx: &ControlContext,
+        sessions: &Sessions,
+        running: &RunningJobs,
+        id: JobId,
+        needed: ByteCount,
+    ) -> Result<bool, Failure> {
+        let Err(refusal) = self.check_disk(cx, sessions, running, needed) else { return Ok(true) };
+        self.short_of_disk.retain(|_, since| cx.uptime < *since + SHORTAGE_RETENTION);
+        if self.short_of_disk.len() < MAX_SHORTAGES {
+            self.short_of_disk.entry(id).or_insert(cx.uptime);
+        }
+        let may_be_stale =
+            self.short_of_disk.get(&id).is_some_and(|&since| cx.uptime < since + MAX_RESOURCES_AGE);
+        if may_be_stale { Ok(false) } else { Err(refusal) }
+    }
+
     /// Refuses a job that would not fit even after the other jobs have released their disk space.
-    pub fn check_disk(
+    fn check_disk(
         &self,
         cx: &ControlContext,
         sessions: &Sessions,
+        running: &RunningJobs,
         needed: ByteCount,
     ) -> Result<(), Failure> {
-        let room = self.reclaimable_disk(cx, sessions).max(self.recent_reclaimable_disk(cx));
+        let room = reclaimable_disk(cx, sessions, running).max(self.recent_reclaimable_disk(cx));
         if needed > room {
             return Err(refusal(format!(
                 "this needs about {needed} of disk, and the workers have {room} free: drop a table or add workers"
@@ -41,62 +79,21 @@ impl JobManager {
         Ok(())
     }
 
-    /// Starts the queued jobs that fit beside the running ones. A small job may overtake a large one, but the
-    /// oldest job always runs, so none starves.
-    pub(super) fn admit(&mut self, cx: &ControlContext, sessions: &Sessions) {
-        let mut open: Vec<&OpenJob> = cx.catalog.jobs.all_open().collect();
-        if open.len() == self.running.len() {
-            return;
-        }
-        open.sort_by_key(|open| open.accepted);
-        let reserved = self.running.values().map(|job| job.disk.0 as f64 * (1.0 - job.schedule.progress()));
-        let mut free = sessions.free_disk(cx).0.saturating_sub(reserved.sum::<f64>() as u64);
-        for (place, open) in open.into_iter().enumerate() {
-            let fits = place == 0 || (open.job.disk.0 <= free && self.running.len() < MAX_RUNNING);
-            if fits && !self.running.contains_key(&open.job.id) {
-                free = free.saturating_sub(open.job.disk.0);
-                self.start(cx, sessions, open);
-            }
+    /// Remembers how much disk an ending job will release. Call it while the job is still in `running`.
+    pub fn job_ended(&mut self, cx: &ControlContext, sessions: &Sessions, running: &RunningJobs) {
+        let room = reclaimable_disk(cx, sessions, running);
+        if self.recent_reclaimable_disk(cx) <= room {
+            self.last_cleanup = Some((cx.uptime, room));
         }
     }
 
-    /// Returns a failure if the job has been open for too long. The scheduler's own limit restarts with each
-    /// leader, and this one does not.
-    pub(super) fn overdue(&self, cx: &ControlContext, open: &OpenJob) -> Option<Failure> {
-        let age = cx.age(open.job.id);
-        let Some(job) = self.running.get(&open.job.id) else {
-            let message = || format!("the job waited {} s for {} of free disk", age.as_secs(), open.job.disk);
-            return (age > QUEUE_TIMEOUT).then(|| refusal(message()));
-        };
-        let bound = job.schedule.time_bound().saturating_mul(2).saturating_add(QUEUE_TIMEOUT);
-        let message = || format!("the job had not ended after {} s, under several leaders", bound.as_secs());
-        (age > bound).then(|| Failure::new(FailureKind::Faults, message()))
-    }
-
-    pub(super) fn log_ages(&mut self, cx: &mut ControlContext) {
-        let action = (cx.uptime / 2).clamp(MIN_AGE_STEP, MAX_AGE_STEP);
-        let is_due = cx.catalog.jobs.all_open().any(|open| cx.age(open.job.id) >= open.age + action);
+    pub fn log_ages(&mut self, cx: &mut ControlContext) {
+        let step = (cx.uptime / 2).clamp(MIN_AGE_STEP, MAX_AGE_STEP);
+        let is_due = cx.catalog.jobs.all_open().any(|open| cx.age(open.job.id) >= open.age + step);
         if is_due && cx.catalog.version >= self.ages_logged_at {
             let ages = cx.catalog.jobs.all_open().map(|open| (open.job.id, cx.age(open.job.id))).collect();
             self.ages_logged_at = cx.propose(&CatalogCommand::RecordAges(ages)).unwrap_or_default();
         }
-    }
-
-    pub fn ended(&mut self, cx: &ControlContext, sessions: &Sessions, id: JobId) {
-        let room = self.reclaimable_disk(cx, sessions);
-        if self.recent_reclaimable_disk(cx) <= room {
-            self.last_cleanup = Some((cx.uptime, room));
-        }
-        self.running.remove(&id);
-        self.exclusions.job_ended(id, |other| self.running.contains_key(&other));
-        self.ending.remove(&id);
-        self.queue_has_changed = true;
-    }
-
-    /// Estimates the disk space that will be free once the running jobs have released theirs.
-    fn reclaimable_disk(&self, cx: &ControlContext, sessions: &Sessions) -> ByteCount {
-        let in_use: f64 = self.running.values().map(|job| job.disk.0 as f64 * job.schedule.progress()).sum();
-        ByteCount(sessions.free_disk(cx).0.saturating_add(in_use as u64))
     }
 
     fn recent_reclaimable_disk(&self, cx: &ControlContext) -> ByteCount {
@@ -104,4 +101,48 @@ impl JobManager {
             .filter(|(ended, _)| cx.uptime < *ended + CLEANUP_PERIOD)
             .map_or(ByteCount(0), |(_, room)| room)
     }
+}
+
+/// Returns the queued jobs that fit beside the running ones. A small job may overtake a large one, but the oldest job
+/// always runs, so none starves.
+pub(super) fn startable<'a>(
+    cx: &'a ControlContext,
+    sessions: &Sessions,
+    running: &RunningJobs,
+) -> Vec<&'a OpenJob> {
+    let mut open: Vec<&OpenJob> = cx.catalog.jobs.all_open().collect();
+    if open.len() == running.len() {
+        return Vec::new();
+    }
+    open.sort_by_key(|open| open.accepted);
+    let reserved = running.values().map(|job| job.disk.0 as f64 * (1.0 - job.schedule.progress()));
+    let mut free = sessions.free_disk(cx).0.saturating_sub(reserved.sum::<f64>() as u64);
+    let mut admitted = Vec::new();
+    for (rank, open) in open.into_iter().enumerate() {
+        let fits = rank == 0 || (open.job.disk.0 <= free && running.len() + admitted.len() < MAX_RUNNING);
+        if fits && !running.contains_key(&open.job.id) {
+            free = free.saturating_sub(open.job.disk.0);
+            admitted.push(open);
+        }
+    }
+    admitted
+}
+
+/// Returns a failure if the job has been open for too long. The scheduler's own limit restarts with each
+/// leader, and this one does not.
+pub(super) fn overdue(cx: &ControlContext, running: &RunningJobs, open: &OpenJob) -> Option<Failure> {
+    let age = cx.age(open.job.id);
+    let Some(job) = running.get(&open.job.id) else {
+        let message = || format!("the job waited {} s for {} of free disk", age.as_secs(), open.job.disk);
+        return (age > QUEUE_TIMEOUT).then(|| refusal(message()));
+    };
+    let bound = job.schedule.time_bound().saturating_mul(2).saturating_add(QUEUE_TIMEOUT);
+    let message = || format!("the job had not ended after {} s, under several leaders", bound.as_secs());
+    (age > bound).then(|| Failure::new(FailureKind::Faults, message()))
+}
+
+/// Estimates the disk space that will be free once the running jobs have released theirs.
+fn reclaimable_disk(cx: &ControlContext, sessions: &Sessions, running: &RunningJobs) -> ByteCount {
+    let in_use: f64 = running.values().map(|job| job.disk.0 as f64 * job.schedule.progress()).sum();
+    ByteCount(sessions.free_disk(cx).0.saturating_add(in_use as u64))
 }

@@ -4,31 +4,27 @@
 use std::collections::BTreeSet;
 
 use tidewater_scheduler::{CrashRecord, JobScheduler};
-use tidewater_types::{Failure, FailureKind, JobId, WorkerId};
+use tidewater_types::{Failure, FailureKind, WorkerId};
 
-use super::JobManager;
 use crate::catalog::{CatalogCommand, OpenJob};
 use crate::context::ControlContext;
 use crate::crash::{CrashReport, TaskCrash};
 
-impl JobManager {
-    pub fn crash_reported(&mut self, cx: &mut ControlContext, worker: WorkerId, report: CrashReport) {
+/// The crash reports that the log was too busy to take when they arrived.
+#[derive(Default)]
+pub(in crate::leader) struct CrashReports(Vec<CatalogCommand>);
+
+impl CrashReports {
+    pub fn add(&mut self, cx: &mut ControlContext, worker: WorkerId, report: CrashReport) {
         let jobs: BTreeSet<_> = report.suspects.iter().map(|suspect| suspect.job.to_string()).collect();
         tracing::warn!(%worker, cause = %report.cause, ?jobs, "crashed while it ran tasks");
-        self.unlogged_crashes.push(CatalogCommand::RecordCrash { worker, report });
-        self.log_crashes(cx);
-    }
-
-    /// Handles a new entry in a job's crash history.
-    pub fn crash_logged(&mut self, cx: &ControlContext, id: JobId) {
-        if let Some((job, open)) = self.running.get_mut(&id).zip(cx.catalog.jobs.open(id)) {
-            replay(cx, open, &mut job.schedule);
-        }
+        self.0.push(CatalogCommand::RecordCrash { worker, report });
+        self.propose(cx);
     }
 
     /// Proposes the pending reports, and keeps those that the log is too busy to take.
-    pub(super) fn log_crashes(&mut self, cx: &mut ControlContext) {
-        self.unlogged_crashes.retain(|command| cx.propose(command).is_none());
+    pub(super) fn propose(&mut self, cx: &mut ControlContext) {
+        self.0.retain(|command| cx.propose(command).is_none());
     }
 }
 

@@ -6,33 +6,34 @@
 //! first slot preempts an attempt of a larger job.
 
 mod admission;
+mod completion;
 mod crashes;
 mod exclusions;
 mod running;
-mod slow;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_consensus::MAX_COMMAND_BYTES;
 use tidewater_scheduler::{CompletedJob, JobScheduler, SchedulerAction};
 use tidewater_types::{
     AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, MIN_WORKERS_FOR_DEDICATED_LEADER,
     RedoneReport, TaskError, TaskOutput, WorkerId,
 };
 
+use self::admission::Admission;
+use self::completion::WorkerLists;
+use self::crashes::CrashReports;
 use self::exclusions::Exclusions;
-use self::running::RunningJob;
-use super::reports::{self, WorkerLists};
+use self::running::{RunningJob, RunningJobs, saves};
 use super::sessions::{Session, Sessions};
+
 use crate::catalog::{CatalogCommand, OpenJob};
 use crate::context::ControlContext;
 use crate::history::{AttemptCounts, Timeline};
 use crate::message::WorkerCommand;
-use crate::protocol::CatalogVersion;
 
 /// A log entry costs an fsync on every worker, so a job's redone work is recorded at most this often.
 const REDONE_RECORD_INTERVAL: Duration = Duration::from_secs(2);
@@ -42,7 +43,7 @@ const PREEMPTION_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct JobManager {
-    running: BTreeMap<JobId, RunningJob>,
+    running: RunningJobs,
     /// The jobs whose end has been proposed.
     ending: BTreeSet<JobId>,
     /// The workers that may have a free slot and a task to fill it.
@@ -51,12 +52,8 @@ pub(super) struct JobManager {
     has_synced: bool,
     pub worker_lists: WorkerLists,
     pub exclusions: Exclusions,
-    /// When a job last ended, and the disk space that will be free once its runs are deleted.
-    last_cleanup: Option<(Duration, ByteCount)>,
-    /// Crash reports that the log was too busy to take when they arrived.
-    unlogged_crashes: Vec<CatalogCommand>,
-    /// The position of the latest [`CatalogCommand::RecordAges`].
-    ages_logged_at: CatalogVersion,
+    pub crash_reports: CrashReports,
+    admission: Admission,
 }
 
 impl JobManager {
@@ -120,10 +117,43 @@ impl JobManager {
             for &worker in &cleared {
                 job.update_schedule(|schedule| schedule.worker_cleared(worker, cx.uptime));
             }
-            for worker in sessions.suspects() {
+            for worker in sessions.suspects.iter() {
                 job.schedule.worker_suspected(worker, cx.uptime);
             }
         }
+    }
+
+    pub fn sync_slow_workers(&mut self, cx: &ControlContext, sessions: &Sessions) {
+        for (&id, job) in &mut self.running {
+            job.sync_slow_workers(cx, sessions, cx.age(id).as_secs_f64());
+        }
+    }
+
+    /// Handles a new entry in a job's crash history.
+    pub fn crash_logged(&mut self, cx: &ControlContext, id: JobId) {
+        if let Some((job, open)) = self.running.get_mut(&id).zip(cx.catalog.jobs.open(id)) {
+            crashes::replay(cx, open, &mut job.schedule);
+        }
+    }
+
+    /// Returns whether a new job or upload fits on the disks. If it returns false, the client must ask again.
+    pub fn has_disk(
+        &mut self,
+        cx: &ControlContext,
+        sessions: &Sessions,
+        id: JobId,
+        needed: ByteCount,
+    ) -> Result<bool, Failure> {
+        self.admission.has_disk(cx, sessions, &self.running, id, needed)
+    }
+
+    /// Drops a job whose end has been committed.
+    pub fn ended(&mut self, cx: &ControlContext, sessions: &Sessions, id: JobId) {
+        self.admission.job_ended(cx, sessions, &self.running);
+        self.running.remove(&id);
+        self.exclusions.job_ended(id, |other| self.running.contains_key(&other));
+        self.ending.remove(&id);
+        self.queue_has_changed = true;
     }
 
     pub fn file_moved(&mut self, cx: &ControlContext, file: FileId, holders: &[WorkerId]) {
@@ -226,23 +256,26 @@ impl JobManager {
         }
         // The members may have changed since the job was accepted.
         let domains = if saves(cx, id) { cx.catalog.members.check_failure_domains() } else { Ok(()) };
-        let outcome = outcome.and_then(|finished| domains.and_then(|()| fits_in_log(finished)));
+        let outcome = outcome.and_then(|finished| domains.and_then(|()| completion::fits_in_log(finished)));
         self.running.get(&id).inspect(|job| self.exclusions.sync(id, &job.schedule, cx.uptime));
         let mut report = self.report(cx, sessions, id);
         self.worker_lists.take_from(id, &mut report);
-        let ending = reports::ending(cx, id, report, outcome);
+        let ending = completion::build(cx, id, report, outcome);
         cx.propose(&CatalogCommand::End { id, ending }).is_some() && self.ending.insert(id)
     }
 
     pub fn tick(&mut self, cx: &mut ControlContext, sessions: &Sessions) {
-        self.log_crashes(cx);
-        self.log_ages(cx);
+        self.crash_reports.propose(cx);
+        self.admission.log_ages(cx);
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.uptime));
         self.preempt_for_starved_jobs(cx);
         self.record_redone(cx);
         self.running.iter().for_each(|(&id, job)| self.exclusions.sync(id, &job.schedule, cx.uptime));
-        let overdue =
-            cx.catalog.jobs.all_open().filter_map(|open| Some((open.job.id, self.overdue(cx, open)?)));
+        let overdue = cx
+            .catalog
+            .jobs
+            .all_open()
+            .filter_map(|open| Some((open.job.id, admission::overdue(cx, &self.running, open)?)));
         for (id, failure) in overdue.collect::<Vec<_>>() {
             self.end(cx, sessions, id, Err(failure));
         }
@@ -271,7 +304,9 @@ impl JobManager {
     /// Admits jobs, assigns tasks to free slots, and ends the jobs that are done.
     pub fn advance(&mut self, cx: &mut ControlContext, sessions: &mut Sessions) {
         if mem::take(&mut self.queue_has_changed) {
-            self.admit(cx, sessions);
+            for open in admission::startable(cx, sessions, &self.running) {
+                self.start(cx, sessions, open);
+            }
         }
         self.apply_scheduler_actions(sessions);
         while sessions.has_room_for_tasks()
@@ -312,25 +347,7 @@ impl JobManager {
                 }
             }
             crashes::replay(cx, open, &mut schedule);
-            let mut job = RunningJob {
-                schedule,
-                awaited,
-                accepted: open.accepted,
-                disk: open.job.disk,
-                attempts: 0,
-                last_chunk: CatalogVersion::default(),
-                replica_check: None,
-                inherited: open.redone.clone(),
-                next_redone_record: cx.uptime,
-                timed_from: cx.age(id),
-                earlier_counts: AttemptCounts::default(),
-                earlier_timeline: Timeline::default(),
-                served_at: cx.uptime,
-                starved_since: None,
-                slow_workers: Vec::new(),
-            };
-            job.sync_slow_workers(cx, sessions, cx.age(id).as_secs_f64());
-            job
+RunningJob::new(cx, sessions, open, schedule, awaited)
         })
     }
 
@@ -384,20 +401,7 @@ impl JobManager {
     }
 }
 
-fn saves(cx: &ControlContext, id: JobId) -> bool {
-    cx.catalog.jobs.open(id).is_some_and(|open| open.job.destination.table.is_some())
-}
-
 fn takes_no_tasks(cx: &ControlContext, worker: WorkerId) -> bool {
     let members = &cx.catalog.members;
     members.is_draining(worker) || (worker == cx.me && members.count() >= MIN_WORKERS_FOR_DEDICATED_LEADER)
-}
-
-/// The file list may take half of a log entry. The other half is for the report.
-fn fits_in_log(finished: CompletedJob) -> Result<CompletedJob, Failure> {
-    if crate::encode(&finished.manifest).len() > MAX_COMMAND_BYTES / 2 {
-        let files = finished.manifest.files.len();
-        return Err(Failure::data(format!("the result has {files} files, too many for one table")));
-    }
-    Ok(finished)
 }

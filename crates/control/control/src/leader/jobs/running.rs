@@ -1,18 +1,23 @@
 //! One running job: its scheduler, its history under earlier leaders, and the last steps before it ends.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_scheduler::{CompletedJob, JobScheduler};
 use tidewater_types::{ByteCount, Failure, JobId, JobReport, RedoneReport, SlowWorkerReport, WorkerId};
 
-use super::saves;
-use crate::catalog::listing;
+use crate::catalog::{OpenJob, listing};
 use crate::context::ControlContext;
 use crate::history::{AttemptCounts, Timeline};
 use crate::leader::chunked_proposal;
 use crate::leader::replica_check::ReplicaCheck;
 use crate::leader::sessions::Sessions;
 use crate::protocol::CatalogVersion;
+
+/// The report goes into the log, so it lists only this many slow workers.
+const MAX_REPORTED_SLOW_WORKERS: usize = 64;
+
+pub(super) type RunningJobs = BTreeMap<JobId, RunningJob>;
 
 pub(super) struct RunningJob {
     pub schedule: JobScheduler,
@@ -42,6 +47,52 @@ pub(super) struct RunningJob {
 }
 
 impl RunningJob {
+    pub fn new(
+        cx: &ControlContext,
+        sessions: &Sessions,
+        open: &OpenJob,
+        schedule: JobScheduler,
+        awaited: Vec<WorkerId>,
+    ) -> Self {
+        let id = open.job.id;
+        let mut job = Self {
+            schedule,
+            awaited,
+            accepted: open.accepted,
+            disk: open.job.disk,
+            attempts: 0,
+            last_chunk: CatalogVersion::default(),
+            replica_check: None,
+            inherited: open.redone.clone(),
+            next_redone_record: cx.uptime,
+            timed_from: cx.age(id),
+            earlier_counts: AttemptCounts::default(),
+            earlier_timeline: Timeline::default(),
+            served_at: cx.uptime,
+            starved_since: None,
+            slow_workers: Vec::new(),
+        };
+        job.sync_slow_workers(cx, sessions, cx.age(id).as_secs_f64());
+        job
+    }
+
+    pub fn sync_slow_workers(&mut self, cx: &ControlContext, sessions: &Sessions, age_s: f64) {
+        let slow: Vec<_> = sessions.slow.iter().collect();
+        self.schedule.set_slow_workers(&slow, cx.uptime);
+        for (worker, slowness) in slow {
+            let id = worker.to_string();
+            let is_new = self.slow_workers.iter().all(|known| known.id != id);
+            if is_new && self.slow_workers.len() < MAX_REPORTED_SLOW_WORKERS {
+                self.slow_workers.push(SlowWorkerReport {
+                    id,
+                    resource: slowness.metric.resource(),
+                    relative_rate: slowness.relative_rate(),
+                    at_s: age_s,
+                });
+            }
+        }
+    }
+
     pub fn redone(&self) -> RedoneReport {
         let mut redone = self.inherited.clone();
         redone.add(self.schedule.redone());
@@ -107,4 +158,9 @@ impl RunningJob {
         }
         Some(outcome.clone())
     }
+}
+
+/// Whether an open job saves its result as a table.
+pub(super) fn saves(cx: &ControlContext, id: JobId) -> bool {
+    cx.catalog.jobs.open(id).is_some_and(|open| open.job.destination.table.is_some())
 }

@@ -1,118 +1,48 @@
-//! The failure detector. A silent worker is first suspected and then declared dead, once, to every worker.
+//! The members that have no session: those that are still awaited, and those that have been declared dead.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_types::WorkerId;
 
-use super::{Session, Sessions};
 use crate::context::ControlContext;
-use crate::message::{SessionMessage, WorkerCommand};
 
 /// A worker is declared dead when it has sent nothing, or acknowledged nothing, for this long.
 pub(super) const DEATH_TIMEOUT: Duration = Duration::from_secs(3);
 /// The election has already used much of [`DEATH_TIMEOUT`], so a new leader waits only this long after its
 /// sync. If the worker was merely late, its output is still adopted when it reports.
-pub(super) const DEATH_TIMEOUT_AFTER_SYNC: Duration = Duration::from_millis(700);
-/// A leader with unread heartbeats may itself cause a silence, so silence then accumulates this many times
-/// slower.
-const BACKLOG_SLOWDOWN: u32 = 8;
-/// After this much silence, jobs start to redo a worker's tasks. Unlike a declared death, that is cheap to
-/// undo.
-const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
-/// If more than one worker in this many is late at once, the leader or the network is the more likely cause.
-const WORKERS_PER_LATE_WORKER: usize = 16;
-const LATE_HEARTBEAT: Duration = Duration::from_millis(700);
-/// After a wrong suspicion, no worker is suspected for this long.
-const SUSPICION_COOLDOWN: Duration = Duration::from_secs(10);
+const DEATH_TIMEOUT_AFTER_SYNC: Duration = Duration::from_millis(700);
 
-impl Sessions {
-    /// Updates the suspects, and returns those that are no longer silent.
-    pub fn review_suspects(&mut self, cx: &ControlContext) -> Vec<WorkerId> {
-        let silent_for = |time| {
-            let is_silent =
-                move |session: &Session| session.is_ready() && cx.uptime - session.last_heartbeat_at >= time;
-            self.sessions.iter().filter(move |(_, session)| is_silent(session)).map(|(&worker, _)| worker)
-        };
-        let silent: BTreeSet<_> = silent_for(SUSPICION_TIMEOUT).collect();
-        let cleared: Vec<_> = self.suspects.extract_if(.., |worker| !silent.contains(worker)).collect();
-        for worker in &cleared {
-            tracing::info!(%worker, "was wrongly suspected");
-            self.suspicion_cooldown_until = cx.uptime + SUSPICION_COOLDOWN;
-        }
-        let are_few =
-            silent_for(LATE_HEARTBEAT).count() <= self.sessions.len().div_ceil(WORKERS_PER_LATE_WORKER);
-        if are_few && cx.uptime >= self.suspicion_cooldown_until {
-            self.suspects = silent;
-        }
-        cleared
-    }
+#[derive(Default)]
+pub(in crate::leader) struct Liveness {
+    /// The members that have not reported yet, each with the time at which it is declared dead.
+    awaited: BTreeMap<WorkerId, Duration>,
+    /// The awaited members that the previous leader had declared dead. Others see them as dead until they
+    /// report.
+    presumed_dead: BTreeSet<WorkerId>,
+    /// The previous leader, if its silence caused the election.
+    predecessor: Option<WorkerId>,
+    /// The dead members, each with the time at which it was declared dead.
+    down: BTreeMap<WorkerId, Duration>,
+    /// The dead members that shut down gracefully, and are expected to return.
+    stopped: BTreeSet<WorkerId>,
+    /// The dead members that have sent a heartbeat. They are declared alive together at the next tick.
+    returning: BTreeMap<WorkerId, u64>,
+}
 
-    pub fn is_suspect(&self, worker: WorkerId) -> bool {
-        self.suspects.contains(&worker)
-    }
-
-    pub fn suspects(&self) -> impl Iterator<Item = WorkerId> {
-        self.suspects.iter().copied()
-    }
-
-    /// Declares silent workers dead, and returning workers alive. Returns the sessions that have ended.
-    pub fn tick(&mut self, cx: &ControlContext, elapsed: Duration) -> Vec<(WorkerId, Session)> {
-        let mut dead: Vec<_> =
-            self.awaited.extract_if(.., |_, at| cx.uptime >= *at).map(|(id, _)| id).collect();
-        let counted = if mem::take(&mut self.has_backlog) { elapsed / BACKLOG_SLOWDOWN } else { elapsed };
-        for (&worker, session) in &mut self.sessions {
-            session.last_heartbeat_at = cx.uptime.min(session.last_heartbeat_at + (elapsed - counted));
-            if session.channel.tick(counted) {
-                self.due.insert(worker);
-            }
-            if (cx.uptime - session.last_heartbeat_at).max(session.channel.stalled()) >= DEATH_TIMEOUT {
-                dead.push(worker);
-            }
-        }
-        let ended = dead.iter().filter_map(|&worker| Some((worker, self.close(worker)?))).collect();
-        let returning = mem::take(&mut self.returning);
-        let deaths = dead.into_iter().map(|worker| (worker, false));
-        self.declare(cx, deaths.chain(returning.keys().map(|&worker| (worker, true))).collect());
-        for (worker, incarnation) in returning {
-            self.open(cx, worker, incarnation, None);
-        }
-        ended
-    }
-
-    /// Declares a stopping worker dead, and tells it that it may exit. Returns its session.
-    pub fn release_stopping(&mut self, cx: &mut ControlContext, worker: WorkerId) -> Option<Session> {
-        let session = self.close(worker)?;
-        self.stopped.insert(worker);
-        self.declare(cx, [(worker, false)].into());
-        cx.send(worker, SessionMessage::ShutdownAck { incarnation: session.incarnation });
-        Some(session)
-    }
-
-    pub(super) fn declare(&mut self, cx: &ControlContext, changes: Arc<[(WorkerId, bool)]>) {
-        if changes.is_empty() {
-            return;
-        }
-        for &(worker, alive) in changes.iter() {
-            self.presumed_dead.remove(&worker);
-            if alive {
-                tracing::info!(%worker, "heard from again");
-                self.down.remove(&worker);
-                self.stopped.remove(&worker);
-                continue;
-            }
-            self.down.insert(worker, cx.uptime);
-            if self.has_stopped(worker) {
-                tracing::info!(%worker, "has stopped");
-            } else {
-                tracing::warn!(%worker, "declared dead");
-            }
-        }
-        for (&worker, session) in &mut self.sessions {
-            session.channel.push(WorkerCommand::Liveness { changes: changes.clone() });
-            self.due.insert(worker);
+impl Liveness {
+    /// `down` holds the workers that the previous leader had declared dead.
+    pub(super) fn new(cx: &ControlContext, sync_deadline: Duration, down: &BTreeSet<WorkerId>) -> Self {
+        let members = &cx.catalog.members;
+        Self {
+            awaited: members
+                .iter()
+                .map(|member| (member.id, sync_deadline + DEATH_TIMEOUT_AFTER_SYNC))
+                .collect(),
+            presumed_dead: down.iter().copied().filter(|&id| members.get(id).is_some()).collect(),
+            predecessor: cx.consensus.silent_predecessor(),
+            ..Self::default()
         }
     }
 
@@ -127,5 +57,77 @@ impl Sessions {
 
     pub fn has_stopped(&self, worker: WorkerId) -> bool {
         self.stopped.contains(&worker)
+    }
+
+    /// Whether some member has neither been heard from nor declared dead.
+    pub fn awaits_anyone(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
+    /// Whether every awaited member is probably dead.
+    pub(super) fn awaits_only_the_dead(&self) -> bool {
+        self.awaited
+            .keys()
+            .all(|&worker| self.presumed_dead.contains(&worker) || self.predecessor == Some(worker))
+    }
+
+    pub(super) fn reported_dead(&self) -> impl Iterator<Item = WorkerId> {
+        self.down.keys().chain(&self.presumed_dead).copied()
+    }
+
+    /// Returns whether the worker was awaited.
+    pub(super) fn stop_awaiting(&mut self, worker: WorkerId) -> bool {
+        self.awaited.remove(&worker).is_some()
+    }
+
+    /// Returns the awaited members whose time has run out.
+    pub(super) fn take_overdue(&mut self, now: Duration) -> Vec<WorkerId> {
+        self.awaited.extract_if(.., |_, deadline| now >= *deadline).map(|(worker, _)| worker).collect()
+    }
+
+    /// Records a heartbeat from a worker that may have been declared dead.
+    pub(super) fn record_return(&mut self, worker: WorkerId, incarnation: u64) {
+        if self.down.contains_key(&worker) {
+            self.returning.insert(worker, incarnation);
+        }
+    }
+
+    pub(super) fn take_returning(&mut self) -> BTreeMap<WorkerId, u64> {
+        mem::take(&mut self.returning)
+    }
+
+    pub(super) fn mark_stopped(&mut self, worker: WorkerId) {
+        self.stopped.insert(worker);
+    }
+
+    pub(super) fn set_alive(&mut self, worker: WorkerId, is_alive: bool, now: Duration) {
+        self.presumed_dead.remove(&worker);
+        if is_alive {
+            tracing::info!(%worker, "heard from again");
+            self.down.remove(&worker);
+            self.stopped.remove(&worker);
+            return;
+        }
+        self.down.insert(worker, now);
+        if self.has_stopped(worker) {
+            tracing::info!(%worker, "has stopped");
+        } else {
+            tracing::warn!(%worker, "declared dead");
+        }
+    }
+
+    /// Forgets the workers that have left, and awaits those that have joined.
+    pub(super) fn sync_membership(&mut self, cx: &ControlContext, has_session: impl Fn(WorkerId) -> bool) {
+        let is_member = |worker: &WorkerId| cx.catalog.members.get(*worker).is_some();
+        self.awaited.retain(|worker, _| is_member(worker));
+        self.down.retain(|worker, _| is_member(worker));
+        self.stopped.retain(is_member);
+        self.presumed_dead.retain(is_member);
+        self.returning.retain(|worker, _| is_member(worker));
+        for id in cx.catalog.members.iter().map(|member| member.id) {
+            if !has_session(id) && !self.down.contains_key(&id) {
+                self.awaited.entry(id).or_insert(cx.uptime + DEATH_TIMEOUT);
+            }
+        }
     }
 }

@@ -4,47 +4,40 @@
 //! those states. It broadcasts the changes of one tick in one command.
 
 mod liveness;
+mod suspicion;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_types::{AttemptId, ByteCount, FileId, JobId, Member, WorkerId};
 
-use self::liveness::{DEATH_TIMEOUT, DEATH_TIMEOUT_AFTER_SYNC};
+use self::liveness::{DEATH_TIMEOUT, Liveness};
+use self::suspicion::Suspects;
 use super::slow::SlowWorkers;
 use crate::channel::Channel;
 use crate::context::ControlContext;
 use crate::message::{
-    CommandBatch, Heartbeat, SessionId, SessionMessage, ShutdownUrgency, WorkerCommand, WorkerEvent,
-    WorkerResources,
+    CommandBatch, HealthReport, Heartbeat, SessionId, SessionMessage, ShutdownUrgency, WorkerCommand,
+    WorkerEvent, WorkerResources,
 };
 
 /// When a stage begins, every worker is sent a task at once, and each task may list thousands of runs. No
 /// more tasks are assigned while this many bytes are unacknowledged.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 3 << 20;
+/// A leader with unread heartbeats may itself cause a silence, so silence then accumulates this many times
+/// slower.
+const BACKLOG_SLOWDOWN: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Sessions {
     sessions: BTreeMap<WorkerId, Session>,
-    /// The members that have not reported yet, each with the time at which it is declared dead.
-    awaited: BTreeMap<WorkerId, Duration>,
-    /// The awaited members that the previous leader had declared dead. Others see them as dead until they
-    /// report.
-    presumed_dead: BTreeSet<WorkerId>,
-    /// The previous leader, if its silence caused the election.
-    predecessor: Option<WorkerId>,
-    /// The dead members, each with the time at which it was declared dead.
-    down: BTreeMap<WorkerId, Duration>,
-    /// The dead members that shut down gracefully, and are expected to return.
-    stopped: BTreeSet<WorkerId>,
-    /// The dead members that have sent a heartbeat. They are declared alive together at the next tick.
-    returning: BTreeMap<WorkerId, u64>,
     /// Whether the driver has reported undelivered messages since the last tick.
     pub has_backlog: bool,
+    pub liveness: Liveness,
+    pub suspects: Suspects,
     pub slow: SlowWorkers,
-    suspects: BTreeSet<WorkerId>,
-    suspicion_cooldown_until: Duration,
     /// The workers to which a batch must be sent.
     due: BTreeSet<WorkerId>,
     sessions_opened: u64,
@@ -117,15 +110,7 @@ impl Session {
 
 impl Sessions {
     pub fn new(cx: &ControlContext, sync_deadline: Duration, down: &BTreeSet<WorkerId>) -> Self {
-        let awaited =
-            cx.catalog.members.iter().map(|member| (member.id, sync_deadline + DEATH_TIMEOUT_AFTER_SYNC));
-        let presumed_dead = down.iter().copied().filter(|&id| cx.catalog.members.get(id).is_some()).collect();
-        Self {
-            awaited: awaited.collect(),
-            presumed_dead,
-            predecessor: cx.consensus.silent_predecessor(),
-            ..Self::default()
-        }
+        Self { liveness: Liveness::new(cx, sync_deadline, down), ..Self::default() }
     }
 
     pub fn get(&self, worker: WorkerId) -> Option<&Session> {
@@ -134,6 +119,11 @@ impl Sessions {
 
     pub fn get_mut(&mut self, worker: WorkerId) -> Option<&mut Session> {
         self.sessions.get_mut(&worker)
+    }
+
+    /// Whether a worker could take over as the leader.
+    pub fn is_active_voter(&self, worker: WorkerId) -> bool {
+        self.get(worker).is_some_and(|session| session.is_active() && session.votes)
     }
 
     pub fn is_stopping(&self, worker: WorkerId) -> bool {
@@ -150,12 +140,8 @@ impl Sessions {
 
     /// Whether a holder's replica is believed to be readable.
     pub fn has_replica(&self, holder: WorkerId, file: FileId) -> bool {
-        !self.down.contains_key(&holder) && self.get(holder).is_none_or(|session| !session.is_missing(file))
-    }
-
-    /// Whether some member has neither been heard from nor declared dead.
-    pub fn awaits_anyone(&self) -> bool {
-        !self.awaited.is_empty()
+        self.liveness.down_since(holder).is_none()
+            && self.get(holder).is_none_or(|session| !session.is_missing(file))
     }
 
     pub fn has_room_for_tasks(&self) -> bool {
@@ -164,9 +150,7 @@ impl Sessions {
 
     /// Whether every member has finished its sync, apart from those that are probably dead.
     pub fn are_all_ready(&self) -> bool {
-        let is_probably_dead =
-            |&worker| self.presumed_dead.contains(&worker) || self.predecessor == Some(worker);
-        self.ready == self.sessions.len() && self.awaited.keys().all(is_probably_dead)
+        self.ready == self.sessions.len() && self.liveness.awaits_only_the_dead()
     }
 
     pub fn free_disk(&self, cx: &ControlContext) -> ByteCount {
@@ -181,8 +165,8 @@ impl Sessions {
     pub fn send(&mut self, worker: WorkerId, command: WorkerCommand) {
         if let Some(session) = self.sessions.get_mut(&worker) {
             let memory_size = command.memory_size();
-            (session.memory_size, self.memory_size) =
-                (session.memory_size + memory_size, self.memory_size + memory_size);
+            session.memory_size += memory_size;
+            self.memory_size += memory_size;
             session.channel.push(command);
             self.due.insert(worker);
         }
@@ -218,41 +202,42 @@ impl Sessions {
         &mut self,
         cx: &mut ControlContext,
         worker: WorkerId,
-        report: Heartbeat,
+        heartbeat: Heartbeat,
     ) -> HeartbeatOutcome {
         let Some(session) = self.sessions.get_mut(&worker) else {
-            if self.awaited.remove(&worker).is_some() {
-                if self.presumed_dead.contains(&worker) {
+            if self.liveness.stop_awaiting(worker) {
+                if self.liveness.is_reported_dead(worker) {
                     self.declare(cx, [(worker, true)].into());
                 }
-                self.open(cx, worker, report.incarnation, None);
-            } else if report.stopping.is_some() {
-                cx.send(worker, SessionMessage::ShutdownAck { incarnation: report.incarnation });
-            } else if self.down.contains_key(&worker) {
-                self.returning.insert(worker, report.incarnation);
+                self.open(cx, worker, heartbeat.incarnation, None);
+            } else if heartbeat.stopping.is_some() {
+                cx.send(worker, SessionMessage::ShutdownAck { incarnation: heartbeat.incarnation });
+            } else {
+                self.liveness.record_return(worker, heartbeat.incarnation);
             }
             return HeartbeatOutcome::Nothing;
         };
-        if session.incarnation != report.incarnation {
-            if session.previous_incarnation == Some(report.incarnation) && session.is_up() {
+        if session.incarnation != heartbeat.incarnation {
+            if session.previous_incarnation == Some(heartbeat.incarnation) && session.is_up() {
                 return HeartbeatOutcome::Nothing;
             }
             tracing::warn!(%worker, "restarted");
             let previous_incarnation = Some(session.incarnation);
             let ended = self.close(worker);
-            self.open(cx, worker, report.incarnation, previous_incarnation);
+            self.open(cx, worker, heartbeat.incarnation, previous_incarnation);
             return ended
                 .map_or(HeartbeatOutcome::Nothing, |session| HeartbeatOutcome::Restarted(Box::new(session)));
         }
-        (session.last_heartbeat_at, session.votes, session.resources) =
-            (cx.uptime, report.votes, report.resources);
-        session.stop = session.stop.max(report.stopping);
-        if report.session_id != session.session_id {
+        session.last_heartbeat_at = cx.uptime;
+        session.votes = heartbeat.votes;
+        session.resources = heartbeat.resources;
+        session.stop = session.stop.max(heartbeat.stopping);
+        if heartbeat.session_id != session.session_id {
             return HeartbeatOutcome::Nothing;
         }
         let is_first = session.phase == Phase::Opening;
         session.phase = session.phase.max(Phase::Syncing);
-        let events = session.channel.receive(report.batch);
+        let events = session.channel.receive(heartbeat.batch);
         let left = session.channel.unacknowledged().map(WorkerCommand::memory_size).sum();
         self.memory_size -= mem::replace(&mut session.memory_size, left) - left;
         // A syncing worker is acknowledged at once, because it cannot send more than one window until then.
@@ -265,18 +250,77 @@ impl Sessions {
     /// Applies a membership change, and returns the sessions of the workers that have left.
     pub fn sync_membership(&mut self, cx: &ControlContext) -> Vec<(WorkerId, Session)> {
         let members = &cx.catalog.members;
-        self.awaited.retain(|&worker, _| members.get(worker).is_some());
-        self.down.retain(|&worker, _| members.get(worker).is_some());
-        self.stopped.retain(|&worker| members.get(worker).is_some());
-        self.presumed_dead.retain(|&worker| members.get(worker).is_some());
-        self.returning.retain(|&worker, _| members.get(worker).is_some());
-        for id in members.iter().map(|member| member.id) {
-            if !self.sessions.contains_key(&id) && !self.down.contains_key(&id) {
-                self.awaited.entry(id).or_insert(cx.uptime + DEATH_TIMEOUT);
-            }
-        }
+        self.liveness.sync_membership(cx, |worker| self.sessions.contains_key(&worker));
         let left: Vec<_> = self.sessions.keys().copied().filter(|&id| members.get(id).is_none()).collect();
         left.into_iter().filter_map(|worker| Some((worker, self.close(worker)?))).collect()
+    }
+
+    /// Declares silent workers dead, and returning workers alive. Returns the sessions that have ended.
+    pub fn tick(&mut self, cx: &ControlContext, elapsed: Duration) -> Vec<(WorkerId, Session)> {
+        let mut dead = self.liveness.take_overdue(cx.uptime);
+        let counted = if mem::take(&mut self.has_backlog) { elapsed / BACKLOG_SLOWDOWN } else { elapsed };
+        for (&worker, session) in &mut self.sessions {
+            session.last_heartbeat_at = cx.uptime.min(session.last_heartbeat_at + (elapsed - counted));
+            if session.channel.tick(counted) {
+                self.due.insert(worker);
+            }
+            if (cx.uptime - session.last_heartbeat_at).max(session.channel.stalled()) >= DEATH_TIMEOUT {
+                dead.push(worker);
+            }
+        }
+        let ended = dead.iter().filter_map(|&worker| Some((worker, self.close(worker)?))).collect();
+        let returning = self.liveness.take_returning();
+        let deaths = dead.into_iter().map(|worker| (worker, false));
+        self.declare(cx, deaths.chain(returning.keys().map(|&worker| (worker, true))).collect());
+        for (worker, incarnation) in returning {
+            self.open(cx, worker, incarnation, None);
+        }
+        ended
+    }
+
+    /// Declares a stopping worker dead, and tells it that it may exit. Returns its session.
+    pub fn release_stopping(&mut self, cx: &mut ControlContext, worker: WorkerId) -> Option<Session> {
+        let session = self.close(worker)?;
+        self.liveness.mark_stopped(worker);
+        self.declare(cx, [(worker, false)].into());
+        cx.send(worker, SessionMessage::ShutdownAck { incarnation: session.incarnation });
+        Some(session)
+    }
+
+    /// Updates the suspects, and returns those that are no longer silent.
+    pub fn review_suspects(&mut self, cx: &ControlContext) -> Vec<WorkerId> {
+        let ready = self.sessions.iter().filter(|(_, session)| session.is_ready());
+        let silences = ready.map(|(&worker, session)| (worker, cx.uptime - session.last_heartbeat_at));
+        self.suspects.review(silences, self.sessions.len(), cx.uptime)
+    }
+
+    /// Passes a worker's measurements to the slow-worker detector. `is_first` says whether they came with the first
+    /// heartbeat of its session.
+    pub fn record_health(
+        &mut self,
+        cx: &ControlContext,
+        worker: WorkerId,
+        is_first: bool,
+        report: HealthReport,
+    ) {
+        let Some((session, member)) = self.sessions.get(&worker).zip(cx.catalog.members.get(worker)) else {
+            return;
+        };
+        if is_first {
+            self.slow.begin_session(
+                worker,
+                &member.address,
+                session.resources.device,
+                report.slowness,
+                cx.uptime,
+            );
+        }
+        if let Some(load) = report.load {
+            self.slow.record_load(worker, load, cx.uptime);
+        }
+        if let Some(rate) = report.probed_rate {
+            self.slow.record_probe(worker, rate);
+        }
     }
 
     pub fn flush(&mut self, cx: &mut ControlContext) {
@@ -291,6 +335,20 @@ impl Sessions {
             if session.channel.has_unsent() {
                 self.due.insert(worker);
             }
+        }
+    }
+
+    /// Records deaths and returns, and broadcasts them to every worker.
+    fn declare(&mut self, cx: &ControlContext, changes: Arc<[(WorkerId, bool)]>) {
+        if changes.is_empty() {
+            return;
+        }
+        for &(worker, is_alive) in changes.iter() {
+            self.liveness.set_alive(worker, is_alive, cx.uptime);
+        }
+        for (&worker, session) in &mut self.sessions {
+            session.channel.push(WorkerCommand::Liveness { changes: changes.clone() });
+            self.due.insert(worker);
         }
     }
 
@@ -319,17 +377,14 @@ impl Sessions {
             missing: Vec::new(),
         };
         self.sessions.insert(worker, session);
-        self.send(
-            worker,
-            WorkerCommand::Open { down: self.down.keys().chain(&self.presumed_dead).copied().collect() },
-        );
+        self.send(worker, WorkerCommand::Open { down: self.liveness.reported_dead().collect() });
     }
 
     fn close(&mut self, worker: WorkerId) -> Option<Session> {
         let session = self.sessions.remove(&worker)?;
         self.ready -= usize::from(session.is_ready());
         self.memory_size -= session.memory_size;
-        self.suspects.remove(&worker);
+        self.suspects.remove(worker);
         self.slow.end_session(worker);
         Some(session)
     }
