@@ -12,10 +12,10 @@ use tidewater_control::protocol::{
 use tidewater_types::{ByteCount, Failure, JobId, JobState, StoredFile, TableManifest, WorkerId};
 
 use crate::engine::Reachability;
+use crate::event::{Call, SimEvent};
 use crate::executor::Sim;
 use crate::history::ChangeId;
 use crate::workload::{self, COPIES, Content, FILE_SIZE};
-use crate::world::{Call, SimEvent};
 use crate::{InjectedBug, Invariant, Poison};
 
 pub const TABLES: [&str; 2] = ["routes", "depots"];

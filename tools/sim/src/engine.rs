@@ -7,19 +7,20 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::sync::Arc;
+
 use std::time::Duration;
 
 use rand::Rng;
 use tidewater_control::ControlEvent;
 use tidewater_types::{
     ByteCount, Coverage, Failure, FileId, FileLocation, Fragment, HashRanges, InputSplits, JobPlan, Resource,
-    ResourceProbe, RunSource, SourceList, StageKind, StoredFile, TaskDescription, TaskError, TaskOutput,
-    TaskStats, WorkerId,
+    RunSource, SourceList, StageKind, StoredFile, TaskDescription, TaskError, TaskOutput, TaskStats,
+    WorkerId,
 };
 
+use crate::event::{Operation, Pid};
 use crate::executor::Sim;
-use crate::machine::Pid;
+use crate::machine::Run;
 use crate::workload::{self, Content};
 use crate::world::World;
 use crate::{InjectedBug, poison, slow};
@@ -30,28 +31,6 @@ const IO_TIMEOUT: Duration = Duration::from_secs(15);
 const LOSS_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL: Duration = Duration::from_millis(100);
 const SCRUB_EVERY_MS: u64 = 20_000;
-
-pub enum Operation {
-    WriteLog,
-    Attempt {
-        plan: Arc<JobPlan>,
-        task: TaskDescription,
-        cancel: Rc<Cell<bool>>,
-    },
-    Fetch(StoredFile),
-    Delete(Vec<FileId>),
-    /// Verifies the replicas periodically, for as long as the process lives.
-    Scrub,
-    /// Measures the load, for as long as the process lives.
-    MeasureLoad,
-    Probe(ResourceProbe),
-}
-
-pub struct Run {
-    ranges: HashRanges,
-    covers: Coverage,
-    content: Content,
-}
 
 pub enum Reachability {
     Open(usize),
@@ -125,7 +104,8 @@ impl WorkerThread {
         }
         let mut world = self.sim.world();
         let write = world.process(self.pid).writing.take().expect("a write is pending");
-        world.mark_write(self.pid.at, write.id());
+        let bug = world.scenario.bug;
+        world.machines[self.pid.at].marker.record_write(write.id(), bug);
         world.machines[self.pid.at].reported_write = Some(write.id());
         world.write_log(self.pid.at, write);
         world.deliver(self.pid.at, ControlEvent::LogWritten);

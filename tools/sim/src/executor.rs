@@ -12,12 +12,9 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use crate::machine::Pid;
-use crate::world::{SimEvent, World};
-use crate::{SimulationSummary, Violation, engine};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SimTaskId(u64);
+use crate::event::{Operation, Pid, SimEvent, SimTaskId};
+use crate::world::World;
+use crate::{SimulationSummary, Violation};
 
 type SimTask = Pin<Box<dyn Future<Output = ()>>>;
 
@@ -31,8 +28,12 @@ pub struct Sim {
 }
 
 impl Sim {
-    /// Runs until `main` returns or an invariant is violated.
-    pub fn run(world: World, main: impl AsyncFnOnce(Self) + 'static) -> Result<SimulationSummary, Violation> {
+    /// Runs until `main` returns or an invariant is violated. `run_operation` carries out what processes request.
+    pub fn run<F: Future<Output = ()> + 'static>(
+        world: World,
+        run_operation: impl Fn(Self, Pid, Operation) -> F,
+        main: impl AsyncFnOnce(Self) + 'static,
+    ) -> Result<SimulationSummary, Violation> {
         let sim = Self { world: Rc::new(RefCell::new(world)), spawned: Rc::default() };
         let mut tasks = BTreeMap::new();
         let mut started = 0;
@@ -41,7 +42,7 @@ impl Sim {
             for (pid, operation) in std::mem::take(&mut sim.world().operations) {
                 sim.spawned
                     .borrow_mut()
-                    .push((Some(pid), Box::pin(engine::run_operation(sim.clone(), pid, operation))));
+                    .push((Some(pid), Box::pin(run_operation(sim.clone(), pid, operation))));
             }
             for (owner, task) in sim.spawned.take() {
                 tasks.insert(SimTaskId(started), task);

@@ -3,7 +3,7 @@
 //! Faults go up to the limit of what Tidewater's guarantees assume, and not beyond. There is one old disk at
 //! a time, and the machines that still have their disks are always a majority.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
@@ -16,34 +16,11 @@ use tidewater_types::WorkerId;
 
 use crate::clients::Client;
 use crate::executor::Sim;
+use crate::fault_state::Silence;
 use crate::machine::{Disk, Machine, Process};
 use crate::marker::Marker;
 use crate::world::World;
 use crate::{FaultProfile, Invariant, Rollback};
-
-#[derive(Default)]
-pub struct FaultState {
-    /// How many faults are under way.
-    pub active: usize,
-    /// Set once all faults have ended, after which no job may fail.
-    pub are_over: bool,
-    /// Set once every job has ended. Lasting faults wait for this.
-    pub may_end: bool,
-    /// Every fault so far that may have kept a worker from answering a leader.
-    silences: Vec<Silence>,
-    /// How many faults each machine is a victim of.
-    victims: BTreeMap<usize, u32>,
-    /// Whether a fault that loses a disk's state or removes a member is under way. Only one such fault runs
-    /// at a time.
-    is_losing_state: bool,
-}
-
-struct Silence {
-    silenced: Vec<usize>,
-    /// The machines that could not receive from the silenced ones. `None` means all of them.
-    towards: Option<Vec<usize>>,
-    ended: Option<Duration>,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {

@@ -1,64 +1,58 @@
-//! The history of the clients' requests and replies, which is checked against the invariants as it grows.
-//!
-//! Each table must behave as a linearizable register (Herlihy and Wing, 1990). A *change* to it (a job, an
-//! upload or a drop) takes effect at some moment after it was first sent and before anyone first saw it. A
-//! read may return any change that is not known to have been followed by another before the read began.
+//! The history of the clients' requests and replies, and of the files that they created.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rand::Rng;
-use tidewater_control::protocol::CatalogVersion;
-use tidewater_types::{FailureKind, FileId, JobId, JobReport, JobState, TableManifest};
 
-use crate::Invariant;
+use tidewater_control::protocol::CatalogVersion;
+use tidewater_types::{FileId, JobId, JobState, TableManifest};
+
 use crate::workload::Content;
-use crate::world::World;
 
 #[derive(Default)]
 pub struct History {
     pub files: BTreeMap<FileId, FileRecord>,
     pub jobs: BTreeMap<JobId, JobRecord>,
-    changes: Vec<Change>,
+    pub changes: Vec<Change>,
 }
 
 pub struct FileRecord {
     pub owner: JobId,
-    content: Content,
+    pub content: Content,
     /// For a file of a job's result, its range. A range that was split has several files.
-    range: Option<u32>,
+    pub range: Option<u32>,
     /// How many replicas faults have destroyed. The next field is the fewest that they ever left.
-    losses: usize,
-    fewest_left: usize,
+    pub losses: usize,
+    pub fewest_left: usize,
 }
 
 #[derive(Default)]
 pub struct JobRecord {
     /// When a client was first told that the job was accepted. The next field is the same for its end.
-    accepted: Option<Duration>,
-    ended: Option<(Duration, JobState)>,
+    pub accepted: Option<Duration>,
+    pub ended: Option<(Duration, JobState)>,
     pub may_be_cancelled: bool,
     pub is_poisoned: bool,
     /// How many of the job's attempts have crashed workers.
     pub crashes: usize,
     /// Whether faults made every replica of an input file unreachable for some attempt.
-    lacked_input: bool,
+    pub lacked_input: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ChangeId(usize);
+pub struct ChangeId(pub usize);
 
-struct Change {
-    owner: JobId,
-    table: Option<String>,
+pub struct Change {
+    pub owner: JobId,
+    pub table: Option<String>,
     /// The contents of the change's files. It is `None` for a drop.
-    expected: Option<Vec<Content>>,
-    sent: Duration,
-    seen: Option<Duration>,
-    version: Option<CatalogVersion>,
+    pub expected: Option<Vec<Content>>,
+    pub sent: Duration,
+    pub seen: Option<Duration>,
+    pub version: Option<CatalogVersion>,
     /// The reason why the change must never take effect, if there is one.
-    rejected_because: Option<&'static str>,
+    pub rejected_because: Option<&'static str>,
 }
 
 impl ChangeId {
@@ -67,13 +61,13 @@ impl ChangeId {
         Bytes::copy_from_slice(&self.0.to_le_bytes())
     }
 
-    fn of(manifest: &TableManifest) -> Self {
+    pub fn of(manifest: &TableManifest) -> Self {
         Self(usize::from_le_bytes(manifest.schema[..].try_into().expect("a schema from a client")))
     }
 }
 
 impl Change {
-    fn is_surely_before(&self, other: &Self) -> bool {
+    pub fn is_surely_before(&self, other: &Self) -> bool {
         self.seen.is_some_and(|seen| seen < other.sent)
             || self.version.zip(other.version).is_some_and(|(a, b)| a < b)
     }
@@ -92,208 +86,7 @@ impl History {
         ChangeId(self.changes.len())
     }
 
-    fn changes_by(&mut self, owner: JobId) -> impl Iterator<Item = &mut Change> {
+    pub fn changes_by(&mut self, owner: JobId) -> impl Iterator<Item = &mut Change> {
         self.changes.iter_mut().filter(move |change| change.owner == owner)
-    }
-}
-
-impl World {
-    pub fn new_file(&mut self, owner: JobId, content: Content, range: Option<u32>) -> FileId {
-        let id = FileId(self.random.random());
-        self.history
-            .files
-            .insert(id, FileRecord { owner, content, range, losses: 0, fewest_left: usize::MAX });
-        id
-    }
-
-    /// Counts the failure domains in which a file has an intact replica.
-    fn domains_of(&self, file: FileId) -> usize {
-        let holders = (0..self.machines.len()).filter(|&at| self.has_intact_replica(at, file));
-        holders.map(|at| &self.machines[at].member.failure_domain).collect::<BTreeSet<_>>().len()
-    }
-
-    /// Records that a fault has just destroyed a replica.
-    pub fn record_replica_loss(&mut self, file: FileId) {
-        let left = self.domains_of(file);
-        let record = self.history.files.get_mut(&file).expect("every file is in the ledger");
-        (record.losses, record.fewest_left) = (record.losses + 1, record.fewest_left.min(left));
-    }
-
-    pub fn record_unreadable(&mut self, job: JobId, file: FileId) {
-        let is_explained = self.domains_of(file) > 0 || self.history.files[&file].may_be_lost();
-        self.history.jobs.entry(job).or_default().lacked_input |= is_explained;
-    }
-
-    pub fn begin_change(
-        &mut self,
-        owner: JobId,
-        table: Option<String>,
-        expected: Option<Vec<Content>>,
-    ) -> ChangeId {
-        let is_repeat = self.history.jobs.get(&owner).is_some_and(|job| job.accepted.is_some());
-        let rejected_because = is_repeat.then_some("its request id had been accepted before");
-        self.history.changes.push(Change {
-            owner,
-            table,
-            expected,
-            sent: self.now,
-            seen: None,
-            version: None,
-            rejected_because,
-        });
-        ChangeId(self.history.changes.len() - 1)
-    }
-
-    /// Records that a client has been told, or has observed, that a change took effect.
-    pub fn record_effect(&mut self, id: ChangeId) {
-        let change = &mut self.history.changes[id.0];
-        change.seen.get_or_insert(self.now);
-        let (owner, rejected_because) = (change.owner, change.rejected_because);
-        if let Some(reason) = rejected_because {
-            self.violate(Invariant::AtMostOnce, format!("{id:?} by {owner} was published, though {reason}"));
-        }
-        if self.history.changes_by(owner).filter(|change| change.seen.is_some()).count() > 1 {
-            self.violate(Invariant::AtMostOnce, format!("{owner} was published twice"));
-        }
-    }
-
-    pub fn record_no_effect(&mut self, id: ChangeId, reason: &'static str) {
-        self.history.changes[id.0].rejected_because = Some(reason);
-        if self.history.changes[id.0].seen.is_some() {
-            self.record_effect(id);
-        }
-    }
-
-    pub fn record_accepted(&mut self, job: JobId) {
-        self.history.jobs.entry(job).or_default().accepted.get_or_insert(self.now);
-    }
-
-    /// Checks the reply to a request about a job, which was sent at `asked`.
-    pub fn check_job(&mut self, id: JobId, asked: Duration, report: Option<&JobReport>) {
-        let job = self.history.jobs.entry(id).or_default();
-        let Some(report) = report else {
-            if job.accepted.is_some_and(|accepted| accepted < asked) {
-                self.violate(Invariant::Saved, format!("job {id} was accepted, and is now unknown"));
-            }
-            return;
-        };
-        let has_ended = matches!(report.state, JobState::Succeeded | JobState::Failed);
-        match job.ended {
-            Some((_, state)) if has_ended && state != report.state => {
-                self.violate(Invariant::AtMostOnce, format!("job {id} both succeeded and failed"));
-            }
-            Some((ended, _)) if !has_ended && ended < asked => {
-                self.violate(Invariant::Saved, format!("job {id} had ended, and is now open again"));
-            }
-            None if has_ended => {
-                job.ended = Some((self.now, report.state));
-                self.check_ending(id, report);
-            }
-            _ => {}
-        }
-    }
-
-    fn check_ending(&mut self, id: JobId, report: &JobReport) {
-        for (seconds, what) in
-            [(60.0, "jobs that took over one minute"), (120.0, "jobs that took over two minutes")]
-        {
-            if report.seconds > seconds {
-                self.count(what, id);
-            }
-        }
-        let changes = (0..)
-            .zip(&self.history.changes)
-            .filter(|(_, it)| it.owner == id && it.rejected_because.is_none());
-        let changes: Vec<ChangeId> = changes.map(|(at, _)| ChangeId(at)).collect();
-        let Some(failure) = &report.error else {
-            self.count("jobs succeeded", id);
-            assert!(!self.history.jobs[&id].is_poisoned, "a poisoned task never ends");
-            return match changes[..] {
-                [] => {
-                    self.violate(Invariant::AtMostOnce, format!("job {id} was refused, and then succeeded"))
-                }
-                [only] => self.record_effect(only),
-                _ => {}
-            };
-        };
-        changes.into_iter().for_each(|change| self.record_no_effect(change, "its job failed"));
-        let job = &self.history.jobs[&id];
-
-        match failure.kind {
-            FailureKind::Cancelled if job.may_be_cancelled => self.count("jobs cancelled", id),
-            FailureKind::Faults if failure.message.contains("is not tried again") => {
-                self.check_failure_for_crashes(id, &failure.message)
-            }
-            FailureKind::Faults if job.lacked_input => self.count("jobs failed for lack of input", failure),
-            FailureKind::Faults if self.may_have_lost_majority() => {
-                self.count("jobs failed without a majority", failure)
-            }
-            FailureKind::Internal => {
-                self.violate(Invariant::Exact, format!("job {id} failed a check: {failure}"))
-            }
-            _ => self.violate(Invariant::Ends, format!("job {id} failed without good cause: {failure}")),
-        }
-    }
-
-    /// Checks a result that a client has opened by its name or by its job.
-    pub fn check_version(&mut self, version: CatalogVersion, manifest: &TableManifest) -> ChangeId {
-        let id = ChangeId::of(manifest);
-        let files: Vec<&FileRecord> =
-            manifest.files.iter().map(|file| &self.history.files[&file.id]).collect();
-        let ranges = files.chunk_by(|a, b| a.range.is_some() && a.range == b.range);
-        let contents: Vec<Content> =
-            ranges.map(|files| files.iter().map(|file| file.content).sum()).collect();
-        let change = &mut self.history.changes[id.0];
-        let (owner, is_exact) = (change.owner, change.expected.as_ref() == Some(&contents));
-        let is_first_sight = change.version.is_none();
-        if *change.version.get_or_insert(version) != version {
-            self.violate(
-                Invariant::AtMostOnce,
-                format!("the result of {owner} was published at two versions"),
-            );
-        }
-        if !is_exact {
-            self.violate(Invariant::Exact, format!("the result of {owner} differs from the reference"));
-        }
-        if is_first_sight && self.history.changes.iter().filter(|it| it.version == Some(version)).count() > 1
-        {
-            self.violate(Invariant::Saved, format!("two results were published at {version:?}"));
-        }
-        self.record_effect(id);
-        id
-    }
-
-    /// Checks that a read of a table, which was sent at `asked` and returned `found`, is linearizable.
-    pub fn check_read(&mut self, table: &str, asked: Duration, found: Option<ChangeId>) {
-        let changes = || self.history.changes.iter().filter(|change| change.table.as_deref() == Some(table));
-        let earlier = || changes().filter(|change| change.seen.is_some_and(|seen| seen < asked));
-        let may_be_latest = |change: &Change| !earlier().any(|other| change.is_surely_before(other));
-        let is_linearizable = match found {
-            Some(id) => {
-                changes().filter(|it| std::ptr::eq(*it, &self.history.changes[id.0])).any(may_be_latest)
-            }
-            None => {
-                earlier().next().is_none() || changes().filter(|it| it.expected.is_none()).any(may_be_latest)
-            }
-        };
-        if !is_linearizable {
-            self.violate(
-                Invariant::Saved,
-                format!("a read of {table} gave {found:?}, which was out of date"),
-            );
-        }
-    }
-
-    /// Checks that each file that a client may be reading is in two failure domains, unless faults explain
-    /// it.
-    pub fn check_copies(&mut self, manifest: &TableManifest) {
-        for file in &manifest.files {
-            let (domains, record) = (self.domains_of(file.id), &self.history.files[&file.id]);
-            if domains + record.losses.min(1) < 2 && !record.may_be_lost() {
-                let detail =
-                    format!("file {} is in {domains} places after {} losses", file.id, record.losses);
-                self.violate(Invariant::Saved, detail);
-            }
-        }
     }
 }

@@ -4,13 +4,13 @@
 //! Each worker runs the real [`tidewater_control::ControlPlane`], and so the real consensus and scheduler.
 //! The rest of the worker's process and its environment are models:
 //!
-//! - `world`, `machine` and `network` model the machines, their disks and their links.
-//! - `marker` models the restart marker, and checks that an old disk is never taken for a current one.
+//! - `machine`, `process` and `network` model the machines, their processes and their links. `world` holds them.
+//! - `marker` models the restart marker.
 //! - `engine` runs attempts on runs with checkable contents, and stores files.
 //! - `clients` submit, retry, cancel, upload, read and drop.
 //! - `faults` crashes, pauses, partitions, wipes and corrupts, and `poison` makes tasks crash their workers.
 //! - `slow` slows down processors, disks and links, and models each worker's load measurements.
-//! - `history` checks what clients were told against the invariants.
+//! - `history` records what clients were told, and `checks` holds that against the invariants.
 //! - `driver` runs one scenario, from the start of the cluster to a last inspection of every disk.
 //!
 //! The checks do not rely on the cluster's own reports. They compare results with a reference, and count
@@ -19,16 +19,20 @@
 //! The real engine, storage, sockets and memory limits are not simulated. Tests with real processes cover
 //! those.
 
+mod checks;
 mod clients;
 mod driver;
 mod engine;
+mod event;
 mod executor;
+mod fault_state;
 mod faults;
 mod history;
 mod machine;
 mod marker;
 mod network;
 mod poison;
+mod process;
 mod scenario;
 mod slow;
 mod workload;
@@ -37,9 +41,7 @@ mod world;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use poison::Poison;
-pub use scenario::{FaultProfile, InjectedBug, Rollback, Scenario};
-pub use slow::SlowResources;
+pub use scenario::{FaultProfile, InjectedBug, Poison, Rollback, Scenario, SlowResources};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Invariant {
@@ -74,5 +76,5 @@ pub struct SimulationSummary {
 }
 
 pub fn run(scenario: Scenario) -> Result<SimulationSummary, Violation> {
-    executor::Sim::run(world::World::new(scenario), driver::run_scenario)
+    executor::Sim::run(world::World::new(scenario), engine::run_operation, driver::run_scenario)
 }

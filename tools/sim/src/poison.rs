@@ -6,27 +6,12 @@ use rand::Rng;
 use tidewater_control::{ControlEvent, CrashCause};
 use tidewater_types::{JobId, JobPlan, TaskDescription};
 
-use crate::Invariant;
 use crate::executor::Sim;
 use crate::world::World;
+use crate::{Invariant, Poison};
 
 /// The share of the jobs that are poisoned, in a scenario that has any.
 const POISONED_SHARE: f64 = 0.3;
-
-/// What one task of each poisoned job does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Poison {
-    /// The task aborts its worker, which a supervisor restarts at once.
-    Abort,
-    /// Every map task aborts its worker.
-    AbortEverywhere,
-    /// The task's worker is killed for lack of memory, and a supervisor restarts it within a few seconds.
-    OutOfMemory,
-    /// The last stage's requests abort every worker that holds one of its runs, and then its own.
-    AbortPeers,
-    /// No job is poisoned. Instead one faulty machine aborts during half of its attempts.
-    FaultyMachine,
-}
 
 impl World {
     /// This draws no random numbers in a scenario without poison, so those scenarios keep their meaning.

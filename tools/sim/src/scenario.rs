@@ -8,8 +8,6 @@ use rand::{Rng, SeedableRng};
 
 use tidewater_consensus::ClaimCheck;
 
-use crate::{Poison, SlowResources};
-
 /// Which faults are injected. Every invariant must hold in every profile, but only `MajorityFaults` may fail
 /// a job whose input can be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +48,27 @@ pub enum InjectedBug {
     RequestIdLost,
     /// The runs of a job that has ended are kept.
     RunsKept,
+}
+
+/// What one task of each poisoned job does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Poison {
+    /// The task aborts its worker, which a supervisor restarts at once.
+    Abort,
+    /// Every map task aborts its worker.
+    AbortEverywhere,
+    /// The task's worker is killed for lack of memory, and a supervisor restarts it within a few seconds.
+    OutOfMemory,
+    /// The last stage's requests abort every worker that holds one of its runs, and then its own.
+    AbortPeers,
+    /// No job is poisoned. Instead one faulty machine aborts during half of its attempts.
+    FaultyMachine,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SlowResources {
+    OneMachineAtATime,
+    Everywhere,
 }
 
 /// How a worker comes to start from an old disk.

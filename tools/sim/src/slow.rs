@@ -19,10 +19,10 @@ use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_types::{Resource, ResourceProbe, Utilization, WorkerLoad};
 
 use crate::clients::Client;
+use crate::event::Pid;
 use crate::executor::Sim;
-use crate::machine::Pid;
 use crate::world::World;
-use crate::{FaultProfile, Invariant};
+use crate::{FaultProfile, Invariant, SlowResources};
 
 pub const SLOWDOWN: u64 = 10;
 const BASE_RATE: u64 = 1 << 20;
@@ -33,12 +33,6 @@ const QUEUE_PERIOD: Duration = Duration::from_secs(3);
 const DETECTION_BOUND: Duration = Duration::from_secs(4);
 /// The time limit for clearing a recovered worker. Each relapse doubles the time needed, and a run has a few.
 const RECOVERY_BOUND: Duration = Duration::from_secs(60);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SlowResources {
-    OneMachineAtATime,
-    Everywhere,
-}
 
 pub async fn slow_down(sim: Sim, extent: SlowResources, until: Duration) {
     sim.world().faults.active += 1;

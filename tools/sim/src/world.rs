@@ -8,30 +8,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidewater_control::protocol::{ClientReply, ClientRequest};
-use tidewater_control::{CallId, ControlEvent, ControlMessage};
+use tidewater_control::ControlMessage;
+use tidewater_control::protocol::ClientReply;
 use tidewater_types::WorkerId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::engine::Operation;
-use crate::executor::SimTaskId;
-use crate::faults::FaultState;
+use crate::event::{Call, Operation, Pid, SimEvent, SimTaskId};
+use crate::fault_state::FaultState;
 use crate::history::History;
-use crate::machine::{Machine, Pid};
-use crate::network::Network;
+use crate::machine::Machine;
+use crate::network::{MAX_DELAY_MS, Network, forge_acknowledgement};
 use crate::{InjectedBug, Invariant, Scenario, SimulationSummary, Violation};
-
-pub enum SimEvent {
-    Wake(SimTaskId, Option<Pid>),
-    Timeout(Pid),
-    Frame { to: usize, frame: Bytes },
-    Request { to: usize, call: Call, request: Box<ClientRequest> },
-    Reply { call: Call, reply: Box<ClientReply> },
-}
-
-/// One try of one request, with the task that waits for its reply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Call(pub SimTaskId, pub u64);
 
 pub struct World {
     pub scenario: Scenario,
@@ -91,43 +78,36 @@ impl World {
         self.queue.insert((self.now + after, serial), sim_event);
     }
 
-    /// Advances to the next event. Returns the task that it wakes, if any, and whether that task's process is
-    /// gone.
-    pub fn step(&mut self) -> Option<(SimTaskId, bool)> {
-        let ((now, _), sim_event) = self.queue.pop_first().expect("the driver always has a pending timer");
+    /// Removes the next event from the queue, and advances the clock to it.
+    pub fn next_event(&mut self) -> SimEvent {
+        let ((now, _), event) = self.queue.pop_first().expect("the driver always has a pending timer");
         self.now = now;
-        let place = match sim_event {
-            SimEvent::Wake(_, Some(pid)) | SimEvent::Timeout(pid) => Some(pid.at),
-            SimEvent::Frame { to, .. } | SimEvent::Request { to, .. } => Some(to),
-            SimEvent::Wake(_, None) | SimEvent::Reply { .. } => None,
-        };
-        if let Some(backlog) = place.and_then(|at| self.machines[at].process.as_mut()?.paused.as_mut()) {
-            backlog.push(sim_event);
-            return None;
+        event
+    }
+
+    pub fn send(&mut self, from: usize, to: usize, message: &ControlMessage) {
+        let frame = Bytes::from(message.encode().concat());
+        self.fingerprint(&frame);
+        if !self.network.is_cut(from, to) {
+            self.transmit(from + to, || SimEvent::Frame { to, frame: frame.clone() });
+        } else if self.has_bug(InjectedBug::StaleLeaderCommits)
+            && let Some(frame) = forge_acknowledgement(&frame, to)
+        {
+            self.schedule(Duration::from_millis(1), SimEvent::Frame { to: from, frame });
         }
-        match sim_event {
-            SimEvent::Wake(id, owner) => {
-                self.running = (id, owner);
-                return Some((id, owner.is_some_and(|pid| self.pid(pid.at) != Some(pid))));
-            }
-            SimEvent::Timeout(pid) => self.fire_timer(pid),
-            SimEvent::Frame { to, frame } => {
-                self.deliver(
-                    to,
-                    ControlEvent::Message(ControlMessage::decode(frame).expect("frames are never damaged")),
-                );
-            }
-            SimEvent::Request { to, call, request } => {
-                let call_id = CallId(self.next_serial());
-                self.machines[to].process.as_mut()?.call_ids.insert(call_id, (call, now));
-                self.deliver(to, ControlEvent::Request { call_id, request: *request });
-            }
-            SimEvent::Reply { call, reply } => {
-                self.calls.get_mut(&call)?.get_or_insert(*reply);
-                self.schedule(Duration::ZERO, SimEvent::Wake(call.0, None));
-            }
+    }
+
+    /// Schedules an arrival once, twice or not at all. Returns the number of arrivals.
+    pub fn transmit(&mut self, path: usize, arrival: impl Fn() -> SimEvent) -> usize {
+        let fault_rate = self.network.fault_rate;
+        let count = usize::from(!self.chance(fault_rate)) + usize::from(self.chance(fault_rate));
+        for _ in 0..count {
+            let usual = Duration::from_micros(100 + path as u64 * 317 % 1500);
+            let longest = if self.chance(0.5) { MAX_DELAY_MS } else { 100 };
+            let delay = if self.chance(fault_rate) { self.millis(1..longest) } else { usual };
+            self.schedule(delay, arrival());
         }
-        None
+        count
     }
 
     pub fn next_serial(&mut self) -> u64 {
