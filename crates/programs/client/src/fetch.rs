@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{CatalogVersion, ClientReply, ClientRequest, ReadTarget, ReaderId};
 use tidewater_datasource::{FileOpener, InputTable, cast_to_schema, decode_schema, scan};
-use tidewater_sql::PruningPredicate;
+use tidewater_expr::PruningPredicate;
 use tidewater_types::{
     Failure, FileLocation, FileSlice, InputFile, InputFormat, JobInput, PartitionColumns, TableManifest,
 };

@@ -4,8 +4,8 @@ use arrow::array::RecordBatch;
 use hashbrown::HashSet;
 use tidewater_aggregate::{BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, hash_vectors};
 use tidewater_datasource::{RowFilter, ScanOutput};
+use tidewater_expr::{EvaluatedRows, PruningPredicate, RowEvaluator};
 use tidewater_physical_plan::{DistinctRoute, PhysicalPlan};
-use tidewater_sql::{EvaluatedRows, PruningPredicate, RowEvaluator};
 use tidewater_types::{Failure, OperatorBudgets, TaskError, TaskStats};
 
 use crate::context::{JobContext, TaskContext};

@@ -4,8 +4,8 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_aggregate::{Grouping, KeyDictionary, RecordKind, RecordKindId};
+use tidewater_expr::AggregateQuery;
 use tidewater_record::{Codebook, Preset, PresetFields};
-use tidewater_sql::AggregateQuery;
 use tidewater_types::{ByteCount, MapRequirements, OperatorBudgets, TaskBudget};
 
 /// The sample is always hashed with this seed, so that the same input gives the same estimates and the same plan.

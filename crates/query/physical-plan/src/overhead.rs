@@ -6,7 +6,7 @@
 
 use tidewater_aggregate::StateSize;
 use tidewater_datasource::WRITER_BYTES_PER_COLUMN;
-use tidewater_sql::AggregateQuery;
+use tidewater_expr::AggregateQuery;
 use tidewater_types::{ByteCount, Failure, QueryRequirements, TaskBudget};
 
 /// Each column vector has an entry in every batch and layout in flight, even while it is all zeros. A sum of

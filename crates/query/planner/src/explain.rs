@@ -1,8 +1,8 @@
 //! The text of `EXPLAIN`: a plan's stages, their memory, and the reason for each choice.
 
 use arrow::datatypes::{DataType, TimeUnit};
+use tidewater_expr::PruningPredicate;
 use tidewater_physical_plan::{ExchangeKind, PhysicalPlan};
-use tidewater_sql::PruningPredicate;
 use tidewater_types::{
     ByteCount, InputFormat, IoLimits, JobInput, JobPlan, Member, OperatorBudgets, PartitionColumns,
     WorkerBudget,

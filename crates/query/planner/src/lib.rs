@@ -18,8 +18,8 @@ mod text;
 
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::{FileOpener, InputTable};
+use tidewater_expr::AggregateQuery;
 use tidewater_physical_plan::{ExchangeKind, PhysicalPlan, QueryOverhead, refusal, task_budget};
-use tidewater_sql::AggregateQuery;
 use tidewater_types::{
     ByteCount, Failure, FileList, InputSplits, IoLimits, JobPlan, JobReport,
     MIN_WORKERS_FOR_DEDICATED_LEADER, Member, OutputDestination, PlanEstimates, TaskBudget, WorkerBudget,

@@ -5,7 +5,7 @@
 //! small, and one task may get most of the rows. The result is correctly ordered wherever the bounds lie.
 
 use tidewater_aggregate::{ColumnarBatch, Combiner, EncodedInput, Grouping, RecordKind};
-use tidewater_sql::{AggregateQuery, GroupEvaluator};
+use tidewater_expr::{AggregateQuery, GroupEvaluator};
 
 /// A prefix of a sort key is as good a bound as the whole key, unless many keys share it.
 const MAX_BOUND_BYTES: usize = 128;

@@ -8,8 +8,8 @@ use tidewater_aggregate::{
     ColumnarBatch, EncodedInput, Grouping, InputEncoder, KeyDictionary, RecordKind, hash_vectors,
 };
 use tidewater_datasource::{FileOpener, InputTable, max_value_len};
+use tidewater_expr::{AggregateQuery, EvaluatedRows, RowEvaluator};
 use tidewater_physical_plan::{PhysicalPlan, key_vector_bytes};
-use tidewater_sql::{AggregateQuery, EvaluatedRows, RowEvaluator};
 use tidewater_types::{ByteCount, Failure, HotKeyTracker};
 
 use crate::cardinality::{CardinalityEstimate, FrequencySpectrum};

@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_types::Failure;
 
-use crate::{AggregateQuery, GroupEvaluator, PruningPredicate, RowEvaluator};
+use tidewater_expr::{AggregateQuery, GroupEvaluator, PruningPredicate, RowEvaluator};
 
 /// Planned as its SELECT DISTINCT would be, and evaluated as if each row were a group.
 pub struct Selection(pub(crate) AggregateQuery);

@@ -6,7 +6,8 @@ use arrow::array::*;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int32Type};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use tidewater_sql::{AggregateQuery, EvaluatedRows, ExplainMode, GroupEvaluator, RowEvaluator, table_name};
+use tidewater_expr::{AggregateQuery, EvaluatedRows, GroupEvaluator, RowEvaluator};
+use tidewater_sql::{ExplainMode, table_name};
 use tidewater_types::{Failure, FailureKind};
 
 fn table() -> RecordBatch {

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
-use tidewater_sql::RowEvaluator;
+use tidewater_expr::RowEvaluator;
 
 /// A slice's values and temporaries, which a task's working memory covers.
 const SLICE_BYTES: usize = 3 << 20;

@@ -45,7 +45,7 @@ SPARK_SETTINGS = {
 }
 # Libraries of mathematical functions differ in the last bit or two.
 FLOAT_TOLERANCE = 1e-14
-FUNCTIONS_SOURCE = Path(__file__).parents[4] / "query/sql/src/functions.rs"
+FUNCTIONS_SOURCE = Path(__file__).parents[4] / "data/expr/src/functions.rs"
 # The cases call these by another name, or through an operator.
 OTHER_SPELLINGS = {"character_length": "char_length", "substr_index": "substring_index"}
 

@@ -17,8 +17,9 @@ use tidewater_datasource::{
     AllowedPaths, FileOpener, InputTable, PathOpener, ReadAt, decode_schema, encode_schema,
     resolve_table_with,
 };
+use tidewater_expr::PruningPredicate;
 use tidewater_planner::PlannedJob;
-use tidewater_sql::{PLANNING_STACK_BYTES, PruningPredicate, StatementPlan};
+use tidewater_sql::{PLANNING_STACK_BYTES, StatementPlan};
 use tidewater_sys::{DirectFile, child, process};
 use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, PartitionColumns, TaskError};
 

@@ -1,7 +1,7 @@
 //! The reduce task that merges each group's partials, and computes the result's rows from them.
 
 use tidewater_aggregate::RecordKind;
-use tidewater_sql::{GroupEvaluator, ResultRows};
+use tidewater_expr::{GroupEvaluator, ResultRows};
 use tidewater_types::{TaskError, TaskStats};
 
 use super::ReduceContext;

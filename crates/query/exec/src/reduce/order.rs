@@ -4,8 +4,8 @@
 
 use arrow::array::{Array, BinaryArray};
 use tidewater_aggregate::{ColumnVector, ColumnarBatch, RecordKindId};
+use tidewater_expr::ResultRows;
 use tidewater_sort::ExternalSorter;
-use tidewater_sql::ResultRows;
 use tidewater_types::{Failure, TaskError};
 
 use super::ReduceContext;

@@ -14,7 +14,7 @@ use arrow::compute::{cast, concat, take_record_batch};
 use arrow::datatypes::{DataType, Field, Float64Type, TimeUnit};
 use arrow::ipc::reader::FileReader;
 use arrow::util::display::array_value_to_string;
-use tidewater_sql::{AggregateQuery, GroupEvaluator, RowEvaluator};
+use tidewater_expr::{AggregateQuery, GroupEvaluator, RowEvaluator};
 use tidewater_types::Failure;
 
 /// Libraries of mathematical functions differ in the last bit or two.

@@ -1,0 +1,212 @@
+//! Compiles a [`ScalarExpr`] to a DataFusion physical expression.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Float32Type, Float64Type, Schema};
+use datafusion_common::config::ConfigOptions;
+use datafusion_common::{
+    DataFusionError, Result, ScalarValue, internal_datafusion_err, internal_err, not_impl_datafusion_err,
+};
+use datafusion_expr::{ColumnarValue, Operator, ScalarUDF, Volatility, create_udf};
+use datafusion_physical_expr::expressions::{
+    BinaryExpr, CaseExpr, Column, IsNullExpr, Literal, NotExpr, cast, in_list, try_cast,
+};
+use datafusion_physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
+
+use crate::budget::{BudgetedExpr, is_string};
+use crate::like::Like;
+use crate::regex::RegexOperation;
+use crate::scalar::{Operation, ScalarExpr, as_literal};
+use crate::short_circuit::ShortCircuit;
+use crate::{branchless_case, casts, functions, guards};
+
+/// Every function call holds the options, which take over a kilobyte, so all calls share one copy.
+static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
+
+#[rustfmt::skip]
+const OPERATORS: &[Operator] = {
+    use Operator::*;
+    &[
+        Eq, NotEq, Lt, LtEq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, And, Or,
+        Plus, Minus, Multiply, Divide, Modulo, StringConcat,
+        LikeMatch, ILikeMatch, NotLikeMatch, NotILikeMatch, RegexMatch, RegexIMatch, RegexNotMatch, RegexNotIMatch,
+        BitwiseAnd, BitwiseOr, BitwiseXor, BitwiseShiftLeft, BitwiseShiftRight,
+    ]
+};
+
+pub fn compile(scalar: &ScalarExpr, input: &Schema) -> Result<PhysicalExprRef> {
+    match scalar {
+        ScalarExpr::Column(position) => Ok(Arc::new(Column::new(input.field(*position).name(), *position))),
+        ScalarExpr::Literal(literal) => Ok(Arc::new(Literal::new(literal.value()?))),
+        ScalarExpr::Apply(operation, operands) => {
+            let operands = operands.iter().enumerate();
+            let operands =
+                operands.map(|(at, operand)| guarded(operation, at, compile(operand, input)?, input));
+            budgeted(operation, operands.collect::<Result<_>>()?, input)
+        }
+    }
+}
+
+/// Compiles an expression and checks its type, because a worker cannot trust the type that a client declared.
+pub(crate) fn compile_as(
+    scalar: &ScalarExpr,
+    input: &Schema,
+    declared: &DataType,
+) -> Result<PhysicalExprRef> {
+    let compiled = compile(scalar, input)?;
+    match compiled.data_type(input)? {
+        given if given == *declared => Ok(compiled),
+        given => internal_err!("the expression has the type {given}, but was declared as {declared}"),
+    }
+}
+
+/// Wraps an operand in a guard if some of its values would make the operation panic.
+fn guarded(
+    operation: &Operation,
+    position: usize,
+    operand: PhysicalExprRef,
+    input: &Schema,
+) -> Result<PhysicalExprRef> {
+    if !matches!(operation, Operation::Call(_) | Operation::Cast(_) | Operation::TryCast(_)) {
+        return Ok(operand);
+    }
+    match guards::guard(operation, position, &operand.data_type(input)?) {
+        Some(guard) => call(same_type(guard, &operand, input)?, &[operand], input),
+        None => Ok(operand),
+    }
+}
+
+/// Compiles an operation so that the strings that it produces count against the slice's memory budget.
+fn budgeted(
+    operation: &Operation,
+    mut operands: Vec<PhysicalExprRef>,
+    input: &Schema,
+) -> Result<PhysicalExprRef> {
+    let gives_strings = |compiled: &PhysicalExprRef| compiled.data_type(input).is_ok_and(|it| is_string(&it));
+    if *operation == Operation::Case {
+        for branch in operands.iter_mut().filter(|branch| gives_strings(branch)) {
+            *branch = BudgetedExpr::counted(branch.clone());
+        }
+    }
+    let applied = apply(operation, &operands, input)?;
+    Ok(match operation {
+        Operation::Call(name) if operands.iter().any(gives_strings) => BudgetedExpr::bounded(applied, name),
+        Operation::Binary(symbol) if gives_strings(&applied) || RegexOperation::of(symbol).is_some() => {
+            BudgetedExpr::bounded(applied, symbol)
+        }
+        _ if gives_strings(&applied) => BudgetedExpr::counted(applied),
+        _ => applied,
+    })
+}
+
+fn apply(operation: &Operation, operands: &[PhysicalExprRef], input: &Schema) -> Result<PhysicalExprRef> {
+    let first_is = |test: fn(&DataType) -> bool| operands[0].data_type(input).is_ok_and(|it| test(&it));
+    Ok(match (operation, operands) {
+        (Operation::Binary(symbol), [text, pattern])
+            if let Some(like) = Like::of(symbol)
+                && !as_literal(pattern).is_some_and(Like::uses_arrow_kernel) =>
+        {
+            call(like.function(vec![text.data_type(input)?, pattern.data_type(input)?]), operands, input)?
+        }
+        (Operation::Binary(symbol), [left, right]) => {
+            let operator = OPERATORS.iter().find(|operator| operator.to_string() == *symbol);
+            let operator = operator.ok_or_else(|| not_impl_datafusion_err!("the operator {symbol}"))?;
+            match operator {
+                Operator::And | Operator::Or => {
+                    if left.data_type(input)? != DataType::Boolean
+                        || right.data_type(input)? != DataType::Boolean
+                    {
+                        return internal_err!("{symbol} takes conditions");
+                    }
+                    ShortCircuit::compile(left.clone(), *operator, right.clone())
+                }
+                _ => Arc::new(
+                    BinaryExpr::new(left.clone(), *operator, right.clone()).with_fail_on_overflow(true),
+                ),
+            }
+        }
+        (Operation::Not, [value]) => Arc::new(NotExpr::new(value.clone())),
+        (Operation::IsNull, [value]) => Arc::new(IsNullExpr::new(value.clone())),
+        (Operation::In, [value, list @ ..]) => in_list(value.clone(), list.to_vec(), &false, input)?,
+        (Operation::Case, _) if let Some(blend) = branchless_case::function(operands, input) => {
+            call(blend, operands, input)?
+        }
+        (Operation::Case, _) => {
+            let (branches, otherwise) = operands.as_chunks();
+            let branches = branches.iter().map(|[when, then]| (when.clone(), then.clone())).collect();
+            Arc::new(CaseExpr::try_new(None, branches, otherwise.first().cloned())?)
+        }
+        (Operation::Cast(to) | Operation::TryCast(to), [value])
+            if let Some(cast) = casts::find(&value.data_type(input)?, &to.0) =>
+        {
+            let is_strict = matches!(operation, Operation::Cast(_));
+            let function =
+                unary(value.data_type(input)?, to.0.clone(), move |values| cast.apply(values, is_strict));
+            call(function, operands, input)?
+        }
+        (Operation::Cast(to), [value]) => cast(value.clone(), input, to.0.clone())?,
+        (Operation::TryCast(to), [value]) => try_cast(value.clone(), input, to.0.clone())?,
+        (Operation::Call(name), _) => {
+            let function = functions::named(name, &OPTIONS);
+            call(function.ok_or_else(|| internal_datafusion_err!("no function {name}"))?, operands, input)?
+        }
+        (Operation::Canonical, [value])
+            if first_is(|it| matches!(it, DataType::Float32 | DataType::Float64)) =>
+        {
+            call(same_type(canonical, value, input)?, operands, input)?
+        }
+        _ => return internal_err!("{operation:?} cannot take these {} operands", operands.len()),
+    })
+}
+
+fn call(function: Arc<ScalarUDF>, operands: &[PhysicalExprRef], input: &Schema) -> Result<PhysicalExprRef> {
+    Ok(Arc::new(ScalarFunctionExpr::try_new(function, operands.to_vec(), input, OPTIONS.clone())?))
+}
+
+/// Wraps a kernel whose result has the type of its operand.
+fn same_type(
+    kernel: fn(&ArrayRef) -> Result<ArrayRef>,
+    value: &PhysicalExprRef,
+    input: &Schema,
+) -> Result<Arc<ScalarUDF>> {
+    Ok(unary(value.data_type(input)?, value.data_type(input)?, kernel))
+}
+
+fn unary(
+    from: DataType,
+    to: DataType,
+    kernel: impl Fn(&ArrayRef) -> Result<ArrayRef> + Send + Sync + 'static,
+) -> Arc<ScalarUDF> {
+    let body = move |operands: &[ColumnarValue]| match &operands[0] {
+        ColumnarValue::Array(array) => kernel(array).map(ColumnarValue::Array),
+        ColumnarValue::Scalar(value) => {
+            ScalarValue::try_from_array(&kernel(&value.to_array()?)?, 0).map(ColumnarValue::Scalar)
+        }
+    };
+    Arc::new(create_udf("kernel", vec![from], to, Volatility::Immutable, Arc::new(body)))
+}
+
+/// Arrow orders floats by their bits. Adding 0 turns -0 into 0, and leaves all else as it is.
+fn canonical(array: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match array.data_type() {
+        DataType::Float32 => {
+            let floats = array.as_primitive::<Float32Type>();
+            Arc::new(floats.unary::<_, Float32Type>(|x| if x.is_nan() { f32::NAN } else { x + 0.0 }))
+        }
+        _ => {
+            let floats = array.as_primitive::<Float64Type>();
+            Arc::new(floats.unary::<_, Float64Type>(|x| if x.is_nan() { f64::NAN } else { x + 0.0 }))
+        }
+    })
+}
+
+/// Returns the first line of an error's root cause, without the prefixes that DataFusion's layers add.
+pub fn root_cause(error: &DataFusionError) -> String {
+    let message = match error.find_root() {
+        DataFusionError::ArrowError(error, _) => error.to_string(),
+        DataFusionError::NotImplemented(what) => format!("not supported: {what}"),
+        root => root.message().into_owned(),
+    };
+    message.lines().next().unwrap_or_default().to_owned()
+}

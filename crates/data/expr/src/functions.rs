@@ -1,0 +1,65 @@
+//! The registry of scalar functions. All come from DataFusion, except for our own [`kernels`].
+//!
+//! They are listed by name so that a worker builds only those that its query calls. Building all of
+//! them would bring a page of program text into memory for each.
+
+use std::sync::Arc;
+
+use datafusion_common::config::ConfigOptions;
+use datafusion_expr::ScalarUDF;
+use datafusion_functions::{core, datetime, encoding, math, regex, string, unicode};
+
+use crate::kernels::{self, Kernel};
+
+type Builder = fn(&ConfigOptions) -> Arc<ScalarUDF>;
+
+macro_rules! functions {
+    ($($module:ident: $($name:ident)*;)* @configured $($configured:ident)*) => {
+        &[
+            $($((stringify!($name), |_| $module::$name()),)*)*
+            $((stringify!($configured), datetime::$configured),)*
+            #[cfg(feature = "fault-injection")]
+            ("misbehave", |_| crate::fault_injection::misbehave()),
+        ]
+    };
+}
+
+const FUNCTIONS: &[(&str, Builder)] = functions! {
+    core: coalesce greatest least nullif nvl overlay;
+    datetime: current_date current_time date_bin date_part date_trunc make_date make_time timezone to_char
+        to_date to_local_time to_time to_unixtime;
+    encoding: decode encode;
+    math: abs acos acosh asin asinh atan atan2 atanh cbrt ceil cos cosh cot degrees exp factorial floor gcd
+        isnan iszero lcm ln log log10 log2 nanvl pi power radians random round signum sin sinh sqrt tan tanh
+        trunc;
+    regex: regexp_count regexp_instr regexp_like regexp_replace;
+    string: ascii bit_length btrim chr concat concat_ws contains ends_with levenshtein lower ltrim
+        octet_length repeat replace rtrim split_part starts_with to_hex upper uuid;
+    unicode: character_length find_in_set left lpad reverse right rpad strpos substr substr_index
+        translate;
+    @configured from_unixtime now to_timestamp to_timestamp_micros to_timestamp_millis to_timestamp_nanos
+        to_timestamp_seconds
+};
+
+/// Looks a function up by its canonical name. Aliases are not recognized.
+pub fn named(name: &str, options: &ConfigOptions) -> Option<Arc<ScalarUDF>> {
+    let found = FUNCTIONS.iter().find(|(known, _)| *known == name);
+    found.map(|(_, build)| build(options)).or_else(|| kernels::named(name))
+}
+
+/// Returns the functions that a query may call by name.
+pub fn all(options: &ConfigOptions) -> Vec<Arc<ScalarUDF>> {
+    FUNCTIONS.iter().map(|(_, build)| build(options)).chain(kernels::PUBLIC.map(Kernel::function)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_is_listed_under_its_own_name() {
+        for (name, build) in FUNCTIONS {
+            assert_eq!(build(&ConfigOptions::default()).name(), *name);
+        }
+    }
+}

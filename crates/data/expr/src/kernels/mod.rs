@@ -1,0 +1,207 @@
+//! Our own scalar functions, for the cases in which DataFusion agrees with neither Spark nor DuckDB.
+//!
+//! A query can call those in [`PUBLIC`] by name. The planner inserts the others.
+//! A plan comes from a client, so every kernel converts its operands and trusts none of their types.
+
+mod decimal;
+mod numbers;
+mod patterns;
+mod text;
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, StringBuilder};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion_common::{Result, ScalarValue};
+use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
+
+pub const PUBLIC: [Kernel; 2] = [DIV, INITCAP];
+
+pub const DIV: Kernel = Kernel::of_numbers("div", 2, |_| DataType::Int64, numbers::quotient);
+pub const DECIMAL_ADD: Kernel = Kernel::of_decimals("decimal_add", decimal::add);
+pub const DECIMAL_SUBTRACT: Kernel = Kernel::of_decimals("decimal_subtract", decimal::subtract);
+pub const DECIMAL_MULTIPLY: Kernel = Kernel::of_decimals("decimal_multiply", decimal::multiply);
+pub const DECIMAL_DIVIDE: Kernel = Kernel::of_decimals("decimal_divide", decimal::divide);
+pub const DECIMAL_QUOTIENT: Kernel = Kernel::of_decimals("decimal_quotient", decimal::quotient);
+pub const DECIMAL_REMAINDER: Kernel = Kernel::of_decimals("decimal_remainder", decimal::remainder);
+pub const REMAINDER: Kernel = Kernel::of_numbers("remainder", 2, |_| DataType::Float64, numbers::remainder);
+pub const POWER: Kernel = Kernel::of_numbers("java_power", 2, |_| DataType::Float64, numbers::power);
+pub const SQUARE_ROOT: Kernel =
+    Kernel::of_numbers("square_root", 1, |_| DataType::Float64, numbers::square_root);
+pub const IF_POSITIVE: Kernel =
+    Kernel::of_numbers("if_positive", 1, |_| DataType::Float64, numbers::if_positive);
+pub const SATURATE: Kernel = Kernel::of_numbers("saturate", 1, |_| DataType::Int64, numbers::saturate);
+pub const DIVIDE: Kernel = Kernel::of_numbers("divide", 2, |_| DataType::Float64, numbers::divide);
+pub const ROUND_FLOAT: Kernel = Kernel::of_numbers("round_float", 2, |_| DataType::Float64, numbers::round);
+pub const INTERVAL_LENGTH: Kernel = Kernel::of_numbers(
+    "interval_length",
+    1,
+    |_| DataType::Duration(TimeUnit::Microsecond),
+    numbers::interval_length,
+);
+pub const IN_CALENDAR: Kernel =
+    Kernel::of_numbers("in_calendar", 1, |operands| operands[0].clone(), numbers::in_calendar);
+pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
+pub const FORMAT_PATTERN: Kernel = Kernel::of_text("format_pattern", patterns::for_formatting);
+pub const PARSE_DATE_PATTERN: Kernel = Kernel::of_text("parse_date_pattern", patterns::for_parsing_dates);
+pub const PARSE_TIME_PATTERN: Kernel = Kernel::of_text("parse_time_pattern", patterns::for_parsing_times);
+pub const REGEX_PATTERN: Kernel = Kernel::of_text("regex_pattern", patterns::regex);
+pub const REPLACEMENT_PATTERN: Kernel = Kernel::of_text("replacement_pattern", patterns::replacement);
+
+const ALL: [Kernel; 22] = [
+    DIV,
+    DECIMAL_ADD,
+    DECIMAL_SUBTRACT,
+    DECIMAL_MULTIPLY,
+    DECIMAL_DIVIDE,
+    DECIMAL_QUOTIENT,
+    DECIMAL_REMAINDER,
+    REMAINDER,
+    POWER,
+    SQUARE_ROOT,
+    IF_POSITIVE,
+    SATURATE,
+    DIVIDE,
+    ROUND_FLOAT,
+    INTERVAL_LENGTH,
+    IN_CALENDAR,
+    INITCAP,
+    FORMAT_PATTERN,
+    PARSE_DATE_PATTERN,
+    PARSE_TIME_PATTERN,
+    REGEX_PATTERN,
+    REPLACEMENT_PATTERN,
+];
+
+/// Appends the result for one string to an empty buffer.
+type Rewrite = fn(&str, &mut String) -> Result<()>;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Kernel {
+    name: &'static str,
+    body: Body,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Body {
+    Numbers {
+        operands: usize,
+        result_type: fn(&[DataType]) -> DataType,
+        compute: fn(&[ArrayRef]) -> Result<ArrayRef>,
+    },
+    Text(Rewrite),
+}
+
+pub fn named(name: &str) -> Option<Arc<ScalarUDF>> {
+    ALL.into_iter().find(|kernel| kernel.name == name).map(Kernel::function)
+}
+
+impl Kernel {
+    const fn of_numbers(
+        name: &'static str,
+        operands: usize,
+        result_type: fn(&[DataType]) -> DataType,
+        compute: fn(&[ArrayRef]) -> Result<ArrayRef>,
+    ) -> Self {
+        Self { name, body: Body::Numbers { operands, result_type, compute } }
+    }
+
+    /// It takes two decimals, and then a NULL of the result's type.
+    const fn of_decimals(name: &'static str, compute: fn(&[ArrayRef]) -> Result<ArrayRef>) -> Self {
+        Self::of_numbers(name, 3, |operands| operands[2].clone(), compute)
+    }
+
+    const fn of_text(name: &'static str, rewrite: Rewrite) -> Self {
+        Self { name, body: Body::Text(rewrite) }
+    }
+
+    pub fn name(self) -> &'static str {
+        self.name
+    }
+
+    pub fn function(self) -> Arc<ScalarUDF> {
+        let signature = match self.body {
+            Body::Numbers { operands, .. } => Signature::any(operands, Volatility::Immutable),
+            Body::Text(_) => Signature::string(1, Volatility::Immutable),
+        };
+        Arc::new(Function { kernel: self, signature }.into())
+    }
+
+    /// Evaluates the kernel on constant operands.
+    pub fn of_constants(self, operands: &[ScalarValue]) -> Result<ScalarValue> {
+        let arrays = operands.iter().map(ScalarValue::to_array).collect::<Result<Vec<_>>>()?;
+        ScalarValue::try_from_array(&self.compute(&arrays)?, 0)
+    }
+
+    fn compute(self, operands: &[ArrayRef]) -> Result<ArrayRef> {
+        match self.body {
+            Body::Numbers { compute, .. } => compute(operands),
+            Body::Text(rewrite) => rewrite_each(&operands[0], rewrite),
+        }
+    }
+}
+
+fn rewrite_each(strings: &ArrayRef, rewrite: Rewrite) -> Result<ArrayRef> {
+    let strings = convert(strings, &DataType::Utf8)?;
+    let mut results = StringBuilder::with_capacity(strings.len(), 0);
+    let mut result = String::new();
+    for string in strings.as_string::<i32>() {
+        result.clear();
+        string.map(|string| rewrite(string, &mut result)).transpose()?;
+        results.append_option(string.map(|_| &result));
+    }
+    Ok(Arc::new(results.finish()))
+}
+
+/// A cast that fails on a value that does not fit.
+fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    Ok(cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() })?)
+}
+
+/// Adapts a kernel to DataFusion's interface. Two adapters are equal if their names are.
+#[derive(Debug)]
+struct Function {
+    kernel: Kernel,
+    signature: Signature,
+}
+
+impl ScalarUDFImpl for Function {
+    fn name(&self) -> &str {
+        self.kernel.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, operands: &[DataType]) -> Result<DataType> {
+        Ok(match self.kernel.body {
+            Body::Numbers { result_type, .. } => result_type(operands),
+            Body::Text(_) => DataType::Utf8,
+        })
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let result = self.kernel.compute(&ColumnarValue::values_to_arrays(&call.args)?)?;
+        match call.args.iter().all(|operand| matches!(operand, ColumnarValue::Scalar(_))) {
+            true => ScalarValue::try_from_array(&result, 0).map(ColumnarValue::Scalar),
+            false => Ok(ColumnarValue::Array(result)),
+        }
+    }
+}
+
+impl PartialEq for Function {
+    fn eq(&self, other: &Self) -> bool {
+        self.kernel.name == other.kernel.name
+    }
+}
+
+impl Eq for Function {}
+
+impl Hash for Function {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.kernel.name.hash(state);
+    }
+}

@@ -1,0 +1,41 @@
+//! Scalar expressions and queries as serializable values, and their evaluation.
+//!
+//! The client's SQL front end produces an [`AggregateQuery`], which is all that a worker receives. Resident code
+//! counts against the memory cap, so workers never run a parser or a planner. They build an evaluator for each
+//! end of the job:
+//!
+//! ```text
+//! columns -> RowEvaluator -> keys, arguments -> (aggregation) -> keys, aggregates -> GroupEvaluator -> result
+//!            WHERE, FILTER                                                           HAVING, SELECT, ORDER BY
+//! ```
+//!
+//! Both are pure functions of the query and their input, so every attempt computes the same values. They
+//! [`compile`] each [`ScalarExpr`] to DataFusion's physical expressions, and keep it within a memory [`budget`].
+//! `docs/sql.md` describes the semantics.
+
+mod branchless_case;
+pub mod budget;
+mod casts;
+pub mod compile;
+mod evaluate;
+#[cfg(feature = "fault-injection")]
+mod fault_injection;
+mod footprint;
+pub mod functions;
+mod guards;
+pub mod kernels;
+mod like;
+mod pruning;
+mod query;
+mod regex;
+mod scalar;
+mod short_circuit;
+mod string_conditions;
+pub mod types;
+mod validate;
+
+pub use evaluate::{EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator};
+pub use footprint::ExpressionFootprint;
+pub use pruning::PruningPredicate;
+pub use query::{AggregateQuery, ColumnDef, MAX_GROUPING_SETS, NamedExpr, SortKey, schema_of};
+pub use scalar::{Literal, Operation, ScalarExpr, SerializedType};

@@ -1,0 +1,205 @@
+//! Min/max pruning: decides from column statistics alone whether any row could pass WHERE.
+//!
+//! A column's *bounds* in a file or a row group are a tiny array: a lower bound, an upper bound, and a NULL
+//! if the column may have any. Bounds of one row mean that the column has only that value.
+//!
+//! DataFusion's `PruningPredicate` rewrites the filter into comparisons of statistics. This one has no second
+//! set of comparison rules. It splits the filter into a tree of AND and OR, and evaluates each leaf on the
+//! bounds with the same code that evaluates the filter on rows:
+//!
+//! - If each column that a condition reads has only one value, evaluating the condition gives the answer.
+//! - A monotonic condition, such as `x > 5`, holds for some row only if it holds at one of the bounds. `x =
+//!   5` becomes `x <= 5 AND x >= 5`.
+//!
+//! Any other condition is assumed to match, and so is one whose evaluation fails.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion_physical_expr::PhysicalExprRef;
+
+use crate::budget;
+use crate::compile::compile;
+use crate::query::AggregateQuery;
+use crate::scalar::{Operation, ScalarExpr};
+
+/// A longer IN list is evaluated as one leaf, since each of its values would need two.
+const MAX_IN_LIST_LENGTH: usize = 32;
+/// Leaves beyond this number are assumed to match, to bound a worker's memory.
+const MAX_LEAVES: usize = 256;
+
+pub struct PruningPredicate {
+    node: Node,
+    columns: SchemaRef,
+}
+
+enum Node {
+    All(Vec<Node>),
+    Any(Vec<Node>),
+    Leaf { condition: PhysicalExprRef, reads: Vec<bool>, is_monotonic: bool },
+}
+
+/// An empty conjunction, which matches any bounds.
+const ALWAYS_TRUE: Node = Node::All(Vec::new());
+
+impl PruningPredicate {
+    /// Returns `None` if the query has no filter.
+    pub fn new(query: &AggregateQuery) -> Option<Self> {
+        let columns = query.columns();
+        let node =
+            PredicateBuilder { columns: &columns, leaves: 0 }.build(&query.filter.as_ref()?.scalar, true);
+        Some(Self { node, columns })
+    }
+
+    /// Takes the bounds of each of [`AggregateQuery::columns`], or `None` where they are unknown.
+    pub fn may_match(&self, bounds: &[Option<ArrayRef>]) -> bool {
+        self.evaluate(&self.node, bounds)
+    }
+
+    /// The columns whose least and greatest values can rule rows out.
+    pub fn bounded_columns(&self) -> Vec<String> {
+        fn mark(node: &Node, marks: &mut [bool]) {
+            match node {
+                Node::All(nodes) | Node::Any(nodes) => nodes.iter().for_each(|node| mark(node, marks)),
+                Node::Leaf { reads, is_monotonic, .. } => {
+                    marks.iter_mut().zip(reads).for_each(|(mark, reads)| *mark |= reads & is_monotonic);
+                }
+            }
+        }
+        let mut marks = vec![false; self.columns.fields().len()];
+        mark(&self.node, &mut marks);
+        let marked = self.columns.fields().iter().zip(marks).filter(|(_, is_marked)| *is_marked);
+        marked.map(|(field, _)| field.name().clone()).collect()
+    }
+
+    fn evaluate(&self, node: &Node, bounds: &[Option<ArrayRef>]) -> bool {
+        match node {
+            Node::All(nodes) => nodes.iter().all(|node| self.evaluate(node, bounds)),
+            Node::Any(nodes) => nodes.iter().any(|node| self.evaluate(node, bounds)),
+            Node::Leaf { condition, reads, is_monotonic } => {
+                self.evaluate_leaf(condition, reads, *is_monotonic, bounds).unwrap_or(true)
+            }
+        }
+    }
+
+    /// Returns `None` if the bounds do not decide the condition.
+    fn evaluate_leaf(
+        &self,
+        condition: &PhysicalExprRef,
+        reads: &[bool],
+        is_monotonic: bool,
+        bounds: &[Option<ArrayRef>],
+    ) -> Option<bool> {
+        let mut read = bounds.iter().zip(reads).filter(|(_, reads)| **reads);
+        let rows = read.try_fold(1, |rows, (column_bounds, _)| Some(column_bounds.as_ref()?.len().max(rows)));
+        let rows = rows.filter(|&rows| rows == 1 || is_monotonic)?;
+        let columns =
+            bounds.iter().zip(reads).zip(self.columns.fields()).map(|((column_bounds, &reads), field)| {
+                column_bounds
+                    .clone()
+                    .filter(|_| reads)
+                    .unwrap_or_else(|| new_null_array(field.data_type(), rows))
+            });
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        let batch = RecordBatch::try_new_with_options(Arc::clone(&self.columns), columns.collect(), &options);
+        budget::reset(budget::SLICE_BYTES);
+        let matches = condition.evaluate(&batch.ok()?).and_then(|matches| matches.into_array(rows)).ok()?;
+        Some(matches.as_boolean_opt()?.true_count() > 0)
+    }
+}
+
+struct PredicateBuilder<'a> {
+    columns: &'a SchemaRef,
+    leaves: usize,
+}
+
+impl PredicateBuilder<'_> {
+    /// Builds a test of whether a condition can evaluate to `wanted`. NULL is neither true nor false.
+    fn build(&mut self, condition: &ScalarExpr, wanted: bool) -> Node {
+        let ScalarExpr::Apply(operation, operands) = condition else {
+            return self.leaf(condition, wanted, matches!(condition, ScalarExpr::Column(_)));
+        };
+        match (operation, &operands[..]) {
+            (Operation::Not, [inner]) => self.build(inner, !wanted),
+            (Operation::Binary(symbol), [left, right]) => match symbol.as_str() {
+                "AND" | "OR" => {
+                    let nodes = vec![self.build(left, wanted), self.build(right, wanted)];
+                    if (symbol == "AND") == wanted { Node::All(nodes) } else { Node::Any(nodes) }
+                }
+                _ if !self.compares_with_literal(left, right) => self.leaf(condition, wanted, false),
+                "=" | "!=" if (symbol == "=") == wanted => self.equal(left, right),
+                // A value that differs from the constant is not between two that equal it.
+                "=" | "!=" | "<" | "<=" | ">" | ">=" => self.leaf(condition, wanted, true),
+                _ => self.leaf(condition, wanted, false),
+            },
+            (Operation::IsNull, [value]) => self.leaf(condition, wanted, self.is_order_preserving(value)),
+            (Operation::In, [value, list @ ..])
+                if wanted
+                    && list.len() <= MAX_IN_LIST_LENGTH
+                    && list.iter().all(|it| self.compares_with_literal(value, it)) =>
+            {
+                Node::Any(list.iter().map(|constant| self.equal(value, constant)).collect())
+            }
+            _ => self.leaf(condition, wanted, false),
+        }
+    }
+
+    fn equal(&mut self, left: &ScalarExpr, right: &ScalarExpr) -> Node {
+        let bound = |symbol: &str| {
+            ScalarExpr::Apply(Operation::Binary(symbol.into()), vec![left.clone(), right.clone()])
+        };
+        Node::All(vec![self.leaf(&bound("<="), true, true), self.leaf(&bound(">="), true, true)])
+    }
+
+    fn leaf(&mut self, condition: &ScalarExpr, wanted: bool, is_monotonic: bool) -> Node {
+        self.leaves += 1;
+        if self.leaves > MAX_LEAVES {
+            return ALWAYS_TRUE;
+        }
+        let mut reads = vec![false; self.columns.fields().len()];
+        condition.mark_columns(&mut reads);
+        let compiled = match wanted {
+            true => compile(condition, self.columns),
+            false => compile(&ScalarExpr::Apply(Operation::Not, vec![condition.clone()]), self.columns),
+        };
+        compiled.map_or(ALWAYS_TRUE, |condition| Node::Leaf { condition, reads, is_monotonic })
+    }
+
+    fn compares_with_literal(&self, left: &ScalarExpr, right: &ScalarExpr) -> bool {
+        match (left, right) {
+            (value, ScalarExpr::Literal(_)) | (ScalarExpr::Literal(_), value) => {
+                self.is_order_preserving(value)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether this is a non-decreasing function of one column, and is NULL exactly where that column is.
+    fn is_order_preserving(&self, value: &ScalarExpr) -> bool {
+        self.order_preserving_type(value).is_some()
+    }
+
+    fn order_preserving_type(&self, value: &ScalarExpr) -> Option<DataType> {
+        match value {
+            ScalarExpr::Column(position) => Some(self.columns.field(*position).data_type().clone()),
+            ScalarExpr::Apply(Operation::Canonical, operands) => {
+                self.order_preserving_type(operands.first()?)
+            }
+            ScalarExpr::Apply(Operation::Cast(to), operands) => {
+                let (from, to) = (self.order_preserving_type(operands.first()?)?, &to.0);
+                let are_both = |is: fn(&DataType) -> bool| is(&from) && is(to);
+                (from == *to || are_both(DataType::is_numeric) || are_both(is_utc_time)).then(|| to.clone())
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Other time zones do not preserve order, because their clocks are sometimes put back.
+fn is_utc_time(kind: &DataType) -> bool {
+    match kind {
+        DataType::Timestamp(_, zone) => matches!(zone.as_deref(), None | Some("UTC" | "+00:00")),
+        other => *other == DataType::Date32,
+    }
+}

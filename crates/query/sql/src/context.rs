@@ -1,0 +1,221 @@
+//! The catalog of functions, aggregates and type names that DataFusion's SQL planner consults.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use datafusion_common::config::ConfigOptions;
+use datafusion_common::{DFSchema, Result, TableReference, internal_err, not_impl_err};
+use datafusion_expr::function::AccumulatorArgs;
+use datafusion_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
+use datafusion_expr::simplify::SimplifyContext;
+use datafusion_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, HigherOrderUDF, ScalarUDF, Signature, TableSource,
+    Volatility, WindowUDF, create_udf,
+};
+use datafusion_functions::core::planner::CoreFunctionPlanner;
+use datafusion_functions::datetime::planner::DatetimeFunctionPlanner;
+use datafusion_functions::unicode::planner::UnicodeFunctionPlanner;
+use datafusion_sql::planner::{ParserOptions, PlannerContext, SqlToRel};
+use datafusion_sql::sqlparser::ast;
+use tidewater_aggregate::AggregateFunctionRef;
+
+use tidewater_expr::functions;
+use tidewater_expr::types;
+
+/// GROUPING is written like an aggregate, but needs no function of the engine's.
+const GROUPING: &str = "grouping";
+
+/// Names from other dialects for functions that are here.
+const SYNONYMS: [(&str, &str); 4] =
+    [("grouping_id", "grouping"), ("sign", "signum"), ("ceiling", "ceil"), ("regexp_matches", "regexp_like")];
+
+/// The unary operators, and the suffix of `1L`, as functions. Only their names matter, since `dialect` lowers them.
+const UNARY_OPERATORS: [&str; 4] = ["not", "negative", "positive", "long_literal"];
+
+/// This field name marks a cast to TIMESTAMP_NTZ, because TIMESTAMP has the same storage type.
+pub const WITHOUT_ZONE: &str = "without zone";
+
+fn canonical_name(name: &str) -> &str {
+    SYNONYMS.iter().find(|(synonym, _)| *synonym == name).map_or(name, |(_, own)| own)
+}
+
+/// Rows are counted only as `count(*)`, which has an argument that a FILTER can be folded into.
+fn is_callable(function: &AggregateFunctionRef) -> bool {
+    *function != AggregateFunctionRef::COUNT_ROWS
+}
+
+pub struct Context {
+    options: ConfigOptions,
+    functions: Vec<Arc<ScalarUDF>>,
+    planners: [Arc<dyn ExprPlanner>; 3],
+    /// Holds the one instant that `now()` gives throughout the query.
+    pub clock: SimplifyContext,
+}
+
+impl Context {
+    pub fn new() -> Self {
+        let options = ConfigOptions::default();
+        let unary_operators = UNARY_OPERATORS.map(|name| {
+            let body = Arc::new(move |_: &[_]| internal_err!("DataFusion does not compute {name}"));
+            Arc::new(create_udf(name, Vec::new(), DataType::Null, Volatility::Immutable, body))
+        });
+        Self {
+            functions: functions::all(&options).into_iter().chain(unary_operators).collect(),
+            options,
+            planners: [
+                Arc::new(CoreFunctionPlanner::default()),
+                Arc::new(DatetimeFunctionPlanner),
+                Arc::new(UnicodeFunctionPlanner),
+            ],
+            clock: SimplifyContext::builder().with_current_time().build(),
+        }
+    }
+
+    pub fn plan(&self, expr: ast::Expr, schema: &DFSchema) -> Result<Expr> {
+        let options = ParserOptions {
+            parse_float_as_decimal: true,
+            map_string_types_to_utf8view: false,
+            ..ParserOptions::new()
+        };
+        SqlToRel::new_with_options(self, options).sql_to_expr(expr, schema, &mut PlannerContext::new())
+    }
+}
+
+impl ContextProvider for Context {
+    fn get_table_source(&self, _: TableReference) -> Result<Arc<dyn TableSource>> {
+        not_impl_err!("subqueries in expressions")
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        &self.planners
+    }
+
+    fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
+        Some(Arc::new(TypeNames))
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        let name = canonical_name(name);
+        let has_name = |function: &&Arc<ScalarUDF>| {
+            function.name() == name || function.aliases().iter().any(|alias| alias == name)
+        };
+        self.functions.iter().find(has_name).cloned()
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        let function = AggregateFunctionRef::named(name).filter(is_callable);
+        let name = function
+            .map(AggregateFunctionRef::name)
+            .or((canonical_name(name) == GROUPING).then_some(GROUPING))?;
+        let signature = Signature::variadic_any(Volatility::Immutable);
+        Some(Arc::new(DeclaredAggregate { name, function, signature }.into()))
+    }
+
+    fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {
+        None
+    }
+
+    fn get_window_meta(&self, _: &str) -> Option<Arc<WindowUDF>> {
+        None
+    }
+
+    fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        &self.options
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        self.functions.iter().map(|function| function.name().into()).collect()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        AggregateFunctionRef::all()
+            .filter(is_callable)
+            .map(AggregateFunctionRef::name)
+            .chain([GROUPING])
+            .map(String::from)
+            .collect()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        Vec::new()
+    }
+}
+
+/// An aggregate's name and type. The engine computes it.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct DeclaredAggregate {
+    name: &'static str,
+    function: Option<AggregateFunctionRef>,
+    signature: Signature,
+}
+
+impl AggregateUDFImpl for DeclaredAggregate {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        self.function.map_or(Ok(DataType::Int64), |function| types::result_of(function, arguments))
+    }
+
+    fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        internal_err!("DataFusion does not compute {}", self.name)
+    }
+}
+
+/// The type names that DataFusion lacks or reads otherwise. Its TIMESTAMP, in nanoseconds, ends in 2262.
+#[derive(Debug)]
+struct TypeNames;
+
+impl TypePlanner for TypeNames {
+    fn plan_type_field(&self, name: &ast::DataType) -> Result<Option<FieldRef>> {
+        use ast::TimezoneInfo::{Tz, WithTimeZone};
+        let data_type = match name {
+            ast::DataType::Timestamp(None, Tz | WithTimeZone) => {
+                DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))
+            }
+            ast::DataType::Timestamp(None, _) | ast::DataType::Datetime(None) => {
+                DataType::Timestamp(TimeUnit::Microsecond, None)
+            }
+            ast::DataType::Time(None, ast::TimezoneInfo::None) => DataType::Time64(TimeUnit::Microsecond),
+            ast::DataType::Blob(None) | ast::DataType::Binary(None) | ast::DataType::Varbinary(None) => {
+                DataType::Binary
+            }
+            ast::DataType::Decimal(ast::ExactNumberInfo::None)
+            | ast::DataType::Numeric(ast::ExactNumberInfo::None) => DataType::Decimal128(10, 0),
+            ast::DataType::TimestampNtz(None) => {
+                return Ok(Some(Arc::new(Field::new(WITHOUT_ZONE, crate::typed::TIMESTAMP, true))));
+            }
+            ast::DataType::Custom(name, modifiers) if modifiers.is_empty() => {
+                match name.to_string().to_lowercase().as_str() {
+                    "byte" => DataType::Int8,
+                    "short" => DataType::Int16,
+                    "long" => DataType::Int64,
+                    "timestamp_ltz" => crate::typed::TIMESTAMP,
+                    _ => return Ok(None),
+                }
+            }
+            ast::DataType::Array(_) | ast::DataType::Struct(..) | ast::DataType::Map(..) => {
+                return not_impl_err!("the nested type {name}");
+            }
+            ast::DataType::HugeInt => DataType::Decimal128(38, 0),
+            ast::DataType::UTinyInt => DataType::UInt8,
+            ast::DataType::USmallInt => DataType::UInt16,
+            ast::DataType::UBigInt => DataType::UInt64,
+            _ => return Ok(None),
+        };
+        Ok(Some(Arc::new(Field::new("", data_type, true))))
+    }
+}

@@ -1,0 +1,342 @@
+//! The semantics of each scalar function.
+//!
+//! A function's arguments get Spark's implicit casts, by [`rules::parameters`]. The function itself is
+//! DataFusion's, and is corrected here where it agrees with neither Spark nor DuckDB. If those two disagree
+//! on ordinary arguments, and each meaning can be written another way, the call is refused with a message
+//! that shows both. `docs/sql.md` lists the remaining differences from Spark.
+
+use std::str::FromStr;
+use std::sync::Arc;
+
+use arrow::compute::DatePart;
+use arrow::datatypes::{DataType, Field, TimeUnit};
+use datafusion_common::{Result, ScalarValue, plan_err};
+use datafusion_expr::type_coercion::functions::fields_with_udf;
+use datafusion_expr::{Operator, ScalarUDF};
+
+use crate::coerce::{self, OnFailure};
+use crate::operators::{self, binary};
+use crate::rules::{self, Digits, Parameter};
+use crate::typed::{TIMESTAMP, TypedExpr, instant};
+use tidewater_expr::Operation;
+use tidewater_expr::kernels::{self, Kernel};
+
+pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
+    let name = function.name();
+    let parameters = rules::parameters(name);
+    let is_calendar_field = name == "date_part" && args.first().is_some_and(is_field_of_date);
+    let cast_argument = |(position, value): (usize, TypedExpr)| match value.storage {
+        // The date is the one that is written, whatever offset follows it.
+        DataType::Utf8 if is_calendar_field && position == 1 => value.cast(&DataType::Date32),
+        _ => argument(value, parameters[position.min(parameters.len() - 1)]),
+    };
+    let args = args.into_iter().enumerate().map(cast_argument).collect::<Result<Vec<_>>>()?;
+    let types: Vec<_> = args.iter().map(|value| value.storage.clone()).collect();
+    check_call(name, &args, &types)?;
+    match (name, args.as_slice()) {
+        ("not", [value]) => coerce::condition(value.clone())?.negated_if(true),
+        ("negative", [value]) => operators::negative(value.clone()),
+        ("positive", [value]) => Ok(value.clone().with_nominal(value.nominal.clone())),
+        ("long_literal", [value]) if value.literal_digits.is_some() => {
+            Ok(TypedExpr { nominal: DataType::Int64, ..value.clone() })
+        }
+        ("div", [left, right]) => binary(left.clone(), Operator::IntegerDivide, right.clone()),
+        ("nullif", [value, other]) => {
+            let is_equal = binary(value.clone(), Operator::Eq, other.clone())?;
+            let operands = vec![is_equal, TypedExpr::null(&value.storage)?, value.clone()];
+            Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal(value.nominal.clone()))
+        }
+        ("coalesce", [_, ..]) | ("nvl", [_, _]) => coalesce(args),
+        ("greatest" | "least", [_, ..]) => {
+            let args = coerce::unify_compared(args)?;
+            let nominal = args[0].nominal.clone();
+            Ok(TypedExpr::call(name, args)?.with_nominal(nominal))
+        }
+        ("abs", [value]) => {
+            Ok(with_datafusion_coercion(function, vec![value.clone()])?.with_nominal(value.nominal.clone()))
+        }
+        ("nanvl", [_, _]) if types != [DataType::Float32, DataType::Float32] => {
+            let doubles = args.into_iter().map(|value| argument(value, Parameter::Double));
+            with_datafusion_coercion(function, doubles.collect::<Result<_>>()?)
+        }
+        ("round" | "ceil" | "floor" | "trunc", [value, ..]) if value.storage.is_numeric() => {
+            round(function, args.into_iter().map(TypedExpr::days_as_number).collect())
+        }
+        ("to_date", [time]) => coerce::cast(time.clone(), &DataType::Date32, OnFailure::Error),
+        ("to_timestamp", [time]) if !has_nanoseconds(&time.storage) => {
+            coerce::cast(time.clone(), &TIMESTAMP, OnFailure::Error)
+        }
+        _ => call_with_corrections(function, args),
+    }
+}
+
+/// Gives an argument its implicit cast.
+pub fn argument(value: TypedExpr, parameter: Parameter) -> Result<TypedExpr> {
+    match parameter.target(&value.storage) {
+        Some(to) => coerce::cast(value, &to, OnFailure::Error),
+        None if parameter == Parameter::Time => coerce::as_duration(value),
+        None => Ok(value),
+    }
+}
+
+/// Adds the casts that the function's own signature asks for.
+fn with_datafusion_coercion(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
+    let name = function.name();
+    let fields: Vec<_> = args.iter().map(|it| Arc::new(Field::new("", it.storage.clone(), true))).collect();
+    let Ok(wanted) = fields_with_udf(&fields, function) else {
+        let types: Vec<_> = args.iter().map(|it| it.storage.to_string()).collect();
+        return plan_err!("{name} cannot take the arguments ({})", types.join(", "));
+    };
+    let keeps_nanoseconds =
+        name == "to_timestamp_nanos" || args.iter().any(|it| has_nanoseconds(&it.storage));
+    let args = args.into_iter().zip(wanted).map(|(value, field)| value.cast(field.data_type()));
+    let result = TypedExpr::call(name, args.collect::<Result<_>>()?)?;
+    match result.storage.clone() {
+        DataType::Utf8View | DataType::LargeUtf8 => result.cast(&DataType::Utf8),
+        DataType::Timestamp(unit, zone) => {
+            // Nanoseconds end in 2262, and Spark cannot read them.
+            let unit = if keeps_nanoseconds { unit } else { unit.min(TimeUnit::Microsecond) };
+            let storage = if zone.is_some() { instant(unit) } else { DataType::Timestamp(unit, None) };
+            Ok(result.cast(&storage)?.with_nominal(instant(unit)))
+        }
+        _ => Ok(result),
+    }
+}
+
+fn has_nanoseconds(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(TimeUnit::Nanosecond, _))
+}
+
+/// A later value is computed only for the rows where those before it are NULL.
+fn coalesce(values: Vec<TypedExpr>) -> Result<TypedExpr> {
+    let mut values = coerce::unify(values)?;
+    let last = values.pop().expect("there is an argument");
+    if values.is_empty() {
+        return Ok(last);
+    }
+    let nominal = last.nominal.clone();
+    let mut operands = Vec::new();
+    for value in values {
+        operands.extend([TypedExpr::apply(Operation::IsNull, vec![value.clone()])?.negated_if(true)?, value]);
+    }
+    operands.push(last);
+    Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal(nominal))
+}
+
+/// `round`, `ceil`, `floor` or `trunc` of a number.
+fn round(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
+    let name = function.name();
+    let TypedExpr { storage, nominal, .. } = args[0].clone();
+    let places = match args.get(1).map(TypedExpr::value) {
+        None => Some(0),
+        Some(Some(ScalarValue::Int64(Some(places)))) => i32::try_from(places).ok(),
+        Some(_) => None,
+    };
+    let rounded = match (name, args.len()) {
+        ("round", 1 | 2) if storage.is_floating() => {
+            args.resize(2, TypedExpr::constant(0i64)?);
+            return TypedExpr::call(kernels::ROUND_FLOAT.name(), args)?.cast(&storage);
+        }
+        ("ceil" | "floor", 1) if storage.is_floating() => {
+            return with_datafusion_coercion(function, args)?.through(kernels::SATURATE);
+        }
+        // DataFusion goes through a double, which changes integers above 2^53.
+        ("ceil" | "floor", 1) if nominal.is_integer() => {
+            let storage = rules::wider_type(&rules::nominal_type(&storage), &DataType::Int64)
+                .expect("both are numbers");
+            return Ok(args.remove(0).cast(&storage)?.with_nominal(DataType::Int64));
+        }
+        (_, 1) if nominal.is_integer() => args.remove(0),
+        _ if Digits::of(&storage).is_none() => return with_datafusion_coercion(function, args),
+        _ => {
+            let digits = Digits::of(&storage).expect("it is an integer or a decimal");
+            // The extra digit is for a carry.
+            args[0] = args[0].clone().cast(&digits.rounded(digits.scale).data_type())?;
+            match (name, places) {
+                ("round", Some(0..)) if args.len() <= 2 => args.remove(0),
+                _ => with_datafusion_coercion(function, args)?,
+            }
+        }
+    };
+    let result_type = |operand: &DataType| match (operand, places) {
+        (DataType::Decimal128(_, 0), _) if name != "round" => operand.clone(),
+        (DataType::Decimal128(..), _) => {
+            let digits = Digits::of(operand).expect("it is a decimal");
+            digits.rounded(places.unwrap_or(digits.scale)).data_type()
+        }
+        _ => operand.clone(),
+    };
+    Ok(rounded.cast(&result_type(&rules::nominal_type(&storage)))?.with_nominal(result_type(&nominal)))
+}
+
+/// Calls DataFusion's function, with its arguments or its result corrected.
+fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
+    let name = function.name();
+    let types: Vec<_> = args.iter().map(|value| value.storage.clone()).collect();
+    match (name, types.as_slice()) {
+        ("substr", [DataType::Utf8, DataType::Int64, ..]) => args[1] = substring_start(&args[0], &args[1])?,
+        ("date_part", [_, DataType::Date32 | DataType::Timestamp(..) | DataType::Time64(_)])
+            if date_part_of(&args[0]).is_some() =>
+        {
+            args[1] = args[1].clone().through(kernels::IN_CALENDAR)?;
+        }
+        // Arrow gives the whole duration in that unit, and SQL only what the next larger unit leaves.
+        ("date_part", [_, DataType::Duration(_)]) => {
+            let per_larger_unit = match date_part_of(&args[0]) {
+                Some(DatePart::Hour) => 24,
+                Some(DatePart::Minute | DatePart::Second) => 60,
+                Some(DatePart::Day) | None => return with_datafusion_coercion(function, args),
+                Some(_) => {
+                    return plan_err!("of a duration, extract only epoch, day, hour, minute or second");
+                }
+            };
+            return binary(
+                with_datafusion_coercion(function, args)?,
+                Operator::Modulo,
+                TypedExpr::constant(per_larger_unit)?,
+            );
+        }
+        ("power", [DataType::Float64, DataType::Float64]) => {
+            return TypedExpr::call(kernels::POWER.name(), args);
+        }
+        ("sqrt", [DataType::Float64]) => return TypedExpr::call(kernels::SQUARE_ROOT.name(), args),
+        ("ln" | "log" | "log2" | "log10", _) if types.iter().all(DataType::is_floating) => {
+            args = args.into_iter().map(|value| value.through(kernels::IF_POSITIVE)).collect::<Result<_>>()?
+        }
+        ("isnan", _) => {
+            return with_datafusion_coercion(function, args)?
+                .binary(Operator::IsNotDistinctFrom, TypedExpr::constant(true)?);
+        }
+        ("to_hex", _) => return TypedExpr::call("upper", vec![with_datafusion_coercion(function, args)?]),
+        ("to_char", [_, _]) => args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?,
+        ("to_date", [_, _, ..]) => translate_patterns(kernels::PARSE_DATE_PATTERN, &mut args)?,
+        (_, [_, _, ..]) if name.starts_with("to_time") || name == "to_unixtime" => {
+            translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?
+        }
+        (_, [_, _, ..]) if name.starts_with("regexp_") => {
+            args[1] = rewrite_text(kernels::REGEX_PATTERN, args[1].clone())?;
+            if name == "regexp_replace" && args.len() > 2 {
+                args[2] = rewrite_text(kernels::REPLACEMENT_PATTERN, args[2].clone())?;
+                // DataFusion rejects an empty string of flags.
+                if args.get(3).and_then(TypedExpr::text).is_some_and(|flags| flags.is_empty()) {
+                    args.truncate(3);
+                }
+            }
+        }
+        _ => {}
+    }
+    with_datafusion_coercion(function, args)
+}
+
+/// Refuses the calls that would silently give a Spark user or a DuckDB user something else than was meant.
+fn check_call(name: &str, args: &[TypedExpr], types: &[DataType]) -> Result<()> {
+    let refusal = match (name, types) {
+        ("log", [_]) => {
+            "log(x) is the natural logarithm in Spark and has base 10 in DuckDB: write ln(x) or log10(x)"
+        }
+        ("date_part", [_, _]) if date_part_of(&args[0]) == Some(DatePart::DayOfWeekSunday0) => {
+            "Sunday is day 1 in Spark and day 0 in DuckDB: extract isodow, which runs from 1 for Monday to 7 \
+             for Sunday, and add % 7 to make Sunday 0"
+        }
+        // Arrow does not carry hours into days when it adds a duration to an interval.
+        ("date_part", [_, DataType::Interval(_)])
+            if date_part_of(&args[0]).is_some() && args[1].value().is_none() =>
+        {
+            "of a computed interval, extract only epoch"
+        }
+        ("regexp_replace", [_, _, _]) if !args[1].text().is_some_and(|it| matches_at_most_once(&it)) => {
+            "regexp_replace replaces every match in Spark and only the first in DuckDB: add a fourth argument, \
+             'g' for every match or '' for the first"
+        }
+        ("regexp_instr", [_, _, _]) => {
+            "the third argument of regexp_instr is a group in Spark: to search from a position, also give the \
+             occurrence, as in regexp_instr(s, pattern, start, 1)"
+        }
+        ("to_date", [number]) if number.is_numeric() => {
+            "to_date takes no number: for 20270101, write to_date(CAST(x AS STRING), 'yyyyMMdd')"
+        }
+        ("to_char", [DataType::Duration(_), _]) => {
+            "a duration cannot be formatted: extract its epoch or its fields"
+        }
+        ("from_unixtime", [_, _]) if args[1].text().is_some_and(|it| is_date_pattern(&it)) => {
+            "the second argument of from_unixtime is a time zone: write date_format(from_unixtime(x), pattern)"
+        }
+        ("character_length", [DataType::Binary]) => "length takes a string, not binary: cast it to one first",
+        _ => return Ok(()),
+    };
+    plan_err!("{refusal}")
+}
+
+/// Whether a regular expression is certainly anchored to the start of the text.
+fn matches_at_most_once(pattern: &str) -> bool {
+    let Some(rest) = pattern.strip_prefix('^') else { return false };
+    let mut depth = 0usize;
+    let mut in_class = false;
+    let mut characters = rest.chars();
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => drop(characters.next()),
+            '[' | ']' => in_class = character == '[',
+            _ if in_class => {}
+            '(' => depth += 1,
+            ')' => depth = depth.saturating_sub(1),
+            '|' if depth == 0 => return false,
+            _ => {}
+        }
+    }
+    !rest.starts_with(['*', '?', '{'])
+}
+
+fn is_date_pattern(text: &str) -> bool {
+    ["yy", "MM", "dd", "HH", "%"].iter().any(|field| text.contains(field))
+}
+
+/// Takes the text to parse, and then its patterns.
+fn translate_patterns(kernel: Kernel, args: &mut [TypedExpr]) -> Result<()> {
+    if args[0].storage.is_numeric() {
+        args[0] = argument(args[0].clone(), Parameter::Text)?;
+    }
+    for pattern in &mut args[1..] {
+        *pattern = rewrite_text(kernel, pattern.clone())?;
+    }
+    Ok(())
+}
+
+/// A negative start counts from the end. A start of 0 is the first character, as in Spark.
+fn substring_start(text: &TypedExpr, start: &TypedExpr) -> Result<TypedExpr> {
+    if matches!(start.value(), Some(ScalarValue::Int64(Some(1..)))) {
+        return Ok(start.clone());
+    }
+    let zero = TypedExpr::constant(0i64)?;
+    let one = TypedExpr::constant(1i64)?;
+    let length = TypedExpr::call("character_length", vec![text.clone()])?.cast(&DataType::Int64)?;
+    let operands = vec![
+        start.clone().binary(Operator::Lt, zero.clone())?,
+        length.binary(Operator::Plus, start.clone())?.binary(Operator::Plus, one.clone())?,
+        start.clone().binary(Operator::Eq, zero)?,
+        one,
+        start.clone(),
+    ];
+    TypedExpr::apply(Operation::Case, operands)
+}
+
+/// Applies a kernel to an operand if that is a string. A bad constant is refused before anything runs.
+pub fn rewrite_text(kernel: Kernel, operand: TypedExpr) -> Result<TypedExpr> {
+    match operand.value() {
+        _ if !operand.storage.is_string() => Ok(operand),
+        Some(value) => TypedExpr::constant(kernel.of_constants(&[value])?),
+        None => operand.through(kernel),
+    }
+}
+
+/// Returns `None` for `epoch`, which DataFusion handles itself. `EXTRACT('hour' FROM x)` leaves the quotes in
+/// the name.
+fn date_part_of(name: &TypedExpr) -> Option<DatePart> {
+    DatePart::from_str(name.text()?.trim_matches(['\'', '"'])).ok()
+}
+
+fn is_field_of_date(name: &TypedExpr) -> bool {
+    use DatePart::*;
+    date_part_of(name)
+        .is_some_and(|part| !matches!(part, Hour | Minute | Second | Millisecond | Microsecond | Nanosecond))
+}

@@ -1,0 +1,277 @@
+//! Lowers DataFusion's logical expressions to [`ScalarExpr`](tidewater_expr::ScalarExpr)s, and types them
+//! bottom-up.
+//!
+//! Only constants are folded. DataFusion's simplifier is left out, because its algebra can change
+//! which rows fail and what NaN does, and a query's few expressions gain little from it.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, TimeUnit};
+use datafusion_common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion_common::{Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
+use datafusion_expr::expr::{Between, BinaryExpr, Case, InList, Like, ScalarFunction};
+use datafusion_expr::simplify::ExprSimplifyResult;
+use datafusion_expr::{Expr, Operator, Volatility};
+
+use crate::coerce::{self, OnFailure};
+use crate::context::{Context, WITHOUT_ZONE};
+use crate::dialect;
+use crate::operators::{binary, negative};
+use crate::scope::column;
+use crate::syntax::MAX_EXPRESSION_DEPTH;
+use crate::typed::{MAX_NODES, TypedExpr, instant};
+use tidewater_expr::compile::root_cause;
+use tidewater_expr::types;
+use tidewater_expr::{ColumnDef, NamedExpr};
+use tidewater_expr::{Operation, SerializedType};
+
+/// Functions that read the query's clock.
+const CLOCKS: [&str; 3] = ["now", "current_date", "current_time"];
+
+/// Lowers expressions over one set of columns.
+pub struct ExprLowerer<'a> {
+    context: &'a Context,
+    input: SchemaRef,
+    /// The nominal type of each column, where that does not follow from its storage type.
+    nominal: Vec<Option<DataType>>,
+    /// The number of nodes in all expressions so far, before and after lowering.
+    written_nodes: Cell<usize>,
+    lowered_nodes: Cell<usize>,
+}
+
+impl<'a> ExprLowerer<'a> {
+    pub fn new(context: &'a Context, input: SchemaRef) -> Self {
+        Self { context, input, nominal: Vec::new(), written_nodes: Cell::new(0), lowered_nodes: Cell::new(0) }
+    }
+
+    pub fn with_nominal_types(self, nominal: Vec<Option<DataType>>) -> Self {
+        Self { nominal, ..self }
+    }
+
+    /// Returns the storage type of an expression.
+    pub fn type_of(&self, expr: &Expr) -> Result<DataType> {
+        self.lower(expr).map(|value| value.storage).map_err(|error| within(&display_name(expr), &error))
+    }
+
+    /// Lowers a key or an argument to a type that the engine supports, and also returns its nominal type.
+    pub fn value(&self, expr: &Expr, name: String) -> Result<(NamedExpr, DataType)> {
+        self.expression(
+            expr,
+            name,
+            |value| if value.is_days() { Ok(value) } else { coerce::as_duration(value) },
+        )
+    }
+
+    pub fn result(&self, expr: &Expr, name: String) -> Result<NamedExpr> {
+        Ok(self.expression(expr, name, coerce::as_duration)?.0)
+    }
+
+    pub fn sort_key(&self, expr: &Expr) -> Result<NamedExpr> {
+        Ok(self.expression(expr, display_name(expr), TypedExpr::comparable)?.0)
+    }
+
+    pub fn condition(&self, expr: &Expr, clause: &str) -> Result<NamedExpr> {
+        Ok(self.expression(expr, format!("{clause} {}", display_name(expr)), coerce::condition)?.0)
+    }
+
+    fn expression(
+        &self,
+        expr: &Expr,
+        name: String,
+        finish: fn(TypedExpr) -> Result<TypedExpr>,
+    ) -> Result<(NamedExpr, DataType)> {
+        let value = self.lower(expr).and_then(finish).map_err(|error| within(&name, &error))?;
+        count_nodes(&self.lowered_nodes, value.nodes)?;
+        let Some(storage) = types::logical(&value.storage) else {
+            let found = value.storage;
+            return not_impl_err!(
+                "{name} is of type {found}, which cannot be grouped, aggregated or returned"
+            );
+        };
+        let nominal = if storage == value.storage { value.nominal.clone() } else { storage.clone() };
+        let scalar = value.cast(&storage)?.scalar;
+        Ok((NamedExpr { column: ColumnDef { name, data_type: SerializedType(storage) }, scalar }, nominal))
+    }
+
+    fn lower(&self, expr: &Expr) -> Result<TypedExpr> {
+        count_nodes(&self.written_nodes, 1)?;
+        let is_null = |value: &Expr| TypedExpr::apply(Operation::IsNull, vec![self.lower(value)?]);
+        let is = |value: &Expr, operator, truth: bool| {
+            binary(self.lower(value)?, operator, TypedExpr::constant(truth)?)
+        };
+        match expr {
+            Expr::Column(column) => self.column(&column.name),
+            Expr::Literal(value, _) if !value.data_type().is_nested() => literal(value),
+            Expr::Alias(alias) => self.lower(&alias.expr),
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+                binary(self.lower(left)?, *op, self.lower(right)?)
+            }
+            Expr::Not(value) => coerce::condition(self.lower(value)?)?.negated_if(true),
+            Expr::IsNull(value) | Expr::IsUnknown(value) => is_null(value),
+            Expr::IsNotNull(value) | Expr::IsNotUnknown(value) => is_null(value)?.negated_if(true),
+            Expr::IsTrue(value) => is(value, Operator::IsNotDistinctFrom, true),
+            Expr::IsFalse(value) => is(value, Operator::IsNotDistinctFrom, false),
+            Expr::IsNotTrue(value) => is(value, Operator::IsDistinctFrom, true),
+            Expr::IsNotFalse(value) => is(value, Operator::IsDistinctFrom, false),
+            Expr::Cast(to) => cast(self.lower(&to.expr)?, &to.field, OnFailure::Error),
+            Expr::TryCast(to) => cast(self.lower(&to.expr)?, &to.field, OnFailure::Null),
+            Expr::Negative(value) => negative(self.lower(value)?),
+            Expr::Between(Between { expr, negated, low, high }) => {
+                let value = self.lower(expr)?;
+                let is_above = binary(value.clone(), Operator::GtEq, self.lower(low)?)?;
+                let is_below = binary(value, Operator::LtEq, self.lower(high)?)?;
+                binary(is_above, Operator::And, is_below)?.negated_if(*negated)
+            }
+            Expr::InList(InList { expr, list, negated }) => {
+                let operands = self.lower_all([&**expr].into_iter().chain(list))?;
+                TypedExpr::apply(Operation::In, coerce::unify_compared(operands)?)?.negated_if(*negated)
+            }
+            Expr::Like(like) => self.like(like),
+            Expr::Case(case) => self.case(case),
+            Expr::ScalarFunction(call) => self.call(call),
+            _ => not_impl_err!("{}", display_name(expr)),
+        }
+    }
+
+    fn lower_all<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<TypedExpr>> {
+        exprs.into_iter().map(|expr| self.lower(expr)).collect()
+    }
+
+    fn column(&self, name: &str) -> Result<TypedExpr> {
+        let position = self.input.index_of(name)?;
+        let storage = self.input.field(position).data_type();
+        if storage.is_nested() {
+            return not_impl_err!(
+                "{name} is of type {storage}, which cannot be read, grouped, aggregated or returned"
+            );
+        }
+        let column = TypedExpr::column(position, storage);
+        Ok(match self.nominal.get(position) {
+            Some(Some(nominal)) => column.with_nominal(nominal.clone()),
+            _ => column,
+        })
+    }
+
+    fn like(&self, like: &Like) -> Result<TypedExpr> {
+        if like.escape_char.is_some_and(|escape| escape != '\\') {
+            return not_impl_err!("LIKE with an escape other than the backslash");
+        }
+        let operator = if like.case_insensitive { Operator::ILikeMatch } else { Operator::LikeMatch };
+        let text = |operand: &Expr| coerce::cast(self.lower(operand)?, &DataType::Utf8, OnFailure::Error);
+        text(&like.expr)?.binary(operator, text(&like.pattern)?)?.negated_if(like.negated)
+    }
+
+    fn case(&self, case: &Case) -> Result<TypedExpr> {
+        let subject = case.expr.as_deref().map(|subject| self.lower(subject)).transpose()?;
+        let thens = case.when_then_expr.iter().map(|(_, then)| &**then);
+        let branches = coerce::unify(self.lower_all(thens.chain(case.else_expr.as_deref()))?)?;
+        let nominal = branches.first().map_or(DataType::Null, |branch| branch.nominal.clone());
+        let mut branches = branches.into_iter();
+        let mut operands = Vec::new();
+        for (when, _) in &case.when_then_expr {
+            operands.push(match &subject {
+                Some(subject) => {
+                    count_nodes(&self.written_nodes, subject.nodes)?;
+                    binary(subject.clone(), Operator::Eq, self.lower(when)?)?
+                }
+                None => match self.lower(when)? {
+                    number if number.storage.is_numeric() => number.cast(&DataType::Boolean)?,
+                    condition => coerce::condition(condition)?,
+                },
+            });
+            operands.extend(branches.next());
+        }
+        operands.extend(branches);
+        Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal(nominal))
+    }
+
+    fn call(&self, ScalarFunction { func, args }: &ScalarFunction) -> Result<TypedExpr> {
+        let name = func.name();
+        if func.signature().volatility == Volatility::Volatile {
+            return plan_err!(
+                "{name}() is volatile: work that is done again after a fault must give the same answer"
+            );
+        }
+        if CLOCKS.contains(&name)
+            && args.is_empty()
+            && let ExprSimplifyResult::Simplified(expr) = func.simplify(Vec::new(), &self.context.clock)?
+        {
+            let reading = self.lower(&expr)?;
+            return if name == "now" { reading.cast(&instant(TimeUnit::Microsecond)) } else { Ok(reading) };
+        }
+        dialect::call(func, self.lower_all(args)?)
+    }
+}
+
+fn count_nodes(count: &Cell<usize>, more: usize) -> Result<()> {
+    count.set(count.get() + more);
+    if count.get() > MAX_NODES { plan_err!("the query's expressions are too large") } else { Ok(()) }
+}
+
+fn within(name: &str, error: &datafusion_common::DataFusionError) -> datafusion_common::DataFusionError {
+    plan_datafusion_err!("in {name}: {}", root_cause(error))
+}
+
+/// In Spark, an integer is an INT if it fits one, then a BIGINT, and then a decimal.
+fn literal(value: &ScalarValue) -> Result<TypedExpr> {
+    let digits = |magnitude: u64| magnitude.max(1).ilog10() as u8 + 1;
+    let constant = TypedExpr::constant(value.clone())?;
+    Ok(match *value {
+        ScalarValue::Int64(Some(integer)) => TypedExpr {
+            nominal: if i32::try_from(integer).is_ok() { DataType::Int32 } else { DataType::Int64 },
+            literal_digits: Some(digits(integer.unsigned_abs())),
+            ..constant
+        },
+        ScalarValue::UInt64(Some(integer)) => constant.with_nominal(DataType::Decimal128(digits(integer), 0)),
+        _ => constant,
+    })
+}
+
+fn cast(operand: TypedExpr, to: &FieldRef, on_failure: OnFailure) -> Result<TypedExpr> {
+    match to.name() == WITHOUT_ZONE {
+        true => coerce::cast_exactly(operand, to.data_type(), on_failure),
+        false => coerce::cast(operand, to.data_type(), on_failure),
+    }
+}
+
+/// Evaluates a constant expression as a BIGINT.
+pub fn constant_integer(expr: &Expr, context: &Context) -> Result<Option<i64>> {
+    let number = ExprLowerer::new(context, Arc::new(Schema::empty())).lower(expr)?;
+    match coerce::cast(number, &DataType::Int64, OnFailure::Error)?.value() {
+        Some(ScalarValue::Int64(number)) => Ok(number),
+        _ => plan_err!("{} is not a whole number", display_name(expr)),
+    }
+}
+
+/// Formats an expression roughly as it was written. DataFusion would show each literal with its type.
+pub fn display_name(expr: &Expr) -> String {
+    let plain = expr.clone().transform_up(|expr| {
+        Ok(match &expr {
+            Expr::Literal(ScalarValue::Utf8(Some(text)), _) => {
+                Transformed::yes(column(&format!("'{}'", text.replace('\n', "\\n"))))
+            }
+            // DataFusion names a call after the synonym that it was written with.
+            Expr::Alias(alias) => Transformed::yes(*alias.expr.clone()),
+            Expr::Literal(..) => Transformed::yes(column(&expr.human_display().to_string())),
+            _ => Transformed::no(expr),
+        })
+    });
+    plain.as_ref().map_or(expr, |plain| &plain.data).to_string()
+}
+
+pub fn check_size(expr: Expr) -> Result<Expr> {
+    let mut nodes = 0;
+    let mut pending = vec![(&expr, 1)];
+    while let Some((node, depth)) = pending.pop() {
+        nodes += 1;
+        if nodes > MAX_NODES || depth > MAX_EXPRESSION_DEPTH {
+            return plan_err!("an expression is too large once its aliases are written out");
+        }
+        node.apply_children(|child| {
+            pending.push((child, depth + 1));
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+    }
+    Ok(expr)
+}

@@ -1,0 +1,272 @@
+//! The semantics of each operator, for each pair of operand types.
+
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion_common::{Result, ScalarValue, plan_err};
+use datafusion_expr::Operator::{self, *};
+use datafusion_expr::type_coercion::binary::BinaryTypeCoercer;
+
+use crate::coerce::{self, OnFailure, has_fixed_length, is_length_of_time, narrow_literal, unify_pair};
+use crate::dialect::{argument, rewrite_text};
+use crate::rules::{self, Digits, Parameter};
+use crate::typed::{DURATION, TIMESTAMP, TypedExpr};
+use tidewater_expr::kernels;
+
+pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
+    if matches!(operator, BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight) {
+        return bitwise(left.days_as_number(), operator, right.days_as_number());
+    }
+    let left = narrow_literal(left, &right)?;
+    let right = narrow_literal(right, &left)?;
+    match operator {
+        Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
+            let mut operands = coerce::unify_compared(vec![left, right])?;
+            operands.remove(0).binary(operator, operands.remove(0))
+        }
+        And | Or => coerce::condition(left)?.binary(operator, coerce::condition(right)?),
+        Plus | Minus | Multiply | Divide | IntegerDivide | Modulo => {
+            match left.storage.is_temporal() || right.storage.is_temporal() {
+                true => time_arithmetic(left, operator, right),
+                false => arithmetic(left, operator, right),
+            }
+        }
+        StringConcat => with_datafusion_coercion(
+            argument(left, Parameter::Text)?,
+            operator,
+            argument(right, Parameter::Text)?,
+        ),
+        RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch => {
+            with_datafusion_coercion(left, operator, rewrite_text(kernels::REGEX_PATTERN, right)?)
+        }
+        _ => with_datafusion_coercion(left, operator, right),
+    }
+}
+
+/// Uses DataFusion's coercion, for operators and types that Spark lacks or on which the two agree.
+fn with_datafusion_coercion(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
+    let Ok(types) = BinaryTypeCoercer::new(&left.storage, &operator, &right.storage).get_input_types() else {
+        return plan_err!("{operator} cannot take {} and {}", left.storage, right.storage);
+    };
+    left.cast(&types.0)?.binary(operator, right.cast(&types.1)?)
+}
+
+/// Negates with an overflow check. DataFusion's own negation wraps.
+pub fn negative(value: TypedExpr) -> Result<TypedExpr> {
+    let storage = rules::nominal_type(&value.storage);
+    let nominal = value.nominal.clone();
+    let negated = match storage.is_floating() {
+        // 0 - 0 is not -0.
+        true => TypedExpr::constant(ScalarValue::new_negative_one(&storage)?)?.binary(Multiply, value)?,
+        false if storage.is_numeric() || is_length_of_time(&storage) => {
+            TypedExpr::constant(ScalarValue::new_zero(&storage)?)?.binary(Minus, value.cast(&storage)?)?
+        }
+        false => return plan_err!("- cannot take {storage}"),
+    };
+    Ok(negated.cast(&storage)?.with_nominal(nominal))
+}
+
+fn arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
+    let has_text = left.storage.is_string() || right.storage.is_string();
+    if has_text && (left.is_days() || right.is_days()) {
+        return time_arithmetic(coerce::as_duration(left)?, operator, coerce::as_duration(right)?);
+    }
+    let gives_days = match operator {
+        Plus | Minus => left.is_days() && right.is_days(),
+        Multiply => left.is_days() != right.is_days(),
+        Divide => left.is_days() && !right.is_days(),
+        _ => false,
+    };
+    let result = number_arithmetic(left.days_as_number(), operator, right.days_as_number())?;
+    Ok(if gives_days { result.with_nominal(DURATION) } else { result })
+}
+
+fn number_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
+    if left.nominal.is_decimal() || right.nominal.is_decimal() {
+        // Each keeps its own precision and scale.
+        if Digits::of(&left.nominal).and(Digits::of(&right.nominal)).is_some() {
+            return decimal_arithmetic(left, operator, right);
+        }
+    }
+    let has_float = left.storage.is_floating() || right.storage.is_floating();
+    let [left, right] = match (&left.storage, &right.storage) {
+        (DataType::Null, DataType::Null) => [left.cast(&DataType::Int64)?, right.cast(&DataType::Int64)?],
+        _ => unify_pair(left, right)?,
+    };
+    let nominal = left.nominal.clone();
+    let storage = rules::nominal_type(&left.storage);
+    let both_as = |to: &DataType| {
+        Ok::<_, datafusion_common::DataFusionError>([left.clone().cast(to)?, right.clone().cast(to)?])
+    };
+    match operator {
+        _ if !nominal.is_numeric() => plan_err!("{operator} takes numbers, not {nominal}"),
+        IntegerDivide if nominal.is_floating() => {
+            plan_err!("integer division takes whole numbers and decimals: for floats, write trunc(a / b)")
+        }
+        // Divided by zero, a float gives an infinity or NaN. Any other number fails, even if it is cast to a float.
+        Modulo if storage.is_floating() && !has_float => {
+            TypedExpr::call(kernels::REMAINDER.name(), vec![left, right])
+        }
+        Divide if has_float => {
+            let [left, right] = both_as(&DataType::Float64)?;
+            left.binary(Divide, right)
+        }
+        Divide if matches!(nominal, DataType::Decimal128(..)) => decimal_arithmetic(left, operator, right),
+        Divide => TypedExpr::call(kernels::DIVIDE.name(), both_as(&DataType::Float64)?.into()),
+        _ if matches!(storage, DataType::Decimal128(..)) => {
+            let result = decimal_arithmetic(left, operator, right)?;
+            Ok(if nominal.is_integer() && operator != IntegerDivide {
+                result.with_nominal(nominal)
+            } else {
+                result
+            })
+        }
+        IntegerDivide => TypedExpr::call(kernels::DIV.name(), vec![left, right]),
+        _ => {
+            let [left, right] = both_as(&storage)?;
+            Ok(left.binary(operator, right)?.with_nominal(nominal))
+        }
+    }
+}
+
+fn decimal_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
+    let digits = |data_type| Digits::of(data_type).expect("both operands are integers or decimals");
+    let nominal = digits(&left.nominal).result(operator, digits(&right.nominal));
+    let left_digits = digits(&left.storage);
+    let right_digits = digits(&right.storage);
+    let exact = left_digits.exact_result(operator, right_digits);
+    let left = left.cast(&left_digits.data_type())?;
+    let right = right.cast(&right_digits.data_type())?;
+    let kernel = match operator {
+        // Arrow's operators neither round nor check the precision, and here there is no need to.
+        Plus | Minus | Multiply if exact.fits() => {
+            return Ok(left.binary(operator, right)?.with_nominal(nominal.data_type()));
+        }
+        IntegerDivide => {
+            let operands = vec![left, right, TypedExpr::null(&DataType::Decimal128(38, 0))?];
+            return Ok(
+                TypedExpr::call(kernels::DECIMAL_QUOTIENT.name(), operands)?.with_nominal(DataType::Int64)
+            );
+        }
+        Plus => kernels::DECIMAL_ADD,
+        Minus => kernels::DECIMAL_SUBTRACT,
+        Multiply => kernels::DECIMAL_MULTIPLY,
+        Divide => kernels::DECIMAL_DIVIDE,
+        _ => kernels::DECIMAL_REMAINDER,
+    };
+    let storage = Digits { whole: exact.whole.max(nominal.whole), ..nominal }.data_type();
+    Ok(TypedExpr::call(kernel.name(), vec![left, right, TypedExpr::null(&storage)?])?
+        .with_nominal(nominal.data_type()))
+}
+
+fn bitwise(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
+    let is_whole =
+        |it: &DataType| it.is_integer() || matches!(it, DataType::Null | DataType::Decimal128(_, 0));
+    let is_shift = matches!(operator, BitwiseShiftLeft | BitwiseShiftRight);
+    let right = if is_shift { argument(right, Parameter::Integer)? } else { right };
+    if is_shift && left.storage != DataType::UInt64 {
+        let left = match left.nominal.is_integer() {
+            true => left,
+            false => argument(left, Parameter::Integer)?.with_nominal(DataType::Int32),
+        };
+        // The distance counts modulo the width of the nominal type, which is INT at least.
+        let nominal = if left.nominal == DataType::Int64 { DataType::Int64 } else { DataType::Int32 };
+        let storage =
+            if left.storage.primitive_width() > Some(4) { DataType::Int64 } else { nominal.clone() };
+        let distance = right.binary(BitwiseAnd, TypedExpr::constant(63i64)?)?;
+        let shifted = left.cast(&nominal)?.binary(operator, distance.cast(&nominal)?)?;
+        return Ok(shifted.cast(&storage)?.with_nominal(nominal));
+    }
+    match rules::wider_type(&left.nominal, &right.nominal) {
+        Some(nominal) if nominal.is_integer() => {
+            let [left, right] = unify_pair(left, right)?;
+            let storage = if left.storage.is_integer() { left.storage.clone() } else { DataType::Int64 };
+            Ok(left.cast(&storage)?.binary(operator, right.cast(&storage)?)?.with_nominal(nominal))
+        }
+        _ if is_whole(&left.storage) && is_whole(&right.storage) => {
+            let storage = if left.storage == DataType::UInt64 { DataType::UInt64 } else { DataType::Int64 };
+            left.cast(&storage)?.binary(operator, right.cast(&storage)?)
+        }
+        _ => plan_err!("bitwise operators take whole numbers"),
+    }
+}
+
+fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
+    use DataType::*;
+    let is_point = |it: &DataType| matches!(it, Date32 | Timestamp(..));
+    let is_number = |it: &TypedExpr| it.storage.is_numeric() || it.storage == Utf8;
+    let as_days = |date: TypedExpr| date.cast(&Int32)?.cast(&Int64);
+    let left = coerce::at_least_microseconds(left)?;
+    let right = coerce::at_least_microseconds(right)?;
+    match (&left.storage, operator, &right.storage) {
+        (Null, Minus, point) if is_point(point) => time_arithmetic(TypedExpr::null(point)?, Minus, right),
+        (point, Minus, Null) if is_point(point) => {
+            time_arithmetic(left.clone(), Minus, TypedExpr::null(point)?)
+        }
+        (Null, _, _) => TypedExpr::null(&coerce::as_duration(right)?.storage),
+        (_, _, Null) => TypedExpr::null(&coerce::as_duration(left)?.storage),
+        (length, Plus, Utf8) if is_length_of_time(length) => time_arithmetic(right, Plus, left),
+        (other, Plus, point) if is_point(point) && !is_point(other) => time_arithmetic(right, Plus, left),
+        (_, Multiply, length) if is_length_of_time(length) && is_number(&left) => {
+            time_arithmetic(right, Multiply, left)
+        }
+        (Date32, Minus, Date32 | Utf8) | (Utf8, Minus, Date32) => {
+            let days = as_days(left.cast(&Date32)?)?.binary(Minus, as_days(right.cast(&Date32)?)?)?;
+            Ok(days.with_nominal(DURATION))
+        }
+        (Date32, Plus | Minus, days) if days.is_integer() || *days == Utf8 => {
+            as_days(left)?.binary(operator, right.cast(&Int64)?)?.cast(&Int32)?.cast(&Date32)
+        }
+        _ if left.is_days() || right.is_days() => {
+            time_arithmetic(coerce::as_duration(left)?, operator, coerce::as_duration(right)?)
+        }
+        (Date32 | Timestamp(..) | Utf8, Minus, Date32 | Timestamp(..) | Utf8) => {
+            let [left, right] = unify_pair(left, right)?;
+            left.binary(Minus, right)
+        }
+        (Utf8, Plus | Minus, length) if is_length_of_time(length) => {
+            time_arithmetic(coerce::cast(left, &TIMESTAMP, OnFailure::Error)?, operator, right)?.cast(&Utf8)
+        }
+        (Date32 | Timestamp(..), Plus | Minus, Time64(_)) => {
+            time_arithmetic(left, operator, since_midnight(right)?)
+        }
+        (Time64(_), Plus | Minus, Time64(_)) => {
+            time_arithmetic(since_midnight(left)?, operator, since_midnight(right)?)
+        }
+        // Arrow would drop the hours, to keep the result a date.
+        (Date32, Plus | Minus, _) if may_have_time_of_day(&right) => {
+            time_arithmetic(coerce::cast(left, &TIMESTAMP, OnFailure::Error)?, operator, right)
+        }
+        (Timestamp(..), Plus | Minus, length) if is_length_of_time(length) => {
+            let nominal = left.nominal.clone();
+            Ok(with_datafusion_coercion(left, operator, right)?.with_nominal(nominal))
+        }
+        (Duration(_), Plus | Minus, _) | (_, Plus | Minus, Duration(_))
+            if has_fixed_length(&left) && has_fixed_length(&right) =>
+        {
+            let [left, right] = unify_pair(left, right)?;
+            left.binary(operator, right)
+        }
+        (_, Multiply | Divide, _) if has_fixed_length(&left) && is_number(&right) => {
+            coerce::duration_of(binary(microseconds(left)?.cast(&Decimal128(19, 0))?, operator, right)?)
+        }
+        (_, Divide, _) if has_fixed_length(&left) && has_fixed_length(&right) => {
+            binary(microseconds(left)?, Divide, microseconds(right)?)
+        }
+        _ => with_datafusion_coercion(left, operator, right),
+    }
+}
+
+fn since_midnight(time: TypedExpr) -> Result<TypedExpr> {
+    let unit = if let DataType::Time64(unit) = time.storage { unit } else { TimeUnit::Microsecond };
+    time.cast(&DataType::Int64)?.cast(&DataType::Duration(unit))
+}
+
+fn microseconds(length: TypedExpr) -> Result<TypedExpr> {
+    coerce::as_duration(length)?.cast(&DURATION)?.cast(&DataType::Int64)
+}
+
+fn may_have_time_of_day(length: &TypedExpr) -> bool {
+    match length.value() {
+        Some(ScalarValue::IntervalMonthDayNano(Some(interval))) => interval.nanoseconds != 0,
+        _ => is_length_of_time(&length.storage),
+    }
+}

@@ -1,0 +1,156 @@
+//! A lowered expression, with its storage type and its nominal type.
+//!
+//! Tidewater stores some values in a wider type than Spark does: `1` is a BIGINT, and a sum of integers is a
+//! DECIMAL(38, 0). But Spark's rules depend on the type, which decides how many decimal places a quotient
+//! has, and whether it is a decimal at all. So each expression also carries its *nominal* type, which is the
+//! one that Spark gives it. Nominal types decide the value, and *storage* types only add range.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use datafusion_common::{Result, ScalarValue, plan_err};
+use datafusion_expr::Operator;
+
+use crate::rules;
+use tidewater_expr::budget;
+use tidewater_expr::compile::compile;
+use tidewater_expr::kernels::Kernel;
+use tidewater_expr::{Literal, Operation, ScalarExpr, SerializedType};
+
+/// Aliases, BETWEEN and COALESCE repeat their operands, so a short text can make a vast expression.
+pub const MAX_NODES: usize = 50_000;
+
+/// Spark's TIMESTAMP, which is an instant. Its TIMESTAMP_NTZ has no zone.
+pub fn instant(unit: TimeUnit) -> DataType {
+    DataType::Timestamp(unit, Some("UTC".into()))
+}
+
+pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+pub const DURATION: DataType = DataType::Duration(TimeUnit::Microsecond);
+
+#[derive(Clone)]
+pub struct TypedExpr {
+    pub scalar: ScalarExpr,
+    /// The type of the values that `scalar` gives.
+    pub storage: DataType,
+    pub nominal: DataType,
+    /// The number of digits of an integer literal. Combined with a decimal, it has only this precision.
+    pub literal_digits: Option<u8>,
+    pub nodes: usize,
+}
+
+impl TypedExpr {
+    fn new(scalar: ScalarExpr, storage: DataType, nodes: usize) -> Self {
+        Self { scalar, nominal: rules::nominal_type(&storage), storage, literal_digits: None, nodes }
+    }
+
+    pub fn column(position: usize, storage: &DataType) -> Self {
+        Self::new(ScalarExpr::Column(position), storage.clone(), 1)
+    }
+
+    pub fn constant(value: impl Into<ScalarValue>) -> Result<Self> {
+        let value = value.into();
+        Ok(Self::new(ScalarExpr::Literal(Literal::new(&value)?), value.data_type(), 1))
+    }
+
+    pub fn null(data_type: &DataType) -> Result<Self> {
+        Self::constant(ScalarValue::try_from(data_type)?)
+    }
+
+    /// Compiles the operation as a worker will, so that what cannot be compiled is refused here.
+    ///
+    /// Constants are folded. One that fails is left alone, since a CASE may keep every row from it.
+    pub fn apply(operation: Operation, operands: Vec<Self>) -> Result<Self> {
+        let nodes = 1 + operands.iter().map(|operand| operand.nodes).sum::<usize>();
+        if nodes > MAX_NODES {
+            return plan_err!("an expression is too large");
+        }
+        // Placeholder columns replace the computed operands, so that those are not compiled again at each
+        // level.
+        let mut fields = Vec::new();
+        let placeholders = operands.iter().map(|operand| match &operand.scalar {
+            ScalarExpr::Literal(_) => operand.scalar.clone(),
+            _ => {
+                fields.push(Field::new("", operand.storage.clone(), true));
+                ScalarExpr::Column(fields.len() - 1)
+            }
+        });
+        let shallow = ScalarExpr::Apply(operation.clone(), placeholders.collect());
+        let input = Arc::new(Schema::new(fields));
+        let compiled = compile(&shallow, &input)?;
+        let storage = compiled.data_type(&input)?;
+        let fold = || {
+            let options = RecordBatchOptions::new().with_row_count(Some(1));
+            let row = RecordBatch::try_new_with_options(input.clone(), Vec::new(), &options)?;
+            budget::reset(budget::SLICE_BYTES);
+            Self::constant(ScalarValue::try_from_array(&compiled.evaluate(&row)?.into_array(1)?, 0)?)
+        };
+        if input.fields().is_empty()
+            && let Ok(folded) = fold()
+        {
+            return Ok(folded);
+        }
+        let operands = operands.into_iter().map(|operand| operand.scalar).collect();
+        Ok(Self::new(ScalarExpr::Apply(operation, operands), storage, nodes))
+    }
+
+    /// Applies Arrow's operator without any coercion of the operands.
+    pub fn binary(self, operator: Operator, right: Self) -> Result<Self> {
+        Self::apply(Operation::Binary(operator.to_string()), vec![self, right])
+    }
+
+    pub fn call(name: &str, operands: Vec<Self>) -> Result<Self> {
+        Self::apply(Operation::Call(name.into()), operands)
+    }
+
+    pub fn through(self, kernel: Kernel) -> Result<Self> {
+        Self::call(kernel.name(), vec![self])
+    }
+
+    pub fn cast(self, to: &DataType) -> Result<Self> {
+        match self.storage == *to {
+            true => Ok(Self::new(self.scalar, self.storage, self.nodes)),
+            false => Self::apply(Operation::Cast(SerializedType(to.clone())), vec![self]),
+        }
+    }
+
+    pub fn with_nominal(self, nominal: DataType) -> Self {
+        Self { nominal, literal_digits: None, ..self }
+    }
+
+    pub fn negated_if(self, is_negated: bool) -> Result<Self> {
+        if is_negated { Self::apply(Operation::Not, vec![self]) } else { Ok(self) }
+    }
+
+    /// Normalizes the value so that Arrow compares it by SQL's rules.
+    pub fn comparable(self) -> Result<Self> {
+        match self.storage {
+            DataType::Float32 | DataType::Float64 => Self::apply(Operation::Canonical, vec![self]),
+            _ => Ok(self),
+        }
+    }
+
+    /// The value, if this is a constant.
+    pub fn value(&self) -> Option<ScalarValue> {
+        match &self.scalar {
+            ScalarExpr::Literal(literal) => literal.value().ok(),
+            _ => None,
+        }
+    }
+
+    pub fn text(&self) -> Option<String> {
+        self.value()?.try_as_str()?.map(str::to_owned)
+    }
+
+    /// Whether this comes from a difference of dates, which is an interval in Spark. It is stored as a number
+    /// of days, so that it can also be summed, or compared with a number.
+    pub fn is_days(&self) -> bool {
+        self.storage.is_numeric() && self.nominal == DURATION
+    }
+
+    /// Turns days into a plain number, and leaves all else as it is.
+    pub fn days_as_number(self) -> Self {
+        if self.is_days() { Self::new(self.scalar, self.storage, self.nodes) } else { self }
+    }
+}
