@@ -312,7 +312,7 @@ impl World {
                 let cancel = Rc::<Cell<bool>>::default();
                 let is_new = process.attempts.insert((task.job, task.attempt), cancel.clone()).is_none();
                 let count = process.attempts.len();
-                if !is_new || count > self.machines[pid.at].member.slots() as usize {
+                if !is_new || count > tidewater_memory::slots(&self.machines[pid.at].member) as usize {
                     self.violate(
                         Invariant::AtMostOnce,
                         format!("machine {} was given too many attempts", pid.at),

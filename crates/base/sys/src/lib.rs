@@ -1,9 +1,8 @@
 //! The Linux system calls with which a worker uses memory, disk and child processes within its memory cap.
 //!
 //! The cap applies to the resident size that the kernel reports, and a cgroup also counts the page cache. So large
-//! buffers are mapped and unmapped explicitly ([`PageBuffer`]), shared budgets are reserved before they are used
-//! ([`MemoryPool`]), and files bypass the page cache ([`DirectFile`]). Nearly all of Tidewater's `unsafe` system
-//! calls are in this crate.
+//! buffers are mapped and unmapped explicitly ([`PageBuffer`]), and files bypass the page cache ([`DirectFile`]).
+//! Nearly all of Tidewater's `unsafe` system calls are in this crate.
 
 mod cancel;
 mod cgroup;
@@ -12,7 +11,6 @@ pub mod crash;
 mod disk_meter;
 mod file;
 mod free_list;
-mod memory_pool;
 mod page_pool;
 mod pages;
 pub mod process;
@@ -25,7 +23,6 @@ pub use cgroup::available_memory;
 pub use disk_meter::{DISK_METER_BYTES, DiskStats};
 pub use file::{ALIGN, DirectFile, DiskSpace, align_down, align_up, disk_space};
 pub use free_list::{release_retained_pages, retain_free_pages, retained_page_bytes};
-pub use memory_pool::{MemoryPool, MemoryReservation};
 pub use page_pool::{PAGE_BYTES, Page, PagePool, PagePoolReservation};
 pub use pages::{HUGE_PAGE, PageBuffer, Slab, prefetch};
 pub use scratch::{BlockChecksums, ScratchFile};

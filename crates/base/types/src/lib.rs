@@ -17,7 +17,6 @@ mod input;
 mod io_limits;
 mod load;
 mod member;
-mod memory;
 mod plan;
 mod quorum;
 mod report;
@@ -40,10 +39,6 @@ pub use input::{
 pub use io_limits::IoLimits;
 pub use load::{LoadMetric, Resource, ResourceProbe, Slowdown, Utilization, WorkerLoad};
 pub use member::{MIN_WORKERS_FOR_DEDICATED_LEADER, Member};
-pub use memory::{
-    ConnectionLimits, MapRequirements, OperatorBudgets, QueryRequirements, RunBudget, ScanBudget, TaskBudget,
-    WorkerBudget,
-};
 pub use plan::{Exchange, JobPlan, MergeLevel, OutputDestination, PlanEstimates, StageKind};
 pub use quorum::QuorumRisk;
 pub use report::{

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, WorkerBudget, WorkerId};
+use crate::{ByteCount, WorkerId};
 
 /// In a cluster of at least this size, the leader only coordinates and runs no tasks.
 pub const MIN_WORKERS_FOR_DEDICATED_LEADER: usize = 64;
@@ -17,11 +17,4 @@ pub struct Member {
     /// The memory cap, which covers the worker and its executors.
     pub memory: ByteCount,
     pub cores: u32,
-}
-
-impl Member {
-    /// Returns the number of tasks that the worker runs at once.
-    pub fn slots(&self) -> u32 {
-        WorkerBudget::new(self.memory, self.cores).slots
-    }
 }

@@ -63,7 +63,7 @@ impl ControlPlane {
     /// [`ControlEvent::Resources`].
     pub fn new(config: ConsensusConfig, saved: Option<PersistentState>, now: Duration) -> Self {
         Self {
-            worker: Worker::new(config.seed, config.me.slots()),
+            worker: Worker::new(config.seed, tidewater_memory::slots(&config.me)),
             cx: ControlContext::new(Consensus::new(config, saved, now), now),
             leader: None,
             next_tick: now + TICK,

@@ -7,9 +7,10 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidewater_memory::WorkerBudget;
 use tidewater_types::{
     ByteCount, Failure, IoLimits, JobId, JobMetadata, JobPlan, JobReport, JobState, Member, QuorumRisk,
-    Slowdown, TableManifest, WorkerBudget, WorkerId,
+    Slowdown, TableManifest, WorkerId,
 };
 
 pub use crate::fingerprint::{InputFingerprint, RequestFingerprint};

@@ -57,10 +57,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use placement::ReplicaPlacement;
+use tidewater_memory::WorkerBudget;
 use tidewater_types::{
     AttemptId, ByteCount, CoverageReport, Failure, FailureKind, FileId, JobId, JobPlan, JobReport, Member,
     RedoneReport, RunRedirect, StageId, TableManifest, TaskDescription, TaskError, TaskKey, TaskOutput,
-    TaskStats, WorkerBudget, WorkerId,
+    TaskStats, WorkerId,
 };
 
 use crate::adoption::{Adoption, AdoptionDecision};

@@ -85,10 +85,10 @@ impl JobScheduler {
         worker.normal_state = WorkerState::Up;
         let was_away = matches!(worker.state, WorkerState::Draining | WorkerState::Dead);
         let state = if was_away { WorkerState::Up } else { worker.state };
-        if was_away || worker.slots != member.slots() {
+        if was_away || worker.slots != tidewater_memory::slots(member) {
             self.update_worker(index, now, |worker| {
                 worker.state = state;
-                worker.slots = member.slots();
+                worker.slots = tidewater_memory::slots(member);
             });
         }
     }

@@ -3,8 +3,10 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_sys::{HUGE_PAGE, MemoryPool, MemoryReservation, PageBuffer, Slab};
-use tidewater_types::{ByteCount, ScanBudget};
+use tidewater_memory::ScanBudget;
+use tidewater_memory::{MemoryPool, MemoryReservation};
+use tidewater_sys::{HUGE_PAGE, PageBuffer, Slab};
+use tidewater_types::ByteCount;
 
 use crate::error::{Result, ScanError};
 

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
-use tidewater_sys::{ALIGN, DirectFile, MemoryReservation, PageBuffer, align_down, align_up};
+use tidewater_memory::MemoryReservation;
+use tidewater_sys::{ALIGN, DirectFile, PageBuffer, align_down, align_up};
 use tidewater_types::{InputFile, TaskError};
 
 use crate::budget::ScanMemory;

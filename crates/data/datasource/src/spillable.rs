@@ -3,7 +3,8 @@
 use std::io::{self, Write};
 use std::ops::Range;
 
-use tidewater_sys::{MemoryReservation, ScratchFile};
+use tidewater_memory::MemoryReservation;
+use tidewater_sys::ScratchFile;
 use tidewater_types::TaskError;
 
 use crate::budget::{ScanMemory, SpillableReservation};

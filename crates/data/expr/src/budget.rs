@@ -21,7 +21,7 @@ use datafusion_physical_expr::{PhysicalExpr, PhysicalExprRef};
 use crate::regex::RegexOperation;
 use crate::scalar::as_literal;
 
-pub const SLICE_BYTES: usize = tidewater_types::TaskBudget::EXPRESSION_SLICE_BYTES;
+pub const SLICE_BYTES: usize = tidewater_memory::TaskBudget::EXPRESSION_SLICE_BYTES;
 /// The longest UTF-8 encoding of a character.
 const MAX_CHARACTER_BYTES: usize = 4;
 

@@ -45,10 +45,11 @@ use std::time::{Duration, Instant};
 
 use tidewater_control::{ControlEvent, ControlPlane};
 use tidewater_executor::{ExecutorPool, ExecutorPoolConfig};
+use tidewater_memory::WorkerBudget;
 use tidewater_rpc::{Dialer, PeerIdentity, RpcListener};
 use tidewater_storage::{ReplicaEvent, ReplicaStore, ReplicaStoreConfig};
 use tidewater_sys::process;
-use tidewater_types::{IoLimits, Member, WorkerBudget};
+use tidewater_types::{IoLimits, Member};
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -96,10 +97,10 @@ pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
     let listener = retry_while_in_use(|| RpcListener::bind(config.listen).map_err(bind_error))?;
     let me = config.member(listener.address()?)?;
     let tls = config.credentials.is_some();
-    tracing::info!(address = me.address, tls, label = me.failure_domain, memory = %me.memory, slots = me.slots(), "starting");
+    tracing::info!(address = me.address, tls, label = me.failure_domain, memory = %me.memory, slots = memory.slots, "starting");
     tidewater_sys::check_io_uring();
 
-    let data = data_runtime(me.slots())?;
+    let data = data_runtime(memory.slots)?;
     let control = runtime::Builder::new_current_thread()
         .enable_all()
         .event_interval(EVENT_INTERVAL)

@@ -13,15 +13,14 @@ use tidewater_consensus::MAX_CONSENSUS_MESSAGE_BYTES;
 use tidewater_control::ControlMessage;
 use tidewater_control::protocol::{ClientReply, ClientRequest, MAX_MESSAGE_BYTES};
 use tidewater_executor::ExecutorPool;
+use tidewater_memory::{ConnectionLimits, WorkerBudget};
 use tidewater_rpc::{
     Connection, ConnectionLimiter, IncomingConnection, LogThrottle, NO_WORKER, NetError, NetErrorKind,
     SMALL_FRAME_BYTES, Service,
 };
 use tidewater_storage::ReplicaStore;
 use tidewater_sys::process;
-use tidewater_types::{
-    ByteCount, ConnectionLimits, DECODE_LIMIT_EXCEEDED, Failure, WorkerBudget, decode_untrusted,
-};
+use tidewater_types::{ByteCount, DECODE_LIMIT_EXCEEDED, Failure, decode_untrusted};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 

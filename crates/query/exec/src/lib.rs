@@ -25,10 +25,9 @@ mod writer;
 use std::path::Path;
 use std::sync::Arc;
 
+use tidewater_memory::WorkerBudget;
 use tidewater_physical_plan::PhysicalPlan;
-use tidewater_types::{
-    ByteCount, Fragment, JobPlan, StageKind, TaskDescription, TaskError, TaskStats, WorkerBudget,
-};
+use tidewater_types::{ByteCount, Fragment, JobPlan, StageKind, TaskDescription, TaskError, TaskStats};
 
 use crate::context::{JobContext, TaskContext};
 pub use crate::services::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
@@ -46,7 +45,7 @@ impl PreparedJob {
     /// The memory that a task may allocate, if its process may have this much in all.
     pub fn allocation_limit(&self, memory: ByteCount) -> ByteCount {
         let program_text = ByteCount(self.0.physical.query.footprint().program_text as u64);
-        tidewater_types::TaskBudget::allocation_limit(memory, program_text)
+        tidewater_memory::TaskBudget::allocation_limit(memory, program_text)
     }
 
     /// Runs one attempt on this thread. Its temporary files go in the folder `temp_dir`.

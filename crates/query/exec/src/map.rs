@@ -5,8 +5,9 @@ use hashbrown::HashSet;
 use tidewater_aggregate::{BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, hash_vectors};
 use tidewater_datasource::{RowFilter, ScanOutput};
 use tidewater_expr::{EvaluatedRows, PruningPredicate, RowEvaluator};
+use tidewater_memory::OperatorBudgets;
 use tidewater_physical_plan::{DistinctRoute, PhysicalPlan};
-use tidewater_types::{Failure, OperatorBudgets, TaskError, TaskStats};
+use tidewater_types::{Failure, TaskError, TaskStats};
 
 use crate::context::{JobContext, TaskContext};
 use crate::writer::ShuffleWriter;

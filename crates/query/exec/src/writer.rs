@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use tidewater_aggregate::{ColumnVector, ColumnarBatch, Combiner, RecordKind, RecordKindId, hash_vectors};
+use tidewater_memory::OperatorBudgets;
 use tidewater_record::{BATCH_BYTES, BATCH_ROWS, HashPartitioner, RowBlock, RowDecoder};
 use tidewater_run::{Buckets, Run, RunBuilder, RunWriter, SpillSink};
-use tidewater_types::{HashRanges, OperatorBudgets, Partitioning, TaskError};
+use tidewater_types::{HashRanges, Partitioning, TaskError};
 
 use crate::context::{OutputSink, TaskContext};
 use crate::reader::ShuffleReader;

@@ -8,12 +8,11 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::AllowedPaths;
+use tidewater_memory::WorkerBudget;
 use tidewater_run::{Buckets, SpillSummary};
 use tidewater_shuffle::RunSegment;
 use tidewater_sys::{ALIGN, DISK_METER_BYTES};
-use tidewater_types::{
-    ByteCount, FileId, InputFile, TaskDescription, TaskError, TaskStats, WorkerBudget, WorkerId,
-};
+use tidewater_types::{ByteCount, FileId, InputFile, TaskDescription, TaskError, TaskStats, WorkerId};
 
 #[derive(Serialize, Deserialize)]
 pub struct ExecutorSetup {

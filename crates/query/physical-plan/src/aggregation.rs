@@ -5,8 +5,9 @@
 use serde::{Deserialize, Serialize};
 use tidewater_aggregate::{Grouping, KeyDictionary, RecordKind, RecordKindId};
 use tidewater_expr::AggregateQuery;
+use tidewater_memory::{MapRequirements, OperatorBudgets, TaskBudget};
 use tidewater_record::{Codebook, Preset, PresetFields};
-use tidewater_types::{ByteCount, MapRequirements, OperatorBudgets, TaskBudget};
+use tidewater_types::ByteCount;
 
 /// The sample is always hashed with this seed, so that the same input gives the same estimates and the same plan.
 /// Values that are chosen to collide under it can only spoil an estimate, or be taken for hot.

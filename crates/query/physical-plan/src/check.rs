@@ -3,7 +3,8 @@
 //! A plan comes from a client, so each worker checks it before running any of its tasks. A plan that passes may
 //! still give its own job a useless answer, but it cannot harm the worker.
 
-use tidewater_types::{ByteCount, Failure, JobPlan, TaskBudget, decode_untrusted, ensure_valid};
+use tidewater_memory::TaskBudget;
+use tidewater_types::{ByteCount, Failure, JobPlan, decode_untrusted, ensure_valid};
 
 use crate::aggregation::{DistinctRoute, ExchangeKind, ExchangeSpec, PhysicalPlan};
 use crate::overhead::QueryOverhead;

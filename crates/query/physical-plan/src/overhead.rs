@@ -7,7 +7,8 @@
 use tidewater_aggregate::StateSize;
 use tidewater_datasource::WRITER_BYTES_PER_COLUMN;
 use tidewater_expr::AggregateQuery;
-use tidewater_types::{ByteCount, Failure, QueryRequirements, TaskBudget};
+use tidewater_memory::{QueryRequirements, TaskBudget};
+use tidewater_types::{ByteCount, Failure};
 
 /// Each column vector has an entry in every batch and layout in flight, even while it is all zeros. A sum of
 /// doubles has 12 column vectors.

@@ -2,11 +2,9 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use tidewater_expr::PruningPredicate;
+use tidewater_memory::{OperatorBudgets, WorkerBudget};
 use tidewater_physical_plan::{ExchangeKind, PhysicalPlan};
-use tidewater_types::{
-    ByteCount, InputFormat, IoLimits, JobInput, JobPlan, Member, OperatorBudgets, PartitionColumns,
-    WorkerBudget,
-};
+use tidewater_types::{ByteCount, InputFormat, IoLimits, JobInput, JobPlan, Member, PartitionColumns};
 
 use crate::cost::{ClusterModel, CostEstimate};
 use crate::sample::SampleStats;

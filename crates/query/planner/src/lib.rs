@@ -19,10 +19,11 @@ mod text;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::{FileOpener, InputTable};
 use tidewater_expr::AggregateQuery;
+use tidewater_memory::{TaskBudget, WorkerBudget};
 use tidewater_physical_plan::{ExchangeKind, PhysicalPlan, QueryOverhead, refusal, task_budget};
 use tidewater_types::{
     ByteCount, Failure, FileList, InputSplits, IoLimits, JobPlan, JobReport,
-    MIN_WORKERS_FOR_DEDICATED_LEADER, Member, OutputDestination, PlanEstimates, TaskBudget, WorkerBudget,
+    MIN_WORKERS_FOR_DEDICATED_LEADER, Member, OutputDestination, PlanEstimates,
 };
 
 pub use cost::CostEstimate;
@@ -80,7 +81,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let working = &workers[usize::from(workers.len() >= MIN_WORKERS_FOR_DEDICATED_LEADER)..];
     let cluster = ClusterModel {
         workers: working.len() as u32,
-        slots: working.iter().map(Member::slots).sum(),
+        slots: working.iter().map(tidewater_memory::slots).sum(),
         memory: typical.memory,
         run_memory: memory.runs,
         speeds: overrides.speeds.or(speeds),

@@ -1,7 +1,8 @@
 //! The user's settings for one job.
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{ByteCount, Failure, IoLimits, TaskBudget};
+use tidewater_memory::TaskBudget;
+use tidewater_types::{ByteCount, Failure, IoLimits};
 
 pub const MAX_LEVELS: u32 = 16;
 

@@ -11,8 +11,9 @@
 
 use std::fmt;
 
+use tidewater_memory::RunBudget;
 use tidewater_physical_plan::{ExchangeKind, ExchangeSpec};
-use tidewater_types::{ByteCount, Exchange, MergeLevel, RunBudget};
+use tidewater_types::{ByteCount, Exchange, MergeLevel};
 
 use crate::cost::{ClusterModel, CostEstimate, Load};
 use crate::overrides::{MAX_LEVELS, PlanOverrides};

@@ -1,7 +1,7 @@
 //! Chooses which records the map sends, and estimates the data that flows through each exchange.
 
+use tidewater_memory::OperatorBudgets;
 use tidewater_physical_plan::{DistinctRoute, ExchangeKind, PhysicalPlan};
-use tidewater_types::OperatorBudgets;
 
 use crate::sample::{DistinctColumnStats, KeyStats, SampleStats};
 use crate::text::{format_count, size};

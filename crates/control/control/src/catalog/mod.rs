@@ -16,8 +16,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Membership;
+use tidewater_memory::WorkerBudget;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, WorkerBudget, WorkerId,
+    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, WorkerId,
 };
 
 pub(crate) use self::command::{CatalogCommand, Chunk, JobCompletion, NewJob};

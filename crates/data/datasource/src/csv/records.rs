@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use csv_core::{ReadRecordResult, Reader};
-use tidewater_sys::MemoryReservation;
+use tidewater_memory::MemoryReservation;
 
 use super::quotes::QuoteState;
 use crate::budget::ScanMemory;

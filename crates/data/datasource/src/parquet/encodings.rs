@@ -5,7 +5,7 @@
 //! [Encodings](https://parquet.apache.org/docs/file-format/data-pages/encodings/).
 
 use parquet::basic::Type;
-use tidewater_sys::MemoryReservation;
+use tidewater_memory::MemoryReservation;
 
 use super::footer::LeafColumn;
 use super::page::PageStream;

@@ -12,7 +12,7 @@ use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{ConvertedType, SortOrder, Type};
 use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::schema::types::ColumnDescriptor;
-use tidewater_sys::MemoryReservation;
+use tidewater_memory::MemoryReservation;
 
 use super::calendar::{Calendar, Rebase};
 use super::created_by::CreatedBy;

@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
-use tidewater_sys::MemoryReservation;
+use tidewater_memory::MemoryReservation;
 use zstd::zstd_safe::DCtx;
 
 use super::lz4;

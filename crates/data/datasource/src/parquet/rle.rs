@@ -2,7 +2,7 @@
 
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::NullBuffer;
-use tidewater_sys::MemoryReservation;
+use tidewater_memory::MemoryReservation;
 
 use crate::budget::ScanMemory;
 use crate::byte_stream::{ByteStream, unexpected_eof};

@@ -6,8 +6,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use tidewater_memory::RunBudget;
 use tidewater_sys::{PAGE_BYTES, Page, PagePool};
-use tidewater_types::RunBudget;
 
 use crate::slice::RunFile;
 

@@ -24,8 +24,10 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_sys::{MemoryPool, MemoryReservation, PAGE_BYTES, PageBuffer, PagePool, PagePoolReservation};
-use tidewater_types::{JobId, RunBudget, StageId};
+use tidewater_memory::RunBudget;
+use tidewater_memory::{MemoryPool, MemoryReservation};
+use tidewater_sys::{PAGE_BYTES, PageBuffer, PagePool, PagePoolReservation};
+use tidewater_types::{JobId, StageId};
 
 pub(crate) use self::group::RunGroup;
 use self::group::total_size;

@@ -101,7 +101,7 @@ fn worker(worker: &WorkerStatus, view: &ClusterView) -> Value {
         "down_for_s": worker.down_for.map(|time| time.as_secs()),
         "answers": view.reachable.as_ref().map(|reachable| reachable.contains(&member.id)),
         "attempts": worker.attempts,
-        "slots": member.slots(),
+        "slots": tidewater_memory::slots(member),
         "memory_bytes": member.memory,
         "rss_bytes": worker.rss,
         "peak_rss_bytes": worker.peak_rss,

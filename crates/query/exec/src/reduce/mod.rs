@@ -8,8 +8,9 @@ mod result;
 
 use std::ops::Range;
 
+use tidewater_memory::OperatorBudgets;
 use tidewater_physical_plan::ExchangeKind;
-use tidewater_types::{Fragment, OperatorBudgets, TaskError, TaskStats};
+use tidewater_types::{Fragment, TaskError, TaskStats};
 
 use crate::context::TaskContext;
 use crate::reader::ShuffleReader;

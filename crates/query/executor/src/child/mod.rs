@@ -14,8 +14,9 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use tidewater_exec::{PreparedJob, WorkerServices};
+use tidewater_memory::WorkerBudget;
 use tidewater_sys::{SharedMemory, child, process, retain_free_pages, retained_page_bytes};
-use tidewater_types::{ByteCount, Failure, JobPlan, TaskDescription, TaskError, TaskStats, WorkerBudget};
+use tidewater_types::{ByteCount, Failure, JobPlan, TaskDescription, TaskError, TaskStats};
 
 pub use self::allocator::ExecutorAllocator;
 use self::channel::Channel;

@@ -13,13 +13,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_datasource::AllowedPaths;
+use tidewater_memory::WorkerBudget;
 use tidewater_rpc::{Connection, Dialer};
 use tidewater_run::RunMemory;
 use tidewater_shuffle::{AttemptHandle, RunStore, ShuffleService, StoredRun};
 use tidewater_storage::ReplicaStore;
 use tidewater_sys::{CancellationToken, PagePoolReservation};
 use tidewater_types::{
-    AttemptId, ByteCount, Failure, JobId, JobPlan, TaskDescription, TaskError, TaskOutput, WorkerBudget,
+    AttemptId, ByteCount, Failure, JobId, JobPlan, TaskDescription, TaskError, TaskOutput,
 };
 use tokio::runtime::Handle;
 

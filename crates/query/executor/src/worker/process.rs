@@ -9,9 +9,10 @@ use std::process::Child;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use tidewater_memory::WorkerBudget;
 use tidewater_sys::child::{self, CapturedStderr, LastOutput};
 use tidewater_sys::{CancellationToken, SharedMemory, process};
-use tidewater_types::{ByteCount, JobPlan, StageId, TaskDescription, TaskError, TaskStats, WorkerBudget};
+use tidewater_types::{ByteCount, JobPlan, StageId, TaskDescription, TaskError, TaskStats};
 
 use super::memory::MemoryMonitor;
 use super::usage::{Registration, UsageMonitor};

@@ -1,6 +1,7 @@
 //! Tests of the topology that the planner chooses for rows like the rollup's, on several kinds of machine.
 
-use tidewater_types::{IoLimits, OperatorBudgets, WorkerBudget};
+use tidewater_memory::{OperatorBudgets, WorkerBudget};
+use tidewater_types::IoLimits;
 
 use super::*;
 use crate::strategy::RecordFlow;

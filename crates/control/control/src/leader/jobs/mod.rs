@@ -374,7 +374,9 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
     /// trip. With several jobs there is no extra task, because it would delay a small job that needs the next
     /// free slot.
     fn fill(&mut self, cx: &ControlContext, sessions: &mut Sessions, worker: WorkerId) {
-        let Some(slots) = cx.catalog.members.get(worker).map(|member| member.slots() as usize) else {
+        let Some(slots) =
+            cx.catalog.members.get(worker).map(|member| tidewater_memory::slots(member) as usize)
+        else {
             return;
         };
         let room = slots + usize::from(self.running.len() == 1);

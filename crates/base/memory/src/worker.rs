@@ -1,8 +1,12 @@
 //! The top-level division of a worker's memory cap.
 
 use serde::{Deserialize, Serialize};
+use tidewater_types::{ByteCount, Failure, Member};
 
-use crate::{ByteCount, Failure};
+/// Returns the number of tasks that a worker runs at once.
+pub fn slots(member: &Member) -> u32 {
+    WorkerBudget::new(member.memory, member.cores).slots
+}
 
 /// The budgets of one worker, which are fixed at its start. Together they do not exceed the cap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,8 +1,7 @@
 //! The division of a task's memory among its operators, for each kind of task.
 
 use serde::{Deserialize, Serialize};
-
-use crate::ByteCount;
+use tidewater_types::ByteCount;
 
 /// Memory for the intermediate values that expressions compute from a slice of rows.
 const EXPRESSION_VALUE_BYTES: u64 = 4 << 20;

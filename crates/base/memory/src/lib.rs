@@ -15,12 +15,14 @@
 //! from a client borrows one slot's memory. A task that has run out of memory twice borrows the memory of the other
 //! slots and of the runs.
 
+mod pool;
 mod runs;
 mod scan;
 mod task;
 mod worker;
 
+pub use pool::{MemoryPool, MemoryReservation};
 pub use runs::RunBudget;
 pub use scan::ScanBudget;
 pub use task::{MapRequirements, OperatorBudgets, QueryRequirements, TaskBudget};
-pub use worker::{ConnectionLimits, WorkerBudget};
+pub use worker::{ConnectionLimits, WorkerBudget, slots};
