@@ -144,18 +144,19 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
     };
     let plan = JobPlan {
         sql: "SELECT".into(),
-        input: JobInput {
+        inputs: vec![JobInput {
             format: InputFormat::Csv,
             files: files.into_iter().collect(),
             split_size: ByteCount(1000),
             partition_columns: Default::default(),
-        },
+        }],
+        side_inputs: Vec::new(),
         exchanges: vec![exchange(4, grid), exchange(1, Vec::new())],
         extension: None,
         physical_plan: Default::default(),
         result_schema: Default::default(),
         destination: OutputDestination { table: Some("totals".into()), replicas: 3 },
-        grouping_sets: 1,
+        work_factor: 1,
         peak_disk: ByteCount(100),
         estimates: Default::default(),
     };
@@ -163,7 +164,7 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
         id: JobId(id),
         fingerprint: Some(Default::default()),
         as_of: CatalogVersion(0),
-        reads,
+        reads: vec![reads],
         plan,
         label: Default::default(),
     })

@@ -145,7 +145,7 @@ impl Client {
             let is_lost = world.has_bug(InjectedBug::RequestIdLost) && world.history.jobs.contains_key(&id);
             let (id, reads) = (JobId(id.0 ^ u64::from(is_lost)), input.as_ref().map(|it| it.version));
             if reads.is_some() {
-                plan.input.files = Default::default();
+                plan.inputs[0].files = Default::default();
             }
             (
                 change,
@@ -153,7 +153,7 @@ impl Client {
                     id,
                     fingerprint: Some(Default::default()),
                     as_of,
-                    reads,
+                    reads: vec![reads],
                     plan,
                     label: Default::default(),
                 },

@@ -176,7 +176,10 @@ impl WorkerThread {
         let mut run = Run { ranges: task.ranges, covers: task.output_coverage(stage, &covers), content };
         let is_repartition = matches!(task.fragment, Some(Fragment::Repartition(_)));
         match stage {
-            StageKind::Map => (stats.input_rows, stats.kept_rows) = (content.rows, content.rows),
+            StageKind::Map => {
+                (stats.input_rows, stats.kept_rows) = (content.rows, content.rows);
+                stats.routed_rows = content.rows * u64::from(plan.work_factor);
+            }
             StageKind::Reduce { exchange } if !is_repartition => {
                 content = content.reduce(task.ranges.start, plan.exchanges[exchange].ranges);
                 if let Some(Fragment::Reduce(partitioning, buckets)) = &task.fragment {
@@ -196,7 +199,7 @@ impl WorkerThread {
         self.count_fragment(task);
         let mut files = Vec::new();
         if plan.is_last(stage) && !is_repartition {
-            stats.grouped_rows = content.rows * u64::from(plan.grouping_sets);
+            stats.grouped_rows = content.rows * u64::from(plan.work_factor);
             files.push(self.save(task, content).await?);
         } else {
             self.sim.world().process(self.pid).runs.insert((task.job, task.attempt), run);
@@ -228,9 +231,9 @@ impl WorkerThread {
 
     async fn scan(&self, plan: &JobPlan, task: &TaskDescription) -> Result<Content, TaskError> {
         let split = task.coverage.iter().next().expect("a map task has a split");
-        let slices = InputSplits::new(&plan.input).get(&plan.input, split);
+        let slices = InputSplits::new(&plan.inputs[0]).get(&plan.inputs[0], split);
         for slice in &slices {
-            let FileLocation::Stored { id, holders } = &plan.input.files.get(slice.file).location else {
+            let FileLocation::Stored { id, holders } = &plan.inputs[0].files.get(slice.file).location else {
                 continue;
             };
             self.use_disk().await;

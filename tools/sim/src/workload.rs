@@ -73,8 +73,8 @@ pub fn map(plan: &JobPlan, slices: &[FileSlice]) -> Content {
 
 /// The contents of the result's files, in order.
 pub fn reference(plan: &JobPlan) -> Vec<Content> {
-    let splits = InputSplits::new(&plan.input);
-    let mapped = (0..splits.count()).map(|split| map(plan, &splits.get(&plan.input, split))).collect();
+    let splits = InputSplits::new(&plan.inputs[0]);
+    let mapped = (0..splits.count()).map(|split| map(plan, &splits.get(&plan.inputs[0], split))).collect();
     plan.exchanges.iter().fold(mapped, |pieces: Vec<Content>, exchange| {
         let all: Content = pieces.into_iter().sum();
         (0..exchange.ranges).map(|range| all.reduce(range, exchange.ranges)).collect()
@@ -84,7 +84,7 @@ pub fn reference(plan: &JobPlan) -> Vec<Content> {
 /// Makes the input of a job over shared files this many times as long.
 pub fn lengthen(plan: &mut JobPlan, times: u64) {
     let longer = |file: InputFile| InputFile { size: ByteCount(file.size.0 * times), ..file };
-    plan.input.files = plan.input.files.iter().map(longer).collect();
+    plan.inputs[0].files = plan.inputs[0].files.iter().map(longer).collect();
 }
 
 /// Half of the jobs get tasks that are long enough to be split for idle slots. Half of the reduce-side merges get
@@ -95,7 +95,7 @@ pub fn allow_splitting(random: &mut SmallRng, plan: &mut JobPlan) {
     if first.is_reduce_side_merge && random.random_bool(0.5) {
         first.ranges = first.merges[0].parts * Exchange::BUCKETS_PER_UNEQUAL_PART;
         first.merges[0].batch_pieces *= 3;
-        if plan.input.files.iter().all(|file| file.holders().is_empty()) {
+        if plan.inputs[0].files.iter().all(|file| file.holders().is_empty()) {
             lengthen(plan, 3);
         }
     }
@@ -139,19 +139,20 @@ pub fn plan(
         files.into_iter().map(|(location, size)| InputFile { location, size, split_offsets: Vec::new() });
     JobPlan {
         sql: "SELECT 1".into(),
-        input: JobInput {
+        inputs: vec![JobInput {
             format: InputFormat::Parquet,
             partition_columns: Default::default(),
             files: files.collect(),
             split_size: ByteCount(FILE_SIZE.0 / 2),
-        },
+        }],
+        side_inputs: Vec::new(),
         exchanges: (0..random.random_range(1..=2)).map(|_| exchange(random, size)).collect(),
         extension: None,
         physical_plan: vec![random.random_range(2..60)].into(),
         result_schema: Bytes::new(),
         estimates: Default::default(),
         destination: OutputDestination { table: save_as, replicas: COPIES },
-        grouping_sets: random.random_range(1..=3),
+        work_factor: random.random_range(1..=3),
         peak_disk: if random.random_bool(0.2) {
             ByteCount::mib(6_000 * workers as u64)
         } else {

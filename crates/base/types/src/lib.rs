@@ -15,6 +15,7 @@ mod hot_keys;
 mod ids;
 mod input;
 mod io_limits;
+mod job_splits;
 mod load;
 mod member;
 mod plan;
@@ -37,6 +38,7 @@ pub use input::{
     Split,
 };
 pub use io_limits::IoLimits;
+pub use job_splits::JobSplits;
 pub use load::{LoadMetric, Resource, ResourceProbe, Slowdown, Utilization, WorkerLoad};
 pub use member::{MIN_WORKERS_FOR_DEDICATED_LEADER, Member};
 pub use plan::{Exchange, JobPlan, MergeLevel, OutputDestination, PlanEstimates, StageKind};

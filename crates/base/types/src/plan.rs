@@ -12,7 +12,10 @@ pub struct JobPlan {
     /// The name of the executor's extension that runs the tasks, if the job is not a query. `physical_plan` then holds
     /// that extension's own parameters.
     pub extension: Option<String>,
-    pub input: JobInput,
+    /// The inputs that the map tasks read, one after another as in `UNION ALL`.
+    pub inputs: Vec<JobInput>,
+    /// The inputs that any task may read whole: the dimension tables of joins.
+    pub side_inputs: Vec<JobInput>,
     /// There is at least one exchange. The reduce tasks of each feed the next, and those of the last write the
     /// result.
     pub exchanges: Vec<Exchange>,
@@ -21,8 +24,8 @@ pub struct JobPlan {
     /// The result's Arrow schema, which is stored in its manifest.
     pub result_schema: Bytes,
     pub destination: OutputDestination,
-    /// The number of grouping sets. Each row that passes the filter is counted in one group of each.
-    pub grouping_sets: u32,
+    /// About how many times the job processes each input row. The job's time limit grows with it.
+    pub work_factor: u32,
     /// An estimate of the job's peak disk usage, summed over the cluster.
     pub peak_disk: ByteCount,
     pub estimates: PlanEstimates,
@@ -104,6 +107,20 @@ pub enum StageKind {
 }
 
 impl JobPlan {
+    /// The inputs, followed by the side inputs.
+    pub fn all_inputs(&self) -> impl Iterator<Item = &JobInput> {
+        self.inputs.iter().chain(&self.side_inputs)
+    }
+
+    pub fn all_inputs_mut(&mut self) -> impl Iterator<Item = &mut JobInput> {
+        self.inputs.iter_mut().chain(&mut self.side_inputs)
+    }
+
+    /// The total size of the inputs that the map tasks read.
+    pub fn input_size(&self) -> ByteCount {
+        self.inputs.iter().map(JobInput::size).sum()
+    }
+
     pub fn stages(&self) -> impl Iterator<Item = StageKind> + '_ {
         let later = self.exchanges.iter().enumerate().flat_map(|(exchange, shape)| {
             let merges = (0..shape.merges.len()).map(move |level| StageKind::Merge { exchange, level });

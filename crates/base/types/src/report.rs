@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, Failure, JobPlan, Resource};
+use crate::{ByteCount, Failure, Resource};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -222,28 +222,24 @@ pub struct HotKey {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CoverageReport {
     pub exchanges: Vec<ExchangeCoverageReport>,
+    /// The input rows that reached the first aggregation.
     pub kept_rows: u64,
-    pub grouping_sets: u32,
-    /// Equal to `kept_rows` times `grouping_sets`.
+    /// The rows that were sent towards groups, once for each grouping set of each aggregation.
+    pub routed_rows: u64,
+    /// The rows that the completed groups have counted.
     pub grouped_rows: u64,
 }
 
 impl CoverageReport {
-    /// Fails unless every row that the map kept is in one group of each grouping set.
-    pub fn check(
-        plan: &JobPlan,
-        exchanges: Vec<ExchangeCoverageReport>,
-        kept_rows: u64,
-        grouped_rows: u64,
-    ) -> Result<Self, Failure> {
-        let grouping_sets = plan.grouping_sets;
-        if kept_rows.checked_mul(grouping_sets.into()) != Some(grouped_rows) {
+    /// Fails unless as many rows arrived in groups as were sent towards them.
+    pub fn checked(self) -> Result<Self, Failure> {
+        let Self { routed_rows, grouped_rows, .. } = self;
+        if routed_rows != grouped_rows {
             return Err(Failure::internal(format!(
-                "the rows do not add up: {kept_rows} were kept for each of {grouping_sets} grouping sets, but \
-                 {grouped_rows} were grouped"
+                "the rows do not add up: {routed_rows} were sent to groups, but {grouped_rows} were grouped"
             )));
         }
-        Ok(Self { exchanges, kept_rows, grouping_sets, grouped_rows })
+        Ok(self)
     }
 }
 

@@ -174,8 +174,10 @@ pub struct TaskStats {
     pub pruned_row_groups: u64,
     /// The rows that passed a map task's filter.
     pub kept_rows: u64,
-    /// The sum of the row counts of the groups that the task finished, before HAVING. Summed over a job, it must
-    /// equal `kept_rows` times the number of grouping sets.
+    /// The rows that the task sent towards groups. A row that belongs to several groups counts once for each.
+    pub routed_rows: u64,
+    /// The sum of the row counts of the groups that the task completed, before HAVING. Over a whole job, it must equal
+    /// the sum of `routed_rows`.
     pub grouped_rows: u64,
     /// The largest of those groups.
     pub hot_keys: HotKeyTracker,

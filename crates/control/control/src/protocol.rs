@@ -120,10 +120,9 @@ pub struct JobSubmission {
     /// If the cluster has forgotten any job accepted since then, it refuses, because that job may be this
     /// one.
     pub as_of: CatalogVersion,
-    /// The version of the table that the plan reads, which must still be open. The job pins it. A plan that
-    /// reads the whole table should list no files, because every worker knows them and the log entry stays
-    /// small.
-    pub reads: Option<CatalogVersion>,
+    /// For each of [`JobPlan::all_inputs`], the version of the cluster table that it reads, if it reads one. The job
+    /// pins these versions. If such an input lists no files, the catalog fills them in.
+    pub reads: Vec<Option<CatalogVersion>>,
     pub plan: JobPlan,
     pub label: JobMetadata,
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{ByteCount, InputSplits, JobId, JobPlan};
+use tidewater_types::{ByteCount, JobId, JobPlan, JobSplits};
 
 use crate::graph::{TaskGraph, TaskId};
 
@@ -15,7 +15,7 @@ const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 pub struct JobInfo {
     pub id: JobId,
     pub plan: Arc<JobPlan>,
-    pub splits: InputSplits,
+    pub splits: JobSplits,
     pub input_size: ByteCount,
     pub created: Duration,
     pub timeout: Duration,
@@ -23,26 +23,25 @@ pub struct JobInfo {
 
 impl JobInfo {
     pub fn new(id: JobId, plan: Arc<JobPlan>, workers: usize, now: Duration) -> Self {
-        let input_size = plan.input.size();
+        let input_size = plan.input_size();
         let bytes_per_worker = input_size.0 / workers.max(1) as u64;
-        let work = bytes_per_worker.saturating_mul(plan.grouping_sets.max(1).into());
+        let work = bytes_per_worker.saturating_mul(plan.work_factor.max(1).into());
         let timeout = MIN_JOB_TIMEOUT + time_for(work, MIN_BYTES_PER_SECOND);
-        Self { id, splits: InputSplits::new(&plan.input), plan, input_size, created: now, timeout }
+        Self { id, splits: JobSplits::new(&plan.inputs), plan, input_size, created: now, timeout }
     }
 
     pub fn split_bytes(&self, split: u32) -> u64 {
-        let slices = self.splits.get(&self.plan.input, split);
+        let (_, slices) = self.splits.get(&self.plan.inputs, split);
         slices.iter().map(|slice| slice.bytes.end.saturating_sub(slice.bytes.start)).sum()
     }
 
     /// Returns the name by which messages refer to a task.
     pub fn describe(&self, graph: &TaskGraph, task: TaskId) -> String {
         let stage = &graph[task.stage];
-        let slices = stage.is_map().then(|| self.splits.get(&self.plan.input, task.index));
-        let subject = match slices.iter().flatten().next() {
-            Some(slice) => self.plan.input.files.get(slice.file).name(),
-            None => stage.ranges_of(task.index).to_string(),
-        };
+        let split = stage.is_map().then(|| self.splits.get(&self.plan.inputs, task.index));
+        let file =
+            split.and_then(|(input, slices)| Some(self.plan.inputs[input].files.get(slices.first()?.file)));
+        let subject = file.map_or_else(|| stage.ranges_of(task.index).to_string(), |file| file.name());
         format!("the {} task for {subject}", self.plan.stage_name(stage.kind))
     }
 }

@@ -46,7 +46,7 @@ impl GroupLayout {
         adoption: &Adoption,
         now: Duration,
     ) {
-        for (split, file) in job.splits.starts(&job.plan.input) {
+        for (split, file) in job.splits.starts(&job.plan.inputs) {
             let group = self.map_group(execution, file.as_ref().map_or(&[], InputFile::holders), now);
             execution.graph[0].split_groups.push((split, group));
         }
@@ -131,7 +131,7 @@ impl GroupLayout {
 
     fn span_of(&mut self, job: &JobInfo, file: FileId) -> Option<usize> {
         if self.spans.is_empty() {
-            let starts = (0..).zip(job.splits.starts(&job.plan.input));
+            let starts = (0..).zip(job.splits.starts(&job.plan.inputs));
             let stored = starts.filter_map(|(span, (_, file))| match file?.location {
                 FileLocation::Stored { id, .. } => Some((id, span)),
                 FileLocation::Path { .. } | FileLocation::Object { .. } => None,

@@ -150,7 +150,7 @@ impl JobScheduler {
             slow: SlowWorkers::default(),
             crashes: CrashTracker::default(),
             result: ResultFiles::new(&job.plan.destination),
-            metrics: JobMetrics::new(&job.plan.input),
+            metrics: JobMetrics::new(&job.plan.inputs),
             job,
             outcome,
         };

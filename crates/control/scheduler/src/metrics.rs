@@ -47,6 +47,7 @@ pub struct JobMetrics {
     /// The connections that attempts have used.
     pub connections: ConnectionSet,
     kept_rows: u64,
+    routed_rows: u64,
     grouped_rows: u64,
     input_rows: u64,
     pruned: PrunedReport,
@@ -111,10 +112,12 @@ impl StageState {
 }
 
 impl JobMetrics {
-    pub fn new(input: &JobInput) -> Self {
-        let folders = &input.partition_columns;
-        let pruned =
-            PrunedReport { files: folders.pruned_files, file_bytes: folders.pruned_bytes, row_groups: 0 };
+    pub fn new(inputs: &[JobInput]) -> Self {
+        let mut pruned = PrunedReport::default();
+        for input in inputs {
+            pruned.files = pruned.files.saturating_add(input.partition_columns.pruned_files);
+            pruned.file_bytes += input.partition_columns.pruned_bytes;
+        }
         Self { pruned, ..Self::default() }
     }
 
@@ -169,6 +172,7 @@ impl JobMetrics {
             self.input_rows = self.input_rows.saturating_add(stats.input_rows);
             self.pruned.row_groups = self.pruned.row_groups.saturating_add(stats.pruned_row_groups);
             self.kept_rows = self.kept_rows.saturating_add(stats.kept_rows);
+            self.routed_rows = self.routed_rows.saturating_add(stats.routed_rows);
             self.grouped_rows = self.grouped_rows.saturating_add(stats.grouped_rows);
             self.hottest.merge(&stats.hot_keys);
         }
@@ -237,7 +241,10 @@ impl JobMetrics {
             }),
             _ => None,
         });
-        Some(CoverageReport::check(&job.plan, exchanges.collect(), self.kept_rows, self.grouped_rows))
+        let Self { kept_rows, routed_rows, grouped_rows, .. } = *self;
+        Some(
+            CoverageReport { exchanges: exchanges.collect(), kept_rows, routed_rows, grouped_rows }.checked(),
+        )
     }
 
     /// A suspected worker counts as lost only if the job has ended without it.

@@ -27,12 +27,13 @@ pub fn plan(dataset: DatasetSpec, destination: OutputDestination) -> Result<JobP
     Ok(JobPlan {
         extension: Some(EXTENSION.name.into()),
         sql: format!("-- {} sample scans, from seed {}", dataset.rows, dataset.seed),
-        input: JobInput {
+        inputs: vec![JobInput {
             format: InputFormat::Parquet,
             files: Default::default(),
             split_size: ByteCount(1),
             partition_columns: Default::default(),
-        },
+        }],
+        side_inputs: Vec::new(),
         exchanges: vec![Exchange {
             name: "generate".into(),
             ranges: dataset.files() as u32,
@@ -42,7 +43,7 @@ pub fn plan(dataset: DatasetSpec, destination: OutputDestination) -> Result<JobP
         }],
         physical_plan: postcard::to_stdvec(&dataset).expect("plain data").into(),
         result_schema: tidewater_datasource::encode_schema(&DatasetSpec::schema()),
-        grouping_sets: 0,
+        work_factor: 0,
         estimates: Default::default(),
         peak_disk: ByteCount(dataset.rows.saturating_mul(BYTES_PER_SCAN * u64::from(destination.replicas))),
         destination,

@@ -227,10 +227,11 @@ impl Client {
         let fingerprint = name.repeatable.then(|| fingerprint.into());
         let reads = input.as_ref().map(|snapshot| snapshot.version);
         if reads.is_some() {
-            planned.plan.input.files = Default::default();
+            planned.plan.inputs[0].files = Default::default();
         }
         let label = JobMetadata { submitted_ms: unix_ms(SystemTime::now()), ..label };
-        let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan: planned.plan, label };
+        let submission =
+            JobSubmission { id: name.id, fingerprint, as_of, reads: vec![reads], plan: planned.plan, label };
         self.change(ClientRequest::Submit(submission), unexpected_reply).await?;
         if let Some(snapshot) = input {
             snapshot.close().await;

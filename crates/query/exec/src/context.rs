@@ -37,7 +37,14 @@ impl JobContext {
         let physical = Arc::new(physical);
         let grouping = Arc::new(physical.grouping());
         let codebook = physical.codebook(&grouping);
-        Self { grouping, codebook, splits: InputSplits::new(&plan.input), plan, physical, max_block_bytes }
+        Self {
+            grouping,
+            codebook,
+            splits: InputSplits::new(&plan.inputs[0]),
+            plan,
+            physical,
+            max_block_bytes,
+        }
     }
 
     /// The buckets in which some ranges reach one level of an exchange. The reduce is its last level.

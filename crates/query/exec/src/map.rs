@@ -26,8 +26,8 @@ pub fn run(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
     }
     let (columns, inputs) = (physical.query.columns(), attempt.services.input_files());
     let scan = tidewater_datasource::scan(
-        &plan.input,
-        splits.get(&plan.input, split),
+        &plan.inputs[0],
+        splits.get(&plan.inputs[0], split),
         columns,
         budget.input,
         inputs,
@@ -101,6 +101,7 @@ impl<'a> Mapper<'a> {
 
     fn encode(&mut self, rows: &EvaluatedRows) -> Result<(), TaskError> {
         self.stats.kept_rows += rows.count as u64;
+        self.stats.routed_rows += (rows.count * self.attempt.job.grouping.sets()) as u64;
         let step = self.encoder.step_rows();
         for start in (0..rows.count).step_by(step) {
             let count = step.min(rows.count - start);

@@ -32,7 +32,7 @@ impl Explanation<'_> {
             format!(
                 "Input: {} in {}, about {} rows",
                 sample.input_bytes,
-                pluralize(plan.input.files.len() as u32, "file"),
+                pluralize(plan.inputs[0].files.len() as u32, "file"),
                 format_count(sample.input_rows)
             ),
             format!(
@@ -54,14 +54,14 @@ impl Explanation<'_> {
                 ByteCount(estimate.spilled_bytes)
             ),
             String::new(),
-            format!("Stage map: {} of about {}", pluralize(splits, "split"), plan.input.split_size),
+            format!("Stage map: {} of about {}", pluralize(splits, "split"), plan.inputs[0].split_size),
             "  Splits are many to a worker, so that fast workers take more and lost work is redone by many."
                 .into(),
         ];
         lines.extend(
-            inferred_types(&plan.input, physical)
+            inferred_types(&plan.inputs[0], physical)
                 .into_iter()
-                .chain(pruning(&plan.input, physical))
+                .chain(pruning(&plan.inputs[0], physical))
                 .chain(groups(physical, sample))
                 .chain(strategy.reasons.iter().cloned())
                 .map(|line| format!("  {line}")),

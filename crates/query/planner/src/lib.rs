@@ -134,11 +134,12 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let mut plan = JobPlan {
         sql: sql.into(),
         extension: None,
-        input,
+        inputs: vec![input],
+        side_inputs: Vec::new(),
         exchanges: planned.iter().map(|planned| planned.exchange.clone()).collect(),
         physical_plan: physical.to_bytes().into(),
         result_schema: tidewater_datasource::encode_schema(&physical.query.result_schema()),
-        grouping_sets: physical.query.sets().len() as u32,
+        work_factor: physical.query.sets().len() as u32,
         peak_disk: ByteCount(disk as u64),
         estimates: PlanEstimates {
             rows: sample.rows as u64,

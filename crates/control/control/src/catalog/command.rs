@@ -73,7 +73,7 @@ pub(crate) struct NewJob {
     pub id: JobId,
     pub fingerprint: Option<Box<RequestFingerprint>>,
     pub as_of: CatalogVersion,
-    pub reads: Option<CatalogVersion>,
+    pub reads: Vec<Option<CatalogVersion>>,
     /// The start of the SQL text, for job lists.
     pub sql: String,
     pub label: JobMetadata,
@@ -86,17 +86,19 @@ pub(crate) struct NewJob {
 impl NewJob {
     /// Adds the table's files to a plan that lists none. Splits depend on the files' holders, which change
     /// over time, so every worker must do this at the same position in the log.
-    pub(super) fn list_files(&mut self, table: &TableVersion) {
+    pub(super) fn list_files(&mut self, tables: &[Option<&TableVersion>]) {
         let mut plan: JobPlan = crate::decode_from_log(&self.plan);
-        if plan.input.files.is_empty() {
-            let input = |file: &TableFile| InputFile {
-                location: FileLocation::Stored { id: file.id, holders: file.holders().collect() },
-                size: file.size,
-                split_offsets: Vec::new(),
-            };
-            plan.input.files = table.files.iter().map(input).collect();
-            self.plan = crate::encode(&plan);
+        let input_file = |file: &TableFile| InputFile {
+            location: FileLocation::Stored { id: file.id, holders: file.holders().collect() },
+            size: file.size,
+            split_offsets: Vec::new(),
+        };
+        for (input, table) in plan.all_inputs_mut().zip(tables) {
+            if let Some(table) = table.filter(|_| input.files.is_empty()) {
+                input.files = table.files.iter().map(input_file).collect();
+            }
         }
+        self.plan = crate::encode(&plan);
     }
 }
 

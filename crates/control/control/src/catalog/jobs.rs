@@ -176,7 +176,7 @@ impl Jobs {
     }
 
     pub fn pins(&self, version: CatalogVersion) -> bool {
-        self.open.values().any(|open| open.job.reads == Some(version))
+        self.open.values().any(|open| open.job.reads.contains(&Some(version)))
     }
 
     /// Fails if an unknown id might have been accepted since `as_of` and then forgotten.

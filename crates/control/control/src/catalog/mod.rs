@@ -139,17 +139,19 @@ impl Catalog {
 
     /// Returns the input files of an open job that have holders which its plan does not list.
     pub fn moved_input(&self, job: JobId, plan: &JobPlan) -> Vec<(FileId, Vec<WorkerId>)> {
-        let Some(table) = self.jobs.open(job).and_then(|open| self.tables.get(open.job.reads?)) else {
+        let versions = self.jobs.open(job).into_iter().flat_map(|open| open.job.reads.iter().flatten());
+        let tables = versions.filter_map(|&version| self.tables.get(version));
+        let mut files: Vec<&TableFile> = tables.flat_map(|table| &table.files).collect();
+        if files.is_empty() {
             return Vec::new();
-        };
-        let mut files: Vec<&TableFile> = table.files.iter().collect();
+        }
         files.sort_unstable_by_key(|file| file.id);
         let moved = |input: InputFile| {
             let FileLocation::Stored { id, holders } = &input.location else { return None };
             let file = files[files.binary_search_by_key(id, |file| file.id).ok()?];
             file.holders().any(|holder| !holders.contains(&holder)).then(|| (*id, file.holders().collect()))
         };
-        plan.input.files.iter().filter_map(moved).collect()
+        plan.all_inputs().flat_map(|input| input.files.iter()).filter_map(moved).collect()
     }
 
     /// Refuses if the tables would exceed their budget on the worker with the smallest memory cap.
@@ -204,10 +206,13 @@ impl Catalog {
         }
         let expired = || refusal("the job's plan took too long to reach the workers: run it again");
         job.plan = self.jobs.complete(job.id, plan).ok_or_else(expired)?;
-        if let Some(version) = job.reads {
+        if job.reads.iter().any(Option::is_some) {
             let gone =
                 || refusal("the table was dropped or replaced while the job was planned: run it again");
-            job.list_files(self.tables.get(version).ok_or_else(gone)?);
+            let table =
+                |read: &Option<_>| read.map(|version| self.tables.get(version).ok_or_else(gone)).transpose();
+            let tables = job.reads.iter().map(table).collect::<Result<Vec<_>, _>>()?;
+            job.list_files(&tables);
         }
         self.check_plan(&job.plan)?;
         let id = job.id;

@@ -8,7 +8,8 @@
 use bytes::Bytes;
 use tidewater_consensus::ReadId;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, JobId, JobMetadata, MAX_FILE_SIZE, StoredFile, TableManifest, WorkerId,
+    ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, MAX_FILE_SIZE, StoredFile, TableManifest,
+    WorkerId, ensure_valid,
 };
 
 use super::jobs::JobManager;
@@ -138,7 +139,7 @@ impl RequestHandler<'_> {
         submission: &JobSubmission,
         is_submitting: bool,
     ) -> Result<RequestAction, Failure> {
-        let &JobSubmission { id, ref fingerprint, as_of, reads, ref plan, ref label } = submission;
+        let &JobSubmission { id, ref fingerprint, as_of, ref reads, ref plan, ref label } = submission;
         if cx.catalog.check_retry(id, fingerprint.as_deref())? {
             return Ok(RequestAction::Reply(ClientReply::Done));
         }
@@ -150,7 +151,8 @@ impl RequestHandler<'_> {
                 cx.catalog.members.check_failure_domains()?;
             }
             check_replicas(plan.destination.replicas)?;
-            plan.input.check()?;
+            ensure_valid(!plan.inputs.is_empty(), "it has no input")?;
+            plan.all_inputs().try_for_each(JobInput::check)?;
             if !self.jobs.has_disk(cx, self.sessions, id, plan.peak_disk)? {
                 return Ok(RequestAction::Busy);
             }
@@ -173,7 +175,7 @@ impl RequestHandler<'_> {
             id,
             fingerprint: fingerprint.clone(),
             as_of,
-            reads,
+            reads: reads.clone(),
             sql: listed(&plan.sql),
             label: JobMetadata { request_id: label.request_id.as_deref().map(listed), ..*label },
             destination: plan.destination.clone(),

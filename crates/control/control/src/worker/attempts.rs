@@ -257,7 +257,7 @@ impl Attempts {
             return Ok(job.plan.clone());
         }
         let plan = open.plan();
-        self.relocations_are_stale |= open.job.reads.is_some();
+        self.relocations_are_stale |= open.job.reads.iter().any(Option::is_some);
         self.jobs.insert(
             id,
             LocalJob {

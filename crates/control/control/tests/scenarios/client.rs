@@ -24,12 +24,13 @@ pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
     };
     JobPlan {
         sql: task_ms.to_string(),
-        input: JobInput {
+        inputs: vec![JobInput {
             format: InputFormat::Parquet,
             files: [file].into_iter().collect(),
             split_size: size,
             partition_columns: Default::default(),
-        },
+        }],
+        side_inputs: Vec::new(),
         exchanges: vec![Exchange {
             name: "group".into(),
             ranges: splits.min(4) as u32,
@@ -41,7 +42,7 @@ pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
         physical_plan: Bytes::new(),
         result_schema: Bytes::new(),
         destination: OutputDestination { table: table.map(String::from), replicas: 3 },
-        grouping_sets: 1,
+        work_factor: 1,
         peak_disk: size,
         estimates: Default::default(),
     }
@@ -96,7 +97,7 @@ impl TestCluster {
             id: JobId(self.next_id()),
             fingerprint: None,
             as_of: self.cluster_status().as_of,
-            reads: None,
+            reads: Vec::new(),
             plan,
             label: Default::default(),
         }
@@ -167,11 +168,11 @@ impl TestCluster {
         let mut submission = self.submission(plan(1, task_ms, None));
         let input = |file: StoredFile| InputFile {
             location: FileLocation::Stored { id: file.id, holders: file.holders },
-            size: submission.plan.input.split_size,
+            size: submission.plan.inputs[0].split_size,
             split_offsets: Vec::new(),
         };
-        submission.plan.input.files = manifest.files.into_iter().map(input).collect();
-        submission.reads = Some(version);
+        submission.plan.inputs[0].files = manifest.files.into_iter().map(input).collect();
+        submission.reads = vec![Some(version)];
         assert_eq!(self.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
         self.request(ClientRequest::Close { version, reader: READER });
         submission.id

@@ -260,7 +260,8 @@ impl TestCluster {
                 return Err(TaskError::RunLost { holder: source.holder, run, detail: "gone".into() });
             }
         }
-        let mut stats = TaskStats { kept_rows: u64::from(stage == StageKind::Map), ..TaskStats::default() };
+        let kept_rows = u64::from(stage == StageKind::Map);
+        let mut stats = TaskStats { kept_rows, routed_rows: kept_rows, ..TaskStats::default() };
         stats.received_bytes = ByteCount::mib(task.sources.len() as u64);
         let mut files = Vec::new();
         if is_last {

@@ -343,7 +343,7 @@ fn a_job_names_its_table_and_every_worker_finds_the_files() {
     cluster.put("scans", 2000);
     let (version, _) = cluster.open("scans").unwrap();
     let mut submission = cluster.submission(plan(1, 1, None));
-    (submission.reads, submission.plan.input.files) = (Some(version), Default::default());
+    (submission.reads, submission.plan.inputs[0].files) = (vec![Some(version)], Default::default());
     cluster.run_for(SECOND);
     let before = cluster.bytes_sent;
     assert_eq!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);

@@ -22,7 +22,7 @@ fn long_submission(cluster: &mut TestCluster, files: u64) -> JobSubmission {
         size: ByteCount(100),
         split_offsets: Vec::new(),
     };
-    (long.input.files, long.input.split_size) = ((0..files).map(file).collect(), ByteCount::mib(64));
+    (long.inputs[0].files, long.inputs[0].split_size) = ((0..files).map(file).collect(), ByteCount::mib(64));
     cluster.submission(long)
 }
 

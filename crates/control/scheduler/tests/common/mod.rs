@@ -52,13 +52,14 @@ pub fn exchange(ranges: u32, levels: &[(u32, u32, u32)]) -> Exchange {
 pub fn plan(input: JobInput, exchanges: Vec<Exchange>) -> JobPlan {
     JobPlan {
         sql: String::new(),
-        input,
+        inputs: vec![input],
+        side_inputs: Vec::new(),
         exchanges,
         extension: None,
         physical_plan: Bytes::new(),
         result_schema: Bytes::new(),
         destination: OutputDestination { table: Some("totals".into()), replicas: 3 },
-        grouping_sets: 3,
+        work_factor: 3,
         peak_disk: ByteCount(0),
         estimates: Default::default(),
     }

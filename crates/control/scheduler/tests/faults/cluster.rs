@@ -121,7 +121,7 @@ impl SimCluster {
     /// A member's id is its position.
     pub fn new(seed: u64, members: &[Member], plan: JobPlan) -> Self {
         let plan = Arc::new(plan);
-        let stored = plan.input.files.iter().filter_map(|file| match &file.location {
+        let stored = plan.inputs[0].files.iter().filter_map(|file| match &file.location {
             FileLocation::Stored { id, holders } => Some((*id, holders.clone())),
             FileLocation::Path { .. } | FileLocation::Object { .. } => None,
         });
@@ -133,7 +133,7 @@ impl SimCluster {
             task_length: 1,
             redirects_to_fragments: 0,
             merged_ranges: BTreeSet::new(),
-            splits: InputSplits::new(&plan.input),
+            splits: InputSplits::new(&plan.inputs[0]),
             holders: stored.collect(),
             plan,
             term: 1,
@@ -425,7 +425,7 @@ impl SimCluster {
             }
             if (exchange, task.ranges.start, first_bucket) == (0, 0, 0) {
                 stats.grouped_rows =
-                    covers.iter().map(rows_of).sum::<u64>() * u64::from(self.plan.grouping_sets);
+                    covers.iter().map(rows_of).sum::<u64>() * u64::from(self.plan.work_factor);
             }
         }
         let holders =
@@ -453,14 +453,15 @@ impl SimCluster {
 
     fn map(&self, task: &TaskDescription, stats: &mut TaskStats) -> Result<(Coverage, u64), TaskError> {
         let split = task.coverage.iter().next().expect("a map task has a split");
-        for slice in self.splits.get(&self.plan.input, split) {
-            if let FileLocation::Stored { id, .. } = self.plan.input.files.get(slice.file).location
+        for slice in self.splits.get(&self.plan.inputs[0], split) {
+            if let FileLocation::Stored { id, .. } = self.plan.inputs[0].files.get(slice.file).location
                 && self.holders[&id].iter().all(|holder| !self.machines[holder.0 as usize].is_alive)
             {
                 return Err(TaskError::FileUnreadable { file: id, detail: "its holders are dead".into() });
             }
         }
         (stats.input_rows, stats.kept_rows) = (1000, rows_of(split));
+        stats.routed_rows = stats.kept_rows * u64::from(self.plan.work_factor);
         Ok((Coverage::one(split), hash(split)))
     }
 

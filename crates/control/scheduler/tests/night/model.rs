@@ -314,7 +314,7 @@ impl Cluster {
     }
 
     fn read_split(&self, worker: usize, attempt: &mut SimAttempt) -> Run {
-        let (input, split) = (&self.plan.input, attempt.task.coverage.iter().next().expect("a split"));
+        let (input, split) = (&self.plan.inputs[0], attempt.task.coverage.iter().next().expect("a split"));
         let file = input.files.get(split / self.splits_per_file);
         let holders = || file.holders().iter().map(|id| id.0 as usize);
         if holders().all(|holder| holder != worker) {

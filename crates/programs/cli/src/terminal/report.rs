@@ -198,10 +198,10 @@ fn coverage(receipt: &CoverageReport) -> String {
         format!("{}: {ranges} × {pieces}, each once\n", exchange.name)
     });
     format!(
-        "{}{} × {} = {} counted",
+        "{}{} kept, {} sent to groups, {} counted",
         exchanges.collect::<String>(),
         count(receipt.kept_rows, "row"),
-        count(receipt.grouping_sets.into(), "grouping set"),
+        HumanCount(receipt.routed_rows),
         HumanCount(receipt.grouped_rows)
     )
 }

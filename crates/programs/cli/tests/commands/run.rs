@@ -23,7 +23,10 @@ fn the_demo_shows_totals_and_leaves_nothing() {
     let temporary = scratch();
     let mut demo = command(&["demo", "--rows", "200000", "--workers", "3"]);
     let shown = Running::start(demo.env("TMPDIR", temporary.path())).wait().succeeded().stdout;
-    assert!(shown.contains("HUB-MEM") && shown.contains("200,000 rows × 3 grouping sets"), "{shown}");
+    assert!(
+        shown.contains("HUB-MEM") && shown.contains("200,000 rows kept, 600,000 sent to groups"),
+        "{shown}"
+    );
     assert!(names_in(temporary.path()).is_empty() && processes_in(temporary.path()).is_empty());
 }
 

@@ -26,7 +26,7 @@ def shows_what_users_wrote_as_text(page):
     page.wait_for(".keys li", "<img src=x onerror=alert(1)>")
     page.wait_for(".keys li", "75%")
     page.wait_for(".headline", "to spare")
-    page.wait_for(".receipt", "40 rows × 1 grouping set = 40 counted")
+    page.wait_for(".receipt", "40 rows kept, 40 sent to groups, 40 counted")
     assert not page.texts("main img, main script")
     page.click(".back")
 

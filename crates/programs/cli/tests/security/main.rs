@@ -129,7 +129,7 @@ impl RawClient {
             id,
             fingerprint: None,
             as_of,
-            reads: None,
+            reads: Vec::new(),
             plan,
             label,
         };

@@ -38,7 +38,7 @@ fn no_link_or_dots_lead_out_of_the_allowed_paths() {
     let valid = raw_client.plan(TOTALS, &path("data/trips.csv"), Default::default());
     let mut read = |path: String| {
         let (mut plan, location) = (valid.clone(), FileLocation::Path { path, modified_ns: 0 });
-        plan.input.files = [InputFile { location, ..valid.input.files.get(0) }].into_iter().collect();
+        plan.inputs[0].files = [InputFile { location, ..valid.inputs[0].files.get(0) }].into_iter().collect();
         raw_client.run(plan, 1000).unwrap().unwrap().message
     };
     let outside = ["/proc/self/environ", "/dev/zero", "etc/passwd", "/no/such/file"].map(String::from);

@@ -164,9 +164,10 @@ fn a_plan_that_is_too_deep_or_too_large_fails_its_job() {
     assert!(outcomes.last().unwrap().as_ref().unwrap().message.contains("malformed"));
 
     let mut plan = raw_client.plan(TOTALS, &path, PlanOverrides::default());
-    let vast = tidewater_types::InputFile { size: ByteCount(1 << 40), ..plan.input.files.get(0) };
-    (plan.input.format, plan.input.split_size) = (tidewater_types::InputFormat::Parquet, ByteCount(1));
-    plan.input.files = [vast].into_iter().collect();
+    let vast = tidewater_types::InputFile { size: ByteCount(1 << 40), ..plan.inputs[0].files.get(0) };
+    (plan.inputs[0].format, plan.inputs[0].split_size) =
+        (tidewater_types::InputFormat::Parquet, ByteCount(1));
+    plan.inputs[0].files = [vast].into_iter().collect();
     assert!(raw_client.run(plan, 1000).unwrap().unwrap().message.contains("use a larger --split-size"));
     assert!(peak_mib(cluster.leader().pid.unwrap()) <= 64.0);
 }

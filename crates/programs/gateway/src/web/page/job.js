@@ -124,5 +124,5 @@ function hotKeys({ hot_keys: keys }) {
 function receipt({ coverage }) {
   return coverage && card('receipt', 'Checked before it was committed', null, h('ul',
     coverage.exchanges.map(({ name, ranges, pieces }) => h('li', `${name}: ${count(ranges, 'range')} × ${count(pieces, 'piece')}, each once`)),
-    h('li', `${count(coverage.kept_rows, 'row')} × ${count(coverage.grouping_sets, 'grouping set')} = ${number(coverage.grouped_rows)} counted`)));
+    h('li', `${count(coverage.kept_rows, 'row')} kept, ${number(coverage.routed_rows)} sent to groups, ${number(coverage.grouped_rows)} counted`)));
 }
