@@ -17,7 +17,7 @@ row, on which any condition is exact, so Hive's folders need no code of their ow
 files, and the first one for its columns. Row groups are pruned on the workers, which read the footers anyway. A plan then lists no
 row groups, and a cluster's tables are pruned as well. The price is that `EXPLAIN` cannot count row groups. `EXPLAIN ANALYZE` does.
 
-**What is believed** is listed in [`statistics.rs`](../crates/data/datasource/src/parquet/statistics.rs). The footer names its sort order and
+**What is believed** is listed in [`statistics.rs`](../crates/data/parquet/src/reader/statistics.rs). The footer names its sort order and
 its writer only after the row groups, and is read as a stream. So a scan prunes on trust, and in the rare case that the end
 disappoints, reads the footer again and prunes only by the columns that [can be trusted](trusting-parquet-files.md).
 

@@ -13,7 +13,7 @@ uncompressed. Our tests had only read what current writers produce, and the fuzz
 | Never use null counts | Rejected. It fixes one file, and leaves false bounds |
 | **An allowlist of writers, versions and column types** | Chosen. A writer that is missing from it costs time, and not a wrong answer |
 
-The list is in [`created_by.rs`](../crates/data/datasource/src/parquet/created_by.rs). It is applied to each column, so a file from pyarrow 10
+The list is in [`created_by.rs`](../crates/data/parquet/src/reader/created_by.rs). It is applied to each column, so a file from pyarrow 10
 still prunes by its numbers and times. Bounds of variable-length decimals are never used, since arrow-rs still gets them wrong.
 The differential test of pruning prunes row groups in 180 of its 300 cases, against 181 when it was written.
 

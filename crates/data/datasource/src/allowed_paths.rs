@@ -12,10 +12,10 @@ use std::path::{self, Component, Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewater_fileio::{FileOpener, ReadAt};
 use tidewater_types::{Failure, FileLocation, InputFile, TaskError};
 
 use crate::open::{open_unchanged, unreadable};
-use crate::{FileOpener, ReadAt};
 
 const S3_SCHEME: &str = "s3://";
 

@@ -13,30 +13,25 @@
 //! - No input can cause a panic. Invalid input gives an error that names the file, and the column or line.
 
 mod allowed_paths;
-mod budget;
-mod byte_stream;
 mod csv;
 mod error;
 mod listing;
 mod open;
 mod parallel;
-mod parquet;
 mod partition_columns;
-mod range_reader;
-mod read_pool;
 mod sample;
 mod scan;
 mod schema;
-mod spillable;
 mod staging;
 mod table;
-mod writer;
 
 pub use allowed_paths::AllowedPaths;
+pub use error::into_client_failure;
 pub use listing::{STARTED_MARKER, SUCCESS_MARKER};
-pub use open::{FileOpener, PathOpener, ReadAt};
+pub use open::PathOpener;
 pub use sample::{InputSample, columns_fit_in_memory, sample};
-pub use scan::{PruningFn, RowFilter, ScanOutput, SplitScan, scan};
-pub use schema::{cast_to_schema, decode_schema, encode_schema, max_value_len};
+pub use scan::{SplitScan, scan};
+pub use schema::{decode_schema, encode_schema};
 pub use table::{InputTable, build_input, resolve_table, resolve_table_with};
-pub use writer::{ResultWriter, WRITER_BYTES_PER_COLUMN};
+pub use tidewater_fileio::{FileOpener, PruningFn, ReadAt, RowFilter, ScanOutput};
+pub use tidewater_parquet::{ResultWriter, WRITER_BYTES_PER_COLUMN, cast_to_schema, max_value_len};

@@ -1,4 +1,4 @@
-//! The interface through which scans read files, and its implementation for local paths and S3 objects.
+//! Opens input files at local paths and in S3.
 
 use std::fs::Metadata;
 use std::io;
@@ -7,30 +7,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use tidewater_fileio::{FileOpener, ReadAt, RemoteFile, ScanMemory};
 use tidewater_s3::{S3Object, S3Url};
 use tidewater_sys::DirectFile;
 use tidewater_types::{Failure, FileLocation, InputFile, TaskError};
 
-/// An open file, on this machine or another.
-pub trait ReadAt: Send + Sync {
-    /// Reads like [`DirectFile::read`]. `buffer` is aligned and at least [`DirectFile::room_for`] bytes long, and the
-    /// result says where in it the bytes are.
-    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError>;
-
-    /// Whether these bytes are known to be in this machine's memory, so that reading them does not wait.
-    fn is_cached(&self, _bytes: &Range<u64>) -> bool {
-        false
-    }
-
-    /// Returns the S3 object that this reads, if it is one.
-    fn object(&self) -> Option<&S3Object> {
-        None
-    }
-}
-
-pub trait FileOpener: Send + Sync {
-    fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError>;
-}
+use crate::staging::StagedObject;
 
 /// Opens local paths and `s3://` locations, and refuses a file that has changed since it was listed.
 #[derive(Clone, Copy, Debug)]
@@ -41,21 +23,33 @@ impl FileOpener for PathOpener {
         if let FileLocation::Object { url, etag } = &file.location
             && let Some(url) = S3Url::parse(url)?
         {
-            return Ok(Arc::new(S3Object { url, size: file.size.0, etag: etag.to_string() }));
+            return Ok(Arc::new(ObjectFile(S3Object { url, size: file.size.0, etag: etag.to_string() })));
         }
         open_unchanged(file, Path::new(&file.name()))
     }
 }
 
-impl ReadAt for S3Object {
+struct ObjectFile(S3Object);
+
+impl ReadAt for ObjectFile {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
         let filled = DirectFile::position_in_buffer(&bytes);
-        S3Object::read(self, bytes.start, &mut buffer[filled.clone()])?;
+        self.0.read(bytes.start, &mut buffer[filled.clone()])?;
         Ok(filled)
     }
 
-    fn object(&self) -> Option<&S3Object> {
+    fn remote(&self) -> Option<&dyn RemoteFile> {
         Some(self)
+    }
+}
+
+impl RemoteFile for ObjectFile {
+    fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> Result<(), TaskError> {
+        Ok(self.0.read(offset, buffer)?)
+    }
+
+    fn stage(&self, ranges: Vec<Range<u64>>, budget: &ScanMemory) -> Result<Arc<dyn ReadAt>, TaskError> {
+        Ok(Arc::new(StagedObject::new(self.0.clone(), ranges, budget)?))
     }
 }
 

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BinaryArray, DictionaryArray, Int32Array};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, Schema};
+use tidewater_fileio::{Result, ScanError};
 use tidewater_types::{Failure, InputFile};
 
 use crate::csv::{TypeEvidence, parse};
-use crate::error::{Result, ScanError};
 
 const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 

@@ -8,13 +8,12 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::SchemaRef;
+use tidewater_fileio::{FileOpener, ScanMemory, ScanStats};
 use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, TaskError};
 
-use crate::budget::ScanMemory;
 use crate::error::{into_client_failure, retry_local};
-use crate::open::FileOpener;
 use crate::parallel::{THREADS, parallel_map};
-use crate::scan::{ScanStats, SliceSequence};
+use crate::scan::SliceSequence;
 use crate::table::InputTable;
 
 /// A sample stops at about this size, however few rows it has.

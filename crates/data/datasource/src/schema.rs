@@ -1,10 +1,8 @@
-//! Conversions between a column's logical type, its type in Parquet files, and the physical type that a scan returns.
+//! The encoding of a table's schema in plans and in the catalog, which is Arrow's IPC format.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions};
-use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{Schema, SchemaRef};
 use arrow::ipc::convert::{IpcSchemaEncoder, try_fb_to_schema};
 use arrow::ipc::root_as_schema;
 use arrow::ipc::writer::DictionaryTracker;
@@ -21,39 +19,4 @@ pub fn decode_schema(bytes: &[u8]) -> Result<SchemaRef, Failure> {
     let unsound = |error: String| Failure::internal(format!("a table's schema cannot be read: {error}"));
     let encoded = root_as_schema(bytes).map_err(|error| unsound(error.to_string()))?;
     try_fb_to_schema(encoded).map(Arc::new).map_err(|error| unsound(error.to_string()))
-}
-
-/// Casts a scan's dictionaries and narrow decimals to the schema's logical types.
-pub fn cast_to_schema(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, Failure> {
-    let strict = CastOptions { safe: false, ..CastOptions::default() };
-    let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
-        cast_with_options(column, field.data_type(), &strict)
-            .map_err(|error| Failure::data(format!("column \"{}\": {error}", field.name())))
-    });
-    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)
-        .map_err(|error| Failure::internal(format!("rows do not fit their schema: {error}")))
-}
-
-/// The length of an array's longest string, or zero if it does not hold strings. Every value of a dictionary counts.
-pub fn max_value_len(array: &dyn Array) -> usize {
-    let offsets = match array.data_type() {
-        DataType::Utf8 => array.as_string::<i32>().offsets(),
-        DataType::Binary => array.as_binary::<i32>().offsets(),
-        DataType::Dictionary(..) => return max_value_len(array.as_any_dictionary().values()),
-        _ => return 0,
-    };
-    offsets.lengths().max().unwrap_or(0)
-}
-
-/// Returns the type that Parquet stores for a logical type. Parquet has no unit of seconds, and only one date type.
-pub(crate) fn stored_type(logical: &DataType) -> DataType {
-    match logical {
-        DataType::Timestamp(TimeUnit::Second, zone) => {
-            DataType::Timestamp(TimeUnit::Millisecond, zone.clone())
-        }
-        DataType::Time32(TimeUnit::Second) => DataType::Time32(TimeUnit::Millisecond),
-        DataType::Date64 => DataType::Date32,
-        other => other.clone(),
-    }
 }

@@ -15,12 +15,10 @@ use std::sync::Arc;
 use std::thread;
 
 use parking_lot::{Condvar, Mutex};
+use tidewater_fileio::{ReadAt, ScanMemory};
 use tidewater_s3::S3Object;
 use tidewater_sys::{ALIGN, BlockChecksums, DirectFile, PageBuffer, align_down, align_up};
 use tidewater_types::TaskError;
-
-use crate::budget::ScanMemory;
-use crate::open::ReadAt;
 
 /// Each thread has a connection and a buffer, for which the planner leaves memory.
 const THREADS: usize = 6;
@@ -123,7 +121,8 @@ impl StagedObject {
         let Some(segment) = state.segments.get(index).filter(is_held).map(|segment| segment.bytes.clone())
         else {
             drop(state);
-            return ReadAt::read(&self.0.object, bytes.clone(), buffer).map(|_| bytes.end);
+            self.0.object.read(bytes.start, &mut buffer[DirectFile::position_in_buffer(&bytes)])?;
+            return Ok(bytes.end);
         };
         self.request(index, &mut state)?;
         // This wait is bounded, because every download has a timeout and this segment is the next to start.

@@ -4,19 +4,16 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use tidewater_fileio::{FileOpener, OpenFile, PruningFn, ReadPool, Result, ScanError, ScanMemory};
+use tidewater_parquet::Footer;
 use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, JobInput, PartitionColumns};
 
-use crate::budget::ScanMemory;
 use crate::csv::{self, TypeEvidence};
-use crate::error::{Result, ScanError, into_client_failure, retry_local};
+use crate::error::{into_client_failure, retry_local};
 use crate::listing::list;
-use crate::open::{FileOpener, PathOpener};
+use crate::open::PathOpener;
 use crate::parallel::{THREADS, parallel_map};
-use crate::parquet::Footer;
 use crate::partition_columns;
-use crate::range_reader::OpenFile;
-use crate::read_pool::ReadPool;
-use crate::scan::PruningFn;
 
 /// CSV types are inferred from about this many rows, shared among the files.
 const INFERENCE_ROWS: usize = 40_960;

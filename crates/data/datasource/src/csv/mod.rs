@@ -16,14 +16,14 @@ use std::ops::Range;
 
 use arrow::array::BinaryBuilder;
 use arrow::datatypes::{DataType, SchemaRef};
+use tidewater_fileio::{
+    BATCH_ROWS, DecodedColumns, OpenFile, Result, RowFilter, ScanError, ScanMemory, ScanOutput, ScanStats,
+    SliceReader,
+};
 
 use self::records::RecordReader;
 pub(crate) use self::records::find_split_points;
 pub(crate) use self::types::{TypeEvidence, parse};
-use crate::budget::{BATCH_ROWS, ScanMemory};
-use crate::error::{Result, ScanError};
-use crate::range_reader::OpenFile;
-use crate::scan::{DecodedColumns, RowFilter, ScanOutput, ScanStats, SliceReader};
 
 /// The read buffer for a file's first lines.
 const HEADER_READ_BYTES: usize = 128 << 10;

@@ -4,8 +4,7 @@
 //! backslash. This follows the same bytes through the same states, and reports such fields.
 
 use memchr::memchr;
-
-use crate::error::{Result, ScanError};
+use tidewater_fileio::{Result, ScanError};
 
 #[derive(Clone, Copy)]
 pub(super) enum QuoteState {

@@ -3,13 +3,10 @@
 use std::ops::Range;
 
 use csv_core::{ReadRecordResult, Reader};
+use tidewater_fileio::{ByteStream, MAX_LOOKAHEAD, OpenFile, RangeReader, Result, ScanError, ScanMemory};
 use tidewater_memory::MemoryReservation;
 
 use super::quotes::QuoteState;
-use crate::budget::ScanMemory;
-use crate::byte_stream::{ByteStream, MAX_LOOKAHEAD};
-use crate::error::{Result, ScanError};
-use crate::range_reader::{OpenFile, RangeReader};
 
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 

@@ -3,8 +3,9 @@
 //! Almost any bytes parse as CSV, so without these checks a JSON or tab-separated file would give a wrong
 //! answer and no error. The checks run in the client, on every file, before a job is submitted.
 
+use tidewater_fileio::{Result, ScanError};
+
 use super::types::TypeEvidence;
-use crate::error::{Result, ScanError};
 
 /// The number of rows in which delimiters are counted.
 const MAX_SNIFFED_ROWS: usize = 32;

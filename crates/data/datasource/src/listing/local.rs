@@ -5,12 +5,12 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use tidewater_parquet::MAGIC;
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
 use super::table_format::{self, MARKERS, Marker};
 use super::{ListedFile, WILDCARDS, check_skippable, format_of, is_hidden, wildcards};
 use crate::open::modified_ns;
-use crate::parquet::MAGIC;
 
 /// The limit on nested folders, which ends a loop of symbolic links.
 const MAX_FOLDER_DEPTH: u32 = 32;

@@ -12,10 +12,9 @@ mod table_format;
 mod wildcards;
 
 use glob::{MatchOptions, Pattern};
+use tidewater_parquet::MAGIC;
 use tidewater_s3::S3Url;
 use tidewater_types::{Failure, InputFile, InputFormat};
-
-use crate::parquet::MAGIC;
 
 /// In S3, an export writes this marker before its files, and [`SUCCESS_MARKER`] after them.
 pub const STARTED_MARKER: &str = "_STARTED";

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use glob::Pattern;
+use tidewater_parquet::MAGIC;
 use tidewater_s3::{ListedObject, S3ErrorKind, S3Url};
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
@@ -12,7 +13,6 @@ use super::{
     format_by_suffix, format_of, is_hidden_by_wildcard,
 };
 use crate::parallel::{THREADS, parallel_map};
-use crate::parquet::MAGIC;
 
 pub(super) fn list(url: &S3Url) -> Result<Vec<ListedFile>, Failure> {
     let key = url.key();

@@ -1,0 +1,24 @@
+//! What the readers of all file formats share: read-ahead, spillable buffers and memory accounting.
+//!
+//! A format implements [`SliceReader`]. It gets an [`OpenFile`], opens a [`RangeReader`] over the byte ranges that
+//! it needs, and decodes them in place through [`ByteStream`]. Before it allocates anything whose size the file
+//! decides, it reserves the memory from the scan's [`ScanMemory`], or uses a [`SpillableBuffer`]. All bytes come
+//! through [`ReadAt`], so this crate does not know whether a file is local, on another worker or in S3.
+
+mod byte_stream;
+mod error;
+mod file;
+mod memory;
+mod range_reader;
+mod read_pool;
+mod slice;
+mod spillable;
+
+pub use byte_stream::{ByteStream, MAX_LOOKAHEAD, unexpected_eof};
+pub use error::{Result, ScanError, corrupt};
+pub use file::{FileOpener, ReadAt, RemoteFile};
+pub use memory::{BATCH_ROWS, ScanMemory, SpillableReservation};
+pub use range_reader::{OpenFile, PendingTail, RangeReader};
+pub use read_pool::ReadPool;
+pub use slice::{DecodedColumns, PruningFn, RowFilter, ScanOutput, ScanStats, SliceReader};
+pub use spillable::{GatherRange, SpillableBuffer};

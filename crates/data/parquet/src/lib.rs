@@ -1,0 +1,20 @@
+//! Reads and writes Parquet within a memory limit. [`ResultWriter`] describes the writer.
+//!
+//! The reader, [`ParquetSlice`], streams: its memory depends on neither the size of a row group nor that of a page.
+//!
+//! Each column has its own pipeline. A range reader reads its chunks ahead, `page` decompresses each page through a
+//! small window, and `values` decodes a batch from that window. The `parquet` crate converts schemas to Arrow's
+//! types, and the tests compare with its reader. That reader holds whole pages in memory, which a small worker cannot
+//! afford: see `journal/streaming-parquet-pages.md`. Names follow the [Parquet
+//! specification](https://parquet.apache.org/docs/file-format/).
+//!
+//! It does not read lists, maps and structs (a file may have them if the query does not use them), intervals,
+//! decimals of over 38 digits, encrypted columns or LZO.
+
+mod reader;
+mod types;
+mod writer;
+
+pub use reader::{FileColumn, Footer, MAGIC, ParquetSlice};
+pub use types::{cast_to_schema, max_value_len};
+pub use writer::{ResultWriter, WRITER_BYTES_PER_COLUMN};

@@ -1,0 +1,274 @@
+//! Parses a file's footer (`FileMetaData`): its schema, and the locations of the wanted column chunks.
+//!
+//! The footer is read as a stream, and only what one slice needs is kept. The fully decoded footer of a wide file
+//! with many row groups would be larger than a small worker's memory.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_fileio::{ByteStream, OpenFile, RangeReader, Result, ScanError, ScanMemory, corrupt};
+use tidewater_memory::MemoryReservation;
+
+use super::calendar::Calendar;
+use super::codec::Codec;
+use super::created_by::CreatedBy;
+use super::schema::{FileColumn, LeafColumn, decode_schema_cached, skip_schema};
+use super::statistics::{Statistics, read_created_by, read_known_orders};
+use super::thrift::{FieldType, ThriftReader, required};
+
+pub const MAGIC: &[u8; 4] = b"PAR1";
+/// About what the library allocates for each element of a schema.
+const ELEMENT_BYTES: usize = 640;
+#[derive(Clone)]
+pub(super) struct ColumnChunk {
+    pub bytes: Range<u64>,
+    pub codec: Codec,
+    pub uncompressed_size: usize,
+    /// The compressed size of the dictionary page, or zero if the footer does not give its offset.
+    pub dictionary_size: u64,
+    pub rows: u64,
+}
+
+/// The row groups that one slice reads.
+#[derive(Default)]
+pub(super) struct RowGroupSelection {
+    /// For each wanted leaf, its chunks in the footer's order of row groups.
+    pub chunks: Vec<Vec<ColumnChunk>>,
+    pub rows: u64,
+    pub pruned_row_groups: u64,
+    /// The remaining fields describe the whole file.
+    pub file_rows: u64,
+    pub file_row_groups: u64,
+    pub wanted_bytes: u64,
+    pub created_by: CreatedBy,
+    pub calendar: Calendar,
+    /// The indices of the wanted leaves whose statistics must not be used.
+    pub unreliable_leaves: Vec<usize>,
+}
+
+/// Says whether a row group is needed, from the statistics of each leaf and its count of rows.
+type IsNeeded<'a> = &'a dyn Fn(&[Statistics], u64) -> bool;
+
+pub struct Footer {
+    pub columns: Arc<[FileColumn]>,
+    leaves: usize,
+    /// A reader that is positioned just after the schema.
+    reader: RangeReader,
+    data: Range<u64>,
+    _reserved: MemoryReservation,
+}
+
+impl Footer {
+    pub fn read(file: &mut OpenFile, budget: &ScanMemory) -> Result<Self> {
+        let size = file.size;
+        let length = match file.load_tail(budget)?.last_chunk::<8>() {
+            Some(&[a, b, c, d, ref magic @ ..]) if magic == MAGIC => {
+                u64::from(u32::from_le_bytes([a, b, c, d]))
+            }
+            Some([.., b'P', b'A', b'R', b'E']) => {
+                return Err(ScanError::Unsupported("encrypted Parquet".into()));
+            }
+            _ => return Err(corrupt("it does not end as a Parquet file does")),
+        };
+        let start =
+            (size - 8).checked_sub(length).ok_or_else(|| corrupt("its footer is longer than itself"))?;
+        let mut reader = file.reader_at(start..size - 8, budget.read_ahead / 2, budget)?;
+        let mut last = 0;
+        loop {
+            match reader.field(last)?.ok_or_else(|| corrupt("its footer has no schema"))? {
+                (2, _) => break,
+                (id, kind) => last = reader.skip_value(kind).map(|()| id)?,
+            }
+        }
+        let schema_start = reader.remaining().start;
+        let elements = skip_schema(&mut reader)?;
+        let schema = schema_start..reader.remaining().start;
+        let length = (schema.end - schema.start) as usize;
+        let reserved = budget.reserve(elements * ELEMENT_BYTES + 4 * length, "a schema")?;
+        // The header of field 2, a list: the library then takes this for the start of a footer.
+        let mut encoded = vec![0x29];
+        file.reader_at(schema, 0, budget)?.append_to(&mut encoded, length)?;
+        let (columns, leaves) = decode_schema_cached(encoded)?;
+        Ok(Self { columns, leaves, reader, data: MAGIC.len() as u64..start, _reserved: reserved })
+    }
+
+    /// Selects the row groups whose midpoint lies in `slice`, so that each row group belongs to exactly one slice.
+    pub(super) fn select_row_groups(
+        mut self,
+        wanted: &[LeafColumn],
+        slice: &Range<u64>,
+        is_needed: Option<IsNeeded>,
+        budget: &ScanMemory,
+    ) -> Result<RowGroupSelection> {
+        let mut selection =
+            RowGroupSelection { chunks: vec![Vec::new(); wanted.len()], ..RowGroupSelection::default() };
+        let (mut last, mut stated_rows) = (2, None);
+        let (mut chunks, mut statistics) = (Vec::new(), Vec::new());
+        let mut known_orders = vec![false; wanted.len()];
+        let mut has_row_groups = false;
+        while let Some((id, kind)) = self.reader.field(last)? {
+            last = id;
+            match (id, kind) {
+                (3, _) => stated_rows = Some(required(Some(self.reader.zigzag()?))?),
+                (2, _) => return Err(corrupt("its footer has two schemas")),
+                (4, _) if has_row_groups => return Err(corrupt("its footer has two lists of row groups")),
+                (4, _) => {
+                    has_row_groups = true;
+                    for _ in 0..self.reader.list()?.0 {
+                        statistics.clear();
+                        statistics.resize(is_needed.map_or(0, |_| self.leaves), Statistics::default());
+                        let Some((rows, middle)) = self.row_group(&mut chunks, &mut statistics)? else {
+                            continue;
+                        };
+                        let is_here = slice.contains(&middle);
+                        let is_pruned = is_here && is_needed.is_some_and(|it| !it(&statistics, rows));
+                        selection.pruned_row_groups += u64::from(is_pruned);
+                        selection.add(wanted, &chunks, rows, is_here && !is_pruned)?;
+                        let kept_bytes = selection
+                            .chunks
+                            .iter()
+                            .map(|kept| kept.capacity() * size_of::<ColumnChunk>())
+                            .sum();
+                        if kept_bytes > 2 * budget.read_ahead {
+                            return Err(budget.too_large(kept_bytes, "a list of row groups"));
+                        }
+                    }
+                }
+                (5, FieldType::LIST) => selection.calendar = Calendar::read(&mut self.reader)?,
+                (6, FieldType::BINARY) => selection.created_by = read_created_by(&mut self.reader)?,
+                (7, FieldType::LIST) if is_needed.is_some() => {
+                    known_orders = read_known_orders(&mut self.reader, wanted)?
+                }
+                _ => self.reader.skip_value(kind)?,
+            }
+        }
+        for (leaf, is_order_known) in wanted.iter().zip(known_orders) {
+            // A leaf with no sort order has only its null count to offer, which needs none.
+            let is_order_usable = is_order_known || !leaf.has_sort_order;
+            if !is_order_usable || !selection.created_by.has_reliable_statistics(leaf.physical) {
+                selection.unreliable_leaves.push(leaf.index);
+            }
+        }
+        if stated_rows != Some(selection.file_rows) {
+            return Err(corrupt("its row groups do not add up to its count of rows"));
+        }
+        Ok(selection)
+    }
+
+    /// Reads a row group's column chunks, and their statistics unless `statistics` is empty. Returns its row count
+    /// and its midpoint, or `None` if it has no rows.
+    fn row_group(
+        &mut self,
+        chunks: &mut Vec<ColumnChunkMetadata>,
+        statistics: &mut [Statistics],
+    ) -> Result<Option<(u64, u64)>> {
+        let (mut rows, leaves) = (None, self.leaves);
+        chunks.clear();
+        self.reader.fields(|reader, id, kind| match id {
+            1 if reader.list()?.0 == leaves as u64 && chunks.is_empty() => (0..leaves).try_for_each(|leaf| {
+                column_chunk(reader, statistics.get_mut(leaf)).map(|chunk| chunks.push(chunk))
+            }),
+            1 => Err(corrupt("a row group's columns are not the schema's")),
+            3 => reader.zigzag().map(|count| rows = Some(count)),
+            _ => reader.skip_value(kind),
+        })?;
+        let rows = required(rows)?;
+        if rows == 0 {
+            return Ok(None);
+        }
+        let (mut start, mut end) = (self.data.end, self.data.start);
+        for chunk in chunks.iter() {
+            let bytes = chunk.bytes()?;
+            (start, end) = (start.min(bytes.start), end.max(bytes.end));
+        }
+        if chunks.len() != leaves || start < self.data.start || end > self.data.end {
+            return Err(corrupt("a row group lies outside the file"));
+        }
+        Ok(Some((rows, start.midpoint(end))))
+    }
+}
+
+impl RowGroupSelection {
+    fn add(
+        &mut self,
+        wanted: &[LeafColumn],
+        chunks: &[ColumnChunkMetadata],
+        rows: u64,
+        is_kept: bool,
+    ) -> Result<()> {
+        self.file_row_groups += 1;
+        self.file_rows = self.file_rows.saturating_add(rows);
+        self.rows = self.rows.saturating_add(if is_kept { rows } else { 0 });
+        for (leaf, kept) in wanted.iter().zip(&mut self.chunks) {
+            let metadata = &chunks[leaf.index];
+            if metadata.is_encrypted {
+                return Err(ScanError::Unsupported("an encrypted column".into()));
+            }
+            let numbers = &metadata.numbers;
+            if numbers[PHYSICAL_TYPE] != Some(leaf.physical as i64) {
+                return Err(corrupt("a column chunk's type is not the schema's"));
+            }
+            let bytes = metadata.bytes()?;
+            self.wanted_bytes = self.wanted_bytes.saturating_add(bytes.end - bytes.start);
+            if is_kept {
+                let codec = Codec::from_id(required(numbers[CODEC])?)?;
+                let uncompressed_size = required(numbers[TOTAL_UNCOMPRESSED_SIZE])? as usize;
+                let dictionary_size = required(numbers[DATA_PAGE_OFFSET])? - bytes.start;
+                kept.push(ColumnChunk { bytes, codec, uncompressed_size, dictionary_size, rows });
+            }
+        }
+        Ok(())
+    }
+}
+
+// The fields of Thrift's `ColumnMetaData`.
+const PHYSICAL_TYPE: usize = 1;
+const CODEC: usize = 4;
+const TOTAL_UNCOMPRESSED_SIZE: usize = 6;
+const TOTAL_COMPRESSED_SIZE: usize = 7;
+const DATA_PAGE_OFFSET: usize = 9;
+const DICTIONARY_PAGE_OFFSET: usize = 11;
+const STATISTICS: i64 = 12;
+
+/// What the footer says about one column chunk, apart from its statistics.
+#[derive(Default)]
+struct ColumnChunkMetadata {
+    /// The numeric fields of `ColumnMetaData`, by field id.
+    numbers: [Option<i64>; 12],
+    is_encrypted: bool,
+}
+
+impl ColumnChunkMetadata {
+    fn bytes(&self) -> Result<Range<u64>> {
+        let data = required(self.numbers[DATA_PAGE_OFFSET])?;
+        // Some writers say that there is no dictionary with an offset of 0.
+        let dictionary = self.numbers[DICTIONARY_PAGE_OFFSET].filter(|&offset| offset > 0);
+        let start = dictionary.map_or(data, |offset| data.min(offset as u64));
+        Ok(start..start + required(self.numbers[TOTAL_COMPRESSED_SIZE])?)
+    }
+}
+
+fn column_chunk(
+    reader: &mut RangeReader,
+    mut statistics: Option<&mut Statistics>,
+) -> Result<ColumnChunkMetadata> {
+    let mut metadata = ColumnChunkMetadata::default();
+    reader.fields(|reader, id, kind| match (id, kind) {
+        (1, _) if reader.fill(1)?.first() != Some(&0) => {
+            Err(ScanError::Unsupported("a column in another file".into()))
+        }
+        (3, FieldType::STRUCT) => {
+            let read = reader.numbers_and(|reader, id, kind| match (id, kind, &mut statistics) {
+                (STATISTICS, FieldType::STRUCT, Some(slot)) => {
+                    Statistics::read(reader).map(|read| **slot = read)
+                }
+                _ => reader.skip_value(kind),
+            });
+            read.map(|numbers| metadata.numbers = numbers)
+        }
+        // A file with a plaintext footer may still have encrypted columns.
+        (8, FieldType::STRUCT) => reader.skip_value(kind).map(|()| metadata.is_encrypted = true),
+        _ => reader.skip_value(kind),
+    })?;
+    Ok(metadata)
+}

@@ -1,0 +1,213 @@
+//! The RLE/bit-packing hybrid encoding, which stores dictionary indices, booleans and definition levels.
+
+use arrow::array::BooleanBufferBuilder;
+use arrow::buffer::NullBuffer;
+use tidewater_fileio::{ByteStream, Result, ScanMemory, corrupt, unexpected_eof};
+use tidewater_memory::MemoryReservation;
+
+/// Values are bit-packed in groups of eight, so a group's size in bytes equals the bit width.
+const GROUP: usize = 8;
+/// The size of the widest group, plus enough to load a word at its last byte.
+const MAX_GROUP_READ: usize = 40;
+
+/// Decodes values of up to 32 bits.
+pub(super) struct RleDecoder {
+    bit_width: usize,
+    rle_left: usize,
+    rle_value: u32,
+    groups_left: usize,
+    /// A partly consumed group, and the number of values that remain at its end.
+    spare: ([u32; GROUP], usize),
+}
+
+impl RleDecoder {
+    pub fn new(bit_width: u8) -> Result<Self> {
+        if bit_width > 32 {
+            return Err(corrupt("dictionary indices are too wide"));
+        }
+        Ok(Self {
+            bit_width: bit_width.into(),
+            rle_left: 0,
+            rle_value: 0,
+            groups_left: 0,
+            spare: ([0; GROUP], 0),
+        })
+    }
+
+    /// Returns a decoder for `PLAIN` booleans, which are bit-packed with no run headers.
+    pub fn plain_booleans() -> Self {
+        Self { bit_width: 1, rle_left: 0, rle_value: 0, groups_left: usize::MAX, spare: ([0; GROUP], 0) }
+    }
+
+    pub fn read(&mut self, input: &mut impl ByteStream, mut out: &mut [u32]) -> Result<()> {
+        while !out.is_empty() {
+            let count = if self.spare.1 > 0 {
+                let count = self.spare.1.min(out.len());
+                out[..count].copy_from_slice(&self.spare.0[GROUP - self.spare.1..][..count]);
+                self.spare.1 -= count;
+                count
+            } else if self.rle_left > 0 {
+                let count = self.rle_left.min(out.len());
+                out[..count].fill(self.rle_value);
+                self.rle_left -= count;
+                count
+            } else if self.groups_left > 0 {
+                self.read_groups(input, out)?
+            } else {
+                self.read_header(input).map(|()| 0)?
+            };
+            out = &mut out[count..];
+        }
+        Ok(())
+    }
+
+    fn read_header(&mut self, input: &mut impl ByteStream) -> Result<()> {
+        let header = input.varint()? as usize;
+        if header & 1 == 1 {
+            self.groups_left = header >> 1;
+        } else {
+            let mut bytes = [0; 4];
+            input.copy_to(&mut bytes[..self.bit_width.div_ceil(8)])?;
+            (self.rle_left, self.rle_value) = (header >> 1, u32::from_le_bytes(bytes));
+            if u64::from(self.rle_value) >> self.bit_width != 0 {
+                return Err(corrupt("a repeated value is wider than its page allows"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Unpacks whole groups into `out` and returns the number of values. If no whole group fits, it unpacks one into
+    /// `spare` and returns zero.
+    fn read_groups(&mut self, input: &mut impl ByteStream, out: &mut [u32]) -> Result<usize> {
+        let (bytes, bit_width) = (input.fill(MAX_GROUP_READ)?, self.bit_width);
+        let groups = out.as_chunks_mut().0;
+        let wanted = groups.len().min(self.groups_left);
+        let groups = unpack_groups(bytes, bit_width, &mut groups[..wanted]);
+        if groups > 0 {
+            input.consume(groups * bit_width);
+            self.groups_left -= groups;
+            return Ok(groups * GROUP);
+        }
+        // Some writers cut a page's last group short.
+        let (mut padded, length) = ([0; MAX_GROUP_READ], bit_width.min(bytes.len()));
+        // The padding must not be taken for numbers.
+        let count = (length * 8).checked_div(bit_width).unwrap_or(GROUP);
+        if count == 0 {
+            return Err(unexpected_eof());
+        }
+        padded[..length].copy_from_slice(&bytes[..length]);
+        input.consume(length);
+        self.groups_left -= 1;
+        let mut group = unpack(&padded, bit_width);
+        group.rotate_right(GROUP - count);
+        self.spare = (group, count);
+        Ok(0)
+    }
+}
+
+/// Unpacks groups for as long as `bytes` has `MAX_GROUP_READ` bytes left, and returns how many.
+fn unpack_groups(bytes: &[u8], bit_width: usize, out: &mut [[u32; GROUP]]) -> usize {
+    #[inline(always)]
+    fn of_width(bytes: &[u8], bit_width: usize, out: &mut [[u32; GROUP]]) -> usize {
+        for (done, group) in out.iter_mut().enumerate() {
+            let Some(packed) = bytes[done * bit_width..].first_chunk() else { return done };
+            *group = unpack(packed, bit_width);
+        }
+        out.len()
+    }
+    // The loop is compiled once for each usual width, in which its shifts and offsets are constants.
+    macro_rules! by_width {
+        ($($width:literal)*) => {
+            match bit_width {
+                $($width => of_width(bytes, $width, out),)*
+                _ => of_width(bytes, bit_width, out),
+            }
+        };
+    }
+    by_width!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18)
+}
+
+#[inline(always)]
+fn unpack(packed: &[u8; MAX_GROUP_READ], bit_width: usize) -> [u32; GROUP] {
+    std::array::from_fn(|index| {
+        let word = packed[index * bit_width / 8 % 32..].first_chunk().expect("within reach");
+        (u64::from_le_bytes(*word) >> (index * bit_width % 8) & ((1 << bit_width) - 1)) as u32
+    })
+}
+
+/// A page's definition levels, which say which rows are NULL. They precede the values, so they are kept in memory,
+/// still encoded.
+pub(super) struct DefinitionLevels {
+    bytes: Vec<u8>,
+    next_header: usize,
+    run: Run,
+    run_left: usize,
+    _reserved: MemoryReservation,
+}
+
+enum Run {
+    Rle(bool),
+    /// A bit-packed run, with the position of its next bit in `bytes`.
+    BitPacked(usize),
+}
+
+impl DefinitionLevels {
+    pub fn load(input: &mut impl ByteStream, length: usize, budget: &ScanMemory) -> Result<Self> {
+        let reserved = budget.reserve(length, "a page's list of NULLs")?;
+        let mut bytes = Vec::with_capacity(length);
+        input.append_to(&mut bytes, length)?;
+        Ok(Self { bytes, next_header: 0, run: Run::Rle(true), run_left: 0, _reserved: reserved })
+    }
+
+    /// Reads the levels of the next rows. Returns `None` if none of them is NULL.
+    pub fn read(&mut self, rows: usize) -> Result<Option<NullBuffer>> {
+        let mut present = BooleanBufferBuilder::new(0);
+        while present.len() < rows {
+            let count = self.run_left.min(rows - present.len());
+            self.run_left -= count;
+            match &mut self.run {
+                _ if count == 0 => self.read_header()?,
+                Run::Rle(true) if count == rows => return Ok(None),
+                Run::Rle(bit) => present.append_n(count, *bit),
+                Run::BitPacked(next) => {
+                    present.append_packed_range(*next..*next + count, &self.bytes);
+                    *next += count;
+                }
+            }
+        }
+        Ok(Some(NullBuffer::new(present.finish())).filter(|nulls| nulls.null_count() > 0))
+    }
+
+    fn read_header(&mut self) -> Result<()> {
+        let mut rest = &self.bytes[self.next_header..];
+        let header = rest.varint()? as usize;
+        if header & 1 == 1 {
+            let length = (header >> 1).min(rest.len());
+            (self.run, self.run_left) = (Run::BitPacked((self.bytes.len() - rest.len()) * 8), length * 8);
+            rest.consume(length);
+        } else {
+            let [level @ (0 | 1)] = rest.array()? else {
+                return Err(corrupt("a definition level is too high for its column"));
+            };
+            (self.run, self.run_left) = (Run::Rle(level == 1), header >> 1);
+        }
+        self.next_header = self.bytes.len() - rest.len();
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_group_that_is_cut_short_gives_only_the_numbers_that_are_there() {
+        // One packed group of four-bit numbers, of which only the first four were written.
+        let mut input = &[3, 0x21, 0x43][..];
+        let mut numbers = RleDecoder::new(4).unwrap();
+        let mut out = [0; 4];
+        numbers.read(&mut input, &mut out).unwrap();
+        assert_eq!(out, [1, 2, 3, 4]);
+        assert!(numbers.read(&mut input, &mut [0]).is_err());
+    }
+}

@@ -1,0 +1,185 @@
+//! Writing a result as Parquet, in fixed memory.
+//!
+//! A row group is held in memory until it ends, in one of two ways:
+//!
+//! - **Encoded**, with an encoder for every column at once. Encoded rows are small, so row groups are long.
+//! - **Buffered** as Arrow arrays, and encoded one column at a time when the row group ends. An encoder takes
+//!   up to 110 KiB before it has a single value, and keeps several copies of a long string, so this is the way
+//!   for results with many columns or with very long rows.
+//!
+//! The footer stays in memory too, and grows with each column chunk. See [`ResultWriter::is_full`].
+
+mod buffer;
+mod encoder;
+
+use std::io::Write;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowColumnWriter, compute_leaves};
+use parquet::arrow::{ArrowSchemaConverter, add_encoded_arrow_schema_to_metadata};
+use parquet::errors::{ParquetError, Result as ParquetResult};
+use parquet::file::properties::WriterProperties;
+use parquet::file::writer::SerializedFileWriter;
+use tidewater_types::{Failure, TaskError};
+
+use self::buffer::{ColumnBuffer, value_bytes};
+use self::encoder::{Encoders, idle_bytes};
+use crate::types::{cast_to_schema, max_value_len, stored_type};
+
+/// What a writer needs for each column beyond its `memory`, not counting the column's name: the schema in
+/// several forms, the headers of buffered arrays, and the footer's entries for the last two row groups.
+pub const WRITER_BYTES_PER_COLUMN: usize = 3 << 10;
+/// What the footer holds for each column chunk, not counting the column's name.
+const CHUNK_METADATA_BYTES: usize = 750;
+/// The footer may take a quarter of the memory, or this much. With less, files would be tiny.
+const MIN_FOOTER_BYTES: usize = 1 << 20;
+const MAX_ROW_GROUP_ROWS: usize = 1 << 20;
+
+/// Writes one Parquet file. A row group is held in memory until it ends, so `memory` sets its size.
+pub struct ResultWriter<W: Write + Send> {
+    file: SerializedFileWriter<W>,
+    stored: SchemaRef,
+    encoders: Encoders,
+    memory: usize,
+    row_group: RowGroup,
+    /// The rows of the current row group.
+    rows: usize,
+    /// What each row group adds to the footer in memory.
+    metadata_bytes: usize,
+}
+
+enum RowGroup {
+    /// It has no encoders while it has no rows.
+    Encoded(Vec<ArrowColumnWriter>),
+    Buffered(Vec<ColumnBuffer>),
+}
+
+impl RowGroup {
+    fn buffered(schema: &Schema) -> Self {
+        Self::Buffered(schema.fields().iter().map(|_| ColumnBuffer::default()).collect())
+    }
+
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Encoded(writers) => writers.iter().map(ArrowColumnWriter::memory_size).sum(),
+            Self::Buffered(buffers) => buffers.iter().map(ColumnBuffer::bytes).sum(),
+        }
+    }
+}
+
+impl<W: Write + Send> ResultWriter<W> {
+    pub fn new(out: W, schema: SchemaRef, memory: usize) -> Result<Self, TaskError> {
+        let store = |field: &Arc<Field>| Field::new(field.name(), stored_type(field.data_type()), true);
+        let stored = Arc::new(Schema::new(schema.fields().iter().map(store).collect::<Vec<_>>()));
+        let root = ArrowSchemaConverter::new().convert(&stored).map_err(failed)?.root_schema_ptr();
+        let mut properties = WriterProperties::builder().set_offset_index_disabled(true).build();
+        add_encoded_arrow_schema_to_metadata(&stored, &mut properties);
+        let file = SerializedFileWriter::new(out, root.clone(), properties.into()).map_err(failed)?;
+        let fields = stored.fields().iter();
+        let idle_bytes: usize = fields.clone().map(|field| idle_bytes(field.data_type())).sum();
+        let metadata_bytes = fields.map(|field| CHUNK_METADATA_BYTES + field.name().len()).sum();
+        let row_group = if idle_bytes <= memory / 2 {
+            RowGroup::Encoded(Vec::new())
+        } else {
+            RowGroup::buffered(&stored)
+        };
+        let encoders = Encoders::new(stored.clone(), root, memory);
+        Ok(Self { file, stored, encoders, memory, row_group, rows: 0, metadata_bytes })
+    }
+
+    /// Writes a batch that has the schema's types, or the physical types that a scan returns for them.
+    pub fn write(&mut self, batch: &RecordBatch) -> Result<(), TaskError> {
+        self.write_stored(&cast_to_schema(batch, &self.stored)?).map_err(failed)
+    }
+
+    fn write_stored(&mut self, batch: &RecordBatch) -> ParquetResult<()> {
+        let rows = batch.num_rows();
+        if rows == 0 {
+            return Ok(());
+        }
+        let longest_row = || batch.columns().iter().map(|column| max_value_len(column)).sum::<usize>();
+        if matches!(self.row_group, RowGroup::Encoded(_)) && longest_row() > self.memory / 16 {
+            self.end_row_group()?;
+            self.row_group = RowGroup::buffered(&self.stored);
+        }
+        let pieces = match self.row_group {
+            RowGroup::Encoded(_) => {
+                batch.columns().iter().map(value_bytes).sum::<usize>() / (self.memory / 8).max(1) + 1
+            }
+            RowGroup::Buffered(_) => 1,
+        };
+        let step = rows.div_ceil(pieces);
+        for start in (0..rows).step_by(step) {
+            self.add(&batch.slice(start, step.min(rows - start)))?;
+            if self.row_group.bytes() > self.memory / 4 * 3 || self.rows >= MAX_ROW_GROUP_ROWS {
+                self.end_row_group()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, batch: &RecordBatch) -> ParquetResult<()> {
+        self.rows += batch.num_rows();
+        match &mut self.row_group {
+            RowGroup::Encoded(writers) => {
+                if writers.is_empty() {
+                    *writers = self.encoders.for_all_columns(batch.columns())?;
+                }
+                let mut columns = writers.iter_mut().zip(self.stored.fields()).zip(batch.columns());
+                columns.try_for_each(|((writer, field), array)| encode(writer, field, array))
+            }
+            RowGroup::Buffered(buffers) => buffers
+                .iter_mut()
+                .zip(batch.columns())
+                .try_for_each(|(buffer, array)| Ok(buffer.push(array)?)),
+        }
+    }
+
+    fn end_row_group(&mut self) -> ParquetResult<()> {
+        if std::mem::take(&mut self.rows) == 0 {
+            return Ok(());
+        }
+        let mut row_group = self.file.next_row_group()?;
+        let mut append = |chunk: ArrowColumnChunk| chunk.append_to_row_group(&mut row_group);
+        match &mut self.row_group {
+            RowGroup::Encoded(writers) => writers.drain(..).try_for_each(|writer| append(writer.close()?))?,
+            RowGroup::Buffered(buffers) => {
+                for (column, buffer) in buffers.iter_mut().enumerate() {
+                    let arrays = buffer.take();
+                    let mut writer = self.encoders.for_column(column, &arrays)?;
+                    for array in arrays {
+                        encode(&mut writer, self.stored.field(column), &array)?;
+                    }
+                    append(writer.close()?)?;
+                }
+            }
+        }
+        row_group.close().map(drop)
+    }
+
+    /// Whether the footer has used up its memory. A caller with a memory limit then starts another file.
+    pub fn is_full(&self) -> bool {
+        let row_groups = self.file.flushed_row_groups().len();
+        row_groups.saturating_sub(1) * self.metadata_bytes > (self.memory / 4).max(MIN_FOOTER_BYTES)
+    }
+
+    /// Writes the footer, and returns the underlying writer.
+    pub fn finish(mut self) -> Result<W, TaskError> {
+        self.end_row_group().map_err(failed)?;
+        self.file.into_inner().map_err(failed)
+    }
+}
+
+fn encode(writer: &mut ArrowColumnWriter, field: &Field, array: &ArrayRef) -> ParquetResult<()> {
+    compute_leaves(field, array)?.iter().try_for_each(|leaf| writer.write(leaf))
+}
+
+/// An I/O error is local to this machine. Any other error would recur on every machine.
+fn failed(error: ParquetError) -> TaskError {
+    match error {
+        ParquetError::External(cause) => TaskError::Local(format!("cannot write the result: {cause}")),
+        other => Failure::data(format!("the result cannot be written as Parquet: {other}")).into(),
+    }
+}
