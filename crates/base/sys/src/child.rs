@@ -1,25 +1,31 @@
-//! Child processes of this same program, which run work that must not be able to hurt its parent.
+//! Child processes of this same program, which run work that must not be able to harm their parent.
 //!
-//! A worker's executors and a client's planners are such children. Each has a Unix socket to its parent as its
-//! standard input. A message on it is a length of four bytes, and then a value in postcard's encoding.
+//! A worker's executors and a client's planners are such children. This module is the one protocol that both use:
+//!
+//! 1. The parent spawns the [`command`], and the child enters through [`run`].
+//! 2. They exchange messages over a Unix socket, which is the child's standard input. A message is a length of four
+//!    bytes, followed by a value in postcard's encoding.
+//! 3. The child exits when the socket closes. If it dies earlier, [`CapturedStderr::explain`] finds the cause.
 
 use std::ffi::CStr;
+use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Command, ExitCode, ExitStatus, Stdio};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_PRINTED_BYTES: u64 = 1000;
 
-/// Gives the command that starts a child with this one argument, the parent's end of its socket, and its
+/// Returns the command that starts a child with this one argument, the parent's end of its socket, and its
 /// standard error. Drop the command once it has been spawned, or the socket stays open after the child dies.
 ///
-/// The child dies with the thread that spawns it, so do not do that in a pool whose threads retire.
+/// The child dies with the thread that spawns it, so do not spawn it from a pool whose threads exit.
 pub fn command(argument: &str) -> io::Result<(Command, UnixStream, CapturedStderr)> {
     let (socket, child_socket) = UnixStream::pair()?;
     // Nobody reads this until the child has died, so writing to it must never block.
@@ -29,12 +35,22 @@ pub fn command(argument: &str) -> io::Result<(Command, UnixStream, CapturedStder
     // This path is the running program, even if its file has been replaced by another version.
     let mut command = Command::new("/proc/self/exe");
     command.arg0("tidewater").arg(argument).env("RUST_BACKTRACE", "0");
-    command.stdin(OwnedFd::from(child_socket)).stderr(OwnedFd::from(child_stderr));
+    command.stdin(OwnedFd::from(child_socket)).stdout(Stdio::null()).stderr(OwnedFd::from(child_stderr));
     Ok((command, socket, CapturedStderr(stderr)))
 }
 
-/// The first thing that a child calls. It gives the socket to its parent.
-pub fn attach(name: &CStr) -> io::Result<UnixStream> {
+/// The main function of a child. It names the process, and calls `serve` with the socket to the parent.
+pub fn run(name: &CStr, serve: impl FnOnce(UnixStream) -> io::Result<()>) -> ExitCode {
+    match attach(name).and_then(serve) {
+        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
+            eprintln!("{error}. This command is internal, and only Tidewater itself can start it.");
+            ExitCode::FAILURE
+        }
+        _ => ExitCode::SUCCESS,
+    }
+}
+
+fn attach(name: &CStr) -> io::Result<UnixStream> {
     crate::process::configure_as_child(name)?;
     // A backtrace would load the program's symbols, for which there is no memory.
     std::panic::set_hook(Box::new(|panic| {
@@ -47,42 +63,53 @@ pub fn attach(name: &CStr) -> io::Result<UnixStream> {
     Ok(socket)
 }
 
+/// Takes the file that the parent passed in place of standard output, and points standard output at `/dev/null`,
+/// so that a stray `println!` in a library cannot write to that file.
+pub fn take_passed_file() -> io::Result<File> {
+    let passed = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let null = File::options().write(true).open("/dev/null")?;
+    // SAFETY: both descriptors are open, and standard output stays open afterwards.
+    if unsafe { libc::dup2(null.as_raw_fd(), libc::STDOUT_FILENO) } < 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(passed)
+}
+
 pub struct CapturedStderr(UnixStream);
 
-/// What a child printed as it died.
-pub enum LastOutput {
+/// The reason why a child stopped answering.
+pub enum ChildFailure {
     OutOfMemory,
-    Message(String),
-    Nothing,
+    /// It got a SIGKILL, and had printed nothing.
+    Killed,
+    Crashed(String),
 }
 
 impl CapturedStderr {
-    pub fn read(&self) -> LastOutput {
+    /// Finds out why the child's socket failed with `error`. `status` is its exit status, if it has exited.
+    pub fn explain(&self, error: &io::Error, status: Option<ExitStatus>) -> ChildFailure {
         let mut printed = Vec::new();
         let _ = (&self.0).take(MAX_PRINTED_BYTES).read_to_end(&mut printed);
         let printed = String::from_utf8_lossy(&printed).split_whitespace().collect::<Vec<_>>().join(" ");
-        match printed.as_str() {
-            "" => LastOutput::Nothing,
+        match (printed.as_str(), status) {
+            ("", Some(status)) if status.signal() == Some(libc::SIGKILL) => ChildFailure::Killed,
+            ("", Some(status)) => ChildFailure::Crashed(status.to_string()),
+            ("", None) => ChildFailure::Crashed(error.to_string()),
             // The standard library prints this when an allocation fails, and then aborts.
-            text if text.starts_with("memory allocation of") => LastOutput::OutOfMemory,
+            (text, _) if text.starts_with("memory allocation of") => ChildFailure::OutOfMemory,
             // Arrow allocates its buffers itself, and panics when it cannot.
-            text if text.contains("failed to allocate memory for layout") => LastOutput::OutOfMemory,
-            _ => LastOutput::Message(printed),
+            (text, _) if text.contains("failed to allocate memory for layout") => ChildFailure::OutOfMemory,
+            _ => ChildFailure::Crashed(printed),
         }
     }
 }
 
-/// A whole message, with its length.
+/// Returns a whole message, including its length.
 pub fn encode<T: Serialize + ?Sized>(message: &T) -> io::Result<Vec<u8>> {
     let mut frame = postcard::to_extend(message, vec![0; LENGTH_BYTES]).map_err(io::Error::other)?;
     let length = u32::try_from(frame.len() - LENGTH_BYTES).map_err(io::Error::other)?;
     frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
     Ok(frame)
-}
-
-/// Takes what follows a message's length.
-pub fn decode<T: DeserializeOwned>(body: &[u8]) -> io::Result<T> {
-    postcard::from_bytes(body).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
 pub fn send<T: Serialize + ?Sized>(socket: &mut impl Write, message: &T) -> io::Result<()> {
@@ -92,14 +119,29 @@ pub fn send<T: Serialize + ?Sized>(socket: &mut impl Write, message: &T) -> io::
 pub fn receive<T: DeserializeOwned>(socket: &mut impl Read, max_bytes: usize) -> io::Result<T> {
     let mut length = [0; LENGTH_BYTES];
     socket.read_exact(&mut length)?;
-    let length = u32::from_le_bytes(length) as usize;
-    if length > max_bytes {
-        return Err(io::Error::new(
-            io::ErrorKind::InvalidData,
-            format!("a message of {length} bytes is too long"),
-        ));
-    }
-    let mut body = vec![0; length];
+    let mut body = allocate_body(u32::from_le_bytes(length), max_bytes)?;
     socket.read_exact(&mut body)?;
     decode(&body)
+}
+
+/// Like [`receive`]. It is not cancellation safe.
+pub async fn receive_async<T: DeserializeOwned>(
+    socket: &mut (impl AsyncRead + Unpin),
+    max_bytes: usize,
+) -> io::Result<T> {
+    let mut body = allocate_body(socket.read_u32_le().await?, max_bytes)?;
+    socket.read_exact(&mut body).await?;
+    decode(&body)
+}
+
+fn allocate_body(length: u32, max_bytes: usize) -> io::Result<Vec<u8>> {
+    if length as usize > max_bytes {
+        let message = format!("a message of {length} bytes is too long");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    Ok(vec![0; length as usize])
+}
+
+fn decode<T: DeserializeOwned>(body: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(body).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }

@@ -19,7 +19,6 @@ pub struct SharedMemory(Arc<Mapping>);
 struct Mapping {
     start: NonNull<u8>,
     len: usize,
-    file: File,
 }
 
 // SAFETY: the mapping is valid on every thread, and `SharedMemory::slice` makes its callers rule out races.
@@ -28,20 +27,28 @@ unsafe impl Send for Mapping {}
 unsafe impl Sync for Mapping {}
 
 impl SharedMemory {
-    pub fn create(len: usize) -> io::Result<Self> {
+    /// Also returns the file, for the other process. Its size is sealed, because a process that truncated it would
+    /// crash the other one with SIGBUS.
+    pub fn create(len: usize) -> io::Result<(Self, File)> {
+        let flags = libc::MFD_CLOEXEC | libc::MFD_ALLOW_SEALING;
         // SAFETY: the name is a valid C string.
-        let descriptor = unsafe { libc::memfd_create(c"tidewater".as_ptr(), libc::MFD_CLOEXEC) };
+        let descriptor = unsafe { libc::memfd_create(c"tidewater".as_ptr(), flags) };
         if descriptor < 0 {
             return Err(io::Error::last_os_error());
         }
         // SAFETY: the descriptor was just opened, and nothing else owns it.
         let file = unsafe { File::from_raw_fd(descriptor) };
         file.set_len(len.next_multiple_of(ALIGN) as u64)?;
-        Self::map(file)
+        let seals = libc::F_SEAL_SHRINK | libc::F_SEAL_GROW | libc::F_SEAL_SEAL;
+        // SAFETY: the descriptor is open, and this command takes an integer.
+        if unsafe { libc::fcntl(file.as_raw_fd(), libc::F_ADD_SEALS, seals) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        Ok((Self::map(&file)?, file))
     }
 
     /// Maps the whole of a file that another process made with [`SharedMemory::create`].
-    pub fn map(file: File) -> io::Result<Self> {
+    pub fn map(file: &File) -> io::Result<Self> {
         let len = file.metadata()?.len() as usize;
         let access = libc::PROT_READ | libc::PROT_WRITE;
         // SAFETY: a new mapping at an address of the kernel's choice aliases nothing in this process.
@@ -51,11 +58,7 @@ impl SharedMemory {
             return Err(io::Error::last_os_error());
         }
         let start = NonNull::new(start.cast()).expect("the kernel maps nothing at null");
-        Ok(Self(Arc::new(Mapping { start, len, file })))
-    }
-
-    pub fn file(&self) -> &File {
-        &self.0.file
+        Ok(Self(Arc::new(Mapping { start, len })))
     }
 
     pub fn size(&self) -> usize {
@@ -145,6 +148,24 @@ impl std::ops::DerefMut for SharedSlice {
                 self.memory.0.start.add(self.range.start).as_ptr(),
                 self.range.len(),
             )
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_file_cannot_be_resized_but_its_pages_can_be_released() {
+        let (memory, file) = SharedMemory::create(2 * ALIGN).unwrap();
+        assert!(file.set_len(0).is_err() && file.set_len(4 * ALIGN as u64).is_err());
+        let other = SharedMemory::map(&file).unwrap();
+        // SAFETY: each slice is dropped before the next one is made.
+        unsafe {
+            memory.slice(0..2 * ALIGN).fill(7);
+            memory.release_from(ALIGN);
+            assert_eq!(*other.slice(ALIGN - 1..ALIGN + 1), [7, 0]);
         }
     }
 }

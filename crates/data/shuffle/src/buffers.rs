@@ -91,7 +91,7 @@ mod tests {
 
     #[test]
     fn buffers_released_in_any_order_are_joined_again() {
-        let memory = SharedMemory::create(4096).unwrap();
+        let memory = SharedMemory::create(4096).unwrap().0;
         // SAFETY: nothing else uses this memory.
         let pool = BufferPool::new(unsafe { memory.slice(0..4096) });
         let [first, second, third] = [1000, 2000, 1096].map(|bytes| pool.allocate(bytes).unwrap());

@@ -132,7 +132,7 @@ impl Cluster {
 
 fn buffers(bytes: usize) -> SharedSlice {
     // SAFETY: nothing else uses this memory.
-    unsafe { SharedMemory::create(bytes).unwrap().slice(0..bytes) }
+    unsafe { SharedMemory::create(bytes).unwrap().0.slice(0..bytes) }
 }
 
 fn read_span(fetcher: &mut ShuffleFetcher, bucket: u32, fetched: &mut Contents) -> Result<(), TaskError> {

@@ -34,18 +34,11 @@ const BATCHES_AHEAD: usize = 1;
 
 /// Runs steps until the parent closes the socket.
 pub fn main() -> ExitCode {
-    match serve() {
-        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
-            eprintln!("{error}. Only a client or a gateway can start a planner.");
-            ExitCode::FAILURE
-        }
-        _ => ExitCode::SUCCESS,
-    }
+    child::run(c"tidewater-plan", serve)
 }
 
 /// This thread only receives messages, so it notices that the parent has exited even while a step is running.
-fn serve() -> io::Result<()> {
-    let mut socket = child::attach(c"tidewater-plan")?;
+fn serve(mut socket: UnixStream) -> io::Result<()> {
     let parent = Arc::new(Parent {
         socket: Mutex::new(socket.try_clone()?),
         next_read_id: AtomicU64::new(0),

@@ -3,15 +3,14 @@
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
-use std::process::Stdio;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_datasource::FileOpener;
-use tidewater_sys::child::{self, CapturedStderr, LastOutput};
+use tidewater_sys::child::{self, CapturedStderr, ChildFailure};
 use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::{ByteCount, Failure, FailureKind, InputFile};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
@@ -35,7 +34,7 @@ impl PlannerProcess {
         let start = || {
             let (command, socket, stderr) = child::command(PLANNER_ARGUMENT)?;
             socket.set_nonblocking(true)?;
-            let child = Command::from(command).stdout(Stdio::null()).kill_on_drop(true).spawn()?;
+            let child = Command::from(command).kill_on_drop(true).spawn()?;
             Ok(Self { child, socket: UnixStream::from_std(socket)?, stderr, memory, reads: JoinSet::new() })
         };
         start().map_err(|error: io::Error| Failure::internal(format!("cannot start the planner: {error}")))
@@ -63,7 +62,7 @@ impl PlannerProcess {
         loop {
             // The future is pinned so that it keeps a partly received message when `select!` takes the other
             // branch.
-            let mut receiving = pin!(receive(&mut reader));
+            let mut receiving = pin!(child::receive_async(&mut reader, self.memory.as_usize()));
             let message = loop {
                 tokio::select! {
                     message = &mut receiving => break message?,
@@ -83,9 +82,9 @@ impl PlannerProcess {
     async fn explain_death(&mut self, error: io::Error) -> Failure {
         // A process that is already dying keeps its own exit status.
         let _ = self.child.start_kill();
-        let status = self.child.wait().await.map_or_else(|error| error.to_string(), |it| it.to_string());
-        let cause = match self.stderr.read() {
-            LastOutput::OutOfMemory => {
+        let status = self.child.wait().await.ok();
+        let cause = match self.stderr.explain(&error, status) {
+            ChildFailure::OutOfMemory => {
                 let message = format!(
                     "the query needs more than {} of memory outside the workers, and no job was submitted. That \
                      holds its constants, its list of files and a sample of its rows: make those smaller, or raise \
@@ -94,18 +93,11 @@ impl PlannerProcess {
                 );
                 return Failure::new(FailureKind::Refused, message);
             }
-            LastOutput::Message(printed) => printed,
-            LastOutput::Nothing => error.to_string(),
+            ChildFailure::Killed => format!("it was killed ({error})"),
+            ChildFailure::Crashed(cause) => cause,
         };
-        Failure::internal(format!("the planner crashed ({status}), and no job was submitted: {cause}"))
+        Failure::internal(format!("the planner crashed, and no job was submitted: {cause}"))
     }
-}
-
-/// The length needs no check, because the child had to hold the message within its own memory limit.
-async fn receive(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<ToParent> {
-    let mut body = vec![0; socket.read_u32_le().await? as usize];
-    socket.read_exact(&mut body).await?;
-    child::decode(&body)
 }
 
 /// Performs a blocking read, and returns the encoded reply.

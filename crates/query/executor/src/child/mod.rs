@@ -1,15 +1,13 @@
 //! The executor's main loop.
 //!
-//! Its standard input is the socket to the worker, and its standard output is the shared memory's file.
-//! The worker reads its standard error to learn why it died.
+//! [`tidewater_sys::child`] describes its connection to the worker.
 
 mod allocator;
 mod channel;
 mod services;
 
-use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
 use std::sync::Arc;
 
@@ -36,19 +34,12 @@ pub struct Extension {
 
 /// Runs attempts until the worker disconnects. Call it before any thread is started.
 pub fn main(extensions: &[Extension]) -> ExitCode {
-    match serve(extensions) {
-        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
-            eprintln!("{error}. Only a worker can start an executor.");
-            ExitCode::FAILURE
-        }
-        _ => ExitCode::SUCCESS,
-    }
+    child::run(c"tidewater-task", |socket| serve(socket, extensions))
 }
 
-fn serve(extensions: &[Extension]) -> io::Result<()> {
-    let mut socket = child::attach(c"tidewater-task")?;
+fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
     ExecutorAllocator::abort_on_failure();
-    let shared = SharedMemory::map(File::from(io::stdout().as_fd().try_clone_to_owned()?))?;
+    let shared = SharedMemory::map(&child::take_passed_file()?)?;
     tidewater_sys::DiskStats::publish_in(shared.clone());
     let ExecutorSetup { memory, allowed, temp_dir } = child::receive(&mut socket, usize::MAX)?;
     process::configure_allocator(1, memory.retained_heap().as_usize());

@@ -3,14 +3,13 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::Child;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use tidewater_memory::WorkerBudget;
-use tidewater_sys::child::{self, CapturedStderr, LastOutput};
+use tidewater_sys::child::{self, CapturedStderr, ChildFailure};
 use tidewater_sys::{CancellationToken, SharedMemory, process};
 use tidewater_types::{ByteCount, JobPlan, StageId, TaskDescription, TaskError, TaskStats};
 
@@ -29,7 +28,6 @@ const SORTED_BYTES_PER_SECOND: u64 = 16 << 20;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The threads that read input need little stack, and all of it counts against the executor's limit.
 const THREAD_STACK_BYTES: usize = 256 << 10;
-const SIGKILL: i32 = 9;
 
 /// Why an executor did not finish its attempt.
 #[derive(Debug)]
@@ -67,14 +65,12 @@ impl Executor {
         usage_monitor: &Arc<UsageMonitor>,
     ) -> io::Result<Self> {
         std::fs::create_dir_all(&setup.temp_dir)?;
-        let shared = SharedMemory::create(SharedLayout::new(&setup.memory).transfers.end)?;
+        let (shared, shared_file) = SharedMemory::create(SharedLayout::new(&setup.memory).transfers.end)?;
         let (mut command, socket, stderr) = child::command(crate::ARGUMENT)?;
         socket.set_read_timeout(Some(WATCH_INTERVAL))?;
         socket.set_write_timeout(Some(WATCH_INTERVAL))?;
-        let child = command
-            .env("RUST_MIN_STACK", THREAD_STACK_BYTES.to_string())
-            .stdout(shared.file().try_clone()?)
-            .spawn()?;
+        let child =
+            command.env("RUST_MIN_STACK", THREAD_STACK_BYTES.to_string()).stdout(shared_file).spawn()?;
         drop(command);
         monitor.add(child.id());
         let temp_dir = setup.temp_dir.clone();
@@ -167,12 +163,10 @@ impl Executor {
             status = self.child.try_wait().ok().flatten();
             std::thread::sleep(Duration::from_millis(1));
         }
-        match (self.stderr.read(), status) {
-            (LastOutput::OutOfMemory, _) => ExecutorLoss::OutOfMemory,
-            (LastOutput::Message(printed), _) => ExecutorLoss::Crashed(printed),
-            (_, Some(status)) if status.signal() == Some(SIGKILL) => ExecutorLoss::Killed,
-            (_, Some(status)) => ExecutorLoss::Crashed(status.to_string()),
-            (_, None) => ExecutorLoss::Crashed(error.to_string()),
+        match self.stderr.explain(error, status) {
+            ChildFailure::OutOfMemory => ExecutorLoss::OutOfMemory,
+            ChildFailure::Killed => ExecutorLoss::Killed,
+            ChildFailure::Crashed(cause) => ExecutorLoss::Crashed(cause),
         }
     }
 }
