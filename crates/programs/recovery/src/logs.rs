@@ -2,8 +2,8 @@
 
 use tidewater_consensus::PersistentState;
 use tidewater_control::ReplayedCatalog;
+use tidewater_data_folder::LogContents;
 use tidewater_types::Member;
-use tidewater_worker::LogContents;
 
 use crate::report::{LogState, WorkerLog};
 

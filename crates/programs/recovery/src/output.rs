@@ -16,11 +16,11 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path, PathBuf};
 
+use tidewater_data_folder::{LogContents, LogImage};
 use tidewater_datasource::{ResultWriter, decode_schema};
 use tidewater_rpc::ClusterId;
 use tidewater_storage::ReplicaMeta;
 use tidewater_types::{Failure, FileId, JobId, TableManifest};
-use tidewater_worker::{LogContents, LogImage};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::source::{DataFolder, Unreadable};

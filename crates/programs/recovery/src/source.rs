@@ -4,11 +4,11 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+use tidewater_data_folder::{DataFolderLayout, LogImage};
 use tidewater_rpc::ClusterId;
 use tidewater_storage::{OfflineReplica, ReplicaName, list_replicas};
 use tidewater_sys::{ALIGN, PageBuffer};
 use tidewater_types::Failure;
-use tidewater_worker::{DataFolderLayout, LogImage};
 
 const BLOCK_BYTES: usize = 4 << 20;
 

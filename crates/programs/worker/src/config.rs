@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tidewater_data_folder::DataFolderError;
 use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::{Credentials, NO_WORKER};
 use tidewater_types::{ByteCount, Failure, Member};
@@ -49,10 +50,8 @@ pub enum WorkerError {
     Invalid(#[from] Failure),
     #[error("could not listen on {address}: {source}")]
     Listen { address: SocketAddr, source: io::Error },
-    #[error("another worker is using the data folder {}", .0.display())]
-    FolderInUse(PathBuf),
-    #[error("could not use the data folder {}: {source}", folder.display())]
-    Folder { folder: PathBuf, source: io::Error },
+    #[error(transparent)]
+    Folder(#[from] DataFolderError),
     #[error("this worker was removed from its cluster, and needs --peers to join again")]
     Removed,
     #[error("the worker failed: {0}")]

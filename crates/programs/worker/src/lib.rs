@@ -25,15 +25,10 @@
 mod config;
 mod crash_note;
 mod driver;
-mod folder;
 mod health;
 mod load;
-mod log_file;
 mod outbox;
-mod restart_marker;
-mod salvage;
 mod server;
-mod startup;
 mod stderr;
 mod threads;
 
@@ -44,6 +39,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_control::{ControlEvent, ControlPlane};
+use tidewater_data_folder::{DataFolder, DataFolderError, open_log};
 use tidewater_executor::{ExecutorPool, ExecutorPoolConfig};
 use tidewater_memory::WorkerBudget;
 use tidewater_rpc::{Dialer, PeerIdentity, RpcListener};
@@ -58,11 +54,6 @@ pub use crate::config::{WorkerConfig, WorkerError};
 use crate::crash_note::CrashNoteWriter;
 pub use crate::crash_note::{CRASH_MESSAGE, was_killed_for_memory};
 use crate::driver::{Driver, ExitReason};
-use crate::folder::DataFolder;
-pub use crate::folder::{DataFolderLayout, departure_marker, mark_departure};
-pub use crate::log_file::LogContents;
-pub use crate::restart_marker::{DEFAULT_RUNTIME_DIR, remove_restart_markers};
-pub use crate::salvage::LogImage;
 use crate::server::Server;
 pub use crate::stderr::QueuedStderr;
 use crate::threads::{EventSender, WorkerThreads, send_event};
@@ -92,7 +83,7 @@ pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
     process::configure_allocator(memory.slots.div_ceil(SLOTS_PER_DATA_THREAD), RETAINED_HEAP_BYTES);
     process::raise_open_file_limit();
 
-    let folder = retry_while_in_use(|| DataFolder::take(&config.data))?;
+    let folder = retry_while_in_use(|| Ok(DataFolder::lock(&config.data)?))?;
     let bind_error = |source| WorkerError::Listen { address: config.listen, source };
     let listener = retry_while_in_use(|| RpcListener::bind(config.listen).map_err(bind_error))?;
     let me = config.member(listener.address()?)?;
@@ -118,7 +109,7 @@ pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
 fn retry_while_in_use<T>(take: impl Fn() -> Result<T, WorkerError>) -> Result<T, WorkerError> {
     let is_held = |error: &WorkerError| match error {
         WorkerError::Listen { source, .. } => source.kind() == io::ErrorKind::AddrInUse,
-        other => matches!(other, WorkerError::FolderInUse(_)),
+        other => matches!(other, WorkerError::Folder(DataFolderError::InUse(_))),
     };
     let deadline = Instant::now() + RELEASE_TIMEOUT;
     loop {
@@ -170,8 +161,7 @@ async fn serve(
     let mut raft_config =
         tidewater_consensus::ConsensusConfig::new(me.clone(), config.peers.clone(), rand::random());
     raft_config.trust_disk = config.trust_disk;
-    let (log, saved) =
-        startup::open_log(&folder.layout, &config.runtime_dir, &mut raft_config).map_err(unusable)?;
+    let (log, saved) = open_log(&folder.layout, &config.runtime_dir, &mut raft_config).map_err(unusable)?;
     let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data)?;
     previous_note.into_iter().for_each(|found| send_event(&events, found));
 
@@ -278,7 +268,7 @@ fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: &DataFolder
             tracing::info!("this worker has been drained, and has left the cluster");
             folder.discard_runs();
             folder.forget_identity()?;
-            folder.mark_departure()
+            Ok(folder.mark_departure()?)
         }
         // With no peers it would found a second cluster.
         ExitReason::Removed if config.peers.is_empty() => Err(WorkerError::Removed),

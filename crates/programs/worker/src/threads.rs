@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewater_consensus::LogWrite;
 use tidewater_control::{ControlEvent, WorkerResources};
+use tidewater_data_folder::MarkedLog;
 use tidewater_executor::{AttemptHandle, ExecutorPool, TaskSlot};
 use tidewater_storage::ReplicaStore;
 use tidewater_sys::process;
@@ -23,8 +24,6 @@ use tidewater_types::{
 };
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::UnboundedSender;
-
-use crate::startup::MarkedLog;
 
 const VITALS_INTERVAL: Duration = Duration::from_secs(1);
 const LOG_RETRY_DELAY: Duration = Duration::from_millis(200);

@@ -52,7 +52,7 @@ pub struct NodeArgs {
     #[arg(long, value_name = "DIR", env = "TIDEWATER_DATA")]
     pub data: PathBuf,
     /// A folder in tmpfs that outlives the process. With it, a restart needs only a majority of the workers
-    #[arg(long, value_name = "DIR", env = "TIDEWATER_RUNTIME_DIR", default_value = tidewater_worker::DEFAULT_RUNTIME_DIR)]
+    #[arg(long, value_name = "DIR", env = "TIDEWATER_RUNTIME_DIR", default_value = tidewater_data_folder::DEFAULT_RUNTIME_DIR)]
     pub runtime_dir: PathBuf,
     /// The address to listen on
     #[arg(long, value_name = "ADDR", env = "TIDEWATER_LISTEN", default_value = "127.0.0.1:7440")]

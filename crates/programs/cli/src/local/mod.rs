@@ -29,13 +29,13 @@ use std::time::Duration;
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use tidewater_client::Client;
+use tidewater_data_folder::{
+    DEFAULT_RUNTIME_DIR, DataFolderLayout, departure_marker, mark_departure, remove_restart_markers,
+};
 use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::ClusterId;
 use tidewater_sys::available_memory;
 use tidewater_types::{ByteCount, Failure, FailureKind, Member, WorkerId};
-use tidewater_worker::{
-    DEFAULT_RUNTIME_DIR, DataFolderLayout, departure_marker, mark_departure, remove_restart_markers,
-};
 
 pub use process::{die_with, lock_exclusive};
 pub use start::StartedCluster;

@@ -169,7 +169,7 @@ fn a_reboot_while_another_of_three_is_down_says_what_to_do() {
     save_trips(&cluster);
     let workers = cluster.workers();
     workers[..2].iter().for_each(Worker::kill);
-    let empty_memory = tempfile::tempdir_in(tidewater_worker::DEFAULT_RUNTIME_DIR).unwrap();
+    let empty_memory = tempfile::tempdir_in(tidewater_data_folder::DEFAULT_RUNTIME_DIR).unwrap();
     let restart = |more: &[&str]| {
         let (data, address) = (workers[1].data_dir.to_str().unwrap(), &workers[1].address);
         let node =

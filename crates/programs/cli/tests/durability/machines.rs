@@ -43,7 +43,7 @@ impl Machines {
             addresses: (1..=labels.len()).map(|host| format!("{network}{host}:7440")).collect(),
             labels: labels.iter().map(|label| label.to_string()).collect(),
             root: scratch(),
-            memory: tempfile::tempdir_in(tidewater_worker::DEFAULT_RUNTIME_DIR).unwrap(),
+            memory: tempfile::tempdir_in(tidewater_data_folder::DEFAULT_RUNTIME_DIR).unwrap(),
         };
         (0..labels.len()).for_each(|worker| machines.restart(worker));
         machines.await_all_up();

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::log_file::{HEADER_BYTES, LogContents, is_marked_as_other_format, mark_format, other_version};
+use crate::format::{is_marked_as_other_format, mark_format, other_version};
+use crate::log_file::{HEADER_BYTES, LogContents};
 
 /// The search for a flipped bit hashes a record once for each of its bits, which takes quadratic time:
 /// this size means 550 GB of hashing.
@@ -58,7 +59,7 @@ impl LogImage {
     }
 }
 
-/// Says whether flipping one bit has made a sound record of the start of `bytes`.
+/// Tries to make the record at the start of `bytes` valid by flipping one bit, and returns whether that worked.
 fn correct_one_bit(bytes: &mut [u8]) -> bool {
     let body_bytes = body(bytes).map(<[u8]>::len).filter(|length| *length <= MAX_SEARCHED_RECORD_BYTES);
     let searched_bytes = bytes.len().min(HEADER_BYTES as usize + body_bytes.unwrap_or(0));

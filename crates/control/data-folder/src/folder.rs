@@ -19,8 +19,7 @@ use std::path::{Path, PathBuf};
 
 use tidewater_rpc::ClusterId;
 
-use crate::WorkerError;
-use crate::log_file::other_version;
+use crate::format::other_version;
 
 const OWNERSHIP_MARKER: &str = "tidewater-data";
 const CLUSTER_MARKER_PREFIX: &str = "cluster-";
@@ -130,19 +129,28 @@ impl DataFolderLayout {
     }
 }
 
-pub(crate) struct DataFolder {
+#[derive(Debug, thiserror::Error)]
+pub enum DataFolderError {
+    #[error("another worker is using the data folder {}", .0.display())]
+    InUse(PathBuf),
+    #[error("could not use the data folder {}: {source}", folder.display())]
+    Unusable { folder: PathBuf, source: io::Error },
+}
+
+/// A data folder that this process has locked.
+pub struct DataFolder {
     pub layout: DataFolderLayout,
     _lock: File,
 }
 
 impl DataFolder {
-    pub fn take(root: &Path) -> Result<Self, WorkerError> {
-        let unusable = |source| WorkerError::Folder { folder: root.into(), source };
+    pub fn lock(root: &Path) -> Result<Self, DataFolderError> {
+        let unusable = |source| DataFolderError::Unusable { folder: root.into(), source };
         let layout = DataFolderLayout::new(root);
         let lock = layout.claim().and_then(|()| File::create(root.join("lock"))).map_err(unusable)?;
         match lock.try_lock() {
             Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Err(WorkerError::FolderInUse(root.into())),
+            Err(TryLockError::WouldBlock) => return Err(DataFolderError::InUse(root.into())),
             Err(TryLockError::Error(source)) => return Err(unusable(source)),
         }
         let folder = Self { layout, _lock: lock };
@@ -160,8 +168,8 @@ impl DataFolder {
         self.layout.root.join("runs")
     }
 
-    pub fn unusable(&self, source: io::Error) -> WorkerError {
-        WorkerError::Folder { folder: self.layout.root.clone(), source }
+    pub fn unusable(&self, source: io::Error) -> DataFolderError {
+        DataFolderError::Unusable { folder: self.layout.root.clone(), source }
     }
 
     /// Removes the runs before exiting. A failure is harmless, because the next start removes them too.
@@ -171,7 +179,7 @@ impl DataFolder {
 
     /// Records the departure. This also frees the folder for another cluster, unless it still holds replicas of
     /// this one.
-    pub fn mark_departure(&self) -> Result<(), WorkerError> {
+    pub fn mark_departure(&self) -> Result<(), DataFolderError> {
         let depart = || {
             for cluster in self.layout.marked_clusters()? {
                 fs::remove_file(self.layout.cluster_marker(cluster))?;
@@ -183,7 +191,7 @@ impl DataFolder {
 
     /// Removes the log, so the next start is that of a new worker. The replicas stay until the leader has them
     /// deleted.
-    pub fn forget_identity(&self) -> Result<(), WorkerError> {
+    pub fn forget_identity(&self) -> Result<(), DataFolderError> {
         // If the marker cannot be created, as on a full disk, the next start only quarantines the replicas.
         let _ = File::create(self.layout.discarded_log_marker());
         self.layout.remove_log().map_err(|source| self.unusable(source))
@@ -216,10 +224,10 @@ mod tests {
     fn one_worker_at_a_time() {
         let parent = tempfile::tempdir().unwrap();
         let root = parent.path().join("a/b");
-        let first = DataFolder::take(&root).unwrap();
-        assert!(matches!(DataFolder::take(&root), Err(WorkerError::FolderInUse(_))));
+        let first = DataFolder::lock(&root).unwrap();
+        assert!(matches!(DataFolder::lock(&root), Err(DataFolderError::InUse(_))));
         drop(first);
-        DataFolder::take(&root).unwrap();
+        DataFolder::lock(&root).unwrap();
     }
 
     #[test]
@@ -227,6 +235,6 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         fs::create_dir(root.path().join("lost+found")).unwrap();
         fs::create_dir(root.path().join(".snapshot")).unwrap();
-        DataFolder::take(root.path()).unwrap();
+        DataFolder::lock(root.path()).unwrap();
     }
 }

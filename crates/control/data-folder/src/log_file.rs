@@ -7,7 +7,7 @@
 //! The file starts with a *watermark*, which is the length up to which it is known to be fsynced. The watermark
 //! advances only after an fsync, so it is never ahead of the disk. An invalid record after the watermark is a torn
 //! write from a crash, and is dropped. An invalid record before it, or a file that ends before it, is corruption.
-//! This module only reports corruption. The worker decides at startup what to do about it.
+//! This module only reports corruption. `startup` decides what to do about it.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read};
@@ -19,10 +19,8 @@ use tidewater_rpc::ClusterId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::DataFolderLayout;
+use crate::format::{FORMAT_MARKER, mark_format, other_version};
 
-/// The name of an empty file that states the log's format version. Raise the number with any change to what
-/// consensus or the catalog writes to the log, including plans and reports.
-const FORMAT_MARKER: &str = "format-7";
 /// The watermark and its checksum.
 const WATERMARK_BYTES: u64 = 16;
 /// A record's length and checksum.
@@ -174,20 +172,6 @@ impl LogFile {
     }
 }
 
-/// Marks the logs in this folder as having this version's format.
-pub(crate) fn mark_format(folder: &Path) -> io::Result<()> {
-    File::create(folder.join(FORMAT_MARKER)).map(drop)
-}
-
-/// Whether the log's folder has the marker of another format, and not that of this one. A marker that is missing or
-/// cannot be listed is treated as damage instead.
-pub(crate) fn is_marked_as_other_format(log: &Path) -> bool {
-    let entries = log.parent().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten().flatten();
-    let names = Vec::from_iter(entries.map(|entry| entry.file_name()));
-    names.iter().any(|name| name.as_encoded_bytes().starts_with(b"format-"))
-        && !names.iter().any(|name| name == FORMAT_MARKER)
-}
-
 fn encode_watermark(end: u64) -> [u8; WATERMARK_BYTES as usize] {
     let checksum = xxh3_64(&end.to_le_bytes());
     (u128::from(checksum) << 64 | u128::from(end)).to_le_bytes()
@@ -196,14 +180,6 @@ fn encode_watermark(end: u64) -> [u8; WATERMARK_BYTES as usize] {
 fn decode_watermark(bytes: [u8; WATERMARK_BYTES as usize]) -> Option<u64> {
     let end = u128::from_le_bytes(bytes) as u64;
     (encode_watermark(end) == bytes).then_some(end)
-}
-
-pub(crate) fn other_version(log: &Path) -> io::Error {
-    io::Error::other(format!(
-        "{} was written by a version of Tidewater with another format: run that version to `table get` what \
-         you need, and give this one an empty folder",
-        log.display()
-    ))
 }
 
 /// Returns `None` unless the remaining `left` bytes start with a complete record whose checksum matches.

@@ -27,7 +27,7 @@ use crate::restart_marker::RestartMarker;
 use crate::salvage::LogImage;
 
 /// The log's file, and the restart marker that is kept in step with it.
-pub(crate) struct MarkedLog {
+pub struct MarkedLog {
     file: LogFile,
     runtime_dir: PathBuf,
     /// The marker is opened once the worker has an id. The inner value is `None` if there is no safe place for it.
@@ -47,7 +47,7 @@ impl MarkedLog {
 }
 
 /// Opens the log, and restricts `config` to what is safe with the state in which it was found.
-pub(crate) fn open_log(
+pub fn open_log(
     layout: &DataFolderLayout,
     runtime_dir: &Path,
     config: &mut ConsensusConfig,
