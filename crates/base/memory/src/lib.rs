@@ -25,4 +25,4 @@ pub use pool::{MemoryPool, MemoryReservation};
 pub use runs::RunBudget;
 pub use scan::ScanBudget;
 pub use task::{MapRequirements, OperatorBudgets, QueryRequirements, TaskBudget};
-pub use worker::{ConnectionLimits, WorkerBudget, slots};
+pub use worker::{ConnectionLimits, StoreBudget, WorkerBudget, slots};

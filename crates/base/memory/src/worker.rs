@@ -27,6 +27,22 @@ pub struct WorkerBudget {
     pub task: ByteCount,
 }
 
+/// The division of [`WorkerBudget::store`].
+#[derive(Clone, Copy, Debug)]
+pub struct StoreBudget {
+    /// The buffers for sending replicas, and again those for receiving them.
+    pub buffers_each_way: usize,
+    /// What transfers keep while they hold no buffer. It limits their number.
+    pub transfer_state: usize,
+}
+
+impl StoreBudget {
+    pub fn new(bytes: ByteCount) -> Self {
+        let eighth = bytes.as_usize() / 8;
+        Self { buffers_each_way: 3 * eighth, transfer_state: 2 * eighth }
+    }
+}
+
 /// The limit on inbound connections of each kind. [`WorkerBudget::process`] includes their memory.
 #[derive(Clone, Copy, Debug)]
 pub struct ConnectionLimits {

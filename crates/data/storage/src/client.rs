@@ -16,10 +16,9 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidewater_datasource::{FileOpener, PathOpener, ReadAt};
 use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT, Service};
-use tidewater_sys::align_down;
-use tidewater_types::{FileId, FileLocation, InputFile, StoredFile, TaskError, WorkerId};
+use tidewater_sys::DirectFile;
+use tidewater_types::{FileId, StoredFile, TaskError, WorkerId};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
@@ -190,21 +189,19 @@ impl ReplicaClient {
         holders
     }
 
-    pub(crate) fn file(&self, id: FileId, holders: &[WorkerId]) -> Arc<dyn ReadAt> {
-        Arc::new(RemoteFile { replica_client: self.clone(), id, holders: holders.to_vec() })
-    }
-
-    /// As [`ReadAt::read`]. It blocks, so it must not be called on the runtime.
-    fn read_at(
+    /// Reads part of a table's file from any of its holders, into the buffer as [`DirectFile::read`] would. It blocks,
+    /// so it must not be called on the runtime.
+    pub fn read_at(
         &self,
-        candidates: Candidates,
+        file: FileId,
+        holders: &[WorkerId],
         bytes: Range<u64>,
         buffer: &mut [u8],
     ) -> Result<Range<usize>, TaskError> {
-        let first = align_down(bytes.start);
-        let at = (bytes.start - first) as usize..(bytes.end - first) as usize;
-        self.runtime.block_on(self.read(candidates, bytes.start, &mut buffer[at.clone()]))?;
-        Ok(at)
+        let position = DirectFile::position_in_buffer(&bytes);
+        let candidates = Candidates::new(file, holders);
+        self.runtime.block_on(self.read(candidates, bytes.start, &mut buffer[position.clone()]))?;
+        Ok(position)
     }
 }
 
@@ -225,26 +222,5 @@ async fn receive_body(
             Ok(false)
         }
         checked => checked.map(|()| true),
-    }
-}
-
-struct RemoteFile {
-    replica_client: ReplicaClient,
-    id: FileId,
-    holders: Vec<WorkerId>,
-}
-
-impl ReadAt for RemoteFile {
-    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
-        self.replica_client.read_at(Candidates::new(self.id, &self.holders), bytes, buffer)
-    }
-}
-
-impl FileOpener for ReplicaClient {
-    fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
-        match &file.location {
-            FileLocation::Path { .. } | FileLocation::Object { .. } => PathOpener.open(file),
-            FileLocation::Stored { id, holders } => Ok(self.file(*id, holders)),
-        }
     }
 }

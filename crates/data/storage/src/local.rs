@@ -12,7 +12,7 @@ use tidewater_types::{ByteCount, FileId};
 use crate::checksum::ChecksumReader;
 
 /// A scan jumps between the columns of a row group, which may span a few segments.
-pub(crate) const CHECKSUM_PAGES_FOR_SCANS: usize = 4;
+const CHECKSUM_PAGES_FOR_SCANS: usize = 4;
 
 /// The location of a replica on this machine. It can be sent to an executor.
 #[derive(Clone, Debug, Serialize, Deserialize)]

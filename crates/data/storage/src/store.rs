@@ -11,10 +11,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_datasource::{FileOpener, ReadAt};
+use tidewater_memory::StoreBudget;
 use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT};
 use tidewater_sys::{ALIGN, CancellationToken};
-use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, JobId, StoredFile, TaskError, WorkerId};
+use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TaskError, WorkerId};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
@@ -22,8 +22,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::buffers::{BufferPool, run_blocking};
 use crate::checksum::ChecksumWriter;
 use crate::client::{Candidates, ReplicaClient};
-use crate::folder::{OpenReplica, ReplicaEvent, ReplicaFolder, ReplicaMeta, ReplicaStatus, TempReplica};
-use crate::local::{CHECKSUM_PAGES_FOR_SCANS, LocalReplica};
+use crate::folder::{ReplicaEvent, ReplicaFolder, ReplicaMeta, ReplicaStatus, TempReplica};
+use crate::local::LocalReplica;
 use crate::transfer::{
     MAX_MESSAGE_BYTES, Section, StoreRequest, StoreResponse, TransferError, receive_into_replica, send_body,
 };
@@ -65,13 +65,13 @@ pub struct ReplicaStore {
 impl ReplicaStore {
     /// Opens the store, and creates its folder if necessary. It blocks.
     pub fn new(config: ReplicaStoreConfig) -> io::Result<Arc<Self>> {
-        let eighth = config.memory.as_usize() / 8;
+        let budget = StoreBudget::new(config.memory);
         Ok(Arc::new(Self {
             replicas: ReplicaFolder::open(config.folder, config.dialer.clone(), config.on_change)?,
             replica_client: ReplicaClient::new(config.dialer, config.runtime),
-            outgoing: BufferPool::with_memory(3 * eighth),
-            incoming: BufferPool::with_memory(3 * eighth),
-            permits: Semaphore::new((2 * eighth / TRANSFER_BYTES).max(1)),
+            outgoing: BufferPool::with_memory(budget.buffers_each_way),
+            incoming: BufferPool::with_memory(budget.buffers_each_way),
+            permits: Semaphore::new((budget.transfer_state / TRANSFER_BYTES).max(1)),
             request_memory: Semaphore::new(MAX_MESSAGE_BYTES),
             relocated: Mutex::default(),
         }))
@@ -85,6 +85,25 @@ impl ReplicaStore {
     /// Where this worker's replica of a file is, if it has one. It does not touch the disk.
     pub fn local_replica(&self, id: FileId) -> Option<LocalReplica> {
         self.replicas.find(id).map(|status| self.replicas.locate(status.meta))
+    }
+
+    /// Like [`ReplicaClient::read_at`], but tries this worker's own replica first. `holders` are those that the job's
+    /// plan names. It blocks.
+    pub fn read_at(
+        &self,
+        file: FileId,
+        holders: &[WorkerId],
+        bytes: Range<u64>,
+        buffer: &mut [u8],
+    ) -> Result<Range<usize>, TaskError> {
+        if let Some(status) = self.replicas.find(file)
+            && let Ok(replica) = self.replicas.read(status.meta, 1)
+            && let Ok(position) = replica.read(bytes.clone(), buffer)
+        {
+            return Ok(position);
+        }
+        let relocated = self.relocated.lock().get(&file).cloned();
+        self.replica_client.read_at(file, relocated.as_deref().unwrap_or(holders), bytes, buffer)
     }
 
     /// Removes a replica if it exists. Reads in progress continue. It blocks.
@@ -314,30 +333,4 @@ async fn report_disk_error<T>(
         connection.send_message(&StoreResponse::<()>::Err(error.to_string())).await?;
     }
     outcome
-}
-
-/// A replica on this worker's disk, with the remote holders as a fallback.
-struct LocalFile {
-    replica: OpenReplica,
-    holders: Arc<dyn ReadAt>,
-}
-
-impl ReadAt for LocalFile {
-    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
-        self.replica.read(bytes.clone(), buffer).or_else(|_| self.holders.read(bytes, buffer))
-    }
-}
-
-impl FileOpener for ReplicaStore {
-    fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
-        let FileLocation::Stored { id, holders } = &file.location else {
-            return self.replica_client.open(file);
-        };
-        let holders = self.replica_client.file(*id, self.relocated.lock().get(id).unwrap_or(holders));
-        match self.replicas.find(*id).map(|status| self.replicas.read(status.meta, CHECKSUM_PAGES_FOR_SCANS))
-        {
-            Some(Ok(replica)) => Ok(Arc::new(LocalFile { replica, holders })),
-            _ => Ok(holders),
-        }
-    }
 }

@@ -8,13 +8,12 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tidewater_datasource::FileOpener;
 use tidewater_rpc::{ClusterId, Dialer, PeerIdentity, RpcListener, Service};
 use tidewater_storage::{
     ReplicaClient, ReplicaEvent, ReplicaMeta, ReplicaStore, ReplicaStoreConfig, ReplicatedWriter,
 };
 use tidewater_sys::{CancellationToken, DirectFile, PageBuffer};
-use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, JobId, StoredFile, TaskError, WorkerId};
+use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TaskError, WorkerId};
 use tokio::runtime::Runtime;
 
 const JOB: JobId = JobId(5);
@@ -114,14 +113,12 @@ fn save(store: &ReplicaStore, bytes: &[u8], targets: &[u64]) -> Result<StoredFil
     writer.save(1)
 }
 
-fn check_ranges(open: &dyn FileOpener, file: &StoredFile, bytes: &[u8]) {
-    let location = FileLocation::Stored { id: file.id, holders: file.holders.clone() };
-    let reader = open.open(&InputFile { location, size: file.size, split_offsets: vec![] }).unwrap();
+fn check_ranges(store: &ReplicaStore, file: &StoredFile, bytes: &[u8]) {
     let size = bytes.len();
     for range in [0..size, 0..0, size / 3..size / 2, size.saturating_sub(5000)..size, size..size] {
         let wanted = range.start as u64..range.end as u64;
         let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&wanted));
-        let at = reader.read(wanted, &mut buffer).unwrap();
+        let at = store.read_at(file.id, &file.holders, wanted, &mut buffer).unwrap();
         assert!(buffer[at] == bytes[range.clone()], "{range:?} of {size}");
     }
 }
@@ -133,7 +130,7 @@ fn files_of_any_size_read_back_locally_and_remotely() {
         let bytes = content(size);
         let file = save(&cluster.stores[0], &bytes, &[2]).unwrap();
         assert_eq!((file.size.as_usize(), &file.holders), (size, &workers(&[1, 2])));
-        cluster.stores.iter().for_each(|store| check_ranges(&**store, &file, &bytes));
+        cluster.stores.iter().for_each(|store| check_ranges(store, &file, &bytes));
         assert!(cluster.download(&file, &[2]).unwrap() == bytes);
     }
     assert!(cluster.damage.try_recv().is_err());
@@ -160,7 +157,7 @@ fn an_upload_survives_a_restart_and_a_temporary_file_does_not() {
     assert_eq!(restarted.inventory(), cluster.stores[0].inventory());
     assert_eq!(cluster.on_disk(2).len(), 1);
     check_ranges(
-        &*restarted,
+        &restarted,
         &StoredFile { id: FileId(3), size, rows: 0, holders: vec![] },
         &content(1_000_001),
     );
@@ -178,7 +175,7 @@ fn a_flipped_bit_is_read_around_reported_and_repaired() {
         cluster.flip_a_bit(1, offset);
         assert!(matches!(cluster.download(&file, &[1]), Err(TaskError::FileUnreadable { .. })));
         assert!(cluster.download(&file, &[1, 2]).unwrap() == bytes);
-        check_ranges(&*cluster.stores[0], &file, &bytes);
+        check_ranges(&cluster.stores[0], &file, &bytes);
         assert_eq!(cluster.damage.try_iter().collect::<Vec<_>>(), [(WorkerId(1), file.id)]);
         cluster.runtime.block_on(cluster.stores[0].fetch(&file)).unwrap();
         assert_eq!(cluster.stores[0].inventory(), cluster.stores[1].inventory());

@@ -73,12 +73,12 @@ impl TableSnapshot {
 
     /// Returns the rows in order. The iterator blocks, so do not drive it on the runtime's own threads.
     pub fn batches(&self) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
-        read(self.source(), None, self.client.remote.clone()).map(|batch| Ok(batch?))
+        read(self.source(), None, self.client.file_opener()).map(|batch| Ok(batch?))
     }
 
     /// Makes the snapshot the input of the planner's query.
     pub(crate) async fn open_in(&self, planner: &Planner) -> Result<()> {
-        planner.open_table(self.source(), self.client.remote.clone()).await
+        planner.open_table(self.source(), self.client.file_opener()).await
     }
 
     pub(crate) fn source(&self) -> InputTable {

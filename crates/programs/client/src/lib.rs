@@ -21,6 +21,7 @@ mod output;
 mod planner;
 mod query;
 mod table;
+mod table_files;
 mod table_names;
 mod upload;
 
@@ -48,12 +49,13 @@ pub use tidewater_planner::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::ExplainMode;
 
 use crate::leader::LeaderClient;
+use crate::table_files::ClusterFileOpener;
 
 /// A handle to a cluster. Clones share their connections and their knowledge of the members.
 #[derive(Clone)]
 pub struct Client {
     leader: Arc<LeaderClient>,
-    remote: Arc<ReplicaClient>,
+    remote: ReplicaClient,
 }
 
 impl Client {
@@ -73,7 +75,11 @@ impl Client {
         credentials: Option<Credentials>,
     ) -> Self {
         let leader = Arc::new(LeaderClient::new(addresses, cluster, leader_timeout, credentials));
-        Self { remote: Arc::new(ReplicaClient::new(leader.dialer.clone(), Handle::current())), leader }
+        Self { remote: ReplicaClient::new(leader.dialer.clone(), Handle::current()), leader }
+    }
+
+    fn file_opener(&self) -> Arc<ClusterFileOpener> {
+        Arc::new(ClusterFileOpener(self.remote.clone()))
     }
 
     /// Returns `None` until a worker has answered, unless the id was pinned.

@@ -103,7 +103,7 @@ impl TableSnapshot {
                 return Ok(());
             }
             let (export, part, file) = (export.clone(), parts[index].clone(), files[index].clone());
-            let remote = self.client.remote.clone();
+            let remote = self.client.file_opener();
             run_blocking(move || export.send(&part, |offset, count| read(&*remote, &file, offset, count)))
                 .await
         };

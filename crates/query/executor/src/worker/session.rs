@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use serde::Serialize;
-use tidewater_datasource::FileOpener;
 use tidewater_run::{Buckets, ChecksumSeed, Run, RunBuilder, SpillSink};
 use tidewater_shuffle::{AttemptHandle, MapOutputStats, ShuffleFetcher};
 use tidewater_storage::ReplicatedWriter;
@@ -185,10 +184,12 @@ impl<'a> AttemptSession<'a> {
     /// The read runs on another thread, so that an unresponsive holder does not delay a cancellation.
     fn read_table_file(&self, file: InputFile, bytes: Range<u64>) -> Result<Range<usize>, TaskError> {
         let is_in_file = bytes.start <= bytes.end && bytes.end <= file.size.0;
-        require(is_in_file && matches!(file.location, FileLocation::Stored { .. }))?;
+        require(is_in_file)?;
+        let FileLocation::Stored { id, holders } = file.location else { return Err(invalid_call()) };
         let mut buffer = self.staged(DirectFile::buffer_len_for(&bytes))?;
         let store = self.worker.store.clone();
-        let reading = self.worker.runtime.spawn_blocking(move || store.open(&file)?.read(bytes, &mut buffer));
+        let reading =
+            self.worker.runtime.spawn_blocking(move || store.read_at(id, &holders, bytes, &mut buffer));
         self.worker.shuffle.block_on(reading, &self.attempt.cancel)?.unwrap_or(Err(TaskError::Cancelled))
     }
 
