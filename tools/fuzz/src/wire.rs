@@ -73,7 +73,9 @@ async fn serve(arrival: IncomingConnection, runs: Arc<RunStore>, store: Arc<Repl
     match connection.service() {
         Service::Shuffle => runs.serve(connection).await,
         Service::Store => store.serve(connection).await,
-        Service::Control | Service::Client => while connection.receive(1 << 20).await.is_ok() {},
+        Service::Control | Service::Client | Service::Export => {
+            while connection.receive(1 << 20).await.is_ok() {}
+        }
     }
 }
 

@@ -41,14 +41,15 @@ pub enum Service {
     Client,
     Shuffle,
     Store,
+    Export,
 }
 
 impl Service {
-    const ALL: [Self; 4] = [Self::Control, Self::Client, Self::Shuffle, Self::Store];
+    const ALL: [Self; 5] = [Self::Control, Self::Client, Self::Shuffle, Self::Store, Self::Export];
 
     /// Data connections are subject to the rate limit, and fail when the peer is declared dead.
     pub(crate) fn is_data(self) -> bool {
-        matches!(self, Self::Shuffle | Self::Store)
+        matches!(self, Self::Shuffle | Self::Store | Self::Export)
     }
 }
 
@@ -178,8 +179,8 @@ impl Hello {
             (kind, _) => kind?,
         };
         let (hello, answer) = (Self::read(stream, kind).await?, answer());
-        let is_for_clients =
-            matches!(hello.service, Service::Client | Service::Store) && hello.from.worker == NO_WORKER;
+        let is_for_clients = matches!(hello.service, Service::Client | Service::Store | Service::Export)
+            && hello.from.worker == NO_WORKER;
         if !is_for_clients && stream.tls.as_ref().is_some_and(|tls| !tls.is_with_worker) {
             return refuse(stream, &preface(FORBIDDEN), NetErrorKind::Forbidden).await;
         }

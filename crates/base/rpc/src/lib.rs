@@ -9,7 +9,8 @@
 //! - An unencrypted connection has no large buffers. Data moves directly between the caller's buffer and the
 //!   kernel.
 //! - With [`Credentials`], both ends prove their role and all traffic is encrypted. A client may use only
-//!   [`Service::Client`] and [`Service::Store`]. The code above the hello sees the same byte stream either way.
+//!   [`Service::Client`], [`Service::Store`] and [`Service::Export`].
+//!   The code above the hello sees the same byte stream either way.
 
 mod connection;
 pub mod credentials;

@@ -66,6 +66,14 @@ impl AllowedPaths {
         Arc::new(RestrictedOpener { allowed: self, inner })
     }
 
+    /// Opens a folder to write in, if it is allowed, and returns its real path too.
+    pub fn open_folder(&self, path: &Path) -> Option<(File, PathBuf)> {
+        let folder =
+            File::options().read(true).custom_flags(libc::O_PATH | libc::O_DIRECTORY).open(path).ok()?;
+        let real = fs::read_link(proc_fd_path(&folder)).ok()?;
+        self.allows_file(&real).then_some((folder, real))
+    }
+
     /// Checks that the file is allowed. For a local path, returns the descriptor that was checked.
     fn authorize(&self, file: &InputFile) -> Result<Option<File>, TaskError> {
         match &file.location {
@@ -109,7 +117,7 @@ impl AllowedPaths {
         !is_denied && self.prefixes.as_ref().is_none_or(|prefixes| prefixes.iter().any(contains))
     }
 
-    fn allows_object(&self, url: &str) -> bool {
+    pub fn allows_object(&self, url: &str) -> bool {
         let Some(prefixes) = &self.prefixes else { return true };
         let key = url.strip_prefix(S3_SCHEME).unwrap_or_default();
         let contains =

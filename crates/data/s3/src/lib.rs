@@ -18,3 +18,4 @@ mod write;
 pub use error::{Result, S3Error, S3ErrorKind};
 pub use read::{FolderListing, ListedObject, S3Object};
 pub use url::S3Url;
+pub use write::MultipartWriter;

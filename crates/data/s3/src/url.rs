@@ -52,6 +52,12 @@ impl S3Url {
         self.at(self.key.clone().join(name))
     }
 
+    /// Returns the location of a relative path in this folder. Unlike [`S3Url::join`], it escapes nothing.
+    pub fn join_path(&self, path: &str) -> Result<Self, Failure> {
+        let key = Path::parse(format!("{}/{path}", self.key));
+        Ok(self.at(key.map_err(|error| Failure::data(format!("{path} is not a valid key: {error}")))?))
+    }
+
     pub(crate) fn at(&self, key: Path) -> Self {
         Self { bucket: self.bucket.clone(), key }
     }

@@ -1,15 +1,15 @@
 //! Writing and removing objects. An object appears whole or not at all, however it was sent.
 
+use object_store::aws::AmazonS3;
+use object_store::multipart::{MultipartStore, PartId};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 
 use crate::bucket::Direction;
 use crate::read::retry_unavailable;
-use crate::{Result, S3Error, S3ErrorKind, S3Url};
+use crate::{Result, S3ErrorKind, S3Url};
 
-/// The size of a multipart upload's parts, which are held in memory. Parts are larger if there would be more than S3
-/// allows.
-const PART_BYTES: u64 = 8 << 20;
-const MAX_PARTS: u64 = 10_000;
+/// The smallest part that S3 allows. An upload has at most 10,000 parts, so an object can have about 50 GB.
+const PART_BYTES: usize = 5 << 20;
 /// The library does not repeat a request to create an object, if it may have arrived.
 const CREATE_ATTEMPTS: usize = 3;
 
@@ -33,41 +33,86 @@ impl S3Url {
     /// Reads a small object, or the start of a large one, as text.
     pub fn read_text(&self) -> Result<String> {
         let object = self.head()?;
-        let mut bytes = vec![0; object.size.min(PART_BYTES) as usize];
+        let mut bytes = vec![0; object.size.min(PART_BYTES as u64) as usize];
         object.read(0, &mut bytes)?;
         Ok(String::from_utf8_lossy(&bytes).into_owned())
     }
 
-    /// Writes an object of `size` bytes. `source` is called with an offset and a length, and returns those bytes.
-    pub fn upload<E: From<S3Error>>(
-        &self,
-        size: u64,
-        source: impl Fn(u64, usize) -> Result<Vec<u8>, E>,
-    ) -> Result<(), E> {
-        let part_bytes = PART_BYTES.max(size.div_ceil(MAX_PARTS));
-        if size <= part_bytes {
-            let body = source(0, size as usize)?.into();
-            self.call(Direction::Upload, async |store| store.put(&self.key, body).await)?;
-            return Ok(());
+    /// Starts a multipart upload. The object appears only when some process calls [`S3Url::complete_upload`].
+    pub fn start_upload(&self) -> Result<MultipartWriter> {
+        let id = retry_unavailable(CREATE_ATTEMPTS, || {
+            self.call(Direction::Upload, async |store| store.create_multipart(&self.key).await)
+        })?;
+        Ok(MultipartWriter { url: self.clone(), id: Some(id), parts: Vec::new(), buffer: Vec::new() })
+    }
+
+    /// Makes an upload's object appear. The arguments come from [`MultipartWriter::finish`].
+    pub fn complete_upload(&self, id: &String, parts: &[String]) -> Result<()> {
+        let parts = parts.iter().map(|etag| PartId { content_id: etag.clone() }).collect();
+        match self.call(Direction::Upload, async |store| store.complete_multipart(&self.key, id, parts).await)
+        {
+            // If a response was lost, the repeated request finds that the upload no longer exists.
+            Err(error) if error.kind == S3ErrorKind::Unavailable || self.head().is_err() => Err(error),
+            _ => Ok(()),
         }
-        let mut upload = self.call(Direction::Upload, async |store| store.put_multipart(&self.key).await)?;
-        let sent = (0..size).step_by(part_bytes as usize).try_for_each(|offset| {
-            let body = source(offset, part_bytes.min(size - offset) as usize)?.into();
-            Ok(self.call(Direction::Upload, async |_| upload.put_part(body).await)?)
-        });
-        let result = sent
-            .and_then(|()| Ok(self.call(Direction::Upload, async |_| upload.complete().await).map(drop)?));
-        if result.is_err() {
-            // The parts of an unfinished upload appear in no listing, but they are billed.
-            let _ = self.call(Direction::Upload, async |_| upload.abort().await);
-        }
-        result
+    }
+
+    /// Discards an upload's parts, which appear in no listing but are billed. Errors are ignored.
+    pub fn abort_upload(&self, id: &String) {
+        let _ = self.call(Direction::Download, async |store| store.abort_multipart(&self.key, id).await);
     }
 
     pub fn delete(&self) -> Result<()> {
         match self.call(Direction::Upload, async |store| store.delete(&self.key).await) {
             Err(error) if error.kind != S3ErrorKind::NotFound => Err(error),
             _ => Ok(()),
+        }
+    }
+}
+
+/// Uploads the parts of one object. The upload is aborted if this is dropped before it is finished.
+pub struct MultipartWriter {
+    url: S3Url,
+    id: Option<String>,
+    parts: Vec<String>,
+    buffer: Vec<u8>,
+}
+
+impl MultipartWriter {
+    pub fn append(&mut self, mut bytes: &[u8]) -> Result<()> {
+        while !bytes.is_empty() {
+            if self.buffer.len() == PART_BYTES {
+                self.send_part()?;
+            }
+            let (now, later) = bytes.split_at(bytes.len().min(PART_BYTES - self.buffer.len()));
+            // Growing by doubling would overshoot. Pages that are never written take no memory.
+            self.buffer.reserve_exact(PART_BYTES - self.buffer.len());
+            self.buffer.extend_from_slice(now);
+            bytes = later;
+        }
+        Ok(())
+    }
+
+    /// Sends the last part, and returns the upload's id and the ETags of its parts.
+    pub fn finish(mut self) -> Result<(String, Vec<String>)> {
+        self.send_part()?;
+        Ok((self.id.take().expect("it is finished once"), std::mem::take(&mut self.parts)))
+    }
+
+    fn send_part(&mut self) -> Result<()> {
+        let id = self.id.as_ref().expect("it is not finished");
+        let body = std::mem::take(&mut self.buffer).into();
+        let put = async |store: AmazonS3| store.put_part(&self.url.key, id, self.parts.len(), body).await;
+        let part = self.url.call(Direction::Upload, put)?;
+        self.parts.push(part.content_id);
+        Ok(())
+    }
+}
+
+impl Drop for MultipartWriter {
+    fn drop(&mut self) {
+        if let Some(id) = &self.id {
+            self.url.abort_upload(id);
         }
     }
 }

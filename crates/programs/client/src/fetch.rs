@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{CatalogVersion, ClientReply, ClientRequest, ReadTarget, ReaderId};
-use tidewater_datasource::{FileOpener, InputTable, cast_to_schema, decode_schema, scan};
+use tidewater_datasource::{FileOpener, InputTable, cast_to_schema, decode_schema, prefetch_files, scan};
 use tidewater_expr::PruningPredicate;
 use tidewater_types::{
     Failure, FileLocation, FileSlice, InputFile, InputFormat, JobInput, PartitionColumns, TableManifest,
@@ -104,6 +104,7 @@ pub(crate) fn read(
 ) -> impl Iterator<Item = Result<RecordBatch, Failure>> + Send {
     let InputTable { format, files, schema, folders } = source;
     let sieve = sieve.map(Arc::new);
+    let open = prefetch_files(&files, open);
     files.into_iter().flat_map(move |file| {
         let whole = vec![FileSlice { file: 0, bytes: 0..file.size.0 }];
         let input = JobInput {

@@ -36,7 +36,7 @@ use tokio::runtime::Handle;
 
 pub use error::{Error, Result};
 pub use fetch::TableSnapshot;
-pub use output::OutputLocation;
+pub use output::{ExportSummary, OutputLocation, OutputOptions};
 pub use planner::{PLANNER_ARGUMENT, Planner, PlannerLimits, StatementKind, planner_main};
 pub use query::{CheckedQuery, JobIdentity, JobOptions, PreparedJob, unix_ms};
 pub use table::TableHandle;

@@ -160,6 +160,10 @@ impl PreparedJob {
         &self.planned.explanation
     }
 
+    pub fn result_schema(&self) -> Result<arrow::datatypes::SchemaRef> {
+        Ok(tidewater_datasource::decode_schema(&self.planned.plan.result_schema)?)
+    }
+
     pub fn estimate(&self) -> CostEstimate {
         self.planned.estimate
     }

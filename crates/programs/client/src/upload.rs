@@ -80,7 +80,7 @@ impl FileContents {
 }
 
 /// Stops the decoding threads when the upload fails or is dropped.
-struct CancelOnDrop(CancellationToken);
+pub(crate) struct CancelOnDrop(pub CancellationToken);
 
 impl Drop for CancelOnDrop {
     fn drop(&mut self) {

@@ -25,6 +25,7 @@
 mod config;
 mod crash_note;
 mod driver;
+mod export;
 mod health;
 mod load;
 mod outbox;
@@ -180,7 +181,8 @@ async fn serve(
     let probe_file = folder.runs().join("probe");
     let prober =
         load::start_monitor(memory.slots, executors.clone(), dialer.clone(), probe_file, events.clone())?;
-    let (server, inbound) = Server::new(me.memory, executors, store.clone(), data.clone());
+    let (server, inbound) =
+        Server::new(me.memory, executors, store.clone(), blocking.export_service(memory.slots), data.clone());
     if let Some(address) = config.health {
         let bind_error = |source| WorkerError::Listen { address, source };
         let listener = retry_while_in_use(|| std::net::TcpListener::bind(address).map_err(bind_error))?;

@@ -24,6 +24,8 @@ use tidewater_types::{ByteCount, DECODE_LIMIT_EXCEEDED, Failure, decode_untruste
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 
+use crate::export::ExportService;
+
 /// When this many messages wait for the driver, reading stops and TCP applies backpressure.
 const MAX_QUEUED: usize = 128;
 
@@ -48,6 +50,7 @@ pub(crate) struct Server {
     inbound: mpsc::Sender<Box<Inbound>>,
     executors: Arc<ExecutorPool>,
     store: Arc<ReplicaStore>,
+    exports: ExportService,
     data_runtime: Handle,
     /// Each kind of connection has its own limit, so that one kind cannot evict another.
     peer_limiter: ConnectionLimiter,
@@ -69,6 +72,7 @@ impl Server {
         cap: ByteCount,
         executors: Arc<ExecutorPool>,
         store: Arc<ReplicaStore>,
+        exports: ExportService,
         data_runtime: Handle,
     ) -> (&'static Self, mpsc::Receiver<Box<Inbound>>) {
         let (inbound, queued) = mpsc::channel(MAX_QUEUED);
@@ -78,6 +82,7 @@ impl Server {
             inbound,
             executors,
             store,
+            exports,
             data_runtime,
             peer_limiter: ConnectionLimiter::new(limits.peers),
             data_limiter: ConnectionLimiter::new(limits.peer_data),
@@ -108,6 +113,7 @@ impl Server {
             }
             Service::Shuffle => data_limiter.admit(incoming, data, |it| self.executors.serve(it)),
             Service::Store => data_limiter.admit(incoming, data, |it| self.store.serve(it)),
+            Service::Export => data_limiter.admit(incoming, data, |it| log_errors(self.exports.serve(it))),
         }
     }
 

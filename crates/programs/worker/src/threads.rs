@@ -25,6 +25,8 @@ use tidewater_types::{
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::UnboundedSender;
 
+use crate::export::{ExportService, QueuedExport};
+
 const VITALS_INTERVAL: Duration = Duration::from_secs(1);
 const LOG_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -39,6 +41,11 @@ pub(crate) enum CleanupTask {
     DropRun(JobId, AttemptId),
     DropJob(JobId),
     DeleteFiles(Vec<FileId>),
+}
+
+enum SlotWork {
+    Attempt(QueuedAttempt),
+    Export(QueuedExport),
 }
 
 struct QueuedAttempt {
@@ -58,7 +65,7 @@ struct Shared {
 
 pub(crate) struct WorkerThreads {
     shared: Arc<Shared>,
-    attempts: crossbeam_channel::Sender<QueuedAttempt>,
+    attempts: crossbeam_channel::Sender<SlotWork>,
     cleanups: Sender<CleanupTask>,
     writes: Sender<LogWrite>,
     data_runtime: Handle,
@@ -99,8 +106,15 @@ impl WorkerThreads {
         let handle = AttemptHandle::default();
         self.shared.running.lock().insert((task.job, task.attempt), handle.clone());
         self.attempts
-            .send(QueuedAttempt { plan, plans, task, handle })
+            .send(SlotWork::Attempt(QueuedAttempt { plan, plans, task, handle }))
             .expect("task threads outlive their queue");
+    }
+
+    pub fn export_service(&self, slots: u32) -> ExportService {
+        let queue = self.attempts.clone();
+        ExportService::new(slots, move |export| {
+            queue.send(SlotWork::Export(export)).expect("task threads outlive their queue")
+        })
     }
 
     pub fn cancel(&self, job: JobId, attempt: AttemptId) {
@@ -136,7 +150,7 @@ impl WorkerThreads {
 }
 
 impl Shared {
-    fn run_attempts(&self, mut slot: TaskSlot, waiting: &crossbeam_channel::Receiver<QueuedAttempt>) {
+    fn run_attempts(&self, mut slot: TaskSlot, waiting: &crossbeam_channel::Receiver<SlotWork>) {
         // The executor inherits this priority.
         process::lower_thread_priority();
         loop {
@@ -145,7 +159,11 @@ impl Shared {
                 None => waiting.recv().map_err(Into::into),
             };
             let QueuedAttempt { plan, plans, task, handle } = match next {
-                Ok(attempt) => attempt,
+                Ok(SlotWork::Attempt(attempt)) => attempt,
+                Ok(SlotWork::Export(export)) => {
+                    export.run(&mut slot);
+                    continue;
+                }
                 Err(crossbeam_channel::RecvTimeoutError::Timeout) => continue,
                 Err(crossbeam_channel::RecvTimeoutError::Disconnected) => return,
             };

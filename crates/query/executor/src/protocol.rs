@@ -1,11 +1,12 @@
 //! The messages between a worker and one of its executors, and the layout of the memory that they share.
 //!
-//! The worker sends a [`ExecutorSetup`] once, and a [`LaunchTask`] for each attempt. The executor then sends
+//! The worker sends a [`ExecutorSetup`] once, and a [`Launch`] for each attempt. The executor then sends
 //! [`ExecutorCall`]s, one at a time, and ends with [`ExecutorCall::Finished`]. Both ends are the same program.
 
 use std::ops::Range;
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::AllowedPaths;
 use tidewater_memory::WorkerBudget;
@@ -21,6 +22,17 @@ pub struct ExecutorSetup {
     pub allowed: AllowedPaths,
     /// A folder for temporary files, which the worker removes when the executor ends.
     pub temp_dir: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Launch {
+    Task(LaunchTask),
+    /// An encoded export task, with the memory that the executor may use in all. It ends with
+    /// [`ExecutorCall::Exported`].
+    Export {
+        task: Bytes,
+        limit: ByteCount,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +79,8 @@ pub enum ExecutorCall {
     SaveResultFile { rows: u64 },
     /// This call has no answer. `spare_bytes` counts the pages that the executor keeps for its next task.
     Finished { outcome: Result<TaskStats, TaskError>, spare_bytes: u64 },
+    /// This call has no answer. It has the encoded outcome for the client.
+    Exported(Result<Vec<u8>, TaskError>),
 }
 
 /// A shuffle transfer that the executor may now read.

@@ -30,6 +30,10 @@ Examples:
         --save totals --request-id rollup-2027-01-01 --deadline 06:00 \\
         --report report.json
 
+  Write one folder for each day, and replace only the days that it has:
+    tidewater run --cluster night -f daily.sql --output /data/totals \\
+        --partition-by day --replace-partitions
+
   See the plan for 800 workers, without starting any:
     tidewater run --workers 800 --table scans='scans/*.parquet' \\
         'EXPLAIN SELECT count(DISTINCT shipment_id) FROM scans GROUP BY depot'

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{ArgGroup, Args, Parser, Subcommand, value_parser};
-use tidewater_client::PlannerLimits;
+use tidewater_client::{OutputOptions, PlannerLimits};
 use tidewater_memory::WorkerBudget;
 use tidewater_rpc::ClusterId;
 use tidewater_types::{ByteCount, IoLimits, JobId, WorkerId};
@@ -214,6 +214,12 @@ pub struct DeliveryArgs {
     /// all
     #[arg(long, value_name = "DIR")]
     pub output: Option<PathBuf>,
+    /// Put the output in Hive-style folders such as day=2027-01-01, by this column. May be repeated
+    #[arg(long, value_name = "COLUMN", requires = "output")]
+    pub partition_by: Vec<String>,
+    /// Allow DIR to exist, and atomically replace each partition that the result has rows for
+    #[arg(long, requires = "output")]
+    pub replace_partitions: bool,
     /// Print the result in this format. `run` prints a table unless given --output or --save
     #[arg(long, value_enum)]
     pub format: Option<Format>,
@@ -223,6 +229,16 @@ pub struct DeliveryArgs {
     /// When the job is due, which progress compares with the time left: 06:00, 90m or 2027-01-02T06:00:00Z
     #[arg(long, value_name = "TIME")]
     pub deadline: Option<Deadline>,
+}
+
+impl DeliveryArgs {
+    pub fn output_options(&self) -> Option<OutputOptions> {
+        Some(OutputOptions {
+            path: self.output.clone()?,
+            partition_by: self.partition_by.clone(),
+            replace_partitions: self.replace_partitions,
+        })
+    }
 }
 
 #[derive(Debug, Args)]

@@ -36,7 +36,7 @@ pub struct CredentialArgs {
 pub struct AccessArgs {
     #[command(flatten)]
     pub keys: CredentialArgs,
-    /// A folder or s3:// prefix under which jobs may read. May be repeated [default: anywhere on loopback,
+    /// A folder or s3:// prefix under which jobs may read, and workers may write --output. May be repeated [default: anywhere on loopback,
     /// and otherwise nowhere]
     #[arg(long = "allow-path", value_name = "PREFIX", env = "TIDEWATER_ALLOW_PATH", value_delimiter = ',')]
     pub allow_paths: Vec<String>,

@@ -16,7 +16,7 @@ use std::io::{self, BufWriter};
 use std::path::Path;
 
 use tidewater_client::{Client, OutputLocation, TableSnapshot};
-use tidewater_types::QuorumRisk;
+use tidewater_types::{ByteCount, QuorumRisk};
 
 use crate::args::security::CredentialArgs;
 use crate::args::{ClusterArgs, ClusterIdArgs, LeaderTimeout};
@@ -79,8 +79,15 @@ fn warn_of_quorum_risk(risk: Option<QuorumRisk>) {
 }
 
 async fn export(snapshot: &TableSnapshot, output: &OutputLocation) -> Result<()> {
-    let bar = progress::transfer("fetching", snapshot.manifest().size());
-    Ok(snapshot.export(output, |size| bar.inc(size.0)).await?)
+    let bar = progress::transfer("writing", snapshot.manifest().size());
+    let summary = snapshot.export(output, |size| bar.inc(size.0)).await?;
+    drop(bar);
+    if let (Some(cause), bytes @ ByteCount(1..)) = (summary.worker_error, summary.bytes_by_client) {
+        note(format!(
+            "{bytes} of the output went through this client, since the workers could not write it ({cause})."
+        ));
+    }
+    Ok(())
 }
 
 async fn print_rows(snapshot: &TableSnapshot, format: Format, mut max_rows: usize) -> Result<()> {

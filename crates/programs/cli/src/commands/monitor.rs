@@ -37,8 +37,8 @@ impl JobMonitor {
         let mut monitor = Self { id, delivery, output: None, report, has_unconfirmed_save: false };
         // This also replaces an earlier job's report, which must not be mistaken for this job's.
         monitor.write_report()?;
-        if let Some(given) = &monitor.delivery.output {
-            match OutputLocation::check(given, format!("job {id}")).await {
+        if let Some(options) = monitor.delivery.output_options() {
+            match OutputLocation::check(options, format!("job {id}")).await {
                 Ok(output) => monitor.output = Some(output),
                 Err(error) => return Err(monitor.record_failure(error.into())),
             }
@@ -56,6 +56,11 @@ impl JobMonitor {
 
     pub fn deadline(&self) -> Option<Deadline> {
         self.delivery.deadline
+    }
+
+    /// Checks that a result with these columns can be written to the output, if there is one.
+    pub fn check_schema(&self, schema: &arrow::datatypes::Schema) -> Result<()> {
+        Ok(self.output.as_ref().map_or(Ok(()), |output| output.check_schema(schema))?)
     }
 
     /// See [`OutputLocation::bind_to_request`].

@@ -43,6 +43,9 @@ impl QueryRun {
         let (request_id, due) = (self.args.request_id.clone(), self.monitor.deadline().map(Into::into));
         let prepared = prepared.map(|prepared| prepared.with_label(request_id, due));
         let explained = prepared.as_ref().filter(|prepared| prepared.explain != ExplainMode::No);
+        if let Some(prepared) = &prepared {
+            self.monitor.check_schema(&*prepared.result_schema()?)?;
+        }
         let analyzing = explained.is_some();
         if let Some(prepared) = explained {
             self.explain(prepared.explanation(), prepared.estimate(), prepared.explain)?;

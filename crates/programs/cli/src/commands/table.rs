@@ -1,7 +1,7 @@
 //! `tidewater table`.
 
 use serde_json::json;
-use tidewater_client::{OutputLocation, ReadTarget, TableSummary};
+use tidewater_client::{OutputLocation, OutputOptions, ReadTarget, TableSummary};
 use tidewater_types::{ByteCount, TableManifest};
 
 use super::{connect, export, print_rows, warn_of_quorum_risk, warn_of_single_replica};
@@ -32,8 +32,9 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             // The first file's id identifies this version among all versions of all tables, in any cluster.
             let version = manifest.files.first().map_or("no rows".into(), |file| format!("file {}", file.id));
             let owner = format!("table {name}, with {version}");
+            let options = OutputOptions { path: dir.clone(), ..OutputOptions::default() };
             let exported = interrupts
-                .guard(async { export(&snapshot, &OutputLocation::check(&dir, owner).await?).await })
+                .guard(async { export(&snapshot, &OutputLocation::check(options, owner).await?).await })
                 .await;
             snapshot.close().await;
             exported?;

@@ -11,7 +11,11 @@ fn is_staging(folder: &str) -> bool {
 
 #[test]
 fn a_reader_that_loses_the_majority_half_way_says_so() {
-    let cluster = Cluster::start(3);
+    // The workers may not write the output, so the reader fetches it, and its own writes show how far it has come.
+    let cluster = Cluster::with_options(
+        &["--workers", "3", "--memory", "64MiB", "--allow-path", "/nowhere"],
+        Vec::new(),
+    );
     let (input, workers) = (cluster.path("t.parquet"), cluster.workers());
     duckdb(&format!("COPY (SELECT hash(i) AS n FROM range(12000000) AS t(i)) TO '{input}'"));
     cluster.run(&["table", "put", "t", &input]).succeeded();

@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod export;
 mod output;
 mod partitions;
 mod proxy;

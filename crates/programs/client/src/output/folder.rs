@@ -1,93 +1,148 @@
-//! Output to a local folder, which is staged under a hidden name and published by an atomic rename.
+//! Output to a local or shared folder, which is staged under a hidden name and published by an atomic rename.
+//!
+//! ```text
+//! PARENT/.tidewater-staged-XXXXXX/attempt-…   the files of all attempts
+//! PARENT/.tidewater-staged-XXXXXX/output/     those of the accepted attempts, moved here just before the rename
+//! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::{self, Path, PathBuf};
+use std::path::{self, Component, Path, PathBuf};
 use std::time::Duration;
 
 use tempfile::TempDir;
+use tidewater_export::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagedFile};
 use tidewater_types::Failure;
 
+use super::partitions;
 use crate::{Error, Result};
 
-const PREFIX: &str = ".tidewater-staged-";
-/// A staging folder is locked just after it is created, so a younger one may have an owner even if it is
-/// unlocked.
+const OUTPUT: &str = "output";
+
+/// A staging folder is locked just after it is created, so a younger one may have an owner even if it is unlocked.
 const MIN_ABANDONED_AGE: Duration = Duration::from_secs(60);
 
-/// An output folder that was missing or empty when it was checked. The check creates nothing, so a job that
-/// fails or is killed leaves nothing here.
+/// An output folder that was available when it was checked. The check leaves nothing behind, so neither does a job
+/// that fails or is killed.
 #[derive(Clone, Debug)]
-pub(super) struct LocalFolder(PathBuf);
+pub(super) struct LocalFolder {
+    path: PathBuf,
+    replaces_partitions: bool,
+}
 
-/// A hidden folder beside the target. It is removed if dropped before it is published.
+/// A hidden folder next to the output. It is removed when this is dropped.
 pub(super) struct StagingFolder {
     folder: TempDir,
     /// The open folder. Its lock distinguishes it from a folder that a killed client left.
-    lock: File,
-    target: PathBuf,
+    _lock: File,
+    target: LocalFolder,
 }
 
 impl LocalFolder {
-    pub fn check(given: &Path) -> Result<Self, Failure> {
-        let refuse = |why: String| Failure::invalid(format!("the output folder {} {why}", given.display()));
-        let unusable = |error: io::Error| refuse(format!("cannot be used: {error}"));
+    pub fn check(given: &Path, replaces_partitions: bool) -> Result<Self, Failure> {
+        let refuse = |why: &str| Failure::invalid(format!("the output folder {} {why}", given.display()));
+        let unusable = |error: io::Error| refuse(&format!("cannot be used: {error}"));
         // A rename would replace a symbolic link instead of the folder that it points to.
-        let target = given.canonicalize().or_else(|_| path::absolute(given)).map_err(unusable)?;
-        match fs::read_dir(&target).map(|mut entries| entries.next()) {
-            Ok(Some(_)) => return Err(refuse("is not empty: remove it, or choose another".into())),
+        let path = given.canonicalize().or_else(|_| path::absolute(given)).map_err(unusable)?;
+        match fs::read_dir(&path).map(|mut entries| entries.next()) {
+            Ok(Some(_)) if !replaces_partitions => {
+                return Err(refuse("is not empty: remove it, or choose another"));
+            }
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(unusable(error)),
-            Ok(None) | Err(_) => {}
+            _ => {}
         }
-        let parent = target.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&target);
+        let parent = path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&path);
         tempfile::tempfile_in(parent).map_err(unusable)?;
-        if let (Ok(inside), Ok(outside)) = (target.metadata(), parent.metadata())
+        if let (Ok(inside), Ok(outside)) = (path.metadata(), parent.metadata())
             && inside.dev() != outside.dev()
         {
-            return Err(refuse(
-                "is a mount point, which cannot be replaced at once: name a folder in it".into(),
-            ));
+            return Err(refuse("is a mount point, which cannot be replaced at once: name a folder in it"));
         }
-        Ok(Self(target))
+        if replaces_partitions && let Err(error) = partitions::probe_exchange(parent) {
+            let why = format!("its file system cannot exchange two folders ({error})");
+            return Err(partitions::not_atomic(&given.display(), &why));
+        }
+        Ok(Self { path, replaces_partitions })
     }
 
-    pub fn stage(&self) -> Result<StagingFolder> {
-        let parent = self.0.parent().unwrap_or(&self.0);
-        remove_abandoned(parent);
+    /// Checks that any files which the folder has are partitioned by these columns.
+    pub fn check_partitioning(&self, columns: &[String]) -> Result<(), Failure> {
+        if self.replaces_partitions { partitions::list(&self.path, columns).map(drop) } else { Ok(()) }
+    }
+
+    pub fn stage(self) -> Result<StagingFolder> {
+        let parent = self.path.parent().unwrap_or(&self.path).to_owned();
+        remove_abandoned(&parent);
         let stage = || {
-            fs::create_dir_all(parent)?;
+            fs::create_dir_all(&parent)?;
             // The umask narrows this, as for any new folder.
             let permissions = fs::Permissions::from_mode(0o777);
-            let folder =
-                tempfile::Builder::new().prefix(PREFIX).permissions(permissions).tempdir_in(parent)?;
+            let folder = tempfile::Builder::new()
+                .prefix(STAGING_PREFIX)
+                .permissions(permissions)
+                .tempdir_in(&parent)?;
             let lock = File::open(folder.path())?;
-            // If the file system does not support locks, no other client can lock the folder to remove it
-            // either.
+            // If the file system does not support locks, no other client can lock the folder to remove it either.
             let _ = lock.try_lock();
-            Ok(StagingFolder { folder, lock, target: self.0.clone() })
+            Ok(StagingFolder { folder, _lock: lock, target: self })
         };
-        stage().map_err(|error| Error::local(parent, error))
+        stage().map_err(|error| Error::local(&parent, error))
     }
 }
 
 impl StagingFolder {
-    /// Returns the path of a file. The names sort in the order of `index`, which is the order of the rows.
-    pub fn file(&self, index: usize) -> PathBuf {
-        self.folder.path().join(format!("part-{index:06}.parquet"))
+    pub fn path(&self) -> &Path {
+        self.folder.path()
     }
 
-    /// Renames the folder to its target. The files must have been fsynced. If the target is no longer empty,
-    /// this fails and changes nothing.
-    pub fn publish(mut self) -> Result<()> {
-        let mut publish = || {
-            self.lock.sync_all()?;
-            fs::rename(self.folder.path(), &self.target)?;
-            self.folder.disable_cleanup(true);
-            self.target.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
-        };
-        publish().map_err(|error| Error::local(&self.target, error))
+    /// Publishes the files. If the output has filled in the meantime and is not to be replaced, this fails and changes
+    /// nothing.
+    pub fn commit(self, files: &[StagedFile]) -> Result<()> {
+        let LocalFolder { path: target, replaces_partitions } = &self.target;
+        let failed = |error| Error::local(target, error);
+        let output = self.gather(files).map_err(failed)?;
+        match fs::rename(&output, target) {
+            Ok(()) => target.parent().map_or(Ok(()), sync_folder).map_err(failed),
+            Err(error) if *replaces_partitions && error.kind() == ErrorKind::DirectoryNotEmpty => {
+                partitions::replace(target, &output, files)
+            }
+            Err(error) => Err(failed(error)),
+        }
     }
+
+    /// Moves the accepted files to their paths under a new folder, and returns that folder once it is durable.
+    fn gather(&self, files: &[StagedFile]) -> io::Result<PathBuf> {
+        let output = self.path().join(OUTPUT);
+        let mut folders = BTreeSet::from([output.clone()]);
+        fs::create_dir(&output)?;
+        for file in files {
+            let is_inside = Path::new(&file.path).components().all(|it| matches!(it, Component::Normal(_)));
+            let (StagedData::File { attempt }, true) = (&file.data, is_inside) else {
+                return Err(io::Error::other(format!("{} was not staged in this folder", file.path)));
+            };
+            let path = output.join(&file.path);
+            let parent = path.parent().expect("it is under the output");
+            if !folders.contains(parent) {
+                fs::create_dir_all(parent)?;
+                folders.extend(parent.ancestors().take_while(|folder| *folder != output).map(PathBuf::from));
+            }
+            fs::rename(self.path().join(StagedData::file_name(*attempt)), &path)?;
+            if path.metadata()?.len() != file.size.0 {
+                return Err(io::Error::other(format!(
+                    "{} does not have the size that was written",
+                    file.path
+                )));
+            }
+        }
+        folders.iter().try_for_each(|folder| sync_folder(folder))?;
+        Ok(output)
+    }
+}
+
+pub(super) fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
 }
 
 /// Removes the staging folders that killed clients left in `parent`. Errors are ignored.
@@ -96,17 +151,17 @@ fn remove_abandoned(parent: &Path) {
         let folder = File::open(&path)?;
         let age = folder.metadata()?.modified()?.elapsed().unwrap_or_default();
         // A user may have put other files there, or have given a folder of their own a similar name.
-        let is_part = |name: &str| name.starts_with("part-") && name.ends_with(".parquet");
-        let holds_only_parts = fs::read_dir(&path)?
-            .all(|entry| entry.is_ok_and(|entry| is_part(&entry.file_name().to_string_lossy())));
-        if age > MIN_ABANDONED_AGE && holds_only_parts && folder.try_lock().is_ok() {
+        let is_ours = |name: &str| name == OUTPUT || name.starts_with(ATTEMPT_PREFIX);
+        let holds_only_ours = fs::read_dir(&path)?
+            .all(|entry| entry.is_ok_and(|entry| is_ours(&entry.file_name().to_string_lossy())));
+        if age > MIN_ABANDONED_AGE && holds_only_ours && folder.try_lock().is_ok() {
             fs::remove_dir_all(path)
         } else {
             Ok(())
         }
     };
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
-        if entry.file_name().to_string_lossy().starts_with(PREFIX) {
+        if entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX) {
             let _ = remove(entry.path());
         }
     }
@@ -114,60 +169,81 @@ fn remove_abandoned(parent: &Path) {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_types::ByteCount;
+
     use super::*;
 
     fn names(folder: &Path) -> Vec<String> {
         fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
     }
 
+    fn stage(root: &TempDir) -> StagingFolder {
+        LocalFolder::check(&root.path().join("out"), false).unwrap().stage().unwrap()
+    }
+
+    fn attempt(staging: &StagingFolder, attempt: u64, path: &str) -> StagedFile {
+        fs::write(staging.path().join(StagedData::file_name(attempt)), "rows").unwrap();
+        let data = StagedData::File { attempt };
+        StagedFile { path: path.into(), partition: Vec::new(), rows: 1, size: ByteCount(4), data }
+    }
+
     #[test]
-    fn output_appears_only_when_published() {
+    fn only_accepted_attempts_appear_and_only_when_committed() {
         let root = tempfile::tempdir().unwrap();
-        let output = LocalFolder::check(&root.path().join("out")).unwrap();
-        fs::write(output.stage().unwrap().file(0), "dropped").unwrap();
+        attempt(&stage(&root), 1, "dropped");
         assert!(names(root.path()).is_empty());
 
-        let staged = output.stage().unwrap();
-        fs::write(staged.file(7), "kept").unwrap();
-        staged.publish().unwrap();
+        let staging = stage(&root);
+        attempt(&staging, 1, "given-up");
+        let accepted = attempt(&staging, 2, "accepted");
+        staging.commit(&[accepted]).unwrap();
         assert_eq!(names(root.path()), ["out"]);
-        assert_eq!(names(&output.0), ["part-000007.parquet"]);
-        assert!(LocalFolder::check(&output.0).unwrap_err().message.contains("is not empty"));
+        assert_eq!(names(&root.path().join("out")), ["accepted"]);
+        assert!(
+            LocalFolder::check(&root.path().join("out"), false).unwrap_err().message.contains("is not empty")
+        );
+    }
+
+    #[test]
+    fn a_worker_cannot_name_a_path_outside_the_output() {
+        let root = tempfile::tempdir().unwrap();
+        let staging = stage(&root);
+        let outside = attempt(&staging, 1, "../../outside");
+        assert!(staging.commit(&[outside]).is_err() && names(root.path()).is_empty());
     }
 
     #[test]
     fn what_a_killed_client_staged_is_removed_but_not_what_a_slow_one_did() {
         let root = tempfile::tempdir().unwrap();
-        let output = LocalFolder::check(&root.path().join("out")).unwrap();
-        let slow = output.stage().unwrap();
-        let abandoned = output.stage().unwrap().folder.keep();
-        for folder in [slow.folder.path(), &abandoned] {
+        let slow = stage(&root);
+        let abandoned = stage(&root).folder.keep();
+        for folder in [slow.path(), &abandoned] {
             File::open(folder).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
         }
-        output.stage().unwrap();
-        assert!(slow.folder.path().exists() && !abandoned.exists());
+        stage(&root);
+        assert!(slow.path().exists() && !abandoned.exists());
     }
 
     #[test]
     fn a_folder_that_is_only_named_like_a_staged_one_is_left_alone() {
         let root = tempfile::tempdir().unwrap();
-        let theirs = root.path().join(format!("{PREFIX}backup"));
+        let theirs = root.path().join(format!("{STAGING_PREFIX}backup"));
         fs::create_dir(&theirs).unwrap();
         fs::write(theirs.join("notes"), "precious").unwrap();
         File::open(&theirs).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        LocalFolder::check(&root.path().join("out")).unwrap().stage().unwrap();
+        stage(&root);
         assert_eq!(names(&theirs), ["notes"]);
     }
 
     #[test]
     fn a_folder_that_fills_in_the_meantime_is_left_alone() {
         let root = tempfile::tempdir().unwrap();
-        let output = LocalFolder::check(&root.path().join("out")).unwrap();
-        let staged = output.stage().unwrap();
-        fs::write(staged.file(0), "ours").unwrap();
-        fs::create_dir(&output.0).unwrap();
-        fs::write(output.0.join("theirs"), "").unwrap();
-        assert!(staged.publish().is_err());
-        assert_eq!((names(root.path()), names(&output.0)), (vec!["out".into()], vec!["theirs".into()]));
+        let output = root.path().join("out");
+        let staging = stage(&root);
+        let ours = attempt(&staging, 1, "ours");
+        fs::create_dir(&output).unwrap();
+        fs::write(output.join("theirs"), "").unwrap();
+        assert!(staging.commit(&[ours]).is_err());
+        assert_eq!((names(root.path()), names(&output)), (vec!["out".into()], vec!["theirs".into()]));
     }
 }

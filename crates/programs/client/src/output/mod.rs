@@ -1,29 +1,48 @@
-//! Exports a table or a job's result as Parquet files. Readers see all of the files or none.
+//! Exports a table or a result as Parquet files. Readers see all of the files or none.
+//!
+//! This is the client's side of the protocol in [`tidewater_export`]. It creates a staging area, has the tasks run
+//! (`dispatch`), and publishes their files in the way that the storage allows (`folder`, `partitions` and `s3`).
 
+mod dispatch;
 mod folder;
+mod partitions;
 mod s3;
+mod tasks;
 
-use std::fs::File;
-use std::io::Write;
-use std::path::Path;
+use std::path::PathBuf;
+use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Schema, SchemaRef};
 use tidewater_control::protocol::RequestFingerprint;
-use tidewater_datasource::{FileOpener, ResultWriter};
+use tidewater_datasource::PathOpener;
+use tidewater_export::{StagedFile, StagingArea, check_partition_columns};
 use tidewater_s3::S3Url;
-use tidewater_sys::{DirectFile, PageBuffer};
-use tidewater_types::{ByteCount, InputFile, StoredFile};
+use tidewater_types::{ByteCount, Failure};
 
-use self::folder::LocalFolder;
-use self::s3::{PartFile, S3Folder};
-use crate::{Error, Result, TableSnapshot, run_blocking};
+use self::dispatch::Dispatcher;
+pub use self::dispatch::ExportSummary;
+use self::folder::{LocalFolder, StagingFolder};
+use self::s3::S3Folder;
+use self::tasks::{OutputLayout, ResultFiles};
+use crate::{Result, TableSnapshot, run_blocking};
 
-const MAX_CONCURRENT_FILES: usize = 8;
-const WRITER_MEMORY: usize = 1 << 20;
+#[derive(Clone, Debug, Default)]
+pub struct OutputOptions {
+    /// A folder on this machine, or an `s3://` URL.
+    pub path: PathBuf,
+    /// The columns whose values name Hive-style folders, starting with the outermost.
+    pub partition_by: Vec<String>,
+    /// Whether the output may exist already. The partitions that the result has rows for are then replaced.
+    pub replace_partitions: bool,
+}
 
-/// A folder on this machine or in S3 that was available for output when it was checked.
+/// A place that was available for output when it was checked.
 #[derive(Clone, Debug)]
-pub struct OutputLocation(Storage);
+pub struct OutputLocation {
+    storage: Storage,
+    partition_by: Vec<String>,
+}
 
 #[derive(Clone, Debug)]
 enum Storage {
@@ -31,109 +50,140 @@ enum Storage {
     S3(S3Folder),
 }
 
+/// An export that has begun, and has published nothing.
+enum Staging {
+    Folder(StagingFolder),
+    S3(S3Folder),
+}
+
 impl OutputLocation {
-    /// Checks that the folder is available. `owner` describes what will be written, such as "job 7". In S3,
-    /// the same owner may return to a folder that it has started or finished.
-    pub async fn check(given: &Path, owner: String) -> Result<Self> {
-        Ok(Self(match S3Url::parse(&given.to_string_lossy())? {
-            Some(url) => Storage::S3(run_blocking(move || Ok(S3Folder::check(url, owner)?)).await?),
-            None => Storage::Folder(LocalFolder::check(given)?),
-        }))
+    /// Checks that the place is available, and changes nothing. `owner` describes what will be written, such as
+    /// "job 7". In S3, the same owner may return to a folder that it has started or finished.
+    pub async fn check(options: OutputOptions, owner: String) -> Result<Self> {
+        run_blocking(move || {
+            let storage = Storage::check(&options, owner)?;
+            Ok(Self { storage, partition_by: options.partition_by })
+        })
+        .await
     }
 
-    /// Records which request the owner's job serves. If the job `is_new`, this refuses a folder in S3 that a
-    /// different request started under the same request id, on another cluster or before this one forgot the
-    /// id.
+    /// Checks that a result with these columns can be written here.
+    pub fn check_schema(&self, schema: &Schema) -> Result<()> {
+        Ok(self.layout(schema).map(drop)?)
+    }
+
+    /// Records which request the owner's job serves. If the job `is_new`, this refuses a place that a different
+    /// request wrote to under the same request id, on another cluster or before this one forgot the id.
     pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<()> {
-        match &mut self.0 {
-            Storage::S3(export) => Ok(export.bind_to_request(fingerprint, is_new)?),
+        match &mut self.storage {
+            Storage::S3(folder) => Ok(folder.bind_to_request(fingerprint, is_new)?),
             Storage::Folder(_) => Ok(()),
         }
     }
 
     /// Returns whether the owner has already written all of the output.
     pub fn is_complete(&self) -> bool {
-        matches!(&self.0, Storage::S3(export) if export.is_complete)
+        matches!(&self.storage, Storage::S3(folder) if folder.is_complete)
+    }
+
+    /// Writes rows that were computed on this machine. The iterator is driven on a blocking thread.
+    pub async fn write_batches(
+        &self,
+        schema: SchemaRef,
+        batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
+    ) -> Result<()> {
+        let (_spooled, result) = run_blocking(move || ResultFiles::spool(schema, batches)).await?;
+        let dispatcher = Dispatcher::local(Arc::new(PathOpener));
+        self.write(result, &dispatcher, &|_| {}).await
+    }
+
+    async fn write(
+        &self,
+        result: ResultFiles,
+        dispatcher: &Dispatcher<'_>,
+        progress: &dyn Fn(ByteCount),
+    ) -> Result<()> {
+        let layout = self.layout(&result.schema)?;
+        let storage = self.storage.clone();
+        let staging = run_blocking(move || storage.begin()).await?;
+        let tasks = result.into_tasks(&layout, &staging.area());
+        let (files, outcome) = dispatcher.run(tasks, progress).await;
+        run_blocking(move || match outcome {
+            Ok(()) => staging.commit(&files),
+            Err(error) => {
+                staging.abort(&files);
+                Err(error)
+            }
+        })
+        .await
+    }
+
+    fn layout(&self, schema: &Schema) -> Result<OutputLayout, Failure> {
+        let partition_columns = check_partition_columns(schema, &self.partition_by)?;
+        let layout = OutputLayout { schema: schema.clone(), partition_columns };
+        if let Storage::Folder(folder) = &self.storage {
+            folder.check_partitioning(&layout.partition_names())?;
+        }
+        Ok(layout)
+    }
+}
+
+impl Storage {
+    fn check(options: &OutputOptions, owner: String) -> Result<Self, Failure> {
+        if options.replace_partitions && options.partition_by.is_empty() {
+            return Err(Failure::invalid(
+                "--replace-partitions needs --partition-by, except for a Delta table",
+            ));
+        }
+        match S3Url::parse(&options.path.to_string_lossy())? {
+            Some(url) if options.replace_partitions => {
+                Err(partitions::not_atomic(&url, "S3 cannot rename a folder"))
+            }
+            Some(url) => S3Folder::check(url, owner).map(Self::S3),
+            None => LocalFolder::check(&options.path, options.replace_partitions).map(Self::Folder),
+        }
+    }
+
+    fn begin(self) -> Result<Staging> {
+        match self {
+            Self::Folder(folder) => folder.stage().map(Staging::Folder),
+            Self::S3(folder) => folder.claim().map(|()| Staging::S3(folder)),
+        }
+    }
+}
+
+impl Staging {
+    fn area(&self) -> StagingArea {
+        match self {
+            Self::Folder(folder) => StagingArea::Folder(folder.path().into()),
+            Self::S3(folder) => StagingArea::S3(folder.url().to_string()),
+        }
+    }
+
+    fn commit(self, files: &[StagedFile]) -> Result<()> {
+        match self {
+            Self::Folder(folder) => folder.commit(files),
+            Self::S3(folder) => folder.commit(files),
+        }
+    }
+
+    fn abort(self, files: &[StagedFile]) {
+        match self {
+            Self::Folder(folder) => drop(folder),
+            Self::S3(folder) => folder.abort(files),
+        }
     }
 }
 
 impl TableSnapshot {
-    /// Writes the files into `output`, and calls `fetched` with the size of each.
-    pub async fn export(&self, output: &OutputLocation, fetched: impl Fn(ByteCount)) -> Result<()> {
-        match &output.0 {
-            Storage::Folder(folder) => self.export_to_folder(folder, &fetched).await,
-            Storage::S3(export) => self.export_to_s3(export, &fetched).await,
-        }
-    }
-
-    async fn export_to_folder(&self, folder: &LocalFolder, fetched: &impl Fn(ByteCount)) -> Result<()> {
-        let staged = folder.stage()?;
-        if self.manifest().files.is_empty() {
-            let (path, bytes) = (staged.file(0), self.empty_file()?);
-            let written =
-                File::create(&path).and_then(|mut file| file.write_all(&bytes).and(file.sync_all()));
-            written.map_err(|error| Error::local(&path, error))?;
-        }
-        let download = async |index, stored: &StoredFile| {
-            let path = staged.file(index);
-            let file = File::create(&path).map_err(|error| Error::local(&path, error))?;
-            self.client.remote.download(stored, &file).await?;
-            run_blocking(move || file.sync_all().map_err(|error| Error::local(&path, error))).await
-        };
-        self.copy_files(download, fetched).await?;
-        staged.publish()
-    }
-
-    async fn export_to_s3(&self, export: &S3Folder, fetched: &impl Fn(ByteCount)) -> Result<()> {
-        let empty = self.manifest().files.is_empty().then(|| self.empty_file()).transpose()?;
-        let stored = self.manifest().files.iter().enumerate().map(|(index, file)| PartFile::of(index, file));
-        let parts: Vec<PartFile> =
-            stored.chain(empty.as_ref().map(|bytes| PartFile::empty(bytes.len()))).collect();
-        let (folder, wanted) = (export.clone(), parts.clone());
-        let sent = run_blocking(move || {
-            let sent = folder.begin(&wanted)?;
-            if let Some(bytes) = empty.filter(|_| sent.is_empty()) {
-                folder.send(&wanted[0], |_, _| Ok(bytes.clone()))?;
-            }
-            Ok(sent)
-        });
-        let (sent, files) = (sent.await?, self.source().files);
-        let upload = async |index: usize, _: &StoredFile| {
-            if sent.binary_search(&parts[index]).is_ok() {
-                return Ok(());
-            }
-            let (export, part, file) = (export.clone(), parts[index].clone(), files[index].clone());
-            let remote = self.client.file_opener();
-            run_blocking(move || export.send(&part, |offset, count| read(&*remote, &file, offset, count)))
-                .await
-        };
-        self.copy_files(upload, fetched).await?;
-        let export = export.clone();
-        run_blocking(move || export.commit(&parts)).await
-    }
-
-    async fn copy_files(
+    /// Writes the rows to `output`, and calls `progress` with the size of each part of the snapshot that is done.
+    pub async fn export(
         &self,
-        copy: impl AsyncFn(usize, &StoredFile) -> Result<()>,
-        fetched: &impl Fn(ByteCount),
-    ) -> Result<()> {
-        let (files, copy) = (stream::iter(self.manifest().files.iter().enumerate()).map(Ok), &copy);
-        let copies = files.try_for_each_concurrent(MAX_CONCURRENT_FILES, |(index, file)| async move {
-            copy(index, file).await.map(|()| fetched(file.size))
-        });
-        self.lease.guard(copies).await
+        output: &OutputLocation,
+        progress: impl Fn(ByteCount),
+    ) -> Result<ExportSummary> {
+        let dispatcher = Dispatcher::for_snapshot(self).await?;
+        output.write(ResultFiles::of_snapshot(self), &dispatcher, &progress).await?;
+        Ok(dispatcher.into_summary())
     }
-
-    /// Encodes a Parquet file with no rows. Readers reject a folder with no files, and need a file to learn
-    /// the columns.
-    fn empty_file(&self) -> Result<Vec<u8>> {
-        Ok(ResultWriter::new(Vec::new(), self.schema(), WRITER_MEMORY)?.finish()?)
-    }
-}
-
-fn read(open: &dyn FileOpener, file: &InputFile, offset: u64, count: usize) -> Result<Vec<u8>> {
-    let bytes = offset..offset + count as u64;
-    let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&bytes));
-    let place = open.open(file)?.read(bytes, &mut buffer)?;
-    Ok(buffer[place].to_vec())
 }

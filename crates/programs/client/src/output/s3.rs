@@ -1,25 +1,29 @@
 //! Output to S3, which cannot rename a folder atomically.
 //!
-//! Readers follow Hadoop's convention: **a folder is complete once it has `_SUCCESS`**. An export has three
-//! steps:
+//! Readers follow Hadoop's convention: **a folder is complete once it has `_SUCCESS`**. An export has four steps:
 //!
-//! 1. Create `_STARTED` unless it exists. It names the folder's only owner. For a job with a request id, a
-//!    second line identifies the request, because a request id can be reused.
-//! 2. Delete any files that this owner left of another result, and upload the files that are missing.
-//! 3. Check that the folder holds exactly the result's files, and create `_SUCCESS`, which lists them.
+//! 1. Create `_STARTED` unless it exists. It names the folder's only owner. For a job with a request id, a second line
+//!    identifies the request, because a request id can be reused.
+//! 2. Run the tasks, which upload their files without completing the uploads.
+//! 3. Delete any files that this owner left of another result, and complete the uploads of the files that are missing.
+//! 4. Check that the folder holds exactly the result's files, and create `_SUCCESS`, which lists them.
 //!
-//! A file's name includes the id of its contents, so every step is idempotent. An owner that was killed at
-//! any point starts again from the first step.
+//! A file's name determines its rows, so every step is idempotent. An owner that was killed at any point starts again
+//! from the first step.
+
+use std::collections::BTreeSet;
+use std::thread;
 
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER};
-use tidewater_s3::{ListedObject, S3ErrorKind, S3Url};
-use tidewater_types::{Failure, FailureKind, FileId, StoredFile};
+use tidewater_export::{StagedData, StagedFile, is_exported_file_name};
+use tidewater_s3::{ListedObject, S3Error, S3ErrorKind, S3Url};
+use tidewater_types::{Failure, FailureKind};
 
 use crate::fingerprint::request_digests;
 use crate::{Error, Result};
 
-const PART_PREFIX: &str = "part-";
+const MAX_CONCURRENT_REQUESTS: usize = 32;
 
 /// A folder that was empty, or belonged to its owner, when it was checked. Every method blocks.
 #[derive(Clone, Debug)]
@@ -36,56 +40,26 @@ pub(super) struct S3Folder {
     is_new_job: bool,
 }
 
-/// One file of an export.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct PartFile {
-    name: String,
-    size: u64,
-}
-
-impl PartFile {
-    /// Names a file. The names sort in the order of `index`, which is the order of the rows.
-    pub fn of(index: usize, file: &StoredFile) -> Self {
-        Self { name: format!("{PART_PREFIX}{index:06}-{}.parquet", file.id), size: file.size.0 }
-    }
-
-    /// Names the only file of a result that has no rows.
-    pub fn empty(size: usize) -> Self {
-        Self { name: format!("{PART_PREFIX}000000.parquet"), size: size as u64 }
-    }
-
-    /// Spark's files start with `part-` too, so the whole name is compared with those that an export writes.
-    fn has_export_name(&self) -> bool {
-        let stem = self.name.strip_prefix(PART_PREFIX).and_then(|name| name.strip_suffix(".parquet"));
-        let is_index = |text: &str| text.len() >= 6 && text.bytes().all(|byte| byte.is_ascii_digit());
-        let is_id = |text: &str| text.parse::<FileId>().is_ok_and(|id| id.to_string() == text);
-        let has_index_and_id = stem
-            .and_then(|stem| stem.split_once('-'))
-            .is_some_and(|(index, id)| is_index(index) && is_id(id));
-        has_index_and_id || self.name == Self::empty(0).name
-    }
-}
-
 impl S3Folder {
     /// Checks the folder without writing to it, so that a job that fails leaves nothing.
     pub fn check(folder: S3Url, owner: String) -> Result<Self, Failure> {
-        let mut export =
+        let mut this =
             Self { folder, owner, is_complete: false, started: None, request: None, is_new_job: false };
-        let existing = export.list().map_err(tidewater_s3::S3Error::into_client_failure)?;
-        let has = |name| existing.iter().any(|part| part.name == name);
-        export.is_complete = has(SUCCESS_MARKER);
-        if has(STARTED_MARKER) {
-            let owner = export
-                .folder
-                .join(STARTED_MARKER)
-                .read_text()
-                .map_err(tidewater_s3::S3Error::into_client_failure)?;
-            export.check_owner(&owner)?;
-            export.started = Some(owner);
+        let existing = this.list().map_err(S3Error::into_client_failure)?;
+        this.is_complete = existing.contains(SUCCESS_MARKER);
+        if existing.contains(STARTED_MARKER) {
+            let started =
+                this.folder.join(STARTED_MARKER).read_text().map_err(S3Error::into_client_failure)?;
+            this.check_owner(&started)?;
+            this.started = Some(started);
         } else if !existing.is_empty() {
-            return Err(export.refuse("is not empty"));
+            return Err(this.refuse("is not empty"));
         }
-        Ok(export)
+        Ok(this)
+    }
+
+    pub fn url(&self) -> &S3Url {
+        &self.folder
     }
 
     /// See [`super::OutputLocation::bind_to_request`].
@@ -95,52 +69,65 @@ impl S3Folder {
         self.started.as_ref().map_or(Ok(()), |started| self.check_owner(started))
     }
 
-    /// Claims the folder, and returns those of `parts` that it already holds.
-    pub fn begin(&self, parts: &[PartFile]) -> Result<Vec<PartFile>> {
+    /// Makes the owner the folder's only writer.
+    pub fn claim(&self) -> Result<()> {
         // The first check was before the job ran, and another program may have written here since.
         Self::check(self.folder.clone(), self.owner.clone())?;
-        let request = self.request.as_ref().map(|marks| format!("request {}\n", marks.join(" ")));
+        let request = self.request.as_ref().map(|digests| format!("request {}\n", digests.join(" ")));
         let started = format!("{}\n{}", self.owner, request.unwrap_or_default());
-        self.check_owner(&self.folder.join(STARTED_MARKER).create(&started)?)?;
+        Ok(self.check_owner(&self.folder.join(STARTED_MARKER).create(&started)?)?)
+    }
+
+    /// Publishes the files, which are in the order of their paths.
+    pub fn commit(&self, files: &[StagedFile]) -> Result<()> {
         let existing = self.list()?;
-        if existing.iter().any(|part| part.name == SUCCESS_MARKER) {
-            return Ok(parts.to_vec());
-        }
-        let (sent, others): (Vec<_>, Vec<_>) =
-            existing.into_iter().partition(|part| parts.binary_search(part).is_ok());
-        for stale in others.iter().filter(|part| part.has_export_name()) {
-            self.folder.join(&stale.name).delete()?;
-        }
-        Ok(sent)
-    }
-
-    /// Uploads a file. `source` returns the requested number of bytes from an offset.
-    pub fn send(&self, part: &PartFile, source: impl Fn(u64, usize) -> Result<Vec<u8>>) -> Result<()> {
-        self.folder.join(&part.name).upload(part.size, source)
-    }
-
-    pub fn commit(&self, parts: &[PartFile]) -> Result<()> {
-        let mut existing = self.list()?;
-        if existing.iter().any(|part| part.name == SUCCESS_MARKER) {
+        if existing.contains(SUCCESS_MARKER) {
+            self.abort(files);
             return Ok(());
         }
-        existing.retain(|part| part.name != STARTED_MARKER);
-        if existing != parts {
+        let wanted: BTreeSet<String> = files.iter().map(|file| file.path.clone()).collect();
+        let is_exported = |path: &&String| path.rsplit('/').next().is_some_and(is_exported_file_name);
+        let stale: Vec<_> = existing.difference(&wanted).filter(is_exported).collect();
+        for_each_concurrently(&stale, |path| Ok(self.folder.join_path(path)?.delete()?))?;
+        for_each_concurrently(files, |file| self.end_upload(file, !existing.contains(&file.path)))?;
+
+        let mut published = self.list()?;
+        if published.contains(SUCCESS_MARKER) {
+            return Ok(());
+        }
+        published.remove(STARTED_MARKER);
+        if published != wanted {
             return Err(self.refuse("was changed by someone else while it was being written").into());
         }
-        let names: String = parts.iter().map(|part| format!("{}\n", part.name)).collect();
-        Ok(self.folder.join(SUCCESS_MARKER).create(&names).map(drop)?)
+        let paths: String = wanted.iter().map(|path| format!("{path}\n")).collect();
+        Ok(self.folder.join(SUCCESS_MARKER).create(&paths).map(drop)?)
     }
 
-    /// Lists the files in order, without the empty object that some tools create for the folder itself.
-    fn list(&self) -> tidewater_s3::Result<Vec<PartFile>> {
-        let part = |listed: ListedObject| {
-            let name = listed.url.key().strip_prefix(self.folder.key())?.trim_start_matches('/');
-            (!name.is_empty()).then(|| PartFile { name: name.into(), size: listed.size })
+    /// Discards the uploads, whose parts would otherwise be billed. Errors are ignored.
+    pub fn abort(&self, files: &[StagedFile]) {
+        let _ = for_each_concurrently(files, |file| self.end_upload(file, false));
+    }
+
+    fn end_upload(&self, file: &StagedFile, is_wanted: bool) -> Result<()> {
+        let StagedData::Upload { id, parts } = &file.data else {
+            return Err(Failure::internal(format!("{} was not staged in S3", file.path)).into());
         };
-        let mut parts: Vec<PartFile> = self.folder.list()?.into_iter().filter_map(part).collect();
-        parts.sort();
-        Ok(parts)
+        let url = self.folder.join_path(&file.path)?;
+        if is_wanted {
+            url.complete_upload(id, parts)?;
+        } else {
+            url.abort_upload(id);
+        }
+        Ok(())
+    }
+
+    /// Lists the paths in the folder, without the empty object that some tools create for the folder itself.
+    fn list(&self) -> tidewater_s3::Result<BTreeSet<String>> {
+        let path = |listed: ListedObject| {
+            let path = listed.url.key().strip_prefix(self.folder.key())?.trim_start_matches('/');
+            (!path.is_empty()).then(|| path.into())
+        };
+        Ok(self.folder.list()?.into_iter().filter_map(path).collect())
     }
 
     fn check_owner(&self, started: &str) -> Result<(), Failure> {
@@ -164,10 +151,18 @@ impl S3Folder {
     }
 }
 
-impl From<tidewater_s3::S3Error> for Error {
-    fn from(error: tidewater_s3::S3Error) -> Self {
+impl From<S3Error> for Error {
+    fn from(error: S3Error) -> Self {
         let kind =
             if error.kind == S3ErrorKind::Unavailable { FailureKind::Faults } else { FailureKind::Data };
         Failure::new(kind, error.to_string()).into()
     }
+}
+
+fn for_each_concurrently<T: Sync>(items: &[T], call: impl Fn(&T) -> Result<()> + Sync) -> Result<()> {
+    let chunks = items.chunks(items.len().div_ceil(MAX_CONCURRENT_REQUESTS).max(1));
+    thread::scope(|scope| {
+        let threads: Vec<_> = chunks.map(|chunk| scope.spawn(|| chunk.iter().try_for_each(&call))).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
+    })
 }

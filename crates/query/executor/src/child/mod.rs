@@ -12,14 +12,18 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use tidewater_exec::{PreparedJob, WorkerServices};
-use tidewater_memory::WorkerBudget;
+use tidewater_export::ExportContext;
+use tidewater_memory::{TaskBudget, WorkerBudget};
 use tidewater_sys::{SharedMemory, child, process, retain_free_pages, retained_page_bytes};
 use tidewater_types::{ByteCount, Failure, JobPlan, TaskDescription, TaskError, TaskStats};
 
 pub use self::allocator::ExecutorAllocator;
 use self::channel::Channel;
 use self::services::{RemoteServices, TableFiles};
-use crate::protocol::{ExecutorCall, ExecutorSetup, LaunchTask, SharedLayout};
+use crate::protocol::{ExecutorCall, ExecutorSetup, Launch, LaunchTask, SharedLayout};
+
+/// The code that an export runs: the Parquet reader and writer, and the S3 client.
+const EXPORT_PROGRAM_TEXT: ByteCount = ByteCount::mib(10);
 
 /// A kind of job other than a query, which the program adds to its executors.
 ///
@@ -45,12 +49,36 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
     process::configure_allocator(1, memory.retained_heap().as_usize());
 
     let channel = Arc::new(Channel::new(socket, shared, SharedLayout::new(&memory)));
-    let services = RemoteServices::new(channel.clone(), allowed.wrap(Arc::new(TableFiles(channel.clone()))));
+    let opener = allowed.clone().wrap(Arc::new(TableFiles(channel.clone())));
+    let services = RemoteServices::new(channel.clone(), opener.clone());
     let mut job = None;
     let mut last_stage = None;
     let mut socket = channel.lock();
     loop {
-        let LaunchTask { task, is_new_plan, budget, limit } = child::receive(&mut *socket, usize::MAX)?;
+        let LaunchTask { task, is_new_plan, budget, limit } = match child::receive(&mut *socket, usize::MAX)?
+        {
+            Launch::Task(launch) => launch,
+            Launch::Export { task, limit } => {
+                drop(socket);
+                let memory = TaskBudget::allocation_limit(limit, EXPORT_PROGRAM_TEXT);
+                process::limit_private_memory(memory.0)?;
+                let report_progress = &|| {
+                    channel.notify(&ExecutorCall::Progress);
+                    Ok(())
+                };
+                let context = ExportContext {
+                    opener: opener.clone(),
+                    allowed: &allowed,
+                    memory,
+                    temp_dir: &temp_dir,
+                    report_progress,
+                };
+                let outcome = tidewater_export::run_encoded(&task, &context);
+                socket = channel.lock();
+                child::send(&mut *socket, &ExecutorCall::Exported(outcome))?;
+                continue;
+            }
+        };
         if last_stage.replace((task.job, task.stage, limit)) != Some((task.job, task.stage, limit)) {
             // Spare pages count against the limit like any others, so they need no memory of their own.
             retain_free_pages(limit.as_usize());

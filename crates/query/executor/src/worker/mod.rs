@@ -11,6 +11,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_datasource::AllowedPaths;
 use tidewater_memory::WorkerBudget;
@@ -29,7 +30,7 @@ pub use self::memory::MemoryUsage;
 use self::permits::MemoryPermit;
 pub use self::permits::SlotMemory;
 use self::process::{Executor, ExecutorLoss};
-use self::session::{AttemptOutput, AttemptSession};
+use self::session::{AttemptOutput, AttemptSession, TableFileReader};
 pub use self::usage::ResourceUsage;
 use self::usage::UsageMonitor;
 use crate::protocol::ExecutorSetup;
@@ -72,6 +73,8 @@ pub struct ExecutorPool {
     /// Held while a run is added or a job is dropped. A job's attempts are cancelled before it is dropped,
     /// so none of them can add a run afterwards.
     sealing: Mutex<()>,
+    /// The size of all the plans that the worker held when it last started an attempt.
+    plans: Mutex<ByteCount>,
 }
 
 impl ExecutorPool {
@@ -95,6 +98,7 @@ impl ExecutorPool {
             monitor: Arc::default(),
             usage_monitor: Arc::default(),
             sealing: Mutex::default(),
+            plans: Mutex::default(),
         }))
     }
 
@@ -171,6 +175,7 @@ impl TaskSlot {
         task: &TaskDescription,
         handle: &AttemptHandle,
     ) -> Result<TaskOutput, TaskError> {
+        *self.worker.plans.lock() = plans;
         let output = self.compute(plan, self.worker.memory.reserve_for_plans(plans), task, handle);
         self.idle_since = Instant::now();
         self.seal(plan, task, output?, &handle.cancel)
@@ -246,17 +251,8 @@ impl TaskSlot {
         if cancel.is_cancelled() {
             return Err(ExecutorLoss::Cancelled);
         }
+        let mut executor = self.take_executor()?;
         let worker = &*self.worker;
-        let mut executor = match self.executor.take().and_then(Executor::if_alive) {
-            Some(executor) => executor,
-            None => {
-                let temp_dir = worker.folder.join(format!("slot-{}", self.number));
-                let setup =
-                    ExecutorSetup { memory: worker.memory, allowed: worker.allowed.clone(), temp_dir };
-                Executor::start(&setup, worker.monitor.clone(), &worker.usage_monitor)
-                    .map_err(ExecutorLoss::NotStarted)?
-            }
-        };
         let mut session = AttemptSession::new(worker, task, handle, executor.shared_memory().clone());
         match executor.run(plan, task, budget, limit, cancel, |call| session.answer(call)) {
             Ok(finished) => {
@@ -271,6 +267,32 @@ impl TaskSlot {
                 Err(loss)
             }
         }
+    }
+
+    fn take_executor(&mut self) -> Result<Executor, ExecutorLoss> {
+        if let Some(executor) = self.executor.take().and_then(Executor::if_alive) {
+            return Ok(executor);
+        }
+        let worker = &*self.worker;
+        let temp_dir = worker.folder.join(format!("slot-{}", self.number));
+        let setup = ExecutorSetup { memory: worker.memory, allowed: worker.allowed.clone(), temp_dir };
+        Executor::start(&setup, worker.monitor.clone(), &worker.usage_monitor)
+            .map_err(ExecutorLoss::NotStarted)
+    }
+
+    /// Runs a client's encoded export task, and returns the encoded outcome.
+    pub fn export(&mut self, task: Bytes, cancel: &CancellationToken) -> Result<Vec<u8>, TaskError> {
+        self.acquire_own_share(cancel)?;
+        self.executor.take_if(|executor| executor.has_run_tasks());
+        let limit = self.worker.memory.reserve_for_plans(*self.worker.plans.lock()).task;
+        let outcome = self.take_executor().and_then(|mut executor| {
+            let files = TableFileReader::new(&self.worker, executor.shared_memory().clone(), cancel);
+            let outcome = executor.export(task, limit, cancel, |call| files.answer(call))?;
+            self.executor = (outcome.is_ok() && !executor.is_bloated()).then_some(executor);
+            Ok(outcome)
+        });
+        self.idle_since = Instant::now();
+        outcome.map_err(|loss| to_task_error(loss, limit))?
     }
 
     fn seal(

@@ -8,6 +8,7 @@ use std::process::Child;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tidewater_memory::WorkerBudget;
 use tidewater_sys::child::{self, CapturedStderr, ChildFailure};
 use tidewater_sys::{CancellationToken, SharedMemory, process};
@@ -15,7 +16,7 @@ use tidewater_types::{ByteCount, JobPlan, StageId, TaskDescription, TaskError, T
 
 use super::memory::MemoryMonitor;
 use super::usage::{Registration, UsageMonitor};
-use crate::protocol::{ExecutorCall, ExecutorSetup, LaunchTask, SharedLayout};
+use crate::protocol::{ExecutorCall, ExecutorSetup, Launch, LaunchTask, SharedLayout};
 
 /// How often a wait for the executor is interrupted to check on it.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -117,7 +118,7 @@ impl Executor {
         budget: ByteCount,
         limit: ByteCount,
         cancel: &CancellationToken,
-        mut answer: impl FnMut(ExecutorCall) -> Vec<u8>,
+        answer: impl FnMut(ExecutorCall) -> Vec<u8>,
     ) -> Result<Result<TaskStats, TaskError>, ExecutorLoss> {
         let previous = self.latest.replace((Arc::downgrade(plan), task.stage));
         let is_new_plan = previous.as_ref().is_none_or(|(held, _)| held.as_ptr() != Arc::as_ptr(plan));
@@ -125,6 +126,45 @@ impl Executor {
             // SAFETY: the last attempt's session has ended, and this one's has not started to fetch.
             unsafe { self.shared.release_from(SharedLayout::new(&self.memory).transfers.start) };
         }
+        let launch = Launch::Task(LaunchTask { task: task.clone(), is_new_plan, budget, limit });
+        let plan = is_new_plan.then_some(&**plan);
+        match self.converse(&launch, plan, budget, cancel, answer)? {
+            ExecutorCall::Finished { outcome, spare_bytes } => {
+                self.spare_bytes = spare_bytes;
+                Ok(outcome)
+            }
+            _ => Err(wrong_ending()),
+        }
+    }
+
+    /// Runs an export task, and returns its encoded outcome. The executor must not hold a job's plan or pages.
+    pub fn export(
+        &mut self,
+        task: Bytes,
+        limit: ByteCount,
+        cancel: &CancellationToken,
+        answer: impl FnMut(ExecutorCall) -> Vec<u8>,
+    ) -> Result<Result<Vec<u8>, TaskError>, ExecutorLoss> {
+        assert!(!self.has_run_tasks());
+        match self.converse(&Launch::Export { task, limit }, None, limit, cancel, answer)? {
+            ExecutorCall::Exported(outcome) => Ok(outcome),
+            _ => Err(wrong_ending()),
+        }
+    }
+
+    pub fn has_run_tasks(&self) -> bool {
+        self.latest.is_some()
+    }
+
+    /// Starts the work and answers its calls, until the call that ends it.
+    fn converse(
+        &mut self,
+        launch: &Launch,
+        plan: Option<&JobPlan>,
+        budget: ByteCount,
+        cancel: &CancellationToken,
+        mut answer: impl FnMut(ExecutorCall) -> Vec<u8>,
+    ) -> Result<ExecutorCall, ExecutorLoss> {
         let max_call_bytes = self.memory.max_call_bytes();
         let mut socket = WatchedSocket {
             socket: &self.socket,
@@ -135,17 +175,14 @@ impl Executor {
             kill_reason: None,
         };
         let mut exchange_messages = || -> io::Result<_> {
-            child::send(&mut socket, &LaunchTask { task: task.clone(), is_new_plan, budget, limit })?;
-            if is_new_plan {
+            child::send(&mut socket, launch)?;
+            if let Some(plan) = plan {
                 child::send(&mut socket, plan)?;
             }
             loop {
                 match child::receive(&mut socket, max_call_bytes)? {
                     ExecutorCall::Progress => {}
-                    ExecutorCall::Finished { outcome, spare_bytes } => {
-                        self.spare_bytes = spare_bytes;
-                        return Ok(outcome);
-                    }
+                    end @ (ExecutorCall::Finished { .. } | ExecutorCall::Exported(_)) => return Ok(end),
                     call => socket.write_all(&answer(call))?,
                 }
             }
@@ -169,6 +206,10 @@ impl Executor {
             ChildFailure::Crashed(cause) => ExecutorLoss::Crashed(cause),
         }
     }
+}
+
+fn wrong_ending() -> ExecutorLoss {
+    ExecutorLoss::Crashed("it ended other work than it was given".into())
 }
 
 impl Drop for Executor {

@@ -11,7 +11,7 @@ use serde::Serialize;
 use tidewater_run::{Buckets, ChecksumSeed, Run, RunBuilder, SpillSink};
 use tidewater_shuffle::{AttemptHandle, MapOutputStats, ShuffleFetcher};
 use tidewater_storage::ReplicatedWriter;
-use tidewater_sys::{DirectFile, SharedMemory, SharedSlice};
+use tidewater_sys::{CancellationToken, DirectFile, SharedMemory, SharedSlice};
 use tidewater_types::{
     Coverage, Failure, FileLocation, InputFile, StoredFile, TaskDescription, TaskError, TaskStats,
 };
@@ -34,6 +34,7 @@ pub struct AttemptSession<'a> {
     attempt: &'a AttemptHandle,
     shared: SharedMemory,
     layout: SharedLayout,
+    files: TableFileReader<'a>,
     input: Option<MapOutputStats>,
     fetcher: Option<ShuffleFetcher>,
     /// The number and the size of the attempt's shuffle transfers.
@@ -68,6 +69,7 @@ impl<'a> AttemptSession<'a> {
             worker,
             task,
             attempt,
+            files: TableFileReader::new(worker, shared.clone(), &attempt.cancel),
             shared,
             layout: SharedLayout::new(&worker.memory),
             input: None,
@@ -90,15 +92,13 @@ impl<'a> AttemptSession<'a> {
                 encode(self.run().and_then(|run| run.reserve_memory(bytes)))
             }
             ExecutorCall::AppendSpill { bytes, bucket_ends } => {
-                encode(self.staged(bytes).and_then(|blocks| self.run()?.append(&blocks, &bucket_ends)))
+                encode(self.files.staged(bytes).and_then(|blocks| self.run()?.append(&blocks, &bucket_ends)))
             }
             ExecutorCall::FinishSpill(spill) => encode(self.run().and_then(|run| run.finish_spill(spill))),
-            ExecutorCall::FindReplica(file) => encode(Ok(self.worker.store.local_replica(file))),
-            ExecutorCall::ReadTableFile { file, bytes } => encode(self.read_table_file(file, bytes)),
             ExecutorCall::CreateResultFile { memory } => encode(self.create_result_file(memory)),
             ExecutorCall::WriteResultFile(bytes) => encode(self.write_result_file(bytes)),
             ExecutorCall::SaveResultFile { rows } => encode(self.save_result_file(rows)),
-            ExecutorCall::Progress | ExecutorCall::Finished { .. } => encode::<()>(Err(invalid_call())),
+            call => self.files.answer(call),
         }
     }
 
@@ -110,15 +110,6 @@ impl<'a> AttemptSession<'a> {
             run: self.run.map(RunBuilder::finish),
             files: self.saved_files,
         })
-    }
-
-    /// The first `bytes` of the staging area.
-    fn staged(&self, bytes: usize) -> Result<SharedSlice, TaskError> {
-        require(bytes <= self.layout.staging.len())?;
-        let start = self.layout.staging.start;
-        // SAFETY: the staging area is the worker's until it answers the call, and no caller keeps the slice
-        // longer unless the executor is about to be killed.
-        Ok(unsafe { self.shared.slice(start..start + bytes) })
     }
 
     fn input_stats(&mut self, buckets: Range<u32>, ahead: u32) -> Result<(Vec<u64>, u64), TaskError> {
@@ -181,18 +172,6 @@ impl<'a> AttemptSession<'a> {
         self.run.as_mut().ok_or_else(invalid_call)
     }
 
-    /// The read runs on another thread, so that an unresponsive holder does not delay a cancellation.
-    fn read_table_file(&self, file: InputFile, bytes: Range<u64>) -> Result<Range<usize>, TaskError> {
-        let is_in_file = bytes.start <= bytes.end && bytes.end <= file.size.0;
-        require(is_in_file)?;
-        let FileLocation::Stored { id, holders } = file.location else { return Err(invalid_call()) };
-        let mut buffer = self.staged(DirectFile::buffer_len_for(&bytes))?;
-        let store = self.worker.store.clone();
-        let reading =
-            self.worker.runtime.spawn_blocking(move || store.read_at(id, &holders, bytes, &mut buffer));
-        self.worker.shuffle.block_on(reading, &self.attempt.cancel)?.unwrap_or(Err(TaskError::Cancelled))
-    }
-
     fn create_result_file(&mut self, memory: usize) -> Result<(), TaskError> {
         require(self.open_file.is_none())?;
         self.open_file = Some(self.worker.store.create(
@@ -205,7 +184,7 @@ impl<'a> AttemptSession<'a> {
     }
 
     fn write_result_file(&mut self, bytes: usize) -> Result<(), TaskError> {
-        let staged = self.staged(bytes)?;
+        let staged = self.files.staged(bytes)?;
         let file = self.open_file.as_mut().ok_or_else(invalid_call)?;
         file.write_all(&staged).map_err(|error| TaskError::Local(format!("cannot write the result: {error}")))
     }
@@ -213,5 +192,49 @@ impl<'a> AttemptSession<'a> {
     fn save_result_file(&mut self, rows: u64) -> Result<(), TaskError> {
         self.saved_files.push(self.open_file.take().ok_or_else(invalid_call)?.save(rows)?);
         Ok(())
+    }
+}
+
+/// Answers the calls that read cluster tables, which are the only ones that an export makes.
+pub struct TableFileReader<'a> {
+    worker: &'a ExecutorPool,
+    shared: SharedMemory,
+    layout: SharedLayout,
+    cancel: &'a CancellationToken,
+}
+
+impl<'a> TableFileReader<'a> {
+    pub fn new(worker: &'a ExecutorPool, shared: SharedMemory, cancel: &'a CancellationToken) -> Self {
+        Self { worker, shared, layout: SharedLayout::new(&worker.memory), cancel }
+    }
+
+    /// Returns the frame to send back.
+    pub fn answer(&self, call: ExecutorCall) -> Vec<u8> {
+        match call {
+            ExecutorCall::FindReplica(file) => encode(Ok(self.worker.store.local_replica(file))),
+            ExecutorCall::ReadTableFile { file, bytes } => encode(self.read_table_file(file, bytes)),
+            _ => encode::<()>(Err(invalid_call())),
+        }
+    }
+
+    /// The first `bytes` of the staging area.
+    fn staged(&self, bytes: usize) -> Result<SharedSlice, TaskError> {
+        require(bytes <= self.layout.staging.len())?;
+        let start = self.layout.staging.start;
+        // SAFETY: the staging area is the worker's until it answers the call, and no caller keeps the slice
+        // longer unless the executor is about to be killed.
+        Ok(unsafe { self.shared.slice(start..start + bytes) })
+    }
+
+    /// The read runs on another thread, so that an unresponsive holder does not delay a cancellation.
+    fn read_table_file(&self, file: InputFile, bytes: Range<u64>) -> Result<Range<usize>, TaskError> {
+        let is_in_file = bytes.start <= bytes.end && bytes.end <= file.size.0;
+        require(is_in_file)?;
+        let FileLocation::Stored { id, holders } = file.location else { return Err(invalid_call()) };
+        let mut buffer = self.staged(DirectFile::buffer_len_for(&bytes))?;
+        let store = self.worker.store.clone();
+        let reading =
+            self.worker.runtime.spawn_blocking(move || store.read_at(id, &holders, bytes, &mut buffer));
+        self.worker.shuffle.block_on(reading, self.cancel)?.unwrap_or(Err(TaskError::Cancelled))
     }
 }

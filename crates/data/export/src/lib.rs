@@ -1,0 +1,146 @@
+//! Writes part of a result to an output folder or to S3, for a client to commit.
+//!
+//! An export follows the two-phase protocol of Hadoop's output committers. The client divides a result's files into
+//! [`ExportTask`]s, and sends each to a worker, or runs it itself. An attempt only *stages* its files, where no reader
+//! can see them. The client accepts one attempt of each task, and publishes the files of those attempts.
+//!
+//! | Output   | An attempt writes                                  | The client publishes by | As in                  |
+//! |----------|----------------------------------------------------|-------------------------|------------------------|
+//! | A folder | a file with a random name, in a hidden folder      | renaming it             | `FileOutputCommitter`  |
+//! | S3       | the parts of a multipart upload, to its final name | completing the upload   | S3A's magic committer  |
+//!
+//! An attempt that was given up can therefore never change the output, however late it ends.
+//!
+//! The name of a published file determines its rows. Attempts differ at most in how they encode those rows.
+
+mod partition;
+mod rewrite;
+mod staging;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_datasource::{AllowedPaths, FileOpener};
+use tidewater_sys::{DirectFile, PageBuffer};
+use tidewater_types::{ByteCount, FileId, InputFile, TaskError, ensure_valid};
+
+pub use crate::partition::{PartitionValues, check_partition_columns, parse_partition_folder};
+use crate::staging::Stager;
+pub use crate::staging::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagingArea};
+
+/// The limit on an encoded [`ExportTask`], which a worker must hold while the task waits for a slot.
+pub const MAX_TASK_BYTES: usize = 256 << 10;
+/// The limit on an encoded [`ExportOutcome`]. It is enough for about ten thousand partitions in one task.
+pub const MAX_OUTCOME_BYTES: usize = 1 << 20;
+/// The size of the reads that copy a file. A read from another machine takes one round trip.
+const COPY_BUFFER_BYTES: u64 = 4 << 20;
+
+/// Consecutive files of a result, which become one output file in each partition that they have rows for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExportTask {
+    /// The task's position in the result. File names sort by it, so they keep the order of the rows.
+    pub index: u32,
+    /// Identifies the contents of `files`.
+    pub id: FileId,
+    pub files: Vec<InputFile>,
+    pub rows: u64,
+    /// Without this, the task has one file, and copies it byte for byte.
+    pub rewrite: Option<Rewrite>,
+    pub staging: StagingArea,
+}
+
+/// How to decode a result and encode it again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rewrite {
+    pub result_schema: Bytes,
+    /// The same columns, with the types that the output must have. A value that would change fails the task.
+    pub output_schema: Bytes,
+    /// The positions of the columns whose values go in folder names instead of in the files.
+    pub partition_columns: Vec<usize>,
+}
+
+/// A file that an attempt has written, and that is not visible yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StagedFile {
+    /// The file's final path within the output, such as `day=1/part-000000-….parquet`.
+    pub path: String,
+    pub partition: PartitionValues,
+    pub rows: u64,
+    pub size: ByteCount,
+    pub data: StagedData,
+}
+
+pub type ExportOutcome = Result<Vec<StagedFile>, TaskError>;
+
+/// What an attempt needs from the process that runs it.
+pub struct ExportContext<'a> {
+    pub opener: Arc<dyn FileOpener>,
+    pub allowed: &'a AllowedPaths,
+    pub memory: ByteCount,
+    pub temp_dir: &'a Path,
+    /// This is called after each batch of work. An error stops the attempt.
+    pub report_progress: &'a dyn Fn() -> Result<(), TaskError>,
+}
+
+impl ExportTask {
+    pub fn size(&self) -> ByteCount {
+        self.files.iter().map(|file| file.size).sum()
+    }
+
+    fn file_name(&self) -> String {
+        format!("part-{:06}-{}.parquet", self.index, self.id)
+    }
+
+    /// Runs one attempt on this thread.
+    pub fn run(&self, context: &ExportContext) -> ExportOutcome {
+        let stager = Stager::open(&self.staging, context)?;
+        let files = match &self.rewrite {
+            Some(rewrite) => rewrite::run(self, rewrite, &stager, context)?,
+            None => vec![self.copy(&stager, context)?],
+        };
+        ensure_valid(
+            files.iter().map(|file| file.rows).sum::<u64>() == self.rows,
+            "its files have other rows",
+        )?;
+        Ok(files)
+    }
+
+    fn copy(&self, stager: &Stager, context: &ExportContext) -> Result<StagedFile, TaskError> {
+        ensure_valid(self.files.len() == 1, "a copy has one file")?;
+        let size = self.files[0].size.0;
+        let source = context.opener.open(&self.files[0])?;
+        let mut writer = stager.create(self.file_name())?;
+        let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&(0..size.min(COPY_BUFFER_BYTES))));
+        for start in (0..size).step_by(COPY_BUFFER_BYTES as usize) {
+            let filled = source.read(start..size.min(start + COPY_BUFFER_BYTES), &mut buffer)?;
+            writer.append(&buffer[filled])?;
+            (context.report_progress)()?;
+        }
+        writer.finish(PartitionValues::new(), self.rows)
+    }
+}
+
+/// Runs an attempt for a worker, which passes the task and the outcome on without decoding them.
+pub fn run_encoded(task: &[u8], context: &ExportContext) -> Result<Vec<u8>, TaskError> {
+    let task: ExportTask = postcard::from_bytes(task)
+        .map_err(|error| TaskError::Local(format!("the export task is malformed: {error}")))?;
+    let outcome = encode_outcome(&Ok(task.run(context)?));
+    if outcome.len() > MAX_OUTCOME_BYTES {
+        return Err(TaskError::Local("a task has too many partitions to list".into()));
+    }
+    Ok(outcome)
+}
+
+pub fn encode_outcome(outcome: &ExportOutcome) -> Vec<u8> {
+    postcard::to_stdvec(outcome).expect("plain data")
+}
+
+/// Returns whether a file's name is one that an export writes. Spark's names start with `part-` too.
+pub fn is_exported_file_name(name: &str) -> bool {
+    let stem = name.strip_prefix("part-").and_then(|name| name.strip_suffix(".parquet"));
+    let is_index = |text: &str| text.len() >= 6 && text.bytes().all(|byte| byte.is_ascii_digit());
+    let is_id = |text: &str| text.parse::<FileId>().is_ok_and(|id| id.to_string() == text);
+    stem.and_then(|stem| stem.split_once('-')).is_some_and(|(index, id)| is_index(index) && is_id(id))
+}

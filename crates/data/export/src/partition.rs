@@ -1,0 +1,119 @@
+//! The names of Hive-style partition folders, such as `day=2027-01-01/city=Oslo`.
+//!
+//! Names are escaped as Hive and Spark escape them. Different values always get different names.
+
+use std::fmt::Write;
+
+use arrow::array::{Array, ArrayRef};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Schema};
+use arrow::error::ArrowError;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use percent_encoding::percent_decode_str;
+use tidewater_types::Failure;
+
+const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
+const ESCAPED: &str = "\"#%'*/:=?\\{[]^";
+/// The longest name that Linux's file systems allow.
+const MAX_FOLDER_NAME_BYTES: usize = 255;
+
+/// The value of each partition column as text, or `None` for NULL.
+pub type PartitionValues = Vec<Option<String>>;
+
+/// Returns the positions of the partition columns, or the reason why the result cannot be partitioned by them.
+pub fn check_partition_columns(schema: &Schema, names: &[String]) -> Result<Vec<usize>, Failure> {
+    let mut positions = Vec::new();
+    for name in names {
+        let refuse = |why: &str| Failure::invalid(format!("cannot partition by \"{name}\": {why}"));
+        let matches = |field: &&str| field.to_lowercase() == name.to_lowercase();
+        let columns: Vec<&str> = schema.fields().iter().map(|field| field.name().as_str()).collect();
+        let position = match columns.iter().copied().filter(matches).count() {
+            0 => return Err(refuse(&format!("the result's columns are {}", columns.join(", ")))),
+            1 => columns.iter().position(matches).expect("one matches"),
+            _ => return Err(refuse("the result has several columns of that name")),
+        };
+        let data_type = schema.field(position).data_type();
+        if !has_exact_text(data_type) {
+            return Err(refuse(&format!("a folder's name cannot hold a {data_type}. Cast it in the query")));
+        } else if name.is_empty() || name.starts_with(['_', '.']) {
+            return Err(refuse("readers skip folders whose names start with _ or a dot. Rename it with AS"));
+        } else if positions.contains(&position) {
+            return Err(refuse("it is given twice"));
+        }
+        positions.push(position);
+    }
+    if !names.is_empty() && positions.len() == schema.fields().len() {
+        return Err(Failure::invalid("cannot partition by every column, since the files would have none"));
+    }
+    Ok(positions)
+}
+
+fn has_exact_text(data_type: &DataType) -> bool {
+    use DataType::{Boolean, Date32, Decimal128, Timestamp, Utf8};
+    data_type.is_integer() || matches!(data_type, Boolean | Utf8 | Date32 | Timestamp(..) | Decimal128(..))
+}
+
+/// Formats one value. A timestamp is written in UTC.
+pub(crate) fn format_value(column: &ArrayRef, row: usize) -> Result<Option<String>, ArrowError> {
+    if column.is_null(row) {
+        return Ok(None);
+    }
+    let mut value = column.slice(row, 1);
+    if let DataType::Timestamp(unit, Some(_)) = value.data_type() {
+        value = cast(&value, &DataType::Timestamp(*unit, None))?;
+    }
+    let options = FormatOptions::new().with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f"));
+    ArrayFormatter::try_new(&value, &options)?.value(0).try_to_string().map(Some)
+}
+
+pub(crate) fn folder_name(column: &str, value: Option<&str>) -> Result<String, Failure> {
+    let value = match value {
+        None => HIVE_NULL.into(),
+        // One escape distinguishes this string from NULL.
+        Some(HIVE_NULL) => HIVE_NULL.replacen('_', "%5F", 1),
+        Some(text) => escape(text),
+    };
+    match format!("{}={value}", escape(column)) {
+        name if name.len() <= MAX_FOLDER_NAME_BYTES => Ok(name),
+        name => Err(Failure::data(format!(
+            "a value of \"{column}\" is too long for a folder's name: {name:.60}…"
+        ))),
+    }
+}
+
+fn escape(text: &str) -> String {
+    let mut escaped = String::new();
+    for letter in text.chars() {
+        if letter.is_ascii_control() || ESCAPED.contains(letter) {
+            write!(escaped, "%{:02X}", letter as u8).expect("a string has room");
+        } else {
+            escaped.push(letter);
+        }
+    }
+    escaped
+}
+
+/// Returns the column and the value in a folder's name. Writers differ in what they escape, so folders must be
+/// compared in this form.
+pub fn parse_partition_folder(name: &str) -> Option<(String, Option<String>)> {
+    let unescape =
+        |text: &str| percent_decode_str(text).decode_utf8().map_or_else(|_| text.into(), String::from);
+    let (column, value) = name.split_once('=')?;
+    Some((unescape(column), (value != HIVE_NULL).then(|| unescape(value))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_value_comes_back_from_its_folders_name() {
+        for value in [None, Some(HIVE_NULL), Some(""), Some("a/b=c%2F"), Some(".."), Some("Tromsø \n06:00")]
+        {
+            let name = folder_name("a=b", value).unwrap();
+            assert!(!name.contains(['/', '\n']), "{name}");
+            assert_eq!(parse_partition_folder(&name), Some(("a=b".into(), value.map(String::from))));
+        }
+        assert!(folder_name("k", Some(&"x".repeat(254))).is_err());
+    }
+}

@@ -1,0 +1,164 @@
+//! Writes files where readers cannot see them.
+//!
+//! A task comes from a client that the worker may not trust. A worker therefore writes only under its `--allow-path`,
+//! and only into a staging area that the client has already created with its own permissions. That also proves that
+//! both see the same storage. It never overwrites a file, and never makes one visible.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use rustix::fs::{Advice, Mode, OFlags};
+use serde::{Deserialize, Serialize};
+use tidewater_datasource::STARTED_MARKER;
+use tidewater_s3::{MultipartWriter, S3Url};
+use tidewater_types::{ByteCount, Failure, TaskError};
+
+use crate::{ExportContext, PartitionValues, StagedFile};
+
+/// The start of the name of a staging folder.
+pub const STAGING_PREFIX: &str = ".tidewater-staged-";
+/// The start of the name of a file in a staging folder.
+pub const ATTEMPT_PREFIX: &str = "attempt-";
+/// Dirty pages count against a worker's cgroup, so a file is flushed each time they reach its memory divided by this.
+const MEMORY_PER_DIRTY_BYTE: u64 = 5;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StagingArea {
+    /// A folder whose name starts with [`STAGING_PREFIX`].
+    Folder(PathBuf),
+    /// The URL of the output's own folder, which has a `_STARTED` marker.
+    S3(String),
+}
+
+/// Where the bytes of a staged file are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StagedData {
+    /// An fsynced file in the staging folder.
+    File { attempt: u64 },
+    /// A multipart upload that has all its parts, with their ETags.
+    Upload { id: String, parts: Vec<String> },
+}
+
+impl StagedData {
+    pub fn file_name(attempt: u64) -> String {
+        format!("{ATTEMPT_PREFIX}{attempt:016x}")
+    }
+}
+
+/// A staging area that this process may write to.
+pub(crate) enum Stager {
+    Folder { folder: File, max_dirty_bytes: u64 },
+    S3(S3Url),
+}
+
+impl Stager {
+    pub fn open(area: &StagingArea, context: &ExportContext) -> Result<Self, TaskError> {
+        let unusable = || {
+            let message = "the output folder is not mounted there, or is not under --allow-path";
+            TaskError::UnsuitableWorker(Failure::data(message))
+        };
+        match area {
+            StagingArea::Folder(path) => {
+                let (folder, real_path) = context.allowed.open_folder(path).ok_or_else(unusable)?;
+                let name = real_path.file_name().unwrap_or_default().to_string_lossy();
+                let max_dirty_bytes = context.memory.0 / MEMORY_PER_DIRTY_BYTE;
+                let stager = Self::Folder { folder, max_dirty_bytes };
+                name.starts_with(STAGING_PREFIX).then_some(stager).ok_or_else(unusable)
+            }
+            StagingArea::S3(url) => {
+                let marker = S3Url::parse(url)?.ok_or_else(unusable)?.join(STARTED_MARKER);
+                if !context.allowed.allows_object(&marker.to_string()) {
+                    return Err(unusable());
+                }
+                marker.head()?;
+                Ok(Self::S3(S3Url::parse(url)?.ok_or_else(unusable)?))
+            }
+        }
+    }
+
+    /// Starts the file that is to be published at `path` within the output.
+    pub fn create(&self, path: String) -> Result<StagedWriter, TaskError> {
+        let sink = match self {
+            Self::Folder { folder, max_dirty_bytes } => {
+                let attempt = rand::random();
+                let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+                let file =
+                    rustix::fs::openat(folder, StagedData::file_name(attempt), flags, Mode::from(0o666));
+                let file = file.map_err(|error| write_error(error.into()))?.into();
+                Sink::File(LocalFile { file, attempt, dirty_bytes: 0, max_dirty_bytes: *max_dirty_bytes })
+            }
+            Self::S3(folder) => Sink::Upload(folder.join_path(&path)?.start_upload()?),
+        };
+        Ok(StagedWriter { path, size: 0, sink })
+    }
+}
+
+pub(crate) struct StagedWriter {
+    path: String,
+    size: u64,
+    sink: Sink,
+}
+
+enum Sink {
+    File(LocalFile),
+    Upload(MultipartWriter),
+}
+
+struct LocalFile {
+    file: File,
+    attempt: u64,
+    dirty_bytes: u64,
+    max_dirty_bytes: u64,
+}
+
+impl LocalFile {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all(bytes)?;
+        self.dirty_bytes += bytes.len() as u64;
+        if self.dirty_bytes >= self.max_dirty_bytes {
+            self.file.sync_data()?;
+            let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed);
+            self.dirty_bytes = 0;
+        }
+        Ok(())
+    }
+}
+
+impl StagedWriter {
+    pub fn append(&mut self, bytes: &[u8]) -> Result<(), TaskError> {
+        self.size += bytes.len() as u64;
+        match &mut self.sink {
+            Sink::File(file) => file.append(bytes).map_err(write_error),
+            Sink::Upload(upload) => Ok(upload.append(bytes)?),
+        }
+    }
+
+    pub fn finish(self, partition: PartitionValues, rows: u64) -> Result<StagedFile, TaskError> {
+        let data = match self.sink {
+            Sink::File(LocalFile { file, attempt, .. }) => {
+                file.sync_all().map_err(write_error)?;
+                StagedData::File { attempt }
+            }
+            Sink::Upload(upload) => {
+                let (id, parts) = upload.finish()?;
+                StagedData::Upload { id, parts }
+            }
+        };
+        Ok(StagedFile { path: self.path, partition, rows, size: ByteCount(self.size), data })
+    }
+}
+
+impl Write for StagedWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.append(bytes).map(|()| bytes.len()).map_err(io::Error::other)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn write_error(error: io::Error) -> TaskError {
+    TaskError::Local(format!("cannot write in the output folder: {error}"))
+}

@@ -1,0 +1,213 @@
+//! Runs export tasks on the workers, and on the client when the workers cannot.
+//!
+//! A task goes to a worker that stores its first file, if one is free. If that attempt fails, other workers are tried,
+//! and finally the client runs the task itself. So an export succeeds whenever the client could have written it alone,
+//! and only the client's error is ever reported.
+
+use std::collections::BTreeMap;
+use std::env::temp_dir;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tidewater_control::protocol::WorkerState;
+use tidewater_datasource::{AllowedPaths, FileOpener, prefetch_files};
+use tidewater_export::{ExportContext, ExportOutcome, ExportTask, MAX_OUTCOME_BYTES, StagedFile};
+use tidewater_rpc::{Dialer, NetError, Service};
+use tidewater_sys::CancellationToken;
+use tidewater_types::{ByteCount, FileLocation, TaskError, WorkerId};
+use tokio::sync::Semaphore;
+
+use crate::upload::{CancelOnDrop, READER_MEMORY_PER_COLUMN};
+use crate::{Result, TableSnapshot, run_blocking};
+
+/// The client writes a result of up to this size itself, which is faster than waiting for the workers' slots.
+const MAX_LOCAL_RESULT: ByteCount = ByteCount::mib(4);
+const MAX_WORKER_ATTEMPTS: usize = 3;
+/// This keeps the client's connections well within the usual limit on open files.
+const MAX_CONCURRENT_TASKS: usize = 256;
+/// The memory for all the tasks that the client runs at once, in MiB.
+const LOCAL_MEMORY_MIB: u32 = 160;
+/// What a task that copies holds at least and at most: a connection, and then a buffer and a part of an upload.
+const COPY_MEMORY_MIB: (u32, u32) = (2, 10);
+const REWRITE_MEMORY_MIB: u32 = 40;
+/// A task's reader gets a fifth of its memory.
+const REWRITE_MEMORY_PER_COLUMN: usize = 5 * READER_MEMORY_PER_COLUMN;
+
+/// Who wrote an export.
+#[derive(Clone, Debug, Default)]
+pub struct ExportSummary {
+    pub bytes_by_workers: ByteCount,
+    pub bytes_by_client: ByteCount,
+    /// The latest reason why a worker did not finish a task.
+    pub worker_error: Option<String>,
+}
+
+pub(super) struct Dispatcher<'a> {
+    snapshot: Option<&'a TableSnapshot>,
+    opener: Arc<dyn FileOpener>,
+    workers: Mutex<Workers>,
+    /// One permit for each attempt that may be running on the workers.
+    worker_slots: Semaphore,
+    local_memory: Semaphore,
+    summary: Mutex<ExportSummary>,
+}
+
+/// The workers that may be given tasks.
+#[derive(Default)]
+struct Workers {
+    /// The number of further attempts that each can run at once. It may be negative.
+    free_slots: BTreeMap<WorkerId, i64>,
+    failures: usize,
+    has_succeeded: bool,
+}
+
+impl Workers {
+    fn choose(&mut self, holders: &[WorkerId], tried: &[WorkerId]) -> Option<WorkerId> {
+        // Probably no worker can reach the output, so the remaining tasks do not try.
+        if self.failures >= MAX_WORKER_ATTEMPTS && !self.has_succeeded || tried.len() == MAX_WORKER_ATTEMPTS {
+            return None;
+        }
+        let untried = self.free_slots.iter_mut().filter(|(worker, _)| !tried.contains(worker));
+        let (worker, free) =
+            untried.max_by_key(|(worker, free)| (**free > 0 && holders.contains(worker), **free))?;
+        *free -= 1;
+        Some(*worker)
+    }
+
+    /// A worker that has failed gets no more tasks.
+    fn record(&mut self, worker: WorkerId, has_succeeded: bool) {
+        self.has_succeeded |= has_succeeded;
+        if has_succeeded {
+            self.free_slots.entry(worker).and_modify(|free| *free += 1);
+        } else {
+            self.free_slots.remove(&worker);
+            self.failures += 1;
+        }
+    }
+}
+
+impl<'a> Dispatcher<'a> {
+    pub fn local(opener: Arc<dyn FileOpener>) -> Self {
+        Self {
+            snapshot: None,
+            opener,
+            workers: Mutex::default(),
+            worker_slots: Semaphore::new(1),
+            local_memory: Semaphore::new(LOCAL_MEMORY_MIB as usize),
+            summary: Mutex::default(),
+        }
+    }
+
+    pub async fn for_snapshot(snapshot: &'a TableSnapshot) -> Result<Self> {
+        let mut dispatcher = Self { snapshot: Some(snapshot), ..Self::local(snapshot.client.file_opener()) };
+        if snapshot.manifest().size() > MAX_LOCAL_RESULT {
+            let workers = snapshot.client.cluster().await?.workers.into_iter();
+            let usable =
+                workers.filter(|it| it.state != WorkerState::Down && !it.draining && it.slowness.is_none());
+
+            let free_slots: BTreeMap<_, _> =
+                usable.map(|it| (it.member.id, i64::from(tidewater_memory::slots(&it.member)))).collect();
+            dispatcher.worker_slots = Semaphore::new(free_slots.values().sum::<i64>().max(1) as usize);
+            dispatcher.workers.get_mut().free_slots = free_slots;
+        }
+        Ok(dispatcher)
+    }
+
+    pub fn into_summary(self) -> ExportSummary {
+        self.summary.into_inner()
+    }
+
+    /// Runs the tasks until one fails. It returns the files that were staged even then, so that they can be discarded.
+    pub async fn run(
+        &self,
+        tasks: Vec<ExportTask>,
+        progress: &dyn Fn(ByteCount),
+    ) -> (Vec<StagedFile>, Result<()>) {
+        let cancel = CancelOnDrop(CancellationToken::default());
+        let mut staged = Vec::new();
+        let running = async {
+            let attempts = stream::iter(tasks).map(|task| self.run_task(task, &cancel.0, progress));
+            let mut attempts = attempts.buffer_unordered(MAX_CONCURRENT_TASKS);
+            while let Some(files) = attempts.next().await {
+                staged.extend(files?);
+            }
+            Ok(())
+        };
+        let outcome = match self.snapshot {
+            Some(snapshot) => snapshot.lease.guard(running).await,
+            None => running.await,
+        };
+        staged.sort_by(|one: &StagedFile, other| one.path.cmp(&other.path));
+        (staged, outcome)
+    }
+
+    async fn run_task(
+        &self,
+        task: ExportTask,
+        cancel: &CancellationToken,
+        progress: &dyn Fn(ByteCount),
+    ) -> Result<Vec<StagedFile>> {
+        let size = task.size();
+        let files = if let Some(files) = self.run_on_workers(&task).await {
+            self.summary.lock().bytes_by_workers += size;
+            files
+        } else {
+            self.summary.lock().bytes_by_client += size;
+            self.run_locally(task, cancel.clone()).await?
+        };
+        progress(size);
+        Ok(files)
+    }
+
+    async fn run_on_workers(&self, task: &ExportTask) -> Option<Vec<StagedFile>> {
+        let dialer = &self.snapshot?.client.leader.dialer;
+        let FileLocation::Stored { holders, .. } = &task.files.first()?.location else { return None };
+        let _slot = self.worker_slots.acquire().await;
+        let mut tried = Vec::new();
+        loop {
+            let worker = self.workers.lock().choose(holders, &tried)?;
+            let outcome = call(dialer, worker, task).await;
+            let outcome = outcome.unwrap_or_else(|error| Err(TaskError::Local(error.kind.to_string())));
+            self.workers.lock().record(worker, outcome.is_ok());
+            match outcome {
+                Ok(files) => return Some(files),
+                Err(error) => self.summary.lock().worker_error = Some(format!("{worker}: {error}")),
+            }
+            tried.push(worker);
+        }
+    }
+
+    async fn run_locally(&self, task: ExportTask, cancel: CancellationToken) -> Result<Vec<StagedFile>> {
+        let memory_mib = match &task.rewrite {
+            None => {
+                (2 * (task.size().0 >> 20)).clamp(COPY_MEMORY_MIB.0.into(), COPY_MEMORY_MIB.1.into()) as u32
+            }
+            Some(rewrite) => {
+                let columns = tidewater_datasource::decode_schema(&rewrite.result_schema)?.fields().len();
+                REWRITE_MEMORY_MIB.max(((columns * REWRITE_MEMORY_PER_COLUMN) >> 20) as u32)
+            }
+        };
+        let _memory = self.local_memory.acquire_many(memory_mib.min(LOCAL_MEMORY_MIB)).await;
+        let opener = self.opener.clone();
+        run_blocking(move || {
+            let context = ExportContext {
+                opener: if task.rewrite.is_some() { prefetch_files(&task.files, opener) } else { opener },
+                allowed: &AllowedPaths::unrestricted(),
+                memory: ByteCount::mib(memory_mib.max(REWRITE_MEMORY_MIB).into()),
+                temp_dir: &temp_dir(),
+                report_progress: &|| if cancel.is_cancelled() { Err(TaskError::Cancelled) } else { Ok(()) },
+            };
+            Ok(task.run(&context)?)
+        })
+        .await
+    }
+}
+
+/// The wait ends if the worker is declared dead or stops answering pings. Closing the connection cancels the attempt.
+async fn call(dialer: &Dialer, worker: WorkerId, task: &ExportTask) -> Result<ExportOutcome, NetError> {
+    let mut connection = dialer.call(worker, Service::Export, task).await?;
+    let outcome = connection.receive_message(MAX_OUTCOME_BYTES).await?;
+    dialer.release(connection);
+    Ok(outcome)
+}

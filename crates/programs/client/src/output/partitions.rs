@@ -1,0 +1,151 @@
+//! Replaces some partitions of a Hive-style folder, like Spark's dynamic partition overwrite.
+//!
+//! Each partition's folder is swapped with its replacement by one `renameat2(RENAME_EXCHANGE)`, so it is never missing
+//! and never has files of both versions. The versions share no file name, so a reader that listed the old files before
+//! the swap fails to open them instead of reading a mixture. Different partitions are swapped one after another.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use tidewater_export::{PartitionValues, STAGING_PREFIX, StagedFile, parse_partition_folder};
+use tidewater_types::Failure;
+
+use super::folder::sync_folder;
+use crate::{Error, Result};
+
+/// The old files are deleted this long after the swap. A reader that had just opened an old folder would otherwise
+/// list it as empty.
+const DELETION_DELAY: Duration = Duration::from_millis(250);
+
+pub(super) fn not_atomic(output: &dyn Display, why: &str) -> Failure {
+    Failure::invalid(format!(
+        "the partitions of {output} cannot be replaced, because {why}, so a reader could see one half replaced. \
+         Write a Delta table instead, with --output-format delta"
+    ))
+}
+
+/// Checks that the file system of `parent` can exchange folders. NFS and most FUSE file systems cannot.
+pub(super) fn probe_exchange(parent: &Path) -> io::Result<()> {
+    let folder = || tempfile::Builder::new().prefix(STAGING_PREFIX).tempdir_in(parent);
+    rename(folder()?.path(), folder()?.path(), RenameFlags::EXCHANGE)
+}
+
+fn rename(from: &Path, to: &Path, flags: RenameFlags) -> io::Result<()> {
+    Ok(renameat_with(CWD, from, CWD, to, flags)?)
+}
+
+/// Lists the folders of a table's partitions. It fails if the table has anything else that a reader would read,
+/// because replacing partitions would then leave old rows next to the new.
+pub(super) fn list(table: &Path, columns: &[String]) -> Result<BTreeMap<PartitionValues, PathBuf>, Failure> {
+    let refuse = |path: &Path, why: &str| {
+        let (table, columns, path) = (table.display(), columns.join(", "), path.display());
+        Failure::invalid(format!("the output folder {table} is not partitioned by {columns}: {path} {why}"))
+    };
+    let children =
+        |folder: &Path| visible_children(folder).map_err(|error| refuse(folder, &format!("({error})")));
+    let mut partitions = BTreeMap::from([(PartitionValues::new(), table.to_owned())]);
+    for column in columns {
+        for (outer_values, folder) in std::mem::take(&mut partitions) {
+            for (name, path) in children(&folder)? {
+                let parsed =
+                    parse_partition_folder(&name).filter(|(found, _)| found == column && path.is_dir());
+                let (_, value) =
+                    parsed.ok_or_else(|| refuse(&path, &format!("is not a folder like {column}=…")))?;
+                if let Some(other) = partitions.insert([&outer_values[..], &[value]].concat(), path.clone()) {
+                    return Err(refuse(&path, &format!("names the same partition as {}", other.display())));
+                }
+            }
+        }
+    }
+    // One partition is enough to show that the table has further partition columns.
+    if let Some(first) = partitions.values().next()
+        && let Some((_, path)) = children(first)?.iter().find(|(_, path)| path.is_dir())
+    {
+        return Err(refuse(path, "is a further level of folders"));
+    }
+    Ok(partitions)
+}
+
+fn visible_children(folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
+    let entries = match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?.collect::<io::Result<Vec<_>>>()?,
+    };
+    let named = entries.iter().map(|entry| (entry.file_name().to_string_lossy().into_owned(), entry.path()));
+    Ok(named.filter(|(name, _)| !name.starts_with(['.', '_'])).collect())
+}
+
+/// Moves the partitions of `staged`, which holds `files`, into `table`. The partitions that they replace are left in
+/// `staged`. After an error, the table is as it was.
+pub(super) fn replace(table: &Path, staged: &Path, files: &[StagedFile]) -> Result<()> {
+    let failed = |error| Error::local(table, error);
+    let folder_of = |file: &StagedFile| Path::new(&file.path).parent().unwrap_or(Path::new("")).to_owned();
+    let new: BTreeMap<_, _> = files.iter().map(|file| (&file.partition, folder_of(file))).collect();
+    let Some(any) = new.values().next() else { return Ok(()) };
+    let columns: Vec<_> =
+        any.iter().filter_map(|name| Some(parse_partition_folder(name.to_str()?)?.0)).collect();
+
+    // Two clients must not interleave their swaps.
+    let lock = File::open(table).map_err(failed)?;
+    lock.lock().map_err(failed)?;
+    let existing = list(table, &columns)?;
+    let swap = |(values, folder): (&&PartitionValues, &PathBuf)| match existing.get(*values) {
+        Some(old) => Swap { from: staged.join(folder), to: old.clone(), flags: RenameFlags::EXCHANGE },
+        None => Swap { from: staged.join(folder), to: table.join(folder), flags: RenameFlags::NOREPLACE },
+    };
+    let swaps: Vec<_> = new.iter().map(swap).collect();
+    swap_all(table, &swaps).map_err(failed)?;
+    drop(lock);
+    if swaps.iter().any(|swap| swap.flags == RenameFlags::EXCHANGE) {
+        std::thread::sleep(DELETION_DELAY);
+    }
+    Ok(())
+}
+
+struct Swap {
+    from: PathBuf,
+    to: PathBuf,
+    flags: RenameFlags,
+}
+
+fn swap_all(table: &Path, swaps: &[Swap]) -> io::Result<()> {
+    let ancestors =
+        swaps.iter().flat_map(|swap| swap.to.ancestors().skip(1).take_while(|it| it.starts_with(table)));
+    let parents: BTreeSet<&Path> = ancestors.collect();
+    parents.iter().try_for_each(fs::create_dir_all)?;
+    for (done, swap) in swaps.iter().enumerate() {
+        if let Err(error) = rename(&swap.from, &swap.to, swap.flags) {
+            swaps[..done].iter().rev().try_for_each(|swap| rename(&swap.to, &swap.from, swap.flags))?;
+            return Err(error);
+        }
+    }
+    parents.into_iter().try_for_each(sync_folder)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_swap_that_fails_undoes_those_before_it() {
+        let root = tempfile::tempdir().unwrap();
+        let path = |name: &str| root.path().join(name);
+        for folder in ["table/k=1/old", "staged/k=1/new", "staged/k=2/new"] {
+            fs::create_dir_all(path(folder)).unwrap();
+        }
+        let swap =
+            |name, flags| Swap { from: path("staged").join(name), to: path("table").join(name), flags };
+        let swaps = [
+            swap("k=1", RenameFlags::EXCHANGE),
+            swap("k=2", RenameFlags::NOREPLACE),
+            swap("k=missing", RenameFlags::NOREPLACE),
+        ];
+        assert!(swap_all(&path("table"), &swaps).is_err());
+        assert!(path("table/k=1/old").exists() && !path("table/k=2").exists());
+    }
+}

@@ -1,0 +1,133 @@
+//! Divides a result's files into export tasks.
+//!
+//! The division depends only on the result, so two exports of one result give their files the same names and rows.
+
+use std::env::temp_dir;
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Schema, SchemaRef};
+use tempfile::NamedTempFile;
+use tidewater_datasource::{ResultWriter, encode_schema};
+use tidewater_export::{ExportTask, Rewrite, StagingArea};
+use tidewater_types::{ByteCount, FileId, FileLocation, InputFile};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{Error, Result, TableSnapshot};
+
+/// A task that rewrites takes files up to this size in all. Larger tasks make fewer files, and use fewer workers.
+const TASK_SIZE: ByteCount = ByteCount::mib(64);
+/// A worker fetches a task's files one at a time, so a task has at most this many.
+const MAX_FILES_PER_TASK: usize = 256;
+const SPOOL_WRITER_MEMORY: usize = 64 << 20;
+
+/// The columns of the output, in the order of the result's.
+pub(super) struct OutputLayout {
+    pub schema: Schema,
+    pub partition_columns: Vec<usize>,
+}
+
+impl OutputLayout {
+    pub fn partition_names(&self) -> Vec<String> {
+        self.partition_columns.iter().map(|&column| self.schema.field(column).name().clone()).collect()
+    }
+}
+
+/// The Parquet files that hold a result, in the order of its rows.
+pub(super) struct ResultFiles {
+    pub schema: SchemaRef,
+    files: Vec<ResultFile>,
+}
+
+struct ResultFile {
+    id: FileId,
+    file: InputFile,
+    rows: u64,
+}
+
+impl ResultFiles {
+    pub fn of_snapshot(snapshot: &TableSnapshot) -> Self {
+        let files = snapshot.manifest().files.iter().zip(snapshot.source().files);
+        let files = files.map(|(stored, file)| ResultFile { id: stored.id, file, rows: stored.rows });
+        Self { schema: snapshot.schema(), files: files.collect() }
+    }
+
+    /// Writes rows to a temporary file, which must be kept until the export has ended.
+    pub fn spool(
+        schema: SchemaRef,
+        batches: impl Iterator<Item = Result<RecordBatch>>,
+    ) -> Result<(NamedTempFile, Self)> {
+        let failed = |error| Error::local(&temp_dir(), error);
+        let out = HashingWriter { file: NamedTempFile::new().map_err(failed)?, hasher: Xxh3::new() };
+        let mut writer = ResultWriter::new(out, schema.clone(), SPOOL_WRITER_MEMORY)?;
+        let mut rows = 0;
+        for batch in batches {
+            let batch = batch?;
+            rows += batch.num_rows() as u64;
+            writer.write(&batch)?;
+        }
+        let HashingWriter { file: spooled, hasher } = writer.finish()?;
+        let metadata = spooled.as_file().metadata().map_err(failed)?;
+        let modified_ns = metadata.mtime() * 1_000_000_000 + metadata.mtime_nsec();
+        let location = FileLocation::Path { path: spooled.path().to_string_lossy().into(), modified_ns };
+        let file = InputFile { location, size: ByteCount(metadata.len()), split_offsets: Vec::new() };
+        let files = vec![ResultFile { id: FileId(hasher.digest()), file, rows }];
+        Ok((spooled, Self { schema, files }))
+    }
+
+    pub fn into_tasks(self, layout: &OutputLayout, staging: &StagingArea) -> Vec<ExportTask> {
+        // Only a rewrite can make the one empty file of a result that has none.
+        let is_copy =
+            layout.partition_columns.is_empty() && layout.schema == *self.schema && !self.files.is_empty();
+        let rewrite = (!is_copy).then(|| Rewrite {
+            result_schema: encode_schema(&self.schema),
+            output_schema: encode_schema(&layout.schema),
+            partition_columns: layout.partition_columns.clone(),
+        });
+        let groups = group(self.files, if is_copy { 1 } else { MAX_FILES_PER_TASK });
+        let task = |(group, index): (Vec<ResultFile>, u32)| ExportTask {
+            index,
+            id: FileId(group.iter().fold(0, |id: u64, file| id.rotate_left(1) ^ file.id.0)),
+            rows: group.iter().map(|file| file.rows).sum(),
+            files: group.into_iter().map(|file| file.file).collect(),
+            rewrite: rewrite.clone(),
+            staging: staging.clone(),
+        };
+        groups.into_iter().zip(0..).map(task).collect()
+    }
+}
+
+/// Groups consecutive files. There is always at least one group.
+fn group(files: Vec<ResultFile>, max_files: usize) -> Vec<Vec<ResultFile>> {
+    let mut groups = Vec::new();
+    let mut current = Vec::new();
+    let mut size = ByteCount(0);
+    for file in files {
+        if !current.is_empty() && (current.len() == max_files || size + file.file.size > TASK_SIZE) {
+            groups.push(std::mem::take(&mut current));
+            size = ByteCount(0);
+        }
+        size += file.file.size;
+        current.push(file);
+    }
+    groups.push(current);
+    groups
+}
+
+struct HashingWriter {
+    file: NamedTempFile,
+    hasher: Xxh3,
+}
+
+impl Write for HashingWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.file.write(bytes)?;
+        self.hasher.update(&bytes[..written]);
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
