@@ -13,31 +13,16 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_sys::PageBuffer;
 use tidewater_types::WorkerId;
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::dialer::Pinger;
-use crate::directory::{Directory, wait_until_dead};
-use crate::limiter::{LastActive, grace_expired_under_contention};
+use crate::contention::grace_expired_under_contention;
 use crate::rate_limit::TrafficMeter;
 use crate::socket::Transport;
+use crate::watchdog::{LastActive, Watchdog};
 use crate::{NetError, NetErrorKind, Service};
-
-/// The default time for which a call waits for progress. The leader declares a worker dead sooner than this, so the
-/// timeout expires only if the link between two live workers is cut.
-pub const IO_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// A data connection may be silent only because its peer has a long queue. So the peer is pinged this long before
-/// the deadline, and a response counts as progress.
-const PING_TIMEOUT: Duration = Duration::from_secs(10);
-/// Pings do not prove that the connection itself works, so they extend a wait only up to this long.
-const MAX_QUEUE_TIME: Duration = Duration::from_secs(300);
 
 /// The time for which a server keeps a connection that sends no request.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// Fewer bytes do not count as progress. Otherwise a peer could hold a connection forever by sending single bytes.
-const PROGRESS_BYTES: usize = 16 << 10;
 
 /// With this much read-ahead, a length and the small message after it take one system call.
 const READ_AHEAD_BYTES: usize = 128;
@@ -52,7 +37,6 @@ pub const SMALL_FRAME_BYTES: usize = 2 << 10;
 #[derive(Debug)]
 pub struct Connection {
     stream: Transport,
-    service: Service,
     watchdog: Watchdog,
     sent: TrafficMeter,
     received: TrafficMeter,
@@ -63,110 +47,17 @@ pub struct Connection {
     is_mid_frame: bool,
 }
 
-struct MappedFrame(PageBuffer);
-
-impl AsRef<[u8]> for MappedFrame {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
-}
-
-/// Ends a wait when the peer dies or stops making progress.
-#[derive(Debug)]
-struct Watchdog {
-    peer: WorkerId,
-    directory: Option<watch::Receiver<Directory>>,
-    /// Only data connections are pinged.
-    pinger: Option<Pinger>,
-    timeout: Duration,
-    deadline: Instant,
-    /// Pings may extend the deadline up to this time.
-    queue_deadline: Instant,
-    moved: usize,
-    activity: LastActive,
-}
-
-impl Watchdog {
-    fn reset(&mut self) {
-        let now = Instant::now();
-        self.deadline = now + self.timeout;
-        // A caller that sets a short timeout has an alternative, so pings do not extend its wait.
-        self.queue_deadline = if self.timeout < IO_TIMEOUT { now } else { now + MAX_QUEUE_TIME };
-        self.moved = 0;
-        self.activity.record_progress();
-    }
-
-    fn record_progress(&mut self, moved: usize) {
-        self.moved += moved;
-        if self.moved >= PROGRESS_BYTES {
-            self.reset();
-        }
-    }
-
-    async fn guard<T>(&mut self, io: impl Future<Output = io::Result<T>>) -> Result<T, NetError> {
-        let silence = async {
-            while let Some(pinger) = self.pinger.as_ref().filter(|_| self.deadline < self.queue_deadline) {
-                sleep_until(self.deadline - PING_TIMEOUT).await;
-                if timeout_at(self.deadline, pinger.ping(self.peer)).await.is_err() {
-                    break;
-                }
-                self.deadline = Instant::now() + self.timeout;
-                self.activity.record_progress();
-            }
-            sleep_until(self.deadline).await;
-        };
-        let outcome = tokio::select! {
-            biased;
-            outcome = io => outcome.map_err(NetErrorKind::from),
-            () = wait_until_dead(&mut self.directory, self.peer) => Err(NetErrorKind::PeerDead),
-            () = silence => Err(NetErrorKind::TimedOut(self.timeout)),
-        };
-        outcome.map_err(|error_kind| error_kind.with(self.peer))
-    }
-
-    /// Performs one read or write under the deadline. It transfers at least one byte, unless the peer has closed.
-    async fn step(
-        &mut self,
-        meter: &mut TrafficMeter,
-        io: impl Future<Output = io::Result<usize>>,
-    ) -> Result<usize, NetError> {
-        let moved = self.guard(io).await?;
-        meter.consume(moved);
-        self.record_progress(moved);
-        if moved == 0 { Err(NetErrorKind::Closed.with(self.peer)) } else { Ok(moved) }
-    }
-
-    /// Waits for the rate limiter. The deadline is extended by that wait, which is not the peer's fault.
-    async fn allow(&mut self, meter: &mut TrafficMeter, wanted: usize) -> usize {
-        let (allowed, waited) = meter.allow(wanted).await;
-        self.deadline += waited;
-        allowed
-    }
-}
-
 impl Connection {
-    pub(crate) fn new(
-        stream: Transport,
-        service: Service,
-        peer: WorkerId,
-        directory: Option<watch::Receiver<Directory>>,
-        pinger: Option<Pinger>,
-        [sent, received]: [TrafficMeter; 2],
-    ) -> Self {
-        let (deadline, activity) = (Instant::now(), LastActive::default());
-        activity.record_progress();
-        let watchdog = Watchdog {
-            peer,
-            directory,
-            pinger,
-            timeout: IO_TIMEOUT,
-            deadline,
-            queue_deadline: deadline,
-            moved: 0,
-            activity,
-        };
-        let ahead = [0; READ_AHEAD_BYTES];
-        Self { stream, service, watchdog, sent, received, ahead, unread: 0..0, is_mid_frame: false }
+    pub(crate) fn new(stream: Transport, watchdog: Watchdog, [sent, received]: [TrafficMeter; 2]) -> Self {
+        Self {
+            stream,
+            watchdog,
+            sent,
+            received,
+            ahead: [0; READ_AHEAD_BYTES],
+            unread: 0..0,
+            is_mid_frame: false,
+        }
     }
 
     /// The worker at the other end, or [`crate::NO_WORKER`] for a client.
@@ -175,7 +66,7 @@ impl Connection {
     }
 
     pub fn service(&self) -> Service {
-        self.service
+        self.watchdog.service
     }
 
     /// Sets how long each later call waits for progress.
@@ -189,7 +80,7 @@ impl Connection {
     }
 
     pub(crate) fn activity(&self) -> LastActive {
-        self.watchdog.activity.clone()
+        self.watchdog.last_active.clone()
     }
 
     /// Sets `TCP_CORK`. While it is on, the kernel holds back a partial packet for up to 200 ms.
@@ -251,7 +142,7 @@ impl Connection {
         } else {
             let mut pages = PageBuffer::sparse(size);
             self.fill(&mut &mut pages[..size]).await?;
-            Bytes::from_owner(MappedFrame(pages)).slice(..size)
+            Bytes::from_owner(pages).slice(..size)
         };
         self.is_mid_frame = false;
         Ok(frame)
@@ -281,8 +172,7 @@ impl Connection {
     /// Receives a request's length. This is the first step of [`Connection::next_request`], for a server that
     /// reserves memory in its own way.
     pub async fn next_length(&mut self, limit: usize) -> Result<Option<usize>, NetError> {
-        self.watchdog.deadline = Instant::now() + IDLE_TIMEOUT;
-        self.watchdog.queue_deadline = self.watchdog.deadline;
+        self.watchdog.idle_for(IDLE_TIMEOUT);
         if self.read_ahead().await.is_err() {
             return Ok(None);
         }

@@ -18,6 +18,7 @@ use crate::directory::{Directory, wait_until_dead};
 use crate::hello::Hello;
 use crate::rate_limit::{RateLimiter, TrafficMeter};
 use crate::socket::Transport;
+use crate::watchdog::{Ping, Watchdog};
 use crate::{Connection, Credentials, IO_TIMEOUT, NO_WORKER, NetError, NetErrorKind, PeerIdentity, Service};
 
 /// The pool can hold a connection to every worker of the largest cluster. Readers visit their sources in a cycle,
@@ -211,8 +212,8 @@ impl Dialer {
             false => TrafficMeter::new(None, None),
         });
         let pinger =
-            (service.is_data() && peer != NO_WORKER).then(|| Pinger(Arc::downgrade(&self.0), service));
-        Connection::new(stream, service, peer, self.watch_for(service), pinger, meters)
+            (service.is_data() && peer != NO_WORKER).then(|| Arc::downgrade(&self.0) as Weak<dyn Ping>);
+        Connection::new(stream, Watchdog::new(peer, service, self.watch_for(service), pinger), meters)
     }
 
     /// Only data connections watch for deaths. Control messages must reach a dead worker, so that it can rejoin.
@@ -221,18 +222,11 @@ impl Dialer {
     }
 }
 
-/// Distinguishes a busy peer from an unreachable one. The reference is weak because the dialer's pool owns
-/// connections.
-#[derive(Debug)]
-pub(crate) struct Pinger(Weak<Shared>, Service);
-
-impl Pinger {
-    /// Completes when the peer has answered the hello on a new connection, which needs no buffer, disk or rate
-    /// limit. The future is boxed to keep the futures of all connections small.
-    pub fn ping(&self, peer: WorkerId) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+impl Ping for Shared {
+    fn ping(self: Arc<Self>, peer: WorkerId, service: Service) -> Pin<Box<dyn Future<Output = ()> + Send>> {
         Box::pin(async move {
-            let Some(dialer) = self.0.upgrade().map(Dialer) else { return std::future::pending().await };
-            while dialer.connect(peer, self.1).await.is_err() {
+            let dialer = Dialer(self);
+            while dialer.connect(peer, service).await.is_err() {
                 sleep(PING_RETRY_DELAY).await;
             }
         })

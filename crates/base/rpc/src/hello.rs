@@ -8,18 +8,16 @@
 //! With credentials, only a *preface* is sent in clear text. It holds the magic bytes, the version, and a flag that
 //! announces TLS. The hellos follow the TLS handshake. Neither end ever falls back to clear text.
 
-use std::str::FromStr;
-use std::{fmt, io};
+use std::io;
 
 use bytes::{Buf, BufMut};
-use serde::{Deserialize, Serialize};
 use tidewater_types::WorkerId;
 use tokio::sync::Semaphore;
 
-use crate::limiter::grace_expired_under_contention;
+use crate::contention::grace_expired_under_contention;
 use crate::socket::Transport;
 use crate::tls::{self, TlsSession};
-use crate::{Credentials, Dialer, NetErrorKind};
+use crate::{ClusterId, Credentials, NO_WORKER, NetErrorKind, PeerIdentity, Service};
 
 const MAGIC: [u8; 6] = *b"TIDEWR";
 /// Raise this with any change to any message between processes.
@@ -30,58 +28,6 @@ const PREFACE_BYTES: usize = 9;
 const SECURED: u8 = 0x80;
 /// The response to a client that has requested a service that is only for workers.
 const FORBIDDEN: u8 = 0x81;
-
-/// The id of a client, and of a worker that has not been assigned an id yet.
-pub const NO_WORKER: WorkerId = WorkerId(0);
-
-/// The purpose of a connection. Control traffic never shares a connection with data.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Service {
-    Control,
-    Client,
-    Shuffle,
-    Store,
-    Export,
-}
-
-impl Service {
-    const ALL: [Self; 5] = [Self::Control, Self::Client, Self::Shuffle, Self::Store, Self::Export];
-
-    /// Data connections are subject to the rate limit, and fail when the peer is declared dead.
-    pub(crate) fn is_data(self) -> bool {
-        matches!(self, Self::Shuffle | Self::Store | Self::Export)
-    }
-}
-
-/// Identifies a cluster. It is chosen at random when the cluster is founded. Zero means that it is not known yet.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClusterId(pub u64);
-
-impl fmt::Display for ClusterId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}", self.0)
-    }
-}
-
-impl FromStr for ClusterId {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let id = u64::from_str_radix(text, 16).ok().filter(|&id| id != 0);
-        id.map(Self).ok_or("a cluster's id is 16 hexadecimal digits, as `cluster status` shows it")
-    }
-}
-
-/// The identity of one end of a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PeerIdentity {
-    pub cluster: ClusterId,
-    pub worker: WorkerId,
-}
-
-impl PeerIdentity {
-    pub const UNKNOWN: Self = Self { cluster: ClusterId(0), worker: NO_WORKER };
-}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Hello {
@@ -154,11 +100,12 @@ impl Hello {
     /// holds one of `handshake_permits`.
     pub async fn accept(
         stream: &mut Transport,
-        dialer: &Dialer,
+        me: impl Fn() -> PeerIdentity,
+        credentials: Option<&Credentials>,
         handshake_permits: &Semaphore,
     ) -> Result<Self, NetErrorKind> {
-        let answer = || Self { service: Service::Client, from: dialer.identity(), to: NO_WORKER };
-        let kind = match (read_preface(stream).await, dialer.credentials()) {
+        let answer = || Self { service: Service::Client, from: me(), to: NO_WORKER };
+        let kind = match (read_preface(stream).await, credentials) {
             (Ok(SECURED), Some(credentials)) => {
                 // The future is boxed, so that a peer that has sent nothing yet takes little memory.
                 Box::pin(secure(stream, credentials, handshake_permits)).await?;

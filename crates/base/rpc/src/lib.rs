@@ -13,21 +13,26 @@
 //!   The code above the hello sees the same byte stream either way.
 
 mod connection;
+mod contention;
 pub mod credentials;
 mod dialer;
 mod directory;
 mod error;
 mod hello;
+mod identity;
 mod limiter;
 mod listener;
 mod rate_limit;
 mod socket;
 mod tls;
+mod watchdog;
 
-pub use connection::{Connection, IO_TIMEOUT, SMALL_FRAME_BYTES};
+pub use connection::{Connection, SMALL_FRAME_BYTES};
+pub use contention::LogThrottle;
 pub use credentials::Credentials;
 pub use dialer::Dialer;
 pub use error::{NetError, NetErrorKind};
-pub use hello::{ClusterId, NO_WORKER, PeerIdentity, Service};
-pub use limiter::{ConnectionLimiter, LogThrottle};
+pub use identity::{ClusterId, NO_WORKER, PeerIdentity, Service};
+pub use limiter::ConnectionLimiter;
 pub use listener::{IncomingConnection, RpcListener};
+pub use watchdog::IO_TIMEOUT;

@@ -1,40 +1,11 @@
-//! Limits that keep many or slow peers from exhausting a worker's memory, flooding its log or blocking other peers.
-
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+//! The limit on inbound connections, which keeps many peers from exhausting a worker's memory.
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep};
 
-use crate::{Connection, IncomingConnection};
-
-/// The time for which a peer may hold a resource that others are waiting for.
-const GRACE_PERIOD: Duration = Duration::from_secs(1);
-const LOG_INTERVAL: Duration = Duration::from_secs(5);
-
-/// Completes when the grace period has passed and one of these semaphores has no permits. That is always the case
-/// while another task waits for it.
-pub(crate) async fn grace_expired_under_contention(contended: &[&Semaphore]) {
-    sleep(GRACE_PERIOD).await;
-    while contended.iter().all(|permits| permits.available_permits() > 0) {
-        sleep(GRACE_PERIOD).await;
-    }
-}
-
-/// The time of a connection's last progress, as a sequence number that is shared by all connections.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct LastActive(Arc<AtomicU64>);
-
-impl LastActive {
-    pub fn record_progress(&self) {
-        static EVENTS: AtomicU64 = AtomicU64::new(0);
-        self.0.store(EVENTS.fetch_add(1, Relaxed), Relaxed);
-    }
-}
+use crate::watchdog::LastActive;
+use crate::{Connection, IncomingConnection, LogThrottle};
 
 /// Limits the number of connections. At the limit, a new connection evicts the least recently active one, so idle
 /// peers cannot block others. Every peer must therefore tolerate a closed connection.
@@ -65,7 +36,7 @@ impl ConnectionLimiter {
         let mut taken = self.taken.lock();
         taken.retain(|(_, task)| !task.is_finished());
         if taken.len() >= self.max_connections
-            && let Some(idlest) = (0..taken.len()).min_by_key(|&at| taken[at].0.0.load(Relaxed))
+            && let Some(idlest) = (0..taken.len()).min_by_key(|&at| taken[at].0.sequence_number())
         {
             taken.swap_remove(idlest).1.abort();
             static WARNING: LogThrottle = LogThrottle::new();
@@ -74,24 +45,5 @@ impl ConnectionLimiter {
             }
         }
         taken.push((connection.activity(), runtime.spawn(serve(connection)).abort_handle()));
-    }
-}
-
-/// Limits the rate of a warning that remote peers can trigger at will.
-#[derive(Default)]
-pub struct LogThrottle(Mutex<Option<Instant>>);
-
-impl LogThrottle {
-    pub const fn new() -> Self {
-        Self(Mutex::new(None))
-    }
-
-    pub fn should_log(&self) -> bool {
-        let mut last = self.0.lock();
-        let is_due = last.is_none_or(|last| last.elapsed() > LOG_INTERVAL);
-        if is_due {
-            *last = Some(Instant::now());
-        }
-        is_due
     }
 }

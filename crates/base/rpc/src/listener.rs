@@ -100,7 +100,10 @@ async fn accept_hello(
     handshake_permits: &Semaphore,
 ) -> Result<IncomingConnection, NetErrorKind> {
     let mut stream = Transport::plain(tcp)?;
-    let accepting = timeout(IO_TIMEOUT, Hello::accept(&mut stream, &dialer, handshake_permits));
+    let accepting = timeout(
+        IO_TIMEOUT,
+        Hello::accept(&mut stream, || dialer.identity(), dialer.credentials(), handshake_permits),
+    );
     let hello = accepting.await.unwrap_or(Err(NetErrorKind::TimedOut(IO_TIMEOUT)))?;
     Ok(IncomingConnection { stream: stream.detach()?, hello, dialer })
 }

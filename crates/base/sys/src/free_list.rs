@@ -8,9 +8,11 @@
 //! are evicted until retained and used pages together fit under a *ceiling*. The ceiling is the peak of the used
 //! pages, or a configured minimum. If an allocation still fails, [`release_retained_pages`] empties the list.
 
+use std::alloc::{Layout, handle_alloc_error};
 use std::sync::{Mutex, MutexGuard};
 
-use crate::pages::Mapping;
+use crate::ALIGN;
+use crate::mapping::Mapping;
 
 /// This limit keeps the linear search short.
 const MAX_MAPPINGS: usize = 1024;
@@ -18,7 +20,7 @@ const MAX_MAPPINGS: usize = 1024;
 static FREE_LIST: Mutex<FreeList> = Mutex::new(FreeList::new());
 
 /// No code may allocate while it holds this lock, because the allocator takes the lock when an allocation fails.
-pub(crate) fn free_list() -> MutexGuard<'static, FreeList> {
+fn free_list() -> MutexGuard<'static, FreeList> {
     FREE_LIST.lock().expect("a panic ends the process")
 }
 
@@ -45,7 +47,52 @@ pub fn retained_page_bytes() -> usize {
     free_list().retained_bytes
 }
 
-pub(crate) struct FreeList {
+/// Returns retained pages if there are any that fit, and otherwise new ones. Return them with [`free`].
+pub(crate) fn allocate(len: usize, is_huge: bool) -> Mapping {
+    let retained = free_list().take(len, is_huge);
+    retained.unwrap_or_else(|| {
+        free_list().evict_for(len);
+        map_fresh(len, is_huge)
+    })
+}
+
+/// Grows a mapping from [`allocate`] and keeps its contents. It takes at most the added bytes from the kernel.
+pub(crate) fn grow(mapping: &mut Mapping, len: usize) {
+    let extra = len - mapping.len;
+    if free_list().extend(mapping, extra) {
+        return;
+    }
+    let retained = free_list().take_to_grow(len, mapping.is_huge);
+    if let Some(retained) = retained {
+        // SAFETY: both mappings are ours, they do not overlap, and the new one is the longer.
+        unsafe { retained.start.copy_from_nonoverlapping(mapping.start, mapping.len) };
+        return free(std::mem::replace(mapping, retained));
+    }
+    free_list().evict_for(extra);
+    retry_or_abort(len, || mapping.try_remap(len));
+}
+
+pub(crate) fn free(mapping: Mapping) {
+    let _unmapped_after_the_lock = free_list().insert(mapping);
+}
+
+/// Maps new pages that the free list does not track.
+pub(crate) fn map_fresh(len: usize, is_huge: bool) -> Mapping {
+    retry_or_abort(len, || Mapping::try_new(len, is_huge))
+}
+
+/// Makes a system call that allocates. If it fails, this releases the retained pages and retries. A second failure
+/// aborts the process.
+fn retry_or_abort<T>(len: usize, mut call: impl FnMut() -> Option<T>) -> T {
+    let allocated = call().or_else(|| {
+        release_retained_pages();
+        call()
+    });
+    allocated
+        .unwrap_or_else(|| handle_alloc_error(Layout::from_size_align(len, ALIGN).expect("a size that fits")))
+}
+
+struct FreeList {
     oldest_first: Vec<Mapping>,
     retained_bytes: usize,
     max_retained_bytes: usize,
@@ -59,19 +106,19 @@ impl FreeList {
     }
 
     /// Allocates from the start of the smallest retained mapping that is long enough.
-    pub fn take(&mut self, len: usize, is_huge: bool) -> Option<Mapping> {
+    fn take(&mut self, len: usize, is_huge: bool) -> Option<Mapping> {
         let (index, _) = self.fitting(len, is_huge).min_by_key(|(_, retained)| retained.len)?;
         Some(self.take_from(index, len))
     }
 
     /// Like [`FreeList::take`], but uses the largest mapping, so that the buffer can keep growing in place.
-    pub fn take_to_grow(&mut self, len: usize, is_huge: bool) -> Option<Mapping> {
+    fn take_to_grow(&mut self, len: usize, is_huge: bool) -> Option<Mapping> {
         let (index, _) = self.fitting(len, is_huge).max_by_key(|(_, retained)| retained.len)?;
         Some(self.take_from(index, len))
     }
 
     /// Extends a mapping in place, if enough retained pages follow it.
-    pub fn extend(&mut self, mapping: &mut Mapping, extra: usize) -> bool {
+    fn extend(&mut self, mapping: &mut Mapping, extra: usize) -> bool {
         let found =
             self.fitting(extra, mapping.is_huge).find(|(_, retained)| mapping.is_followed_by(retained));
         let Some((index, _)) = found else { return false };
@@ -80,7 +127,7 @@ impl FreeList {
     }
 
     /// Evicts retained pages so that `bytes` more can be mapped under the ceiling, and counts those bytes as used.
-    pub fn evict_for(&mut self, bytes: usize) {
+    fn evict_for(&mut self, bytes: usize) {
         self.used_bytes += bytes;
         self.ceiling = self.ceiling.max(self.used_bytes);
         self.evict_down_to(self.ceiling - self.used_bytes);
@@ -89,7 +136,7 @@ impl FreeList {
     /// Retains a freed mapping. If it is too large, it is returned, so the caller can unmap it without holding the
     /// lock.
     #[must_use]
-    pub fn insert(&mut self, mut mapping: Mapping) -> Option<Mapping> {
+    fn insert(&mut self, mut mapping: Mapping) -> Option<Mapping> {
         self.used_bytes -= mapping.len;
         if mapping.len > self.max_retained_bytes {
             return Some(mapping);
@@ -138,12 +185,11 @@ impl FreeList {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ALIGN;
 
     fn free_list_of(pages: &[usize], ceiling_pages: usize) -> FreeList {
         let mut free_list =
             FreeList { max_retained_bytes: 100 * ALIGN, ceiling: ceiling_pages * ALIGN, ..FreeList::new() };
-        let mappings = Vec::from_iter(pages.iter().map(|pages| Mapping::new(pages * ALIGN, false)));
+        let mappings = Vec::from_iter(pages.iter().map(|pages| map_fresh(pages * ALIGN, false)));
         mappings.iter().for_each(|mapping| free_list.evict_for(mapping.len));
         mappings.into_iter().for_each(|mapping| drop(free_list.insert(mapping)));
         free_list

@@ -7,7 +7,8 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use crate::pages::Mapping;
+use crate::free_list::map_fresh;
+use crate::mapping::Mapping;
 use crate::{ALIGN, HUGE_PAGE};
 
 pub const PAGE_BYTES: usize = ALIGN;
@@ -113,8 +114,8 @@ impl PagePool {
         state.is_used[word] |= 1 << bit;
         state.used_pages += 1;
         state.resident_bytes = state.resident_bytes.max((offset + PAGE_BYTES).next_multiple_of(self.step));
-        let map = || Mapping::new(self.capacity / self.step * self.step, self.step == HUGE_PAGE);
-        Some(Page(self.mapping.get_or_init(map).start().wrapping_add(offset).cast()))
+        let map = || map_fresh(self.capacity / self.step * self.step, self.step == HUGE_PAGE);
+        Some(Page(self.mapping.get_or_init(map).start.as_ptr().wrapping_add(offset).cast()))
     }
 
     pub fn free(&self, pages: impl IntoIterator<Item = Page>) {
@@ -129,7 +130,7 @@ impl PagePool {
 
     fn offset_of(&self, page: &Page) -> usize {
         let mapping = self.mapping.get().expect("a page of this pool");
-        let offset = page.0.addr().wrapping_sub(mapping.start().addr());
+        let offset = page.0.addr().wrapping_sub(mapping.start.as_ptr().addr());
         assert!(offset < mapping.len, "a page of another pool");
         offset
     }
@@ -166,7 +167,7 @@ impl PagePool {
         if let Some(mapping) = self.mapping.get().filter(|_| needed < state.resident_bytes) {
             // SAFETY: the range is within the mapping. None of its pages is in use, or can be while we hold the lock.
             unsafe {
-                let start = mapping.start().add(needed).cast();
+                let start = mapping.start.as_ptr().add(needed).cast();
                 libc::madvise(start, state.resident_bytes - needed, libc::MADV_DONTNEED);
             }
             state.resident_bytes = needed;

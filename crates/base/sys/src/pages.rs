@@ -1,17 +1,14 @@
 //! Large buffers that are mapped directly from the kernel instead of taken from the heap.
 
-use std::alloc::{Layout, handle_alloc_error};
 use std::cmp::Ordering;
 use std::ops::{Deref, DerefMut};
-use std::ptr::{self, NonNull};
+use std::ptr::NonNull;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::free_list::{free_list, release_retained_pages};
-use crate::{ALIGN, align_up};
-
-pub const HUGE_PAGE: usize = 2 << 20;
+use crate::mapping::{HUGE_PAGE, Mapping};
+use crate::{align_up, free_list};
 
 /// A buffer that is aligned for direct I/O. Its initial contents are unspecified.
 ///
@@ -33,125 +30,10 @@ enum Owner {
     Slab(#[expect(dead_code, reason = "held until dropped")] Slab),
 }
 
-/// An anonymous mapping, which is unmapped when this is dropped.
-#[derive(Debug)]
-pub(crate) struct Mapping {
-    start: NonNull<u8>,
-    pub len: usize,
-    pub is_huge: bool,
-    /// Identifies the `mmap` call that created these pages. `mremap` works only within one such mapping.
-    origin: usize,
-}
-
 // SAFETY: the memory is owned by this value alone, like a `Box<[u8]>`.
 unsafe impl Send for PageBuffer {}
 // SAFETY: as above; shared references only read.
 unsafe impl Sync for PageBuffer {}
-// SAFETY: as above.
-unsafe impl Send for Mapping {}
-// SAFETY: a shared reference gives access to no bytes, only to their address.
-unsafe impl Sync for Mapping {}
-
-impl Mapping {
-    pub fn start(&self) -> *mut u8 {
-        self.start.as_ptr()
-    }
-
-    pub fn new(len: usize, is_huge: bool) -> Self {
-        let start = allocate(len, || map(len, is_huge));
-        Self { start, len, is_huge, origin: new_origin() }
-    }
-
-    fn fresh(len: usize, is_huge: bool) -> Self {
-        free_list().evict_for(len);
-        Self::new(len, is_huge)
-    }
-
-    /// Keeps the first `len` bytes, and returns the rest.
-    pub fn split_off(&mut self, len: usize) -> Self {
-        assert!(len < self.len && len.is_multiple_of(ALIGN));
-        // SAFETY: the address is within the mapping.
-        let rest = Self { start: unsafe { self.start.add(len) }, len: self.len - len, ..*self };
-        self.len = len;
-        rest
-    }
-
-    pub fn is_followed_by(&self, next: &Self) -> bool {
-        self.origin == next.origin && self.start.addr().get() + self.len == next.start.addr().get()
-    }
-
-    pub fn join(&mut self, next: Self) {
-        assert!(self.is_followed_by(&next));
-        self.len += next.len;
-        std::mem::forget(next);
-    }
-
-    /// Grows the mapping and keeps its contents. It takes at most the added bytes from the kernel.
-    fn grow(&mut self, len: usize) {
-        let extra = len - self.len;
-        if free_list().extend(self, extra) {
-            return;
-        }
-        let retained = free_list().take_to_grow(len, self.is_huge);
-        if let Some(retained) = retained {
-            // SAFETY: both mappings are ours, they do not overlap, and the new one is the longer.
-            unsafe { retained.start.copy_from_nonoverlapping(self.start, self.len) };
-            return std::mem::replace(self, retained).recycle();
-        }
-        free_list().evict_for(extra);
-        let remap = || {
-            // SAFETY: this is our own mapping, and `&mut self` means that nothing points into it.
-            succeeded(unsafe {
-                libc::mremap(self.start.as_ptr().cast(), self.len, len, libc::MREMAP_MAYMOVE)
-            })
-        };
-        self.start = allocate(len, remap);
-        self.len = len;
-        self.origin = new_origin();
-    }
-
-    fn recycle(self) {
-        let _unmapped_after_the_lock = free_list().insert(self);
-    }
-}
-
-fn new_origin() -> usize {
-    static NEXT: AtomicUsize = AtomicUsize::new(0);
-    NEXT.fetch_add(1, Relaxed)
-}
-
-fn map(len: usize, is_huge: bool) -> Option<NonNull<u8>> {
-    const WRITABLE: i32 = libc::PROT_READ | libc::PROT_WRITE;
-    const FLAGS: i32 = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
-    // The slack for alignment is never writable, so it does not count against `RLIMIT_DATA`.
-    let (slack, access) = if is_huge { (HUGE_PAGE, libc::PROT_NONE) } else { (0, WRITABLE) };
-    // SAFETY: an anonymous mapping at an address of the kernel's choice aliases nothing.
-    let first = succeeded(unsafe { libc::mmap(ptr::null_mut(), len + slack, access, FLAGS, -1, 0) })?;
-    if !is_huge {
-        return Some(first);
-    }
-    let before = first.align_offset(HUGE_PAGE);
-    // SAFETY: the ends are cut off our own new mapping, and the middle is kept.
-    // The advice changes no contents, and a refusal is harmless.
-    unsafe {
-        let start = first.add(before);
-        libc::munmap(first.as_ptr().cast(), before);
-        libc::munmap(start.add(len).as_ptr().cast(), HUGE_PAGE - before);
-        if libc::mprotect(start.as_ptr().cast(), len, WRITABLE) != 0 {
-            libc::munmap(start.as_ptr().cast(), len);
-            return None;
-        }
-        libc::madvise(start.as_ptr().cast(), len, libc::MADV_HUGEPAGE);
-        Some(start)
-    }
-}
-
-impl Drop for Mapping {
-    fn drop(&mut self) {
-        // SAFETY: these pages belong to this value alone, and no borrow of them is left.
-        unsafe { libc::munmap(self.start.as_ptr().cast(), self.len) };
-    }
-}
 
 fn whole_pages(bytes: usize) -> usize {
     align_up(bytes.max(1) as u64) as usize
@@ -179,17 +61,16 @@ impl PageBuffer {
     /// Like [`PageBuffer::new`], but never reuses retained pages, so only the pages that are touched become
     /// resident.
     pub fn sparse(bytes: usize) -> Self {
-        Self::of(Mapping::new(whole_pages(bytes), false), Owner::Sparse)
+        Self::of(free_list::map_fresh(whole_pages(bytes), false), Owner::Sparse)
     }
 
     /// Both [`PageBuffer::sparse`] and [`PageBuffer::huge`].
     pub fn sparse_huge(bytes: usize) -> Self {
-        Self::of(Mapping::new(whole_pages(bytes), bytes >= HUGE_PAGE), Owner::Sparse)
+        Self::of(free_list::map_fresh(whole_pages(bytes), bytes >= HUGE_PAGE), Owner::Sparse)
     }
 
     fn reusable(len: usize, is_huge: bool) -> Self {
-        let retained = free_list().take(len, is_huge);
-        Self::of(retained.unwrap_or_else(|| Mapping::fresh(len, is_huge)), Owner::Reusable)
+        Self::of(free_list::allocate(len, is_huge), Owner::Reusable)
     }
 
     fn of(mapping: Mapping, owner: fn(Mapping) -> Owner) -> Self {
@@ -204,9 +85,9 @@ impl PageBuffer {
             return self[..old.len.min(len)].copy_from_slice(&old[..old.len.min(len)]);
         };
         match len.cmp(&mapping.len) {
-            Ordering::Less => mapping.split_off(len).recycle(),
+            Ordering::Less => free_list::free(mapping.split_off(len)),
             Ordering::Equal => {}
-            Ordering::Greater => mapping.grow(len),
+            Ordering::Greater => free_list::grow(mapping, len),
         }
         self.start = mapping.start;
         self.len = len;
@@ -248,21 +129,6 @@ impl Slab {
     }
 }
 
-fn succeeded(start: *mut libc::c_void) -> Option<NonNull<u8>> {
-    NonNull::new(start.cast()).filter(|_| start != libc::MAP_FAILED)
-}
-
-/// Makes a system call that allocates. If it fails, this releases the retained pages and retries. A second failure
-/// aborts the process.
-fn allocate(len: usize, call: impl Fn() -> Option<NonNull<u8>>) -> NonNull<u8> {
-    let start = call().or_else(|| {
-        release_retained_pages();
-        call()
-    });
-    start
-        .unwrap_or_else(|| handle_alloc_error(Layout::from_size_align(len, ALIGN).expect("a size that fits")))
-}
-
 /// Prefetches `items[index]` into the processor's cache. An index that is out of bounds is harmless.
 #[inline(always)]
 pub fn prefetch<T>(items: &[T], index: usize) {
@@ -301,7 +167,7 @@ impl AsRef<[u8]> for PageBuffer {
 impl Drop for PageBuffer {
     fn drop(&mut self) {
         if let Owner::Reusable(mapping) = std::mem::replace(&mut self.owner, Owner::Empty) {
-            mapping.recycle();
+            free_list::free(mapping);
         }
     }
 }
@@ -309,6 +175,7 @@ impl Drop for PageBuffer {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ALIGN;
 
     #[test]
     fn buffers_keep_their_contents_when_retained_pages_are_split_and_joined() {
