@@ -1,11 +1,13 @@
 //! The memory policy, which divides a worker's memory cap into a tree of budgets.
 //!
 //! ```text
-//! cap ─┬─ process, frames, serving, store                                    WorkerBudget
+//! cap ─┬─ process, frames, serving                                           WorkerBudget
+//!      ├─ store ─── buffers, transfers                                       StoreBudget
 //!      ├─ runs ──── blocks, indexes, the eviction buffer                     RunBudget
 //!      └─ slots × task ─┬─ code, the query's overhead, working memory        TaskBudget
 //!                       └─ input, rows, tables, buffers, the result          OperatorBudgets
-//!                            └─ batches, read-ahead, dictionaries            ScanBudget
+//!                            ├─ input: batches, read-ahead, dictionaries     ScanBudget
+//!                            └─ result: a row group, the footer              WriterBudget
 //! ```
 //!
 //! Every fraction that decides which component gets memory is defined here. The other crates receive a number of
@@ -20,9 +22,11 @@ mod runs;
 mod scan;
 mod task;
 mod worker;
+mod writer;
 
 pub use pool::{MemoryPool, MemoryReservation};
 pub use runs::RunBudget;
 pub use scan::ScanBudget;
 pub use task::{MapRequirements, OperatorBudgets, QueryRequirements, TaskBudget};
 pub use worker::{ConnectionLimits, StoreBudget, WorkerBudget, slots};
+pub use writer::WriterBudget;

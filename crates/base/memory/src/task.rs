@@ -74,6 +74,24 @@ pub struct OperatorBudgets {
     pub wide_result: usize,
 }
 
+impl OperatorBudgets {
+    /// Returns how much encoded input a task that counts distinct values should fetch for one span of buckets.
+    pub fn max_span(&self) -> usize {
+        if self.rows > 0 { self.rows / 10 * 9 } else { self.table / 8 }
+    }
+
+    /// Returns the part of `result` that buffers the written file. The encoder emits a whole row group at once, and a
+    /// buffer for most of one lets the task continue meanwhile.
+    pub fn result_output_buffer(&self) -> usize {
+        self.result / 8 * 3
+    }
+
+    /// Returns the memory for the result's Parquet writer.
+    pub fn result_writer(&self) -> usize {
+        self.result - self.result_output_buffer() + self.wide_result
+    }
+}
+
 /// The memory that remains for a task after its [`QueryRequirements`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TaskBudget {
@@ -111,6 +129,11 @@ impl TaskBudget {
     /// Returns the limit that the kernel enforces on a task's allocations, if its process may use `memory` in all.
     pub fn allocation_limit(memory: ByteCount, program_text: ByteCount) -> ByteCount {
         ByteCount(memory.0 - program_text.0.min(memory.0 / 2))
+    }
+
+    /// Returns the limit on a decoded physical plan.
+    pub fn max_decoded_plan(task: ByteCount) -> ByteCount {
+        ByteCount(task.0 / 2)
     }
 
     pub fn limited_to(self, bytes: ByteCount) -> Self {

@@ -17,8 +17,8 @@ impl PhysicalPlan {
     pub fn decode(plan: &JobPlan, task_memory: ByteCount) -> Result<Self, Failure> {
         let malformed =
             |_| Failure::invalid("the plan is malformed, too large, or from another version of Tidewater");
-        let physical: Self =
-            decode_untrusted(&plan.physical_plan, ByteCount(task_memory.0 / 2)).map_err(malformed)?;
+        let physical: Self = decode_untrusted(&plan.physical_plan, TaskBudget::max_decoded_plan(task_memory))
+            .map_err(malformed)?;
         physical.check(plan, task_memory)?;
         Ok(physical)
     }

@@ -28,12 +28,12 @@ pub struct Encoders {
     schema: SchemaRef,
     /// The same schema, as Parquet has it.
     root: TypePtr,
-    memory: usize,
+    page_memory: usize,
 }
 
 impl Encoders {
-    pub fn new(schema: SchemaRef, root: TypePtr, memory: usize) -> Self {
-        Self { schema, root, memory }
+    pub fn new(schema: SchemaRef, root: TypePtr, page_memory: usize) -> Self {
+        Self { schema, root, page_memory }
     }
 
     /// Encoders for a row group that starts with these values of each column.
@@ -86,7 +86,7 @@ impl Encoders {
 
     /// Returns the properties for the encoders of these columns, which share the memory.
     fn properties(&self, columns: Range<usize>) -> WriterPropertiesBuilder {
-        let page_bytes = (self.memory / 8 / columns.len().max(1)).clamp(PAGE_BYTES.start, PAGE_BYTES.end);
+        let page_bytes = (self.page_memory / columns.len().max(1)).clamp(PAGE_BYTES.start, PAGE_BYTES.end);
         let common = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)
             .set_data_page_size_limit(page_bytes)

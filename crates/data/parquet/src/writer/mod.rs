@@ -22,6 +22,7 @@ use parquet::arrow::{ArrowSchemaConverter, add_encoded_arrow_schema_to_metadata}
 use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
+use tidewater_memory::WriterBudget;
 use tidewater_types::{Failure, TaskError};
 
 use self::buffer::{ColumnBuffer, value_bytes};
@@ -33,8 +34,6 @@ use crate::types::{cast_to_schema, max_value_len, stored_type};
 pub const WRITER_BYTES_PER_COLUMN: usize = 3 << 10;
 /// What the footer holds for each column chunk, not counting the column's name.
 const CHUNK_METADATA_BYTES: usize = 750;
-/// The footer may take a quarter of the memory, or this much. With less, files would be tiny.
-const MIN_FOOTER_BYTES: usize = 1 << 20;
 const MAX_ROW_GROUP_ROWS: usize = 1 << 20;
 
 /// Writes one Parquet file. A row group is held in memory until it ends, so `memory` sets its size.
@@ -42,7 +41,7 @@ pub struct ResultWriter<W: Write + Send> {
     file: SerializedFileWriter<W>,
     stored: SchemaRef,
     encoders: Encoders,
-    memory: usize,
+    budget: WriterBudget,
     row_group: RowGroup,
     /// The rows of the current row group.
     rows: usize,
@@ -80,13 +79,14 @@ impl<W: Write + Send> ResultWriter<W> {
         let fields = stored.fields().iter();
         let idle_bytes: usize = fields.clone().map(|field| idle_bytes(field.data_type())).sum();
         let metadata_bytes = fields.map(|field| CHUNK_METADATA_BYTES + field.name().len()).sum();
-        let row_group = if idle_bytes <= memory / 2 {
+        let budget = WriterBudget::new(memory);
+        let row_group = if idle_bytes <= budget.idle_encoders {
             RowGroup::Encoded(Vec::new())
         } else {
             RowGroup::buffered(&stored)
         };
-        let encoders = Encoders::new(stored.clone(), root, memory);
-        Ok(Self { file, stored, encoders, memory, row_group, rows: 0, metadata_bytes })
+        let encoders = Encoders::new(stored.clone(), root, budget.pages);
+        Ok(Self { file, stored, encoders, budget, row_group, rows: 0, metadata_bytes })
     }
 
     /// Writes a batch that has the schema's types, or the physical types that a scan returns for them.
@@ -100,20 +100,20 @@ impl<W: Write + Send> ResultWriter<W> {
             return Ok(());
         }
         let longest_row = || batch.columns().iter().map(|column| max_value_len(column)).sum::<usize>();
-        if matches!(self.row_group, RowGroup::Encoded(_)) && longest_row() > self.memory / 16 {
+        if matches!(self.row_group, RowGroup::Encoded(_)) && longest_row() > self.budget.encoded_row {
             self.end_row_group()?;
             self.row_group = RowGroup::buffered(&self.stored);
         }
         let pieces = match self.row_group {
             RowGroup::Encoded(_) => {
-                batch.columns().iter().map(value_bytes).sum::<usize>() / (self.memory / 8).max(1) + 1
+                batch.columns().iter().map(value_bytes).sum::<usize>() / self.budget.pages + 1
             }
             RowGroup::Buffered(_) => 1,
         };
         let step = rows.div_ceil(pieces);
         for start in (0..rows).step_by(step) {
             self.add(&batch.slice(start, step.min(rows - start)))?;
-            if self.row_group.bytes() > self.memory / 4 * 3 || self.rows >= MAX_ROW_GROUP_ROWS {
+            if self.row_group.bytes() > self.budget.row_group || self.rows >= MAX_ROW_GROUP_ROWS {
                 self.end_row_group()?;
             }
         }
@@ -162,7 +162,7 @@ impl<W: Write + Send> ResultWriter<W> {
     /// Whether the footer has used up its memory. A caller with a memory limit then starts another file.
     pub fn is_full(&self) -> bool {
         let row_groups = self.file.flushed_row_groups().len();
-        row_groups.saturating_sub(1) * self.metadata_bytes > (self.memory / 4).max(MIN_FOOTER_BYTES)
+        row_groups.saturating_sub(1) * self.metadata_bytes > self.budget.footer
     }
 
     /// Writes the footer, and returns the underlying writer.

@@ -35,7 +35,7 @@ const MIN_BYTES_PER_PARTITION: usize = 4 << 10;
 pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let ReduceContext { attempt, exchange, budget, .. } = reduce;
     let grouping = &attempt.job.grouping;
-    let spans = reduce.spans(if budget.rows > 0 { max_span_bytes(budget.rows) } else { budget.table / 8 });
+    let spans = reduce.spans(budget.max_span());
     let mut reader = reduce.read(&spans)?;
     let mut rows = PartitionWriter::temporary(attempt, exchange, 0, Buckets::all(1), budget.rows);
     let mut reducer = DistinctReducer {
@@ -59,10 +59,6 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     }
     drop(rows);
     reducer.output.finish()
-}
-
-fn max_span_bytes(buffer_bytes: usize) -> usize {
-    buffer_bytes / 10 * 9
 }
 
 fn estimated_rows(bytes: u64, input: &InputStats) -> u64 {
@@ -93,7 +89,7 @@ fn presorted_partitions(span: &Range<u32>, reduce: ReduceContext) -> Option<Buck
     let are_small =
         estimated_rows(bytes, input) / count <= MAX_PRESORTED_ROWS && bytes / count <= MAX_PRESORTED_BYTES;
     // A block is moved whole, and one block may hold nearly all of its bucket.
-    let fits = bytes <= max_span_bytes(budget.rows) as u64;
+    let fits = bytes <= budget.max_span() as u64;
     (sub_buckets > 1 && budget.rows > 0 && are_small && fits).then_some(partitions)
 }
 

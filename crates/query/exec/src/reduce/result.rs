@@ -28,23 +28,19 @@ impl<'a> ResultSink<'a> {
 
     pub fn write(&mut self, rows: &RecordBatch) -> Result<(), TaskError> {
         let ReduceContext { attempt, budget, .. } = self.reduce;
-        // The encoder emits a whole row group at once. An output buffer for most of one lets the task continue
-        // meanwhile.
-        let output_buffer = budget.result / 8 * 3;
-        let encoding = budget.result - output_buffer + budget.wide_result;
         let file = match &mut self.open {
             _ if rows.num_rows() == 0 => return Ok(()),
             Some(file) => file,
             None => {
-                let file = attempt.services.create_result_file(output_buffer)?;
-                let writer = ResultWriter::new(file, rows.schema(), encoding)?;
+                let file = attempt.services.create_result_file(budget.result_output_buffer())?;
+                let writer = ResultWriter::new(file, rows.schema(), budget.result_writer())?;
                 self.open.insert(OpenFile { writer, rows: 0, bytes: 0 })
             }
         };
         file.writer.write(rows)?;
         file.rows += rows.num_rows() as u64;
         file.bytes += rows.columns().iter().map(|column| column.get_buffer_memory_size()).sum::<usize>();
-        let is_full = file.writer.is_full() || file.bytes / ROW_GROUPS_PER_FILE >= encoding;
+        let is_full = file.writer.is_full() || file.bytes / ROW_GROUPS_PER_FILE >= budget.result_writer();
         if is_full { self.save() } else { Ok(()) }
     }
 
