@@ -193,6 +193,7 @@ impl JobScheduler {
             && splitting::split_for_idle_slots(&mut self.execution, whole, now)
         {
             self.metrics.count_start(&self.job, &mut self.execution.graph, whole, now);
+            self.execution.graph.mark_started(whole);
             task = self.choose_task(index, is_queued, now);
         }
         let worker = &mut self.execution.workers[index];

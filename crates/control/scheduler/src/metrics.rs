@@ -138,13 +138,8 @@ impl JobMetrics {
         let is_speculative = graph.state(task) == TaskState::Running;
         let bytes = ByteCount(if task.stage == 0 { job.split_bytes(task.index) } else { 0 });
         self.input_bytes_started += bytes;
-        let stage = &mut graph[task.stage];
-        stage.metrics.started.get_or_insert(now);
-        let is_first = match task.is_fragment() {
-            true => !std::mem::replace(&mut graph.fragment_mut(task).was_started, true),
-            false => stage.started.insert(task.index),
-        };
-        if !is_first {
+        graph[task.stage].metrics.started.get_or_insert(now);
+        if is_speculative || graph.was_started(task) {
             graph[task.stage].metrics.redone += u32::from(!is_speculative);
             self.redone.input_bytes += bytes;
             self.redone.tasks += u64::from(!is_speculative);

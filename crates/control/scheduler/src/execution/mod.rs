@@ -147,6 +147,9 @@ impl Execution {
         self.attempts_started += 1;
         let id = self.attempt_ids.next(worker, task.stage);
         self.graph.set_state(task, TaskState::Running);
+        if !is_queued {
+            self.graph.mark_started(task);
+        }
         let group = self.graph.group_of(task);
         self.graph[task.stage].groups[group].running += 1;
         let attempt = RunningAttempt {
@@ -177,6 +180,7 @@ impl Execution {
             if let Some(next) = self.attempts.get_mut(&(other, worker)).filter(|next| next.is_queued) {
                 next.is_queued = false;
                 next.started = now;
+                self.graph.mark_started(other);
             }
         }
         attempt

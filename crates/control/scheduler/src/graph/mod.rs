@@ -85,6 +85,21 @@ impl TaskGraph {
         }
     }
 
+    /// Whether an attempt of the task has had a slot. One that was cancelled in a worker's queue did no work.
+    pub fn was_started(&self, task: TaskId) -> bool {
+        match task.is_fragment() {
+            true => self.fragment(task).was_started,
+            false => self[task.stage].started.contains(task.index),
+        }
+    }
+
+    pub fn mark_started(&mut self, task: TaskId) {
+        match task.is_fragment() {
+            true => self.fragment_mut(task).was_started = true,
+            false => _ = self[task.stage].started.insert(task.index),
+        }
+    }
+
     pub fn group_of(&self, task: TaskId) -> usize {
         self[task.stage].group_of(task.index)
     }
