@@ -36,3 +36,18 @@ A survey now waits until its last entry has been applied.
 
 Repair reads from the dead worker's partners, which are also the ones that map its input again. While a job that the death interrupted is
 running, a file that still has two replicas now waits up to 300 s and not 10 s. A file with one replica is still copied at once.
+
+## Sparing the partners after a late loss
+
+**The problem.** In the scale model, a machine that was lost at 88% cost 10.6 s. The kernel's counters showed why: two of its partners each read 1.05 GiB again, and
+the others 0.4. A worker's files were spread over its copysets at random, it mapped them in any order, and one partner could be in two of its sets.
+
+| Option | Chance that 8 of 800 machines, lost at once, destroy data | The largest share of a dead worker's splits that one copyset has | Verdict |
+|---|---|---|---|
+| Four copysets, used at random | About 0.08% | 0.34 on average, and 0.46 at worst | Before |
+| Eight copysets, so 16 partners | About 0.16% | Not simulated. It would be about half | Refused, because the chance must not rise |
+| **Four copysets, used in turn, with no partner in two of them** | **About 0.08%** | **0.26, and 0.28 at worst** | Chosen |
+| The same, and a worker prefers its least used copyset even when another has a longer backlog | About 0.08% | A little lower | It made the map slower |
+| Other workers map the splits, reading them from the partners | About 0.08% | The same | Only reasoned about. The partners' disks are the limit, and they would still do the reading |
+
+The chances are by arithmetic, and the shares are from a small simulation of the map stage. [The nights on separate machines](separate-machines.md) have the times.

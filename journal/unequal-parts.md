@@ -44,3 +44,17 @@ some files were lost, and the third ran eleven of its own merges before its last
 
 In the end the model's four seeds take 43.3 s clean, and 46.3, 46.1 and 50.0 s with a loss at 30, 60 and 90%. **The last misses the target of 48.5.** It is a chain: a second to suspect
 the workers, about four for their replica partners to map again, and then each later stage. The clean time is 1.32 times that of the model's 100 workers, which misses the target of 1.25. It was 1.45.
+
+## A lone holder that is busy serving
+
+A later change to the placement of replicas gave that seed a harder case. One slow worker was the only remaining holder of six splits. All 800 owners were reading
+its runs, and serving goes before its own task, so each map task took 1.2 to 2.6 s in place of 0.4. Nobody helped it, for two reasons. Its backlog was counted in tasks
+and not in time, and only idle workers were asked, of which a reduce-side merge leaves none.
+
+| Rule, in the timing model | The map ends | The job ends |
+|---|---|---|
+| Before | 27.2 s | 48.8 s |
+| The backlog is scaled by how long the holder's current task has taken | 26.0 s | 48.0 s |
+| **Also, a worker with no splits left helps before it runs its own merges** | **23.2 s** | **47.1 s** |
+
+The other seeds, which have no lone holder, changed by less than a second either way.

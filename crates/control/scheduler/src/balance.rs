@@ -13,7 +13,7 @@ use crate::graph::{Membership, TaskGraph, TaskId};
 use crate::workers::{WorkerIdx, Workers};
 
 /// Sending a split can cost its holder as much as mapping it. So a split is read remotely only if every
-/// holder has more than this many tasks left for each slot.
+/// holder needs longer for the tasks that it has left than this many usual tasks take.
 const MIN_BACKLOG_FOR_REMOTE_MAP: f64 = 4.0;
 /// With less than this left, a column's own members start its last tasks about as soon as a remote worker.
 const MIN_BACKLOG_FOR_REMOTE_REDUCE: f64 = 0.5;
@@ -49,7 +49,12 @@ impl LoadBalancer {
             }
         }
         let workers = &execution.workers;
-        let is_free = |&worker: &WorkerIdx| workers[worker].idle && workers[worker].remote_group.is_none();
+        // Every owner of a reduce-side merge waits for the last map task, so that comes before its own merges.
+        let can_postpone_merges =
+            |worker| execution.graph.stays_with_owners(1) && execution.backlog(worker, 0) == 0.0;
+        let is_free = |&worker: &WorkerIdx| {
+            (workers[worker].idle || can_postpone_merges(worker)) && workers[worker].remote_group.is_none()
+        };
         let mut free: Vec<WorkerIdx> = workers.usable().filter(is_free).collect();
         while !free.is_empty()
             && let Some(worst) = most_overloaded(&execution.graph, &overloaded)
@@ -81,6 +86,7 @@ impl LoadBalancer {
         }
         let is_eligible = |worker| {
             !execution.workers[worker].is_in(stage, group)
+                && (stage == 0 || execution.workers[worker].idle)
                 && (is_open || has_finished_stage(execution, worker, stage))
         };
         let Some(at) = free.iter().position(|&worker| is_eligible(worker)) else { return false };
@@ -177,7 +183,9 @@ fn needs_remote_workers(execution: &Execution, stage: usize, group: usize, now: 
         return false;
     }
     let is_behind = |worker| {
-        !execution.workers[worker].is_usable() || execution.backlog(worker, 0) > MIN_BACKLOG_FOR_REMOTE_MAP
+        !execution.workers[worker].is_usable()
+            || execution.backlog(worker, 0) * map_slowdown(execution, worker, now)
+                > MIN_BACKLOG_FOR_REMOTE_MAP
     };
     let is_overloaded = match tasks.is_map() {
         true => target.workers().all(is_behind),
@@ -185,6 +193,17 @@ fn needs_remote_workers(execution: &Execution, stage: usize, group: usize, now: 
     };
     (is_overloaded && !execution.graph.stays_with_owners(stage))
         || is_open_to_all(execution, stage, group, now)
+}
+
+/// How many times longer than usual a worker's current map task has taken so far, and at least one. A worker
+/// serves its readers before it runs its own task, so one that has many readers maps slowly.
+fn map_slowdown(execution: &Execution, worker: WorkerIdx, now: Duration) -> f64 {
+    let usual = execution.graph[0].metrics.mean_task_time().filter(|usual| !usual.is_zero());
+    let tasks = execution.workers[worker].attempts.iter().map(|&(_, task)| task);
+    let started =
+        tasks.filter(|task| task.stage == 0).map(|task| execution.attempt(task, worker).started).min();
+    let ratio = |(usual, started)| now.saturating_sub(started).div_duration_f64(usual);
+    usual.zip(started).map_or(1.0, ratio).max(1.0)
 }
 
 /// Whether no member is present, or the members are no closer to the input than other workers.

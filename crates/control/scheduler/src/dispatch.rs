@@ -5,10 +5,11 @@
 //! 1. a task that is pinned to it;
 //! 2. a lost run to recompute, earliest stage first, since other tasks wait for it;
 //! 3. a fragment of a split task, which any worker may run;
-//! 4. its own merges, so that merging keeps up with the map;
-//! 5. its own map and reduce tasks;
-//! 6. a merge stolen from a member of its row that has fallen behind;
-//! 7. a task of the group that it has been assigned to help.
+//! 4. a map task of an overloaded worker, if it has been assigned to help and has none of its own;
+//! 5. its own merges, so that merging keeps up with the map;
+//! 6. its own map and reduce tasks;
+//! 7. a merge stolen from a member of its row that has fallen behind;
+//! 8. any other task of the group that it has been assigned to help.
 
 use std::time::Duration;
 
@@ -37,9 +38,20 @@ impl Dispatcher<'_> {
         self.take_pinned()
             .or_else(|| (0..self.open_stages).find_map(|stage| self.take_recovery(stage)))
             .or_else(|| self.take_fragment())
+            .or_else(|| self.helps_map().then(|| self.take_remote())?)
             .or_else(|| self.take_local(false))
             .or_else(|| (0..self.open_stages).find_map(|stage| self.steal_merge(stage)))
-            .or_else(|| balance::take_remote_task(self.execution, self.worker, self.open_stages, self.now))
+            .or_else(|| self.take_remote())
+    }
+
+    fn take_remote(&mut self) -> Option<TaskId> {
+        balance::take_remote_task(self.execution, self.worker, self.open_stages, self.now)
+    }
+
+    /// Whether the worker has been assigned to map other workers' splits, and has none of its own left.
+    fn helps_map(&self) -> bool {
+        self.execution.workers[self.worker].remote_group.is_some_and(|(stage, _)| stage == 0)
+            && self.execution.backlog(self.worker, 0) == 0.0
     }
 
     /// Takes a task to queue behind a running one, which hides the round trip to the leader.
@@ -93,6 +105,7 @@ impl Dispatcher<'_> {
         };
         let worker = &self.execution.workers[self.worker];
         !worker.pinned.is_empty()
+            || self.helps_map()
             || !graph.ready_fragments().is_empty()
             || worker.memberships.iter().any(has_one)
     }
