@@ -113,7 +113,8 @@ fn workers_without_the_input_mount_or_with_a_stale_view_of_it_are_done_without()
 fn workers_that_come_back_with_less_memory_end_no_job() {
     let cluster = Cluster::with_options(&["--workers", "5", "--memory", "1GiB", "--cores", "1"], Vec::new());
     let input = write_input(&cluster, "input");
-    let sums = Vec::from_iter((0..600).map(|n| format!("sum(CAST(fare AS DOUBLE) + {n})"))).join(", ");
+    // These need a cap of about 80 MiB.
+    let sums = Vec::from_iter((0..1500).map(|n| format!("sum(CAST(fare AS DOUBLE) + {n})"))).join(", ");
     let wide = format!("SELECT {sums} FROM t");
     let running =
         cluster.run(&["run", &wide.replace("fare", "n"), "--table", &endless(cluster.path("")), "--detach"]);
