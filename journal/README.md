@@ -104,6 +104,7 @@ Older entries use some words that the [glossary](../docs/glossary.md) has since 
 | [Saving a large result](saving-results.md) | Send its replicas while it is being written | `f328802` |
 | [Atomic output without a rename](output-to-s3.md) | The folder has one owner, and `_SUCCESS` is written last | `f85f17f` |
 | [The workers write the output](workers-write-output.md) | Workers stage files in a slot, and the client commits one attempt of each. It covers partitions too | |
+| [Committing to a Delta table](delta-commits.md) | An ordinary export to a new folder, and one commit with a transaction id | |
 | [Storing a table](table-put.md) | Copy Parquet files whole, and rewrite other formats | `d72160c` |
 
 ## Scheduling and recovery

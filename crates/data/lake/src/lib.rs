@@ -1,1 +1,3 @@
 //! Delta Lake and Iceberg tables.
+
+pub mod delta;

@@ -67,6 +67,12 @@ impl S3Url {
         response.map_err(|error| S3Error::from_store(&error, self))
     }
 
+    /// Returns a new client of this bucket, for a library that drives its requests on a runtime of its own.
+    pub fn object_store(&self) -> Result<AmazonS3> {
+        let client = connect(&self.bucket, Direction::Download);
+        client.map_err(|error| S3Error::new(S3ErrorKind::Rejected, self, &error.to_string()))
+    }
+
     fn client(&self, direction: Direction) -> Result<AmazonS3> {
         let mut clients = CLIENTS.lock();
         if let Some((.., client)) = clients.iter().find(|it| (&it.0, it.1) == (&self.bucket, direction)) {

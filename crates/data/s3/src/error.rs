@@ -41,7 +41,7 @@ impl S3Error {
 
     /// An S3 error response quotes the request, including its session token. So only the HTTP status and the error
     /// code are kept.
-    pub(crate) fn from_store(error: &object_store::Error, url: &S3Url) -> Self {
+    pub fn from_store(error: &object_store::Error, url: &S3Url) -> Self {
         use object_store::Error::{AlreadyExists, NotFound, NotImplemented, Precondition};
         let text = error.to_string();
         // For a listing, the library gives the status only in the error's text.

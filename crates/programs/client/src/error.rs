@@ -22,6 +22,9 @@ pub enum Error {
          in two failure domains could be reached. Until the others are back, the loss of one machine could undo it"
     )]
     SaveUnconfirmed { leader_timeout: Duration },
+    /// The storage failed after a commit to a Delta table was sent.
+    #[error("the commit may or may not have been made: {0}. Repeating it is safe")]
+    CommitUnknown(String),
 }
 
 impl From<TaskError> for Error {

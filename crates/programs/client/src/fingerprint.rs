@@ -74,7 +74,7 @@ pub(crate) fn fingerprint(
 
 /// Returns two digests for the marker of an export. Attempts of one request agree on at least one of them, by
 /// the same rule that the cluster applies to input files.
-pub(crate) fn request_digests(fingerprint: RequestFingerprint) -> [String; 2] {
+pub(crate) fn request_digests(fingerprint: RequestFingerprint) -> [u64; 2] {
     let inputs = match fingerprint.input {
         InputFingerprint::Files { listed, read } => {
             [InputFingerprint::Files { listed, read: 0 }, InputFingerprint::Files { listed: 0, read }]
@@ -83,7 +83,7 @@ pub(crate) fn request_digests(fingerprint: RequestFingerprint) -> [String; 2] {
     };
     inputs.map(|input| {
         let bytes = postcard::to_stdvec(&RequestFingerprint { input, ..fingerprint }).expect("plain data");
-        format!("{:016x}", xxh3_64(&bytes))
+        xxh3_64(&bytes)
     })
 }
 

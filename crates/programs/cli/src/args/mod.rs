@@ -214,6 +214,9 @@ pub struct DeliveryArgs {
     /// all
     #[arg(long, value_name = "DIR")]
     pub output: Option<PathBuf>,
+    /// What to create at DIR. If DIR is a Delta table already, the result is appended to it in one commit
+    #[arg(long, value_enum, value_name = "FORMAT", requires = "output")]
+    pub output_format: Option<OutputFormat>,
     /// Put the output in Hive-style folders such as day=2027-01-01, by this column. May be repeated
     #[arg(long, value_name = "COLUMN", requires = "output")]
     pub partition_by: Vec<String>,
@@ -231,10 +234,19 @@ pub struct DeliveryArgs {
     pub deadline: Option<Deadline>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum OutputFormat {
+    /// A folder of Parquet files (the default)
+    Parquet,
+    /// A Delta Lake table
+    Delta,
+}
+
 impl DeliveryArgs {
     pub fn output_options(&self) -> Option<OutputOptions> {
         Some(OutputOptions {
             path: self.output.clone()?,
+            is_delta: self.output_format == Some(OutputFormat::Delta),
             partition_by: self.partition_by.clone(),
             replace_partitions: self.replace_partitions,
         })

@@ -158,13 +158,13 @@ impl JobMonitor {
                 ))
             }
             Error::Unknown(cause) if self.report.state == JobState::Succeeded => {
-                Error::Unknown(format!("job {id} succeeded, but its result was not fetched: {cause}"))
+                Error::Unknown(format!("job {id} succeeded, but its result was not delivered: {cause}"))
             }
             Error::Unknown(cause) => Error::Unknown(format!(
                 "{cause}.\nThe outcome of job {id} is unknown. Later, `tidewater job show {id}` will tell it."
             )),
             Error::Failed(cause) if self.report.state == JobState::Succeeded => {
-                let message = format!("job {id} succeeded, but its result was not fetched: {cause}");
+                let message = format!("job {id} succeeded, but its result was not delivered: {cause}");
                 Failure::new(FailureKind::Faults, message).into()
             }
             // The cluster never accepted the job, so the client fills in the report.

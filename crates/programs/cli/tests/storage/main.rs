@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod delta_output;
 mod export;
 mod output;
 mod partitions;

@@ -2,8 +2,11 @@
 //!
 //! This is the client's side of the protocol in [`tidewater_export`]. It creates a staging area, has the tasks run
 //! (`dispatch`), and publishes their files in the way that the storage allows (`folder`, `partitions` and `s3`).
+//! For a Delta table, a commit follows (`delta`).
 
+mod delta;
 mod dispatch;
+mod files;
 mod folder;
 mod partitions;
 mod s3;
@@ -16,14 +19,13 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::PathOpener;
-use tidewater_export::{StagedFile, StagingArea, check_partition_columns};
-use tidewater_s3::S3Url;
-use tidewater_types::{ByteCount, Failure};
+use tidewater_export::check_partition_columns;
+use tidewater_types::{ByteCount, Failure, FailureKind};
 
+use self::delta::DeltaTable;
 use self::dispatch::Dispatcher;
 pub use self::dispatch::ExportSummary;
-use self::folder::{LocalFolder, StagingFolder};
-use self::s3::S3Folder;
+use self::files::FileOutput;
 use self::tasks::{OutputLayout, ResultFiles};
 use crate::{Result, TableSnapshot, run_blocking};
 
@@ -31,6 +33,8 @@ use crate::{Result, TableSnapshot, run_blocking};
 pub struct OutputOptions {
     /// A folder on this machine, or an `s3://` URL.
     pub path: PathBuf,
+    /// Whether to create a Delta table if there is none. An existing one is recognized without this.
+    pub is_delta: bool,
     /// The columns whose values name Hive-style folders, starting with the outermost.
     pub partition_by: Vec<String>,
     /// Whether the output may exist already. The partitions that the result has rows for are then replaced.
@@ -38,52 +42,65 @@ pub struct OutputOptions {
 }
 
 /// A place that was available for output when it was checked.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct OutputLocation {
     storage: Storage,
     partition_by: Vec<String>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 enum Storage {
-    Folder(LocalFolder),
-    S3(S3Folder),
-}
-
-/// An export that has begun, and has published nothing.
-enum Staging {
-    Folder(StagingFolder),
-    S3(S3Folder),
+    Files(FileOutput),
+    Delta(DeltaTable),
 }
 
 impl OutputLocation {
     /// Checks that the place is available, and changes nothing. `owner` describes what will be written, such as
-    /// "job 7". In S3, the same owner may return to a folder that it has started or finished.
+    /// "job 7". The same owner may return to a folder in S3 or to a Delta table, and never writes there twice.
     pub async fn check(options: OutputOptions, owner: String) -> Result<Self> {
+        let OutputOptions { path, is_delta, partition_by, replace_partitions } = options;
         run_blocking(move || {
-            let storage = Storage::check(&options, owner)?;
-            Ok(Self { storage, partition_by: options.partition_by })
+            let files = FileOutput::check(&path, owner.clone(), replace_partitions);
+            // A place that is free for a new folder is empty, so it cannot be a table.
+            let may_be_table =
+                replace_partitions || files.as_ref().is_err_and(|it| it.kind == FailureKind::Invalid);
+            let storage = if is_delta || may_be_table && delta::is_table(&path)? {
+                Storage::Delta(DeltaTable::check(&path, &owner, replace_partitions)?)
+            } else if replace_partitions && partition_by.is_empty() {
+                return Err(Failure::invalid(
+                    "--replace-partitions needs --partition-by, except for a Delta table",
+                )
+                .into());
+            } else {
+                Storage::Files(files?)
+            };
+            Ok(Self { storage, partition_by })
         })
         .await
     }
 
     /// Checks that a result with these columns can be written here.
     pub fn check_schema(&self, schema: &Schema) -> Result<()> {
-        Ok(self.layout(schema).map(drop)?)
+        if self.is_complete() { Ok(()) } else { Ok(self.layout(schema).map(drop)?) }
     }
 
     /// Records which request the owner's job serves. If the job `is_new`, this refuses a place that a different
     /// request wrote to under the same request id, on another cluster or before this one forgot the id.
     pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<()> {
         match &mut self.storage {
-            Storage::S3(folder) => Ok(folder.bind_to_request(fingerprint, is_new)?),
-            Storage::Folder(_) => Ok(()),
+            Storage::Files(FileOutput::Folder(_)) => Ok(()),
+            Storage::Files(FileOutput::S3(folder)) => Ok(folder.bind_to_request(fingerprint, is_new)?),
+            Storage::Delta(table) => Ok(table.bind_to_request(fingerprint, is_new)?),
         }
     }
 
     /// Returns whether the owner has already written all of the output.
     pub fn is_complete(&self) -> bool {
-        matches!(&self.storage, Storage::S3(folder) if folder.is_complete)
+        match &self.storage {
+            Storage::Files(FileOutput::Folder(_)) => false,
+            Storage::Files(FileOutput::S3(folder)) => folder.is_complete,
+            Storage::Delta(table) => table.is_complete(),
+        }
     }
 
     /// Writes rows that were computed on this machine. The iterator is driven on a blocking thread.
@@ -104,74 +121,30 @@ impl OutputLocation {
         progress: &dyn Fn(ByteCount),
     ) -> Result<()> {
         let layout = self.layout(&result.schema)?;
-        let storage = self.storage.clone();
-        let staging = run_blocking(move || storage.begin()).await?;
-        let tasks = result.into_tasks(&layout, &staging.area());
-        let (files, outcome) = dispatcher.run(tasks, progress).await;
-        run_blocking(move || match outcome {
-            Ok(()) => staging.commit(&files),
-            Err(error) => {
-                staging.abort(&files);
-                Err(error)
+        match self.storage.clone() {
+            Storage::Files(output) => output.write(result, &layout, dispatcher, progress).await.map(drop),
+            Storage::Delta(table) => {
+                let folder = table.new_data_folder();
+                let path = folder.clone();
+                let output =
+                    run_blocking(move || Ok(FileOutput::check(&path, "a Delta commit".into(), false)?))
+                        .await?;
+                let files = output.write(result, &layout, dispatcher, progress).await?;
+                run_blocking(move || table.commit(&folder, &layout, &files)).await
             }
-        })
-        .await
+        }
     }
 
     fn layout(&self, schema: &Schema) -> Result<OutputLayout, Failure> {
+        if let Storage::Delta(table) = &self.storage {
+            return table.layout(schema, &self.partition_by);
+        }
         let partition_columns = check_partition_columns(schema, &self.partition_by)?;
         let layout = OutputLayout { schema: schema.clone(), partition_columns };
-        if let Storage::Folder(folder) = &self.storage {
+        if let Storage::Files(FileOutput::Folder(folder)) = &self.storage {
             folder.check_partitioning(&layout.partition_names())?;
         }
         Ok(layout)
-    }
-}
-
-impl Storage {
-    fn check(options: &OutputOptions, owner: String) -> Result<Self, Failure> {
-        if options.replace_partitions && options.partition_by.is_empty() {
-            return Err(Failure::invalid(
-                "--replace-partitions needs --partition-by, except for a Delta table",
-            ));
-        }
-        match S3Url::parse(&options.path.to_string_lossy())? {
-            Some(url) if options.replace_partitions => {
-                Err(partitions::not_atomic(&url, "S3 cannot rename a folder"))
-            }
-            Some(url) => S3Folder::check(url, owner).map(Self::S3),
-            None => LocalFolder::check(&options.path, options.replace_partitions).map(Self::Folder),
-        }
-    }
-
-    fn begin(self) -> Result<Staging> {
-        match self {
-            Self::Folder(folder) => folder.stage().map(Staging::Folder),
-            Self::S3(folder) => folder.claim().map(|()| Staging::S3(folder)),
-        }
-    }
-}
-
-impl Staging {
-    fn area(&self) -> StagingArea {
-        match self {
-            Self::Folder(folder) => StagingArea::Folder(folder.path().into()),
-            Self::S3(folder) => StagingArea::S3(folder.url().to_string()),
-        }
-    }
-
-    fn commit(self, files: &[StagedFile]) -> Result<()> {
-        match self {
-            Self::Folder(folder) => folder.commit(files),
-            Self::S3(folder) => folder.commit(files),
-        }
-    }
-
-    fn abort(self, files: &[StagedFile]) {
-        match self {
-            Self::Folder(folder) => drop(folder),
-            Self::S3(folder) => folder.abort(files),
-        }
     }
 }
 

@@ -64,7 +64,7 @@ impl S3Folder {
 
     /// See [`super::OutputLocation::bind_to_request`].
     pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<(), Failure> {
-        self.request = Some(request_digests(fingerprint));
+        self.request = Some(request_digests(fingerprint).map(|digest| format!("{digest:016x}")));
         self.is_new_job = is_new;
         self.started.as_ref().map_or(Ok(()), |started| self.check_owner(started))
     }

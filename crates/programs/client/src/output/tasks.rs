@@ -7,7 +7,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use tempfile::NamedTempFile;
 use tidewater_datasource::{ResultWriter, encode_schema};
 use tidewater_export::{ExportTask, Rewrite, StagingArea};
@@ -77,9 +77,13 @@ impl ResultFiles {
     }
 
     pub fn into_tasks(self, layout: &OutputLayout, staging: &StagingArea) -> Vec<ExportTask> {
+        let is_unchanged = |(from, to): (&FieldRef, &FieldRef)| {
+            (from.name(), from.data_type()) == (to.name(), to.data_type())
+                && (to.is_nullable() || !from.is_nullable())
+        };
+        let has_same_columns = self.schema.fields().iter().zip(layout.schema.fields()).all(is_unchanged);
         // Only a rewrite can make the one empty file of a result that has none.
-        let is_copy =
-            layout.partition_columns.is_empty() && layout.schema == *self.schema && !self.files.is_empty();
+        let is_copy = layout.partition_columns.is_empty() && has_same_columns && !self.files.is_empty();
         let rewrite = (!is_copy).then(|| Rewrite {
             result_schema: encode_schema(&self.schema),
             output_schema: encode_schema(&layout.schema),

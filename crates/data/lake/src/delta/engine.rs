@@ -1,0 +1,88 @@
+//! Connects the kernel to a table on a local disk or in S3.
+
+use std::path;
+use std::sync::Arc;
+
+use delta_kernel::snapshot::SnapshotRef;
+use delta_kernel::{Engine, KernelError, Snapshot};
+use delta_kernel_default_engine::DefaultEngineBuilder;
+use object_store::ObjectStore;
+use object_store::local::LocalFileSystem;
+use tidewater_s3::{S3Error, S3Url};
+use tidewater_types::{Failure, FailureKind};
+use url::Url;
+
+#[derive(Clone)]
+pub(crate) struct DeltaEngine {
+    /// The table's path, as the user gave it.
+    pub name: String,
+    pub url: Url,
+    pub engine: Arc<dyn Engine>,
+    s3: Option<S3Url>,
+}
+
+impl DeltaEngine {
+    pub fn open(name: &str) -> Result<Self, Failure> {
+        let invalid = || Failure::invalid(format!("{name} is not a valid path for a Delta table"));
+        let s3 = S3Url::parse(name)?;
+        let (url, store): (_, Arc<dyn ObjectStore>) = match &s3 {
+            Some(s3) => {
+                let mut url = Url::parse(&s3.to_string()).map_err(|_| invalid())?;
+                // The key is literal, so a `#`, a `?` or a `%` in it must be escaped.
+                url.set_query(None);
+                url.set_fragment(None);
+                url.path_segments_mut()
+                    .map_err(|()| invalid())?
+                    .clear()
+                    .extend(s3.key().split_terminator('/'))
+                    .push("");
+                (url, Arc::new(s3.object_store().map_err(S3Error::into_client_failure)?))
+            }
+            None => {
+                let path =
+                    std::fs::canonicalize(name).or_else(|_| path::absolute(name)).map_err(|_| invalid())?;
+                let url = Url::from_directory_path(path).map_err(|()| invalid())?;
+                (url, Arc::new(LocalFileSystem::new().with_fsync(true)))
+            }
+        };
+        Ok(Self { name: name.into(), url, engine: Arc::new(DefaultEngineBuilder::new(store).build()), s3 })
+    }
+
+    /// Returns the latest version, or `None` if the table has none.
+    pub fn latest_snapshot(&self) -> Result<Option<SnapshotRef>, Failure> {
+        if self
+            .url
+            .to_file_path()
+            .is_ok_and(|path| self.s3.is_none() && !path.join(super::LOG_FOLDER).exists())
+        {
+            return Ok(None);
+        }
+        match Snapshot::builder_for(self.url.as_str()).build(&*self.engine) {
+            Ok(snapshot) => Ok(Some(snapshot)),
+            Err(error) if matches!(cause(&error), KernelError::EmptyLog) => Ok(None),
+            Err(error) => Err(self.failure(error)),
+        }
+    }
+
+    /// Converts an error. One of the storage has the kind [`FailureKind::Faults`].
+    pub fn failure(&self, error: KernelError) -> Failure {
+        let (kind, detail) = match (cause(&error), &self.s3) {
+            // S3's own message may quote the session token.
+            (KernelError::ObjectStore(error), Some(s3)) => {
+                (FailureKind::Faults, S3Error::from_store(error, s3).to_string())
+            }
+            (error @ (KernelError::ObjectStore(_) | KernelError::IOError(_)), _) => {
+                (FailureKind::Faults, error.to_string())
+            }
+            (error, _) => (FailureKind::Invalid, error.to_string()),
+        };
+        Failure::new(kind, format!("the Delta table {}: {detail}", self.name))
+    }
+}
+
+fn cause(error: &KernelError) -> &KernelError {
+    match error {
+        KernelError::Backtraced { source, .. } => cause(source),
+        error => error,
+    }
+}

@@ -1,0 +1,9 @@
+//! Delta Lake tables, through `delta_kernel`. Every call blocks.
+
+mod engine;
+mod write;
+
+pub use self::write::{CommitError, CommitOutcome, DataFile, DeltaCommit, DeltaLayout, DeltaWriter};
+
+/// The folder that makes its parent a Delta table.
+pub const LOG_FOLDER: &str = "_delta_log";

@@ -1,0 +1,415 @@
+//! Commits Parquet files to a Delta table, as one version that appends them or replaces their partitions.
+//!
+//! A commit is a conditional put of the next file of the log. If another writer has taken that version, the commit is
+//! built again on the new snapshot. That is serializable, because what it writes does not depend on the table's rows.
+//! Each commit records a transaction id (the protocol's `txn` action), and is skipped if the table has that id already.
+//! So a commit whose outcome is unknown can be repeated, by this process or by another.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use arrow::array::{
+    ArrayRef, Int64Array, MapBuilder, MapFieldNames, RecordBatch, StringArray, StringBuilder, StructArray,
+};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
+use delta_kernel::committer::FileSystemCommitter;
+use delta_kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
+use delta_kernel::engine::arrow_data::ArrowEngineData;
+use delta_kernel::engine_data::FilteredEngineData;
+use delta_kernel::scan::state::ScanFile;
+use delta_kernel::schema::{StructField, StructType};
+use delta_kernel::snapshot::SnapshotRef;
+use delta_kernel::table_features::ColumnMappingMode;
+use delta_kernel::transaction::create_table::{CreateTableTransaction, create_table};
+use delta_kernel::transaction::data_layout::DataLayout;
+use delta_kernel::transaction::{CommitResult, Transaction, UpdateTableOperation};
+use delta_kernel::{KernelError, KernelResult};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use tidewater_types::{Failure, FailureKind};
+
+use super::engine::DeltaEngine;
+
+const ENGINE_INFO: &str = concat!("Tidewater/", env!("CARGO_PKG_VERSION"));
+/// A conflict means that another writer has made progress, so many are tolerated.
+const MAX_CONFLICTS: usize = 100;
+/// Each failure of the storage has already been retried by its client.
+const MAX_STORAGE_FAILURES: usize = 3;
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A path in the log is a URI reference.
+const ESCAPED_IN_PATH: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'/').remove(b'=').remove(b'-').remove(b'_').remove(b'.');
+
+/// How a result's rows must be stored in a table.
+#[derive(Clone, Debug, PartialEq)]
+pub struct DeltaLayout {
+    /// The result's columns in their own order, with the table's names, types and nullability.
+    pub schema: Schema,
+    pub partition_by: Vec<String>,
+}
+
+pub struct DataFile {
+    /// The path relative to the table, as it is in the storage.
+    pub path: String,
+    /// The value of each of the layout's partition columns.
+    pub partition: Vec<Option<String>>,
+    pub rows: u64,
+    pub size: u64,
+}
+
+pub struct DeltaCommit<'a> {
+    pub transaction_id: &'a str,
+    /// This is recorded with the id. See [`DeltaWriter::transaction_version`].
+    pub transaction_version: i64,
+    pub layout: &'a DeltaLayout,
+    pub files: &'a [DataFile],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CommitOutcome {
+    /// The table has the transaction id, and may refer to the commit's files.
+    Committed,
+    /// The table already had the transaction id, so it does not refer to the commit's files.
+    Skipped,
+}
+
+#[derive(Debug)]
+pub enum CommitError {
+    /// The table is unchanged.
+    Failed(Failure),
+    /// The storage failed after a commit was sent.
+    Unknown(Failure),
+}
+
+/// A table that may not exist yet, with the snapshot that it had when it was opened.
+#[derive(Clone)]
+pub struct DeltaWriter {
+    table: DeltaEngine,
+    snapshot: Option<SnapshotRef>,
+    replaces_partitions: bool,
+}
+
+impl DeltaWriter {
+    /// Fails if the table has a feature that this writer would not honor.
+    pub fn open(path: &str, replaces_partitions: bool) -> Result<Self, Failure> {
+        Self::load(DeltaEngine::open(path)?, replaces_partitions)
+    }
+
+    fn load(table: DeltaEngine, replaces_partitions: bool) -> Result<Self, Failure> {
+        let writer = Self { snapshot: table.latest_snapshot()?, table, replaces_partitions };
+        if let Some(snapshot) = &writer.snapshot {
+            let properties = snapshot.table_properties();
+            if snapshot.table_configuration().column_mapping_mode() != ColumnMappingMode::None {
+                return Err(writer.refuse("uses column mapping, which Tidewater cannot write"));
+            } else if replaces_partitions && properties.append_only == Some(true) {
+                return Err(writer.refuse("is append-only, so its partitions cannot be replaced"));
+            } else if replaces_partitions && properties.enable_change_data_feed == Some(true) {
+                return Err(writer.refuse("has a change data feed, to which Tidewater can only append"));
+            }
+            writer
+                .begin_update(snapshot)
+                .and_then(|update| update.write_state())
+                .map_err(|it| writer.table.failure(it))?;
+        }
+        Ok(writer)
+    }
+
+    pub fn exists(&self) -> bool {
+        self.snapshot.is_some()
+    }
+
+    /// Returns the version that was recorded with a transaction id, if the table has that id.
+    pub fn transaction_version(&self, id: &str) -> Result<Option<i64>, Failure> {
+        let Some(snapshot) = &self.snapshot else { return Ok(None) };
+        snapshot.get_app_id_version(id, &*self.table.engine).map_err(|error| self.table.failure(error))
+    }
+
+    /// Matches a result with the table's columns by name. `partition_by` may be empty if the table exists.
+    pub fn layout(&self, result: &Schema, partition_by: &[String]) -> Result<DeltaLayout, Failure> {
+        let Some(snapshot) = &self.snapshot else { return self.layout_of_new_table(result, partition_by) };
+        let table: Schema = snapshot
+            .schema()
+            .as_ref()
+            .try_into_arrow()
+            .map_err(|error| self.refuse(&format!("cannot be read: {error}")))?;
+        let mut fields = Vec::new();
+        for field in result.fields() {
+            let column = find_column(&table, field.name())
+                .ok_or_else(|| self.refuse(&format!("has no column \"{}\"", field.name())))?;
+            if !is_convertible(field.data_type(), column.data_type()) {
+                let (name, wanted, found) = (column.name(), column.data_type(), field.data_type());
+                return Err(
+                    self.refuse(&format!("has \"{name}\" as {wanted}, and the result has {found}. Cast it"))
+                );
+            }
+            fields.push(Field::new(column.name(), column.data_type().clone(), column.is_nullable()));
+        }
+        let count = |column: &&FieldRef| fields.iter().filter(|field| field.name() == column.name()).count();
+        if let Some(column) = table.fields().iter().find(|column| count(column) != 1) {
+            return Err(self
+                .refuse(&format!("has the column \"{}\", which the result must have once", column.name())));
+        }
+        let existing = snapshot.table_configuration().logical_partition_columns().to_vec();
+        if !partition_by.is_empty()
+            && !partition_by
+                .iter()
+                .map(|it| it.to_lowercase())
+                .eq(existing.iter().map(|it| it.to_lowercase()))
+        {
+            return Err(self.refuse(&format!(
+                "is partitioned by ({}), so leave out --partition-by",
+                existing.join(", ")
+            )));
+        }
+        Ok(DeltaLayout { schema: Schema::new(fields), partition_by: existing })
+    }
+
+    fn layout_of_new_table(&self, result: &Schema, partition_by: &[String]) -> Result<DeltaLayout, Failure> {
+        let field = |field: &FieldRef| Field::new(field.name(), delta_type(field.data_type()), true);
+        let schema = Schema::new(result.fields().iter().map(field).collect::<Vec<_>>());
+        let spelled = |name: &String| find_column(&schema, name).map_or(name, |column| column.name()).clone();
+        let layout = DeltaLayout { partition_by: partition_by.iter().map(spelled).collect(), schema };
+        // Without column mapping, other readers reject such names.
+        if let Some(field) = result
+            .fields()
+            .iter()
+            .find(|field| field.name().contains([' ', ',', ';', '{', '}', '(', ')', '\n', '\t', '=']))
+        {
+            return Err(
+                self.refuse(&format!("cannot have a column named \"{}\". Rename it with AS", field.name()))
+            );
+        }
+        kernel_schema(&layout.schema).map_err(|error| self.table.failure(error))?;
+        Ok(layout)
+    }
+
+    /// Commits on the table's latest version, and creates the table if it has none.
+    pub fn commit(&self, commit: &DeltaCommit) -> Result<CommitOutcome, CommitError> {
+        let mut conflicts = 0;
+        let mut storage_failures = 0;
+        // A put whose response was lost may look like a conflict, so any put may have succeeded.
+        let mut has_sent = false;
+        loop {
+            let was_sent = has_sent;
+            let failure = match self.try_commit(commit, &mut has_sent) {
+                Ok(Some(CommitOutcome::Skipped)) if was_sent => return Ok(CommitOutcome::Committed),
+                Ok(Some(outcome)) => return Ok(outcome),
+                Ok(None) if conflicts < MAX_CONFLICTS => {
+                    conflicts += 1;
+                    continue;
+                }
+                Ok(None) => Failure::new(
+                    FailureKind::Faults,
+                    format!("other writers keep changing {}", self.table.name),
+                ),
+                Err(failure) => failure,
+            };
+            storage_failures += 1;
+            if failure.kind != FailureKind::Faults || storage_failures == MAX_STORAGE_FAILURES {
+                return Err(if has_sent {
+                    CommitError::Unknown(failure)
+                } else {
+                    CommitError::Failed(failure)
+                });
+            }
+            sleep(RETRY_DELAY);
+        }
+    }
+
+    /// Returns `None` if another writer took the version.
+    fn try_commit(
+        &self,
+        commit: &DeltaCommit,
+        has_sent: &mut bool,
+    ) -> Result<Option<CommitOutcome>, Failure> {
+        let latest = Self::load(self.table.clone(), self.replaces_partitions)?;
+        if latest.transaction_version(commit.transaction_id)?.is_some() {
+            return Ok(Some(CommitOutcome::Skipped));
+        }
+        if latest.layout(&commit.layout.schema, &commit.layout.partition_by)? != *commit.layout {
+            return Err(self.refuse("changed its columns or its partitioning while the job was running"));
+        }
+        let added = self.add_actions(commit)?;
+        let failure = |error| self.table.failure(error);
+        let sent = match &latest.snapshot {
+            None => match self.begin_create(commit.layout) {
+                Ok(create) => self.send(create, commit, added),
+                Err(_) if self.table.latest_snapshot()?.is_some() => return Ok(None),
+                Err(error) => return Err(failure(error)),
+            },
+            Some(snapshot) => {
+                let mut update = self.begin_update(snapshot).map_err(failure)?;
+                if self.replaces_partitions {
+                    self.remove_partitions(&mut update, snapshot, commit).map_err(failure)?;
+                }
+                self.send(update, commit, added)
+            }
+        };
+        // The kernel validates a commit before it sends it, and reports anything later as an error of the storage.
+        let sent = sent.map_err(failure);
+        *has_sent |= !sent.as_ref().is_err_and(|failure| failure.kind == FailureKind::Invalid);
+        sent
+    }
+
+    fn send<STATE>(
+        &self,
+        transaction: Transaction<STATE>,
+        commit: &DeltaCommit,
+        added: RecordBatch,
+    ) -> KernelResult<Option<CommitOutcome>> {
+        let mut transaction =
+            transaction.with_transaction_id(commit.transaction_id.into(), commit.transaction_version);
+        transaction.add_files(Box::new(ArrowEngineData::new(added)));
+        match transaction.commit(&*self.table.engine)? {
+            CommitResult::Committed(_) => Ok(Some(CommitOutcome::Committed)),
+            CommitResult::Conflicted(_) => Ok(None),
+            CommitResult::Retryable(retryable) => Err(retryable.error),
+        }
+    }
+
+    fn begin_create(&self, layout: &DeltaLayout) -> KernelResult<CreateTableTransaction> {
+        let mut builder =
+            create_table(&self.table.url, Arc::new(kernel_schema(&layout.schema)?), ENGINE_INFO, true);
+        if !layout.partition_by.is_empty() {
+            builder = builder.with_data_layout(DataLayout::partitioned(&layout.partition_by));
+        }
+        builder.build(&*self.table.engine, Box::new(FileSystemCommitter::new()))
+    }
+
+    fn begin_update(&self, snapshot: &SnapshotRef) -> KernelResult<Transaction> {
+        let mut builder = snapshot.clone().update_table(UpdateTableOperation::Write, ENGINE_INFO, true);
+        if !self.replaces_partitions {
+            builder = builder.with_blind_append();
+        }
+        builder.build(&*self.table.engine, Box::new(FileSystemCommitter::new()))
+    }
+
+    /// Removes every file in the partitions that the commit has files for.
+    fn remove_partitions(
+        &self,
+        update: &mut Transaction,
+        snapshot: &SnapshotRef,
+        commit: &DeltaCommit,
+    ) -> KernelResult<()> {
+        let schema = snapshot.schema();
+        let columns: Vec<_> =
+            commit.layout.partition_by.iter().filter_map(|name| schema.field(name)).collect();
+        let replaced = commit
+            .files
+            .iter()
+            .map(|file| partition_key(&columns, file.partition.iter().map(Option::as_ref)));
+        let replaced = replaced.collect::<KernelResult<BTreeSet<_>>>()?;
+
+        let scan = snapshot.clone().scan_builder().build()?;
+        for metadata in scan.scan_metadata(&*self.table.engine)? {
+            let metadata = metadata?;
+            let files =
+                metadata.visit_scan_files(Vec::new(), |files: &mut Vec<ScanFile>, file| files.push(file))?;
+            let (rows, mut selection) = metadata.scan_files.into_parts();
+            // The visit has seen the selected rows, in order. Rows beyond the selection vector count as selected.
+            selection.resize(rows.len(), true);
+            assert_eq!(selection.iter().filter(|&&is_selected| is_selected).count(), files.len());
+            for (is_selected, file) in selection.iter_mut().filter(|is_selected| **is_selected).zip(&files) {
+                let values = columns.iter().map(|column| file.partition_values.get(column.name()));
+                *is_selected = replaced.contains(&partition_key(&columns, values)?);
+            }
+            if selection.contains(&true) {
+                update.remove_files(FilteredEngineData::try_new(rows, selection)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Describes the files in the form that [`Transaction::add_files`] takes.
+    fn add_actions(&self, commit: &DeltaCommit) -> Result<RecordBatch, Failure> {
+        let DeltaCommit { layout, files, .. } = commit;
+        let names = MapFieldNames { entry: "key_value".into(), key: "key".into(), value: "value".into() };
+        let mut partitions = MapBuilder::new(Some(names), StringBuilder::new(), StringBuilder::new());
+        for file in *files {
+            for (name, value) in layout.partition_by.iter().zip(&file.partition) {
+                let column = find_column(&layout.schema, name).expect("a layout has its partition columns");
+                partitions.keys().append_value(name);
+                partitions.values().append_option(match (value.as_deref(), column.data_type()) {
+                    (Some(""), _) => {
+                        return Err(self.refuse(&format!(
+                            "would read the empty string in \"{name}\" as NULL. Use nullif"
+                        )));
+                    }
+                    // Without a zone, a reader would assume its own.
+                    (Some(time), DataType::Timestamp(_, Some(_))) => Some(time.replacen(' ', "T", 1) + "Z"),
+                    _ => value.clone(),
+                });
+            }
+            partitions.append(true).expect("each key has a value");
+        }
+        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let numbers = |number: &dyn Fn(&DataFile) -> u64| -> ArrayRef {
+            Arc::new(Int64Array::from_iter_values(files.iter().map(|file| number(file) as i64)))
+        };
+        let paths = files.iter().map(|file| utf8_percent_encode(&file.path, ESCAPED_IN_PATH).to_string());
+        let statistics =
+            vec![(Arc::new(Field::new("numRecords", DataType::Int64, true)), numbers(&|file| file.rows))];
+        let columns: [(_, ArrayRef, _); 5] = [
+            ("path", Arc::new(StringArray::from_iter_values(paths)), false),
+            ("partitionValues", Arc::new(partitions.finish()), false),
+            ("size", numbers(&|file| file.size), false),
+            ("modificationTime", numbers(&|_| now_ms), false),
+            ("stats", Arc::new(StructArray::from(statistics)), true),
+        ];
+        Ok(RecordBatch::try_from_iter_with_nullable(columns).expect("each column has a row for each file"))
+    }
+
+    fn refuse(&self, why: &str) -> Failure {
+        Failure::invalid(format!("the Delta table {} {why}", self.table.name))
+    }
+}
+
+fn find_column<'a>(schema: &'a Schema, name: &str) -> Option<&'a FieldRef> {
+    schema.fields().iter().find(|field| field.name().to_lowercase() == name.to_lowercase())
+}
+
+/// Returns the type in which a new table stores a column. Delta has no unsigned integers, and only microseconds.
+fn delta_type(result: &DataType) -> DataType {
+    match result {
+        DataType::UInt8 => DataType::Int16,
+        DataType::UInt16 => DataType::Int32,
+        DataType::UInt32 => DataType::Int64,
+        DataType::UInt64 => DataType::Decimal128(20, 0),
+        DataType::Float16 => DataType::Float32,
+        DataType::Date64 => DataType::Date32,
+        DataType::Timestamp(_, zone) => {
+            DataType::Timestamp(TimeUnit::Microsecond, zone.as_ref().map(|_| "UTC".into()))
+        }
+        DataType::FixedSizeBinary(_) => DataType::Binary,
+        DataType::Null => DataType::Utf8,
+        other => other.clone(),
+    }
+}
+
+/// Whether the two types hold the same kind of value. Each value is checked when it is converted.
+fn is_convertible(from: &DataType, to: &DataType) -> bool {
+    let are_timestamps = matches!((from, to), (DataType::Timestamp(..), DataType::Timestamp(..)));
+    delta_type(from) == *to
+        || *from == DataType::Null
+        || are_timestamps
+        || from.is_numeric() && to.is_numeric()
+}
+
+fn kernel_schema(schema: &Schema) -> KernelResult<StructType> {
+    Ok(schema.try_into_kernel()?)
+}
+
+/// Returns a form of a partition's values that does not depend on how their writer spelled them.
+fn partition_key<'a>(
+    columns: &[&StructField],
+    values: impl Iterator<Item = Option<&'a String>>,
+) -> KernelResult<String> {
+    let parse = |(column, value): (&&StructField, Option<&String>)| {
+        let primitive = column.data_type().as_primitive_opt();
+        let primitive =
+            primitive.ok_or_else(|| KernelError::generic("a partition column has a nested type"))?;
+        primitive.parse_scalar(value.map_or("", String::as_str))
+    };
+    Ok(format!("{:?}", columns.iter().zip(values).map(parse).collect::<KernelResult<Vec<_>>>()?))
+}

@@ -1,0 +1,134 @@
+//! Output to a Delta table: an ordinary export to a new folder in the table, and then one commit that adds its files.
+//!
+//! Readers see only the files that the log lists. So an export that never commits changes nothing, and `VACUUM` removes
+//! what a killed client has left.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use arrow::datatypes::Schema;
+use tidewater_control::protocol::RequestFingerprint;
+use tidewater_export::{STAGING_PREFIX, StagedFile, check_partition_columns};
+use tidewater_lake::delta::{
+    CommitError, CommitOutcome, DataFile, DeltaCommit, DeltaLayout, DeltaWriter, LOG_FOLDER,
+};
+use tidewater_s3::{S3Error, S3Url};
+use tidewater_types::Failure;
+
+use super::tasks::OutputLayout;
+use crate::fingerprint::request_digests;
+use crate::{Error, Result};
+
+const DATA_FOLDER_PREFIX: &str = "tidewater-";
+/// A transaction's version holds this many bits of each of the request's two digests.
+const DIGEST_BITS: u32 = 31;
+
+/// Every method blocks.
+#[derive(Clone)]
+pub(super) struct DeltaTable {
+    path: PathBuf,
+    writer: DeltaWriter,
+    transaction_id: String,
+    /// Identifies the request, if the owner is a job with a request id. Otherwise it is zero.
+    transaction_version: i64,
+    /// The version with which the owner had already committed when the table was checked.
+    committed_version: Option<i64>,
+}
+
+/// Lists the names in a local folder or in S3, or at least the first of them. A missing folder has none.
+fn children(path: &Path) -> Result<Vec<String>, Failure> {
+    let Some(url) = S3Url::parse(&path.to_string_lossy())? else {
+        let entries = fs::read_dir(path).into_iter().flatten().flatten();
+        return Ok(entries.map(|entry| entry.file_name().to_string_lossy().into()).collect());
+    };
+    let prefix = if url.key().is_empty() { String::new() } else { format!("{}/", url.key()) };
+    Ok(url.list_children(&prefix).map_err(S3Error::into_client_failure)?.names)
+}
+
+pub(super) fn is_table(path: &Path) -> Result<bool, Failure> {
+    Ok(!children(&path.join(LOG_FOLDER))?.is_empty())
+}
+
+impl DeltaTable {
+    pub fn check(path: &Path, owner: &str, replaces_partitions: bool) -> Result<Self, Failure> {
+        let writer = DeltaWriter::open(&path.to_string_lossy(), replaces_partitions)?;
+        // An earlier attempt to create the table may have left its own folders.
+        let is_ours = |name: &String| {
+            [LOG_FOLDER, DATA_FOLDER_PREFIX, STAGING_PREFIX].iter().any(|it| name.starts_with(it))
+        };
+        if !writer.exists() && !children(path)?.iter().all(is_ours) {
+            let path = path.display();
+            return Err(Failure::invalid(format!(
+                "the output folder {path} is not empty, and is not a Delta table"
+            )));
+        }
+        let transaction_id = format!("Tidewater {owner}");
+        let committed_version = writer.transaction_version(&transaction_id)?;
+        Ok(Self { path: path.into(), writer, transaction_id, transaction_version: 0, committed_version })
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.committed_version.is_some()
+    }
+
+    /// See [`super::OutputLocation::bind_to_request`].
+    pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<(), Failure> {
+        let mask = (1 << DIGEST_BITS) - 1;
+        let [high, low] = request_digests(fingerprint).map(|digest| digest as i64 & mask);
+        self.transaction_version = high << DIGEST_BITS | low;
+        match self.committed_version {
+            Some(version) if is_new && version >> DIGEST_BITS != high && version & mask != low => {
+                Err(Failure::invalid(format!(
+                    "the Delta table {} has a commit of a different request that had the same request id: use a new id",
+                    self.path.display()
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn layout(&self, result: &Schema, partition_by: &[String]) -> Result<OutputLayout, Failure> {
+        let DeltaLayout { schema, partition_by } = self.writer.layout(result, partition_by)?;
+        Ok(OutputLayout { partition_columns: check_partition_columns(&schema, &partition_by)?, schema })
+    }
+
+    /// Chooses a folder in the table for the files of one export.
+    pub fn new_data_folder(&self) -> PathBuf {
+        self.path.join(format!("{DATA_FOLDER_PREFIX}{:016x}", rand::random::<u64>()))
+    }
+
+    /// Adds the files, which have been published in `folder`, to the table.
+    pub fn commit(&self, folder: &Path, layout: &OutputLayout, files: &[StagedFile]) -> Result<()> {
+        let name = folder.file_name().expect("it is in the table").to_string_lossy();
+        let data_file = |file: &StagedFile| DataFile {
+            path: format!("{name}/{}", file.path),
+            partition: file.partition.clone(),
+            rows: file.rows,
+            size: file.size.0,
+        };
+        let outcome = self.writer.commit(&DeltaCommit {
+            transaction_id: &self.transaction_id,
+            transaction_version: self.transaction_version,
+            layout: &DeltaLayout { schema: layout.schema.clone(), partition_by: layout.partition_names() },
+            files: &files.iter().map(data_file).collect::<Vec<_>>(),
+        });
+        if matches!(outcome, Ok(CommitOutcome::Skipped) | Err(CommitError::Failed(_))) {
+            remove_folder(folder);
+        }
+        match outcome {
+            Ok(_) => Ok(()),
+            Err(CommitError::Failed(failure)) => Err(failure.into()),
+            Err(CommitError::Unknown(failure)) => Err(Error::CommitUnknown(failure.message)),
+        }
+    }
+}
+
+/// Errors are ignored, since no reader sees these files.
+fn remove_folder(folder: &Path) {
+    match S3Url::parse(&folder.to_string_lossy()) {
+        Ok(Some(url)) => {
+            _ = url.list().and_then(|objects| objects.iter().try_for_each(|object| object.url.delete()))
+        }
+        _ => _ = fs::remove_dir_all(folder),
+    }
+}

@@ -1,0 +1,70 @@
+//! A folder of Parquet files, on a file system or in S3.
+
+use std::path::Path;
+
+use tidewater_export::{StagedFile, StagingArea};
+use tidewater_s3::S3Url;
+use tidewater_types::{ByteCount, Failure};
+
+use super::dispatch::Dispatcher;
+use super::folder::{LocalFolder, StagingFolder};
+use super::partitions;
+use super::s3::S3Folder;
+use super::tasks::{OutputLayout, ResultFiles};
+use crate::{Result, run_blocking};
+
+#[derive(Clone)]
+pub(super) enum FileOutput {
+    Folder(LocalFolder),
+    S3(S3Folder),
+}
+
+/// An export that has begun, and has published nothing.
+enum Staging {
+    Folder(StagingFolder),
+    S3(S3Folder),
+}
+
+impl FileOutput {
+    /// This blocks.
+    pub fn check(path: &Path, owner: String, replaces_partitions: bool) -> Result<Self, Failure> {
+        match S3Url::parse(&path.to_string_lossy())? {
+            Some(url) if replaces_partitions => {
+                Err(partitions::not_atomic(&url, "S3 cannot rename a folder"))
+            }
+            Some(url) => S3Folder::check(url, owner).map(Self::S3),
+            None => LocalFolder::check(path, replaces_partitions).map(Self::Folder),
+        }
+    }
+
+    /// Stages the result and publishes it. Returns its files.
+    pub async fn write(
+        self,
+        result: ResultFiles,
+        layout: &OutputLayout,
+        dispatcher: &Dispatcher<'_>,
+        progress: &dyn Fn(ByteCount),
+    ) -> Result<Vec<StagedFile>> {
+        let staging = run_blocking(move || match self {
+            Self::Folder(folder) => folder.stage().map(Staging::Folder),
+            Self::S3(folder) => folder.claim().map(|()| Staging::S3(folder)),
+        });
+        let staging = staging.await?;
+        let area = match &staging {
+            Staging::Folder(folder) => StagingArea::Folder(folder.path().into()),
+            Staging::S3(folder) => StagingArea::S3(folder.url().to_string()),
+        };
+        let (files, outcome) = dispatcher.run(result.into_tasks(layout, &area), progress).await;
+        run_blocking(move || {
+            match staging {
+                // A staging folder is removed when it is dropped.
+                Staging::Folder(folder) => outcome.and_then(|()| folder.commit(&files))?,
+                Staging::S3(folder) => {
+                    outcome.inspect_err(|_| folder.abort(&files)).and_then(|()| folder.commit(&files))?
+                }
+            }
+            Ok(files)
+        })
+        .await
+    }
+}
