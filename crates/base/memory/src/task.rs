@@ -126,6 +126,11 @@ impl TaskBudget {
         ByteCount((task.0 / 2).min((task.0 / 3 * 2).saturating_sub(program_text.0)))
     }
 
+    /// Returns the limit on a job's dimension tables. While one is being built, it may briefly take twice its size.
+    pub fn max_dimensions(task: ByteCount) -> ByteCount {
+        ByteCount(task.0 / 3)
+    }
+
     /// Returns the limit that the kernel enforces on a task's allocations, if its process may use `memory` in all.
     pub fn allocation_limit(memory: ByteCount, program_text: ByteCount) -> ByteCount {
         ByteCount(memory.0 - program_text.0.min(memory.0 / 2))
@@ -160,6 +165,11 @@ impl TaskBudget {
     /// Returns a scan budget that suffices for this many columns, however large their pages are.
     pub fn sufficient_input(columns: usize) -> usize {
         columns * INPUT_COLUMN_BYTES + (columns * INPUT_COLUMN_BYTES / 8).min(INPUT_BATCH_BYTES)
+    }
+
+    /// Returns the budget for scanning a dimension table, which happens before any other operator starts.
+    pub fn dimension_scan(self) -> usize {
+        self.percent(30).min(MAX_USUAL_INPUT_BYTES)
     }
 
     /// Returns the largest scan budget that a map task can give to a wide input.
@@ -267,6 +277,17 @@ impl TaskBudget {
             overflow: self.buffer_percent(15),
             result: self.percent(10),
             buffer: self.buffer_percent(15),
+            ..self.reduce()
+        }
+    }
+
+    /// Returns the budgets of a task that finishes groups, and acts as the map of another aggregation of them.
+    pub fn group_to_aggregation(self) -> OperatorBudgets {
+        OperatorBudgets {
+            table: self.percent(42),
+            overflow: self.buffer_percent(12),
+            combiner: self.percent(16),
+            buffer: self.buffer_percent(18),
             ..self.reduce()
         }
     }

@@ -56,6 +56,15 @@ impl RowEvaluator {
         Self::with_filter(query, None)
     }
 
+    /// An evaluator for a projection outside an aggregation. It returns the `outputs` as its keys.
+    pub fn projecting(
+        input: &[ColumnDef],
+        filter: Option<&NamedExpr>,
+        outputs: &[NamedExpr],
+    ) -> Result<Self, Failure> {
+        Ok(Self { operator: FilterProject::new(input, filter, outputs.iter())?, key_count: outputs.len() })
+    }
+
     fn with_filter(query: &AggregateQuery, filter: Option<&NamedExpr>) -> Result<Self, Failure> {
         let operator = FilterProject::new(&query.columns, filter, query.keys.iter().chain(&query.arguments))?;
         Ok(Self { operator, key_count: query.keys.len() })

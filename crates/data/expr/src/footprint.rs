@@ -8,6 +8,7 @@ use std::collections::HashSet;
 
 use datafusion_common::ScalarValue;
 
+use crate::job_query::{Pipeline, RowPlan};
 use crate::like::Like;
 use crate::query::AggregateQuery;
 use crate::regex::RegexOperation;
@@ -34,26 +35,26 @@ pub struct ExpressionFootprint {
     pub program_text: usize,
 }
 
-impl AggregateQuery {
-    pub fn footprint(&self) -> ExpressionFootprint {
-        let mut footprint = ExpressionFootprint::default();
-        let of_rows = self.keys.iter().chain(&self.arguments);
-        let of_groups = self.select.iter().chain(self.order.iter().map(|key| &key.expression));
-        // The filter is compiled a second time, to prune row groups.
-        let conditions = self.filter.iter().chain(&self.filter).chain(&self.having);
+impl ExpressionFootprint {
+    /// The footprint of all of a job's expressions.
+    pub fn of(rows: &RowPlan, aggregations: &[&AggregateQuery]) -> Self {
+        let mut footprint = Self::default();
         let mut operations = HashSet::new();
-        for expression in of_rows.chain(of_groups).chain(conditions) {
+        let in_pipelines = rows.pipelines().flat_map(Pipeline::expressions);
+        // A filter is compiled a second time, to prune row groups.
+        let filters = aggregations.iter().flat_map(|query| &query.filter);
+        for expression in
+            aggregations.iter().flat_map(|query| query.expressions()).chain(filters).chain(in_pipelines)
+        {
             footprint.expressions += COPIES * expression.column.name.len();
             footprint.add(&expression.scalar, &mut operations);
         }
         footprint.program_text = (TEXT_BYTES_PER_DOUBLING * (1.0 + operations.len() as f64).log2()) as usize;
-        let names = self.columns.iter().chain(&self.group_columns).map(|column| column.name.len());
-        footprint.expressions += COPIES * names.sum::<usize>();
+        let columns = aggregations.iter().flat_map(|query| query.columns.iter().chain(&query.group_columns));
+        footprint.expressions += COPIES * columns.map(|column| column.name.len()).sum::<usize>();
         footprint
     }
-}
 
-impl ExpressionFootprint {
     fn add<'a>(&mut self, scalar: &'a ScalarExpr, operations: &mut HashSet<&'a Operation>) {
         self.expressions += NODE_BYTES;
         match scalar {

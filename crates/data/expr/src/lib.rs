@@ -1,8 +1,8 @@
 //! Scalar expressions and queries as serializable values, and their evaluation.
 //!
-//! The client's SQL front end produces an [`AggregateQuery`], which is all that a worker receives. Resident code
+//! The client's SQL front end produces a [`JobQuery`], which is all that a worker receives. Resident code
 //! counts against the memory cap, so workers never run a parser or a planner. They build an evaluator for each
-//! end of the job:
+//! end of an [`AggregateQuery`]:
 //!
 //! ```text
 //! columns -> RowEvaluator -> keys, arguments -> (aggregation) -> keys, aggregates -> GroupEvaluator -> result
@@ -23,6 +23,7 @@ mod fault_injection;
 mod footprint;
 pub mod functions;
 mod guards;
+mod job_query;
 pub mod kernels;
 mod like;
 mod pruning;
@@ -36,6 +37,10 @@ mod validate;
 
 pub use evaluate::{EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator};
 pub use footprint::ExpressionFootprint;
+pub use job_query::{
+    Dimension, JobQuery, Join, JoinKind, MAX_AGGREGATIONS, MAX_DIMENSIONS, MAX_OPERATORS, Pipeline,
+    RowOperator, RowPlan, TableRead, TableScan,
+};
 pub use pruning::PruningPredicate;
 pub use query::{AggregateQuery, ColumnDef, MAX_GROUPING_SETS, NamedExpr, SortKey, schema_of};
 pub use scalar::{Literal, Operation, ScalarExpr, SerializedType};

@@ -46,10 +46,12 @@ const ALWAYS_TRUE: Node = Node::All(Vec::new());
 impl PruningPredicate {
     /// Returns `None` if the query has no filter.
     pub fn new(query: &AggregateQuery) -> Option<Self> {
-        let columns = query.columns();
-        let node =
-            PredicateBuilder { columns: &columns, leaves: 0 }.build(&query.filter.as_ref()?.scalar, true);
-        Some(Self { node, columns })
+        Some(Self::for_filter(query.columns(), &query.filter.as_ref()?.scalar))
+    }
+
+    pub fn for_filter(columns: SchemaRef, filter: &ScalarExpr) -> Self {
+        let node = PredicateBuilder { columns: &columns, leaves: 0 }.build(filter, true);
+        Self { node, columns }
     }
 
     /// Takes the bounds of each of [`AggregateQuery::columns`], or `None` where they are unknown.

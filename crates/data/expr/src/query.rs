@@ -102,10 +102,14 @@ impl AggregateQuery {
 
     /// Whether any expression is more than a bare column, so that evaluators run DataFusion's code.
     pub fn has_computed_expressions(&self) -> bool {
+        self.expressions().any(|expression| !matches!(expression.scalar, ScalarExpr::Column(_)))
+    }
+
+    pub(crate) fn expressions(&self) -> impl Iterator<Item = &NamedExpr> {
         let rows = self.filter.iter().chain(&self.keys).chain(&self.arguments);
         let groups =
             self.having.iter().chain(&self.select).chain(self.order.iter().map(|key| &key.expression));
-        rows.chain(groups).any(|expression| !matches!(expression.scalar, ScalarExpr::Column(_)))
+        rows.chain(groups)
     }
 
     /// Whether WHERE is the constant false. Tools send such queries to learn a table's columns.

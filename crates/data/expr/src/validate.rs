@@ -48,7 +48,7 @@ impl AggregateQuery {
 }
 
 impl NamedExpr {
-    fn fits(&self, input: &[ColumnDef]) -> bool {
+    pub(crate) fn fits(&self, input: &[ColumnDef]) -> bool {
         match self.scalar {
             ScalarExpr::Column(at) => {
                 input.get(at).is_some_and(|column| column.data_type == self.column.data_type)

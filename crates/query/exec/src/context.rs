@@ -1,27 +1,41 @@
-//! The state that all kinds of task share: one context for the job, and one for the attempt.
+//! The state that all kinds of task share: contexts for the job, for each of its aggregations, and for the attempt.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_aggregate::Grouping;
-use tidewater_physical_plan::PhysicalPlan;
+use tidewater_expr::{Pipeline, RowPlan};
+use tidewater_physical_plan::{AggregationPlan, PhysicalPlan};
 use tidewater_record::Codebook;
 use tidewater_run::{Buckets, ChecksumSeed, RunBuilder, RunMemory, RunWriter, SpillSink};
 use tidewater_types::{
-    ByteCount, Fragment, HashRanges, InputSplits, JobPlan, Partitioning, TaskDescription, TaskError,
+    ByteCount, Exchange, Fragment, HashRanges, JobPlan, JobSplits, Partitioning, TaskDescription, TaskError,
 };
 
+use crate::pipeline::{DimensionTables, PipelineEvaluator, SideInputs};
 use crate::services::{InputStats, WorkerServices};
 
 /// A job's plan, prepared once for all of its tasks in this executor.
 pub struct JobContext {
     pub plan: Arc<JobPlan>,
-    pub physical: Arc<PhysicalPlan>,
-    pub grouping: Arc<Grouping>,
+    pub splits: JobSplits,
+    pub rows: RowPlan,
+    pub aggregations: Vec<AggregationContext>,
+    pub dimensions: RefCell<DimensionTables>,
+    pub program_text: ByteCount,
+}
+
+/// One aggregation of a job. It numbers its own exchanges from zero, so its tasks are the same wherever in the chain
+/// it lies.
+pub struct AggregationContext {
+    /// Its position in the chain.
+    pub position: usize,
+    pub physical: AggregationPlan,
+    pub shapes: Vec<Exchange>,
+    pub grouping: Grouping,
     /// Only the first exchange has record kinds with presets, so one codebook serves all exchanges.
     codebook: Codebook,
-    pub splits: InputSplits,
     /// No valid block is longer than this, whichever worker wrote it.
     pub max_block_bytes: usize,
 }
@@ -29,27 +43,53 @@ pub struct JobContext {
 impl JobContext {
     /// Lowers the plan's budget to `task_memory` if necessary. A worker that joined after planning may have less
     /// memory than the plan assumes, and so may one that holds other jobs' large plans.
-    pub fn prepare(plan: Arc<JobPlan>, mut physical: PhysicalPlan, task_memory: ByteCount) -> Self {
-        let max_block_bytes = 4 * physical.budget.max_record() + (256 << 10);
-        let available_budget =
-            tidewater_physical_plan::task_budget(task_memory, &physical.query, physical.reads_object_store);
-        physical.budget = physical.budget.limited_to(available_budget.available);
-        let physical = Arc::new(physical);
-        let grouping = Arc::new(physical.grouping());
-        let codebook = physical.codebook(&grouping);
+    pub fn prepare(plan: Arc<JobPlan>, physical: PhysicalPlan, task_memory: ByteCount) -> Self {
+        let overhead = physical.overhead();
+        let available = overhead.task_budget(task_memory, physical.reads_object_store).available;
+        let shapes = physical.shapes(&plan);
+        let aggregations = physical.aggregations.into_iter().zip(shapes).enumerate();
+        let aggregations = aggregations.map(|(position, (physical, shapes))| {
+            AggregationContext::prepare(position, physical, shapes, available)
+        });
         Self {
-            grouping,
-            codebook,
-            splits: InputSplits::new(&plan.inputs[0]),
+            aggregations: aggregations.collect(),
+            splits: JobSplits::new(&plan.inputs),
             plan,
-            physical,
-            max_block_bytes,
+            rows: physical.rows,
+            dimensions: RefCell::default(),
+            program_text: overhead.program_text(),
         }
+    }
+
+    /// The aggregation that one of the job's exchanges belongs to, and the exchange's number there.
+    pub fn locate(&self, mut exchange: usize) -> (&AggregationContext, usize) {
+        for aggregation in &self.aggregations {
+            match exchange.checked_sub(aggregation.shapes.len()) {
+                Some(later) => exchange = later,
+                None => return (aggregation, exchange),
+            }
+        }
+        unreachable!("every exchange of a valid plan belongs to an aggregation")
+    }
+}
+
+impl AggregationContext {
+    fn prepare(
+        position: usize,
+        mut physical: AggregationPlan,
+        shapes: &[Exchange],
+        available: ByteCount,
+    ) -> Self {
+        let max_block_bytes = 4 * physical.budget.max_record() + (256 << 10);
+        physical.budget = physical.budget.limited_to(available);
+        let grouping = physical.grouping();
+        let codebook = physical.codebook(&grouping);
+        Self { position, physical, shapes: shapes.to_vec(), grouping, codebook, max_block_bytes }
     }
 
     /// The buckets in which some ranges reach one level of an exchange. The reduce is its last level.
     pub fn buckets(&self, exchange: usize, level: usize, ranges: Option<HashRanges>) -> Buckets {
-        let shape = &self.plan.exchanges[exchange];
+        let shape = &self.shapes[exchange];
         let of = match level < shape.merges.len() {
             true => shape.level_buckets(level),
             false => shape.ranges * self.physical.exchanges[exchange].buckets_per_range,
@@ -62,7 +102,7 @@ impl JobContext {
     pub fn split_buckets(&self, exchange: usize, range: HashRanges, partitioning: Partitioning) -> Buckets {
         let whole = match partitioning.spreads_values {
             true => Buckets::all(1),
-            false => Buckets { span: range.iter(), of: self.plan.exchanges[exchange].ranges },
+            false => Buckets { span: range.iter(), of: self.shapes[exchange].ranges },
         };
         whole.subdivided(partitioning.buckets)
     }
@@ -71,9 +111,7 @@ impl JobContext {
     pub fn sub_buckets(&self, exchange: usize, level: usize) -> u32 {
         match level {
             0 if exchange == 0 => self.physical.map_sub_buckets,
-            _ if level == self.plan.exchanges[exchange].merges.len() => {
-                self.physical.exchanges[exchange].sub_buckets
-            }
+            _ if level == self.shapes[exchange].merges.len() => self.physical.exchanges[exchange].sub_buckets,
             _ => 1,
         }
     }
@@ -86,13 +124,14 @@ impl JobContext {
     /// The codebook for writing the runs that reach one level of an exchange. The output of a reduce-side merge
     /// never crosses the network, so it is not compressed.
     pub fn output_codebook(&self, exchange: usize, level: usize) -> Codebook {
-        let stays_local = level > 0 && self.plan.exchanges[exchange].is_reduce_side_merge;
+        let stays_local = level > 0 && self.shapes[exchange].is_reduce_side_merge;
         if stays_local { self.codebook() } else { self.codebook.clone() }
     }
 }
 
 pub struct TaskContext<'a> {
     pub job: &'a JobContext,
+    pub aggregation: &'a AggregationContext,
     pub task: &'a TaskDescription,
     pub services: &'a dyn WorkerServices,
     /// The folder for temporary files.
@@ -108,19 +147,43 @@ pub type OutputSink<'a> = Box<dyn SpillSink + 'a>;
 impl<'a> TaskContext<'a> {
     pub fn new(
         job: &'a JobContext,
+        aggregation: &'a AggregationContext,
         task: &'a TaskDescription,
         services: &'a dyn WorkerServices,
         temp_dir: &'a Path,
     ) -> Self {
         Self {
             job,
+            aggregation,
             task,
             services,
             temp_dir,
-            temporary_memory: RunMemory::new(job.physical.budget.temporary_runs()),
+            temporary_memory: RunMemory::new(aggregation.physical.budget.temporary_runs()),
             temporary_runs: Cell::new(0),
             spilled: Cell::default(),
         }
+    }
+
+    /// The context in which this attempt feeds the next aggregation, if there is one.
+    pub fn for_next_aggregation(&self) -> Option<Self> {
+        let next = self.job.aggregations.get(self.aggregation.position + 1)?;
+        Some(Self::new(self.job, next, self.task, self.services, self.temp_dir))
+    }
+
+    /// Loads the dimensions that a pipeline joins, unless an earlier task did. Call this before the task's buffers are
+    /// allocated, because loading uses their memory.
+    pub fn prepare_pipeline(&self, pipeline: &Pipeline) -> Result<PipelineEvaluator, TaskError> {
+        let side = SideInputs {
+            rows: &self.job.rows,
+            inputs: &self.job.plan.side_inputs,
+            opener: self.services.input_files(),
+            scan_memory: self.aggregation.physical.budget.dimension_scan(),
+            temp_dir: self.temp_dir,
+        };
+        self.job.dimensions.borrow_mut().prepare(pipeline, &side, &mut |_| {
+            self.report_progress();
+            Ok(())
+        })
     }
 
     /// Every loop whose length depends on the data calls this, at least once for each batch.
@@ -131,10 +194,10 @@ impl<'a> TaskContext<'a> {
     /// The buckets that the attempt reads at one level of an exchange, and the number of sub-buckets in each.
     pub fn input_buckets(&self, exchange: usize, level: usize) -> (Buckets, u32) {
         let Some(Fragment::Reduce(partitioning, own)) = &self.task.fragment else {
-            let buckets = self.job.buckets(exchange, level, Some(self.task.ranges));
-            return (buckets, self.job.sub_buckets(exchange, level));
+            let buckets = self.aggregation.buckets(exchange, level, Some(self.task.ranges));
+            return (buckets, self.aggregation.sub_buckets(exchange, level));
         };
-        let Buckets { span, of } = self.job.split_buckets(exchange, self.task.ranges, *partitioning);
+        let Buckets { span, of } = self.aggregation.split_buckets(exchange, self.task.ranges, *partitioning);
         (Buckets { span: span.start + own.start..span.start + own.end, of }, 1)
     }
 
@@ -143,7 +206,7 @@ impl<'a> TaskContext<'a> {
         /// About as many ranges as a worker reduces one after another.
         const RANGES_AHEAD: u32 = 32;
         let ranges = self.task.ranges;
-        let shape = &self.job.plan.exchanges[exchange];
+        let shape = &self.aggregation.shapes[exchange];
         // The task cannot tell where the runs of a fragment or of an unequal part end, so it does not ask ahead.
         if self.task.fragment.is_some() || shape.is_reduce_side_merge {
             let (Buckets { span, .. }, _) = self.input_buckets(exchange, shape.merges.len());
@@ -153,7 +216,7 @@ impl<'a> TaskContext<'a> {
         let part = shape.ranges / shape.merges.last().map_or(1, |level| level.parts);
         let ahead =
             HashRanges { end: ranges.end.next_multiple_of(part).min(ranges.end + RANGES_AHEAD), ..ranges };
-        let buckets = |ranges| self.job.buckets(exchange, shape.merges.len(), Some(ranges)).span;
+        let buckets = |ranges| self.aggregation.buckets(exchange, shape.merges.len(), Some(ranges)).span;
         self.services.input_stats(buckets(ranges), buckets(ahead).end)
     }
 

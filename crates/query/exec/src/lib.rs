@@ -8,6 +8,9 @@
 //! order     all runs -> sorted ------------------------------> result
 //! ```
 //!
+//! Rows pass through a `pipeline` of filters and joins before the map encodes them. In an aggregation of an
+//! aggregation, a group task passes its rows to the next aggregation as if it were a map task.
+//!
 //! When the leader splits a reduce task, `repartition` first sorts its range into new buckets.
 //!
 //! Each task runs on one thread, within the memory that the plan gives it, and shares nothing with other tasks. It
@@ -15,7 +18,9 @@
 
 mod context;
 mod map;
+mod mapper;
 mod merge;
+mod pipeline;
 mod reader;
 mod reduce;
 mod repartition;
@@ -30,6 +35,7 @@ use tidewater_physical_plan::PhysicalPlan;
 use tidewater_types::{ByteCount, Fragment, JobPlan, StageKind, TaskDescription, TaskError, TaskStats};
 
 use crate::context::{JobContext, TaskContext};
+pub use crate::pipeline::{DimensionTables, JoinTable, LoadProgress, PipelineEvaluator, RowSink, SideInputs};
 pub use crate::services::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 
 /// A job's plan, validated and prepared for any of its tasks.
@@ -44,8 +50,12 @@ impl PreparedJob {
 
     /// The memory that a task may allocate, if its process may have this much in all.
     pub fn allocation_limit(&self, memory: ByteCount) -> ByteCount {
-        let program_text = ByteCount(self.0.physical.query.footprint().program_text as u64);
-        tidewater_memory::TaskBudget::allocation_limit(memory, program_text)
+        tidewater_memory::TaskBudget::allocation_limit(memory, self.0.program_text)
+    }
+
+    /// The memory of the dimension tables that are kept for the job's later tasks.
+    pub fn cached_bytes(&self) -> usize {
+        self.0.dimensions.borrow().memory_bytes()
     }
 
     /// Runs one attempt on this thread. Its temporary files go in the folder `temp_dir`.
@@ -55,17 +65,19 @@ impl PreparedJob {
         services: &dyn WorkerServices,
         temp_dir: &Path,
     ) -> Result<TaskStats, TaskError> {
-        let job = &self.0;
-        let attempt = TaskContext::new(job, task, services, temp_dir);
-        let stats = match job.plan.stage(task.stage) {
-            StageKind::Map => map::run(&attempt),
-            StageKind::Merge { exchange, level } => merge::run(&attempt, exchange, level),
-            StageKind::Reduce { exchange } => match task.fragment {
-                Some(Fragment::Repartition(partitioning)) => {
-                    repartition::run(&attempt, exchange, partitioning)
-                }
-                _ => reduce::run(&attempt, exchange),
-            },
+        let stage = self.0.plan.stage(task.stage);
+        let (aggregation, exchange) = self.0.locate(match stage {
+            StageKind::Map => 0,
+            StageKind::Merge { exchange, .. } | StageKind::Reduce { exchange } => exchange,
+        });
+        let attempt = TaskContext::new(&self.0, aggregation, task, services, temp_dir);
+        let stats = match (stage, &task.fragment) {
+            (StageKind::Map, _) => map::run(&attempt),
+            (StageKind::Merge { level, .. }, _) => merge::run(&attempt, exchange, level),
+            (StageKind::Reduce { .. }, &Some(Fragment::Repartition(partitioning))) => {
+                repartition::run(&attempt, exchange, partitioning)
+            }
+            (StageKind::Reduce { .. }, _) => reduce::run(&attempt, exchange),
         }?;
         Ok(TaskStats { spilled_bytes: attempt.spilled(), ..stats })
     }

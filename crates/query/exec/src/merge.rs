@@ -10,9 +10,9 @@ use crate::reader::ShuffleReader;
 use crate::writer::ShuffleWriter;
 
 pub fn run(attempt: &TaskContext, exchange: usize, level: usize) -> Result<TaskStats, TaskError> {
-    let job = attempt.job;
-    let budget = job.physical.merge_budget(job.physical.exchanges[exchange].kind);
-    let spans = [job.buckets(exchange, level, Some(attempt.task.ranges)).span];
+    let aggregation = attempt.aggregation;
+    let budget = aggregation.physical.merge_budget(aggregation.physical.exchanges[exchange].kind);
+    let spans = [aggregation.buckets(exchange, level, Some(attempt.task.ranges)).span];
     let mut reader = ShuffleReader::new(attempt, exchange, level, &spans, budget.input)?;
 
     let mut output = ShuffleWriter::new(attempt, exchange, level + 1, Some(attempt.task.ranges), budget)?;

@@ -31,7 +31,7 @@ impl<'a> ShuffleReader<'a> {
             attempt,
             sub_buckets,
             transfers,
-            blocks: BlockReader::new(attempt.job.max_block_bytes, attempt.job.codebook()),
+            blocks: BlockReader::new(attempt.aggregation.max_block_bytes, attempt.aggregation.codebook()),
         })
     }
 

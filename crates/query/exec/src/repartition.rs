@@ -8,7 +8,7 @@
 use tidewater_aggregate::{ColumnarBatch, Combiner, RecordKind, RecordKindId};
 use tidewater_types::{Partitioning, TaskError, TaskStats};
 
-use crate::context::{JobContext, TaskContext};
+use crate::context::{AggregationContext, TaskContext};
 use crate::reader::ShuffleReader;
 use crate::writer::{PartitionWriter, ShuffleWriter};
 
@@ -17,12 +17,12 @@ pub fn run(
     exchange: usize,
     partitioning: Partitioning,
 ) -> Result<TaskStats, TaskError> {
-    let JobContext { plan, physical, grouping, .. } = attempt.job;
+    let AggregationContext { shapes, physical, grouping, .. } = attempt.aggregation;
     let budget = match partitioning.spreads_values {
         true => physical.budget.merge(false),
         false => physical.merge_budget(physical.exchanges[exchange].kind),
     };
-    let level = plan.exchanges[exchange].merges.len();
+    let level = shapes[exchange].merges.len();
     let spans = [attempt.input_buckets(exchange, level).0.span];
     let mut reader = ShuffleReader::new(attempt, exchange, level, &spans, budget.input)?;
     let mut output = ShuffleWriter {

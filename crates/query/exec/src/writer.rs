@@ -36,10 +36,10 @@ impl<'a> PartitionWriter<'a, OutputSink<'a>> {
         ranges: Option<HashRanges>,
         memory: usize,
     ) -> Result<Self, TaskError> {
-        let job = attempt.job;
-        let buckets = job.buckets(exchange, level, ranges);
-        let sub_buckets = job.sub_buckets(exchange, level);
-        let codebook = job.output_codebook(exchange, level);
+        let aggregation = attempt.aggregation;
+        let buckets = aggregation.buckets(exchange, level, ranges);
+        let sub_buckets = aggregation.sub_buckets(exchange, level);
+        let codebook = aggregation.output_codebook(exchange, level);
         let partitioner = HashPartitioner::new(buckets.subdivided(sub_buckets), memory, codebook);
         let whole_buckets = (sub_buckets > 1).then(|| buckets.clone());
         let writer = attempt.start_output_run(buckets)?.with_sub_buckets(sub_buckets);
@@ -53,9 +53,10 @@ impl<'a> PartitionWriter<'a, OutputSink<'a>> {
         partitioning: Partitioning,
         memory: usize,
     ) -> Result<Self, TaskError> {
-        let job = attempt.job;
-        let buckets = job.split_buckets(exchange, attempt.task.ranges, partitioning);
-        let partitioner = HashPartitioner::new(buckets.clone(), memory, job.output_codebook(exchange, 0));
+        let aggregation = attempt.aggregation;
+        let buckets = aggregation.split_buckets(exchange, attempt.task.ranges, partitioning);
+        let partitioner =
+            HashPartitioner::new(buckets.clone(), memory, aggregation.output_codebook(exchange, 0));
         let writer = attempt.start_output_run(buckets)?;
         let depth = if partitioning.spreads_values { SPREAD_DEPTH } else { 0 };
         Ok(Self { attempt, partitioner, writer, exchange, depth, whole_buckets: None, hashes: Vec::new() })
@@ -79,7 +80,7 @@ impl<'a> PartitionWriter<'a, RunBuilder> {
         let writer = attempt.start_temporary_run(buckets.clone());
         Self {
             attempt,
-            partitioner: HashPartitioner::new(buckets, memory, attempt.job.codebook()),
+            partitioner: HashPartitioner::new(buckets, memory, attempt.aggregation.codebook()),
             writer,
             exchange,
             depth,
@@ -124,7 +125,7 @@ impl<'a> PartitionWriter<'a, RunBuilder> {
 impl<S: SpillSink> PartitionWriter<'_, S> {
     pub fn push(&mut self, kind: RecordKindId, batch: &ColumnarBatch) -> Result<(), TaskError> {
         let Some(preset) = self.partitioner.codebook().preset(kind) else {
-            return self.push_by(self.attempt.job.grouping.routing_vectors(kind, batch), kind, batch);
+            return self.push_by(self.attempt.aggregation.grouping.routing_vectors(kind, batch), kind, batch);
         };
         assert_eq!(self.depth, 0, "a kind with a preset has only the exchange's own hash");
         self.attempt.report_progress();
@@ -140,14 +141,14 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
         batch: &ColumnarBatch,
     ) -> Result<(), TaskError> {
         self.attempt.report_progress();
-        let seed = self.attempt.job.physical.seed(self.exchange, self.depth, kind);
+        let seed = self.attempt.aggregation.physical.seed(self.exchange, self.depth, kind);
         hash_vectors(routing, batch.rows, seed, &mut self.hashes);
         if self.depth == 0 && !routing.is_empty() {
-            self.attempt.job.grouping.cluster_by_set(kind, &mut self.hashes);
+            self.attempt.aggregation.grouping.cluster_by_set(kind, &mut self.hashes);
         }
         // Only rows gain from sub-buckets. Other records would merely be cut into many small blocks.
         if let Some(buckets) = &self.whole_buckets
-            && !matches!(self.attempt.job.grouping.kind(kind), RecordKind::Rows { .. })
+            && !matches!(self.attempt.aggregation.grouping.kind(kind), RecordKind::Rows { .. })
         {
             self.hashes.iter_mut().for_each(|hash| *hash = buckets.min_hash(buckets.bucket_of(*hash)));
         }
@@ -195,15 +196,15 @@ impl<'a> ShuffleWriter<'a> {
         ranges: Option<HashRanges>,
         budget: OperatorBudgets,
     ) -> Result<Self, TaskError> {
-        let job = attempt.job;
+        let aggregation = attempt.aggregation;
         Ok(Self {
-            combiner: Combiner::new(&job.grouping, budget.combiner, job.physical.hot_share),
+            combiner: Combiner::new(&aggregation.grouping, budget.combiner, aggregation.physical.hot_share),
             partition_writer: PartitionWriter::output(attempt, exchange, level, ranges, budget.buffer)?,
         })
     }
 
     pub fn add(&mut self, kind: RecordKind, batch: &ColumnarBatch) -> Result<(), TaskError> {
-        let id = self.partition_writer.attempt.job.grouping.id(kind);
+        let id = self.partition_writer.attempt.aggregation.grouping.id(kind);
         match kind {
             _ if batch.rows == 0 => Ok(()),
             RecordKind::Rows { .. } => self.partition_writer.push(id, batch),
@@ -213,7 +214,7 @@ impl<'a> ShuffleWriter<'a> {
 
     /// Adds all the records of the reader's next span. Rows that cannot be combined are not decoded.
     pub fn add_span(&mut self, reader: &mut ShuffleReader, span: &Range<u32>) -> Result<(), TaskError> {
-        let grouping = &self.partition_writer.attempt.job.grouping;
+        let grouping = &self.partition_writer.attempt.aggregation.grouping;
         let mut decoder = RowDecoder::new(BATCH_ROWS, BATCH_BYTES);
         reader.read_blocks(span, |block| match self.partition_writer.forward(block)? {
             true => Ok(()),
@@ -224,7 +225,7 @@ impl<'a> ShuffleWriter<'a> {
 
     /// Adds the measures that some rows carry, if they carry any, to every grouping set.
     pub fn add_measures(&mut self, column: usize, rows: &ColumnarBatch) -> Result<(), TaskError> {
-        let grouping = &self.partition_writer.attempt.job.grouping;
+        let grouping = &self.partition_writer.attempt.aggregation.grouping;
         (0..grouping.sets()).try_for_each(|set| {
             grouping
                 .measures_of(column, set, rows)

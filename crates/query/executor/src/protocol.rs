@@ -77,7 +77,8 @@ pub enum ExecutorCall {
     WriteResultFile(usize),
     /// `()`.
     SaveResultFile { rows: u64 },
-    /// This call has no answer. `spare_bytes` counts the pages that the executor keeps for its next task.
+    /// This call has no answer. `spare_bytes` counts the pages and the dimension tables that the
+    /// executor keeps for its next task.
     Finished { outcome: Result<TaskStats, TaskError>, spare_bytes: u64 },
     /// This call has no answer. It has the encoded outcome for the client.
     Exported(Result<Vec<u8>, TaskError>),

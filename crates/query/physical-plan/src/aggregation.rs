@@ -1,4 +1,4 @@
-//! The physical plan: the part of a job's plan that only its tasks read.
+//! The physical plan of one aggregation: how its records are encoded, routed and exchanged.
 //!
 //! Everything that decides *where* a record goes is fixed here, so that all attempts agree on it.
 
@@ -14,8 +14,12 @@ use tidewater_types::ByteCount;
 const SAMPLE_SEED: u64 = 0x243f_6a88_85a3_08d3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PhysicalPlan {
+pub struct AggregationPlan {
     pub query: AggregateQuery,
+    /// Whether map tasks feed it. Otherwise the group tasks of the aggregation before it do.
+    pub is_first: bool,
+    /// Whether its rows are the job's result.
+    pub is_last: bool,
     pub key_dictionaries: Vec<KeyDictionary>,
     pub argument_dictionaries: Vec<KeyDictionary>,
     /// The route of each DISTINCT column.
@@ -28,8 +32,8 @@ pub struct PhysicalPlan {
     pub map_combines: bool,
     /// The size of the input's Parquet dictionaries, as seen in the sample.
     pub input_dictionaries: ByteCount,
-    /// Whether the input is in S3, whose client takes some of each task's memory.
-    pub reads_object_store: bool,
+    /// The most columns that one map task reads.
+    pub input_columns: usize,
     pub exchanges: Vec<ExchangeSpec>,
     /// The lowest sort key of each range of an ordered result, except the first range.
     pub range_bounds: Vec<Vec<u8>>,
@@ -87,7 +91,7 @@ impl ExchangeKind {
     }
 }
 
-impl PhysicalPlan {
+impl AggregationPlan {
     /// The seed of the hashes in [`DistinctRoute::ByValue`].
     pub fn sample_seed(&self) -> u64 {
         SAMPLE_SEED
@@ -103,12 +107,14 @@ impl PhysicalPlan {
         Self {
             key_dictionaries: vec![KeyDictionary::default(); query.keys().len()],
             argument_dictionaries: vec![KeyDictionary::default(); query.arguments().len()],
+            input_columns: query.columns.len(),
             query,
             routes: Vec::new(),
             measure_carrier: None,
             map_combines: true,
             input_dictionaries: ByteCount(0),
-            reads_object_store: false,
+            is_first: true,
+            is_last: true,
             exchanges: Vec::new(),
             range_bounds: Vec::new(),
             compresses,
@@ -118,10 +124,6 @@ impl PhysicalPlan {
             hot_share: 1.0 / (16.0 * f64::from(workers)),
             job_seed: SAMPLE_SEED,
         }
-    }
-
-    pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("plain data")
     }
 
     pub fn grouping(&self) -> Grouping {
@@ -161,8 +163,12 @@ impl PhysicalPlan {
         Codebook { presets: presets.collect(), uses_classes: self.compresses }
     }
 
+    /// The budgets of the tasks that feed the first exchange.
     pub fn map_budget(&self) -> OperatorBudgets {
-        let columns = self.query.columns().fields().len();
+        if !self.is_first {
+            return self.budget.group_to_aggregation();
+        }
+        let columns = self.input_columns;
         self.budget.map(MapRequirements {
             columns,
             dictionaries: self.input_dictionaries,
@@ -178,6 +184,7 @@ impl PhysicalPlan {
         let result_columns = self.query.result_schema().fields().len();
         match kind {
             ExchangeKind::Distinct => self.budget.distinct(self.routes_by_value()),
+            ExchangeKind::Group if !self.is_last => self.budget.group_to_aggregation(),
             ExchangeKind::Group if self.query.is_ordered() => self.budget.group_to_order(),
             ExchangeKind::Group => self.budget.group(result_columns),
             ExchangeKind::Order => self.budget.order(result_columns),

@@ -1,31 +1,19 @@
-//! Validation of a physical plan.
+//! Validation of an aggregation's physical plan.
 //!
 //! A plan comes from a client, so each worker checks it before running any of its tasks. A plan that passes may
 //! still give its own job a useless answer, but it cannot harm the worker.
 
 use tidewater_memory::TaskBudget;
-use tidewater_types::{ByteCount, Failure, JobPlan, decode_untrusted, ensure_valid};
+use tidewater_types::{ByteCount, Exchange, Failure, ensure_valid};
 
-use crate::aggregation::{DistinctRoute, ExchangeKind, ExchangeSpec, PhysicalPlan};
-use crate::overhead::QueryOverhead;
+use crate::aggregation::{AggregationPlan, DistinctRoute, ExchangeKind, ExchangeSpec};
 
 /// A task keeps a few words for each bucket that it fills.
 const TASK_BYTES_PER_BUCKET: u64 = 128;
 
-impl PhysicalPlan {
-    /// Decodes and validates a job's physical plan. `task_memory` is the memory that this worker has for one task.
-    pub fn decode(plan: &JobPlan, task_memory: ByteCount) -> Result<Self, Failure> {
-        let malformed =
-            |_| Failure::invalid("the plan is malformed, too large, or from another version of Tidewater");
-        let physical: Self = decode_untrusted(&plan.physical_plan, TaskBudget::max_decoded_plan(task_memory))
-            .map_err(malformed)?;
-        physical.check(plan, task_memory)?;
-        Ok(physical)
-    }
-
-    fn check(&self, plan: &JobPlan, task_memory: ByteCount) -> Result<(), Failure> {
-        self.query.check()?;
-        QueryOverhead::of(&self.query).check_task(task_memory)?;
+impl AggregationPlan {
+    /// `shapes` are the exchanges of the job that belong to this aggregation.
+    pub(crate) fn check(&self, shapes: &[Exchange], task_memory: ByteCount) -> Result<(), Failure> {
         let dictionaries = (self.key_dictionaries.len(), self.argument_dictionaries.len());
         let columns = (self.query.keys().len(), self.query.arguments().len());
         ensure_valid(dictionaries == columns, "its dictionaries do not match its columns")?;
@@ -33,7 +21,9 @@ impl PhysicalPlan {
         let has_routes = self.routes.len() == self.grouping().distinct_columns()
             && self.measure_carrier.is_none_or(carries);
         ensure_valid(has_routes, "its routes do not match its DISTINCT columns")?;
-        let is_in_range = self.budget.available >= TaskBudget::MIN && (0.0..=1.0).contains(&self.hot_share);
+        let is_in_range = self.budget.available >= TaskBudget::MIN
+            && (0.0..=1.0).contains(&self.hot_share)
+            && self.input_columns <= u32::MAX as usize;
         ensure_valid(is_in_range, "a setting is out of range")?;
 
         let kinds = [
@@ -43,11 +33,8 @@ impl PhysicalPlan {
         ];
         let are_as_needed =
             self.exchanges.iter().map(|exchange| exchange.kind).eq(kinds.into_iter().flatten());
-        ensure_valid(
-            are_as_needed && self.exchanges.len() == plan.exchanges.len(),
-            "its exchanges do not fit its query",
-        )?;
-        for (exchange, shape) in self.exchanges.iter().zip(&plan.exchanges) {
+        ensure_valid(are_as_needed, "its exchanges do not fit its query")?;
+        for (exchange, shape) in self.exchanges.iter().zip(shapes) {
             let ExchangeSpec { kind, buckets_per_range: per_range, sub_buckets } = *exchange;
             let may_subdivide = kind == ExchangeKind::Distinct && shape.is_reduce_side_merge;
             ensure_valid(
@@ -75,7 +62,7 @@ impl PhysicalPlan {
             let fits = u64::from(merged.max(buckets / parts)) <= task_memory.0 / TASK_BYTES_PER_BUCKET;
             ensure_valid(buckets > 0 && fits, "an exchange has no buckets, or too many for a worker")?;
         }
-        let first = &plan.exchanges[0];
+        let first = &shapes[0];
         let reduce_buckets = first.ranges * self.exchanges[0].buckets_per_range;
         let map_buckets = u64::from(first.merges.first().map_or(reduce_buckets, |_| first.level_buckets(0)));
         let max_sub_buckets =

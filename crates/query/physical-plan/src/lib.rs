@@ -5,7 +5,9 @@
 
 mod aggregation;
 mod check;
+mod job;
 mod overhead;
 
-pub use aggregation::{DistinctRoute, ExchangeKind, ExchangeSpec, PhysicalPlan};
-pub use overhead::{QueryOverhead, key_vector_bytes, refusal, task_budget};
+pub use aggregation::{AggregationPlan, DistinctRoute, ExchangeKind, ExchangeSpec};
+pub use job::PhysicalPlan;
+pub use overhead::{QueryOverhead, key_vector_bytes, refusal};

@@ -6,7 +6,7 @@
 
 use tidewater_aggregate::StateSize;
 use tidewater_datasource::WRITER_BYTES_PER_COLUMN;
-use tidewater_expr::AggregateQuery;
+use tidewater_expr::{AggregateQuery, ExpressionFootprint, RowPlan};
 use tidewater_memory::{QueryRequirements, TaskBudget};
 use tidewater_types::{ByteCount, Failure};
 
@@ -23,6 +23,8 @@ const VECTORS_PER_KEY: usize = 2;
 const KIND_BYTES: usize = 400;
 /// A task's working memory has room for this much overhead, which is more than any ordinary query has.
 const FREE_BYTES: usize = 1 << 20;
+/// Each operator of a pipeline holds one piece of its output while the later ones work on it.
+const OPERATOR_BYTES: usize = 256 << 10;
 /// A block can describe at most 65,536 column vectors.
 const MAX_VECTORS: usize = 60_000;
 
@@ -39,40 +41,78 @@ pub struct QueryOverhead {
     expressions: usize,
     pattern: usize,
     program_text: usize,
+    dimensions: usize,
+    has_expressions: bool,
+}
+
+/// The number of column vectors of one aggregation, and the bytes that they and its states take.
+fn aggregation_size(query: &AggregateQuery) -> (usize, usize) {
+    let sets = query.sets().len();
+    let StateSize { vectors: states, opaque_bytes } = StateSize::of(&query.arguments(), query.aggregates());
+    let keys = VECTORS_PER_KEY * query.keys().len();
+    let keys_of_sets = VECTORS_PER_KEY * query.sets().iter().map(Vec::len).sum::<usize>();
+    let distinct = query.aggregates().iter().filter(|aggregate| aggregate.distinct).count();
+    let kinds = sets * KIND_BYTES + keys_of_sets * VECTOR_BYTES_PER_SET;
+    let partials = (states + keys) * VECTOR_BYTES + states * sets * VECTOR_BYTES_PER_SET + kinds;
+    // A DISTINCT column also has a record kind for rows, which hold all of the keys.
+    let pairs = distinct * (kinds + keys * VECTOR_BYTES_PER_SET);
+    (states + keys, partials + pairs + opaque_bytes * OPAQUE_STATE_COPIES)
 }
 
 impl QueryOverhead {
-    pub fn of(query: &AggregateQuery) -> Self {
-        let sets = query.sets().len();
-        let StateSize { vectors: states, opaque_bytes } =
-            StateSize::of(&query.arguments(), query.aggregates());
-        let keys = VECTORS_PER_KEY * query.keys().len();
-        let keys_of_sets = VECTORS_PER_KEY * query.sets().iter().map(Vec::len).sum::<usize>();
-        let distinct = query.aggregates().iter().filter(|aggregate| aggregate.distinct).count();
-        let kinds = sets * KIND_BYTES + keys_of_sets * VECTOR_BYTES_PER_SET;
-        let partials = (states + keys) * VECTOR_BYTES + states * sets * VECTOR_BYTES_PER_SET + kinds;
-        // A DISTINCT column also has a record kind for rows, which hold all of the keys.
-        let pairs = distinct * (kinds + keys * VECTOR_BYTES_PER_SET);
-        let footprint = query.footprint();
+    /// The overhead of a valid query, without its dimension tables.
+    pub fn of(rows: &RowPlan, aggregations: &[&AggregateQuery]) -> Self {
+        let sizes: Vec<_> = aggregations.iter().map(|query| aggregation_size(query)).collect();
+        let result_columns = aggregations.last().map_or(0, |last| last.select.len());
+        let footprint = ExpressionFootprint::of(rows, aggregations);
+        let operators = rows.pipelines().map(|pipeline| pipeline.operators.len()).max().unwrap_or(0);
         Self {
-            vectors: states + keys,
-            aggregates: partials + pairs + opaque_bytes * OPAQUE_STATE_COPIES,
-            result: query.result_schema().fields().len() * WRITER_BYTES_PER_COLUMN,
-            expressions: footprint.expressions,
+            vectors: sizes.iter().map(|&(vectors, _)| vectors).max().unwrap_or(0),
+            aggregates: sizes.iter().map(|&(_, bytes)| bytes).sum(),
+            result: result_columns * WRITER_BYTES_PER_COLUMN,
+            expressions: footprint.expressions + operators * OPERATOR_BYTES,
             pattern: footprint.pattern,
             program_text: footprint.program_text,
+            dimensions: 0,
+            has_expressions: operators > 0
+                || aggregations.iter().any(|query| query.has_computed_expressions()),
         }
+    }
+
+    pub fn with_dimensions(self, bytes: ByteCount) -> Self {
+        Self { dimensions: bytes.as_usize(), ..self }
+    }
+
+    /// The memory that the query's dimension tables may take together, on workers with this much for a `task`.
+    pub fn max_dimension_bytes(self, task: ByteCount) -> ByteCount {
+        let others = Self { dimensions: 0, ..self }.bytes();
+        let remaining = TaskBudget::max_overhead(task, self.program_text()).0.saturating_sub(others);
+        TaskBudget::max_dimensions(task).min(ByteCount(remaining))
+    }
+
+    pub fn program_text(self) -> ByteCount {
+        ByteCount(self.program_text as u64)
+    }
+
+    /// The budget that remains of a `task`'s memory after the job's code and this overhead are subtracted.
+    pub fn task_budget(self, task: ByteCount, reads_s3: bool) -> TaskBudget {
+        let Self { has_expressions, .. } = self;
+        let overhead = ByteCount(self.bytes());
+        TaskBudget::new(
+            task,
+            QueryRequirements { has_expressions, program_text: self.program_text(), reads_s3, overhead },
+        )
     }
 
     /// The overhead in bytes. It leaves out the program text, which is mapped and not allocated.
     pub fn bytes(self) -> u64 {
         let total = (self.aggregates + self.result + self.expressions).saturating_add(self.pattern);
-        total.saturating_sub(FREE_BYTES) as u64
+        total.saturating_sub(FREE_BYTES).saturating_add(self.dimensions) as u64
     }
 
     /// Whether the overhead leaves enough of the memory for a `task`.
     pub fn fits(self, task: ByteCount) -> bool {
-        self.bytes() <= TaskBudget::max_overhead(task, ByteCount(self.program_text as u64)).0
+        self.bytes() <= TaskBudget::max_overhead(task, self.program_text()).0
     }
 
     /// Refuses the query on workers with this `cap`. `task_with` gives a task's memory for any cap.
@@ -101,6 +141,7 @@ impl QueryOverhead {
     /// Names the largest part of the overhead, and how a user can reduce it.
     fn largest_part(self) -> (&'static str, &'static str) {
         let parts = [
+            (self.dimensions, "too large a dimension table", "filter it, or use fewer of its columns"),
             (self.result, "too many result columns", "divide them among several queries"),
             (self.program_text, "too many different functions", "divide them among several queries"),
             (self.expressions, "too many expressions", "use fewer or smaller expressions and constants"),
@@ -140,19 +181,4 @@ fn larger_caps(cap: ByteCount) -> impl Iterator<Item = ByteCount> {
     const MAX_CAP: u64 = 1 << 40;
     let next = |&cap: &u64| Some((cap + 1).next_multiple_of(1 << cap.max(8 << 20).ilog2() >> 3));
     std::iter::successors(Some(cap.0), next).skip(1).take_while(|&cap| cap <= MAX_CAP).map(ByteCount)
-}
-
-/// The budget that remains of a `task`'s memory after the job's code and the query's overhead are subtracted.
-pub fn task_budget(task: ByteCount, query: &AggregateQuery, reads_s3: bool) -> TaskBudget {
-    let overhead = ByteCount(QueryOverhead::of(query).bytes());
-    let program_text = ByteCount(query.footprint().program_text as u64);
-    TaskBudget::new(
-        task,
-        QueryRequirements {
-            has_expressions: query.has_computed_expressions(),
-            program_text,
-            reads_s3,
-            overhead,
-        },
-    )
 }

@@ -1,7 +1,7 @@
 //! Chooses how the rows of a DISTINCT column are encoded, and measures the size of encoded records.
 
 use tidewater_aggregate::{EncodedInput, Grouping, RecordKind};
-use tidewater_physical_plan::PhysicalPlan;
+use tidewater_physical_plan::AggregationPlan;
 use tidewater_record::{Codebook, ColumnarBatch, PresetFields, RecordKindId, encoded_bytes};
 
 /// Each doubling of a map's buckets saves one bit of every row's hash. Beyond this many buckets, their write
@@ -19,7 +19,7 @@ pub struct RowEncoding {
 
 impl RowEncoding {
     pub fn learn(
-        physical: &PhysicalPlan,
+        physical: &AggregationPlan,
         grouping: &Grouping,
         column: usize,
         sample: &[EncodedInput],
@@ -59,7 +59,12 @@ pub fn packed_bytes(batch: &ColumnarBatch) -> usize {
 
 /// Makes the map sort its rows more finely than into the first level's `buckets`, if that makes the rows
 /// shorter.
-pub fn subdivide_map_buckets(physical: &mut PhysicalPlan, buckets: u32, rows_per_split: f64, row_bytes: f64) {
+pub fn subdivide_map_buckets(
+    physical: &mut AggregationPlan,
+    buckets: u32,
+    rows_per_split: f64,
+    row_bytes: f64,
+) {
     let codebook = physical.codebook(&physical.grouping());
     if codebook.presets.iter().any(|(_, preset)| preset.is_hashed()) {
         let spill_rows = rows_per_split.min(physical.map_budget().buffer as f64 / row_bytes);

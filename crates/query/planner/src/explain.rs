@@ -1,39 +1,57 @@
 //! The text of `EXPLAIN`: a plan's stages, their memory, and the reason for each choice.
 
 use arrow::datatypes::{DataType, TimeUnit};
-use tidewater_expr::PruningPredicate;
+use tidewater_expr::{Join, JoinKind, Pipeline, PruningPredicate, RowPlan, TableRead};
 use tidewater_memory::{OperatorBudgets, WorkerBudget};
-use tidewater_physical_plan::{ExchangeKind, PhysicalPlan};
-use tidewater_types::{ByteCount, InputFormat, IoLimits, JobInput, JobPlan, Member, PartitionColumns};
+use tidewater_physical_plan::{AggregationPlan, ExchangeKind};
+use tidewater_types::{ByteCount, InputFormat, IoLimits, JobInput, Member, PartitionColumns};
 
 use crate::cost::{ClusterModel, CostEstimate};
+use crate::job::SampledJob;
 use crate::sample::SampleStats;
 use crate::shape::{PlannedExchange, Topology};
 use crate::strategy::Strategy;
 use crate::text::{format_count, pluralize, size};
 
+/// A longer list of inputs or grouping sets is cut short.
+const MAX_SHOWN: usize = 8;
+
 pub struct Explanation<'a> {
-    pub plan: &'a JobPlan,
-    pub physical: &'a PhysicalPlan,
-    pub sample: &'a SampleStats,
-    pub strategy: &'a Strategy,
+    pub rows: &'a RowPlan,
+    pub job: &'a SampledJob,
+    pub strategies: &'a [Strategy],
     pub planned: &'a [PlannedExchange<'a>],
     /// The worker with the median amount of memory, which the plan was made for.
     pub worker: &'a Member,
-    pub cluster: ClusterModel,
-    pub splits: u32,
+    pub disk: ByteCount,
     pub estimate: CostEstimate,
 }
 
 impl Explanation<'_> {
     pub fn text(&self) -> String {
-        let &Self { plan, physical, sample, strategy, planned, worker, cluster, splits, estimate } = self;
-        let mut lines = vec![
+        let mut lines = self.summary();
+        lines.extend(self.map_stage());
+        let mut exchanges = self.planned;
+        for (position, strategy) in self.strategies.iter().enumerate() {
+            lines.extend(self.aggregation(position).into_iter().map(|line| format!("  {line}")));
+            if position == 0 {
+                lines.push(memory(self.job.aggregations[0].map_budget()));
+            }
+            let own = exchanges.split_off(..strategy.flows.len()).expect("each flow has an exchange");
+            lines.extend(own.iter().flat_map(|planned| exchange(planned, self.job.cluster)));
+        }
+        lines.push(self.worker_memory());
+        lines.join("\n") + "\n"
+    }
+
+    fn summary(&self) -> Vec<String> {
+        let SampledJob { cluster, inputs, scans, input_bytes, .. } = self.job;
+        let files: usize = inputs.iter().map(|input| input.files.len()).sum();
+        vec![
             format!(
-                "Input: {} in {}, about {} rows",
-                sample.input_bytes,
-                pluralize(plan.inputs[0].files.len() as u32, "file"),
-                format_count(sample.input_rows)
+                "Input: {input_bytes} in {}, about {} rows",
+                pluralize(files as u32, "file"),
+                format_count(scans.rows)
             ),
             format!(
                 "Cluster: {} on {} to take tasks, running {} at once",
@@ -44,47 +62,106 @@ impl Explanation<'_> {
             speeds(cluster.speeds),
             format!(
                 "Estimates come from a sample of {} rows. The job needs about {} of disk.",
-                format_count(sample.sampled_rows as f64),
-                plan.peak_disk
+                format_count(scans.sampled_rows as f64),
+                self.disk
             ),
             format!(
                 "It is expected to take {:.1} s, to send {} over the network and to spill {}.",
-                estimate.seconds,
-                ByteCount(estimate.network_bytes),
-                ByteCount(estimate.spilled_bytes)
+                self.estimate.seconds,
+                ByteCount(self.estimate.network_bytes),
+                ByteCount(self.estimate.spilled_bytes)
             ),
-            String::new(),
-            format!("Stage map: {} of about {}", pluralize(splits, "split"), plan.inputs[0].split_size),
-            "  Splits are many to a worker, so that fast workers take more and lost work is redone by many."
+        ]
+    }
+
+    fn map_stage(&self) -> Vec<String> {
+        let SampledJob { inputs, splits, aggregations, .. } = self.job;
+        let mut lines = vec![
+            format!("\nStage map: {} of about {}", pluralize(*splits, "split"), inputs[0].split_size),
+            "  Each worker gets many splits, so that fast workers take more and lost work is redone by many."
                 .into(),
         ];
-        lines.extend(
-            inferred_types(&plan.inputs[0], physical)
+        for (number, (input, scan)) in (1..).zip(inputs.iter().zip(&self.rows.scans)).take(MAX_SHOWN) {
+            let mut indent = "  ";
+            if inputs.len() > 1 {
+                let files = pluralize(input.files.len() as u32, "file");
+                lines.push(format!(
+                    "  UNION ALL input {number} of {}: {} in {files}.",
+                    inputs.len(),
+                    input.size()
+                ));
+                indent = "    ";
+            }
+            let read = scan.read(Some(&aggregations[0].query));
+            let details = inferred_types(input, &read)
                 .into_iter()
-                .chain(pruning(&plan.inputs[0], physical))
-                .chain(groups(physical, sample))
-                .chain(strategy.reasons.iter().cloned())
-                .map(|line| format!("  {line}")),
-        );
+                .chain(pruning(input, &read))
+                .chain(self.joins(&scan.pipeline));
+            lines.extend(details.map(|line| format!("{indent}{line}")));
+        }
+        lines
+    }
+
+    fn joins(&self, pipeline: &Pipeline) -> Vec<String> {
+        let describe = |join: &Join| {
+            let dimension = &self.rows.dimensions[join.dimension];
+            let table = self.job.dimensions.get(join.dimension);
+            let kind = match join.kind {
+                JoinKind::Inner => "inner",
+                JoinKind::Left => "left",
+                JoinKind::Exists | JoinKind::In => "semi or anti",
+            };
+            let keys = Vec::from_iter(dimension.keys.iter().map(|key| key.name.as_str())).join(", ");
+            let keys = if keys.is_empty() {
+                "with no equal keys, so every pair of rows is tested".into()
+            } else {
+                format!("on {keys}")
+            };
+            format!(
+                "Broadcast {kind} join to {} {keys}: each executor holds its {} rows in {}.",
+                dimension.name,
+                format_count(table.rows() as f64),
+                ByteCount(table.memory_bytes() as u64)
+            )
+        };
+        pipeline.joins().map(describe).collect()
+    }
+
+    /// What the tasks that feed an aggregation do with its rows.
+    fn aggregation(&self, position: usize) -> Vec<String> {
+        let physical = &self.job.aggregations[position];
+        let mut lines = Vec::new();
+        if position > 0 {
+            lines.push(format!(
+                "Its finished groups are the input of aggregation {}, without being saved.",
+                position + 1
+            ));
+            lines.extend(self.joins(&self.rows.links[position - 1]));
+        }
+        lines.extend(groups(physical, &self.job.samples[position]));
+        lines.extend(self.strategies[position].reasons.iter().cloned());
         lines.push(match physical.compresses {
-        true => {
-            "  Runs are compressed, which costs processor time and spares the network and the disk.".into()
-        }
-        false => "  Runs are packed, but not compressed: that pays only for whole rows that go to a disk or a network. See --compress.".into(),
-    });
-        lines.push(memory(physical.map_budget()));
-        for planned in planned {
-            lines.extend(exchange(planned, cluster));
-        }
+            true => {
+                "Runs are compressed, which costs processor time and spares the network and the disk.".into()
+            }
+            false => {
+                "Runs are packed, but not compressed: that pays only for whole rows that go to a disk or a \
+                      network. See --compress."
+                    .into()
+            }
+        });
+        lines
+    }
+
+    fn worker_memory(&self) -> String {
         let WorkerBudget { process, frames, serving, store, runs, slots, task } =
-            WorkerBudget::new(worker.memory, worker.cores);
-        lines.push(format!(
-        "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes, \
-         {serving} for serving runs, {store} for table files, {frames} for messages and {process} for the program.\n  \
-         This job's tasks use up to {} each, and spill what does not fit.",
-        worker.memory, physical.budget.available,
-    ));
-        lines.join("\n") + "\n"
+            WorkerBudget::new(self.worker.memory, self.worker.cores);
+        format!(
+            "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes, \
+             {serving} for serving runs, {store} for table files, {frames} for messages and {process} for the \
+             program.\n  This job's tasks use up to {} each, and spill what does not fit.",
+            self.worker.memory, self.job.aggregations[0].budget.available,
+        )
     }
 }
 
@@ -98,9 +175,8 @@ fn speeds(speeds: IoLimits) -> String {
 }
 
 /// The types of the columns that the query reads from CSV or from the names of folders.
-fn inferred_types(input: &JobInput, physical: &PhysicalPlan) -> Option<String> {
-    let columns = physical.query.columns();
-    let inferred = columns.fields().iter().filter(|field| {
+fn inferred_types(input: &JobInput, read: &TableRead) -> Option<String> {
+    let inferred = read.columns.fields().iter().filter(|field| {
         input.format == InputFormat::Csv || input.partition_columns.names.contains(field.name())
     });
     let types =
@@ -125,7 +201,7 @@ fn sql_name(data_type: &DataType) -> String {
     }
 }
 
-fn pruning(input: &JobInput, physical: &PhysicalPlan) -> Vec<String> {
+fn pruning(input: &JobInput, read: &TableRead) -> Vec<String> {
     let PartitionColumns { names: columns, pruned_files, pruned_bytes } = &*input.partition_columns;
     let mut lines = Vec::new();
     if !columns.is_empty() {
@@ -135,8 +211,7 @@ fn pruning(input: &JobInput, physical: &PhysicalPlan) -> Vec<String> {
             "Folders give {columns}, by which the filter prunes {pruned_files} of {files} ({pruned_bytes})."
         ));
     }
-    let mut bounded =
-        PruningPredicate::new(&physical.query).map_or(Vec::new(), |sieve| sieve.bounded_columns());
+    let mut bounded = read.pruning.as_ref().map_or(Vec::new(), PruningPredicate::bounded_columns);
     bounded.retain(|column| !columns.contains(column));
     if input.format == InputFormat::Parquet && !bounded.is_empty() {
         let columns = bounded.join(", ");
@@ -147,8 +222,7 @@ fn pruning(input: &JobInput, physical: &PhysicalPlan) -> Vec<String> {
     lines
 }
 
-fn groups(physical: &PhysicalPlan, sample: &SampleStats) -> Vec<String> {
-    const MAX_SHOWN: usize = 8;
+fn groups(physical: &AggregationPlan, sample: &SampleStats) -> Vec<String> {
     let (keys, sets) = (physical.query.keys(), physical.query.sets());
     let describe = |(set, key_stats): (&Vec<usize>, &crate::sample::KeyStats)| {
         let names: Vec<_> = set.iter().map(|&key| keys[key].name().as_str()).collect();

@@ -4,12 +4,13 @@
 //! parts are even when the order is by grouping keys. When it is by counts or sums, the sample's values are too
 //! small, and one task may get most of the rows. The result is correctly ordered wherever the bounds lie.
 
-use tidewater_aggregate::{ColumnarBatch, Combiner, EncodedInput, Grouping, RecordKind};
-use tidewater_expr::{AggregateQuery, GroupEvaluator};
+use tidewater_aggregate::{EncodedInput, Grouping};
+use tidewater_expr::AggregateQuery;
+
+use crate::groups::finish_groups;
 
 /// A prefix of a sort key is as good a bound as the whole key, unless many keys share it.
 const MAX_BOUND_BYTES: usize = 128;
-const COMBINER_BYTES: usize = 32 << 20;
 
 /// The prefixes of the sort keys of a sample's groups, in order.
 #[derive(Default)]
@@ -21,26 +22,11 @@ impl SortKeys {
         if !query.is_ordered() || query.limit().is_some() || query.offset() > 0 {
             return Self::default();
         }
-        let Ok(evaluator) = GroupEvaluator::new(query) else { return Self::default() };
         let mut all = Vec::new();
-        for set in 0..grouping.sets() {
-            // An expression that fails on part of a group may succeed on the whole group, so errors are ignored
-            // here.
-            let mut finish = |_, groups: ColumnarBatch| {
-                let (keys, aggregates) = grouping.finish(set, &groups)?;
-                for finished in evaluator.slices(set, groups.rows, keys, aggregates) {
-                    let keys = finished?.sort_keys;
-                    let keys = keys.iter().flatten().flatten();
-                    all.extend(keys.map(|key| key[..key.len().min(MAX_BOUND_BYTES)].to_vec()));
-                }
-                Ok(())
-            };
-            let kind = grouping.id(RecordKind::Partials { set });
-            let mut combiner = Combiner::new(grouping, COMBINER_BYTES, 0.0);
-            let added =
-                sample.iter().try_for_each(|rows| combiner.add(kind, &rows.partials(set), &mut finish));
-            _ = added.and_then(|()| combiner.flush(&mut finish));
-        }
+        finish_groups(query, grouping, sample, |rows| {
+            let keys = rows.sort_keys.iter().flatten().flatten();
+            all.extend(keys.map(|key| key[..key.len().min(MAX_BOUND_BYTES)].to_vec()));
+        });
         all.sort_unstable();
         Self(all)
     }

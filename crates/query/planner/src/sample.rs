@@ -7,13 +7,15 @@ use arrow::array::RecordBatch;
 use tidewater_aggregate::{
     ColumnarBatch, EncodedInput, Grouping, InputEncoder, KeyDictionary, RecordKind, hash_vectors,
 };
-use tidewater_datasource::{FileOpener, InputTable, max_value_len};
+use tidewater_datasource::max_value_len;
 use tidewater_expr::{AggregateQuery, EvaluatedRows, RowEvaluator};
-use tidewater_physical_plan::{PhysicalPlan, key_vector_bytes};
-use tidewater_types::{ByteCount, Failure, HotKeyTracker};
+use tidewater_physical_plan::{AggregationPlan, key_vector_bytes};
+use tidewater_types::{Failure, HotKeyTracker};
 
 use crate::cardinality::{CardinalityEstimate, FrequencySpectrum};
 use crate::compression::{RowEncoding, packed_bytes};
+use crate::groups::finish_groups;
+use crate::input_sample::{self, DEFAULT_SELECTIVITY, RowSample};
 use crate::range_bounds::SortKeys;
 
 const MAX_ROWS: usize = 128 << 10;
@@ -33,8 +35,6 @@ const MIN_COMMON_WORDS_PER_KEY: usize = 1024;
 /// A longer list would not stay in the processor's cache.
 const MAX_COMMON_WORDS_PER_KEY: usize = 8 << 10;
 const MANY_KEYS: usize = 1024;
-/// The assumed selectivity of a filter that rejected the whole sample.
-const DEFAULT_SELECTIVITY: f64 = 0.1;
 /// A sample cannot tell unique values from those that repeat far apart, as in input that is in time order. A
 /// query counts distinct values because they do repeat, so each is then assumed to be in this many rows.
 const ASSUMED_ROWS_PER_VALUE: f64 = 4.0;
@@ -42,13 +42,6 @@ const ASSUMED_ROWS_PER_VALUE: f64 = 4.0;
 const MAX_SHARE_THAT_MISSES_REPEATS: f64 = 0.1;
 
 pub struct SampleStats {
-    pub sampled_rows: usize,
-    pub input_rows: f64,
-    /// The size of the input, and of the columns that the query reads.
-    pub input_bytes: ByteCount,
-    pub column_bytes: f64,
-    /// A row group is never divided, so splits smaller than this would often be empty.
-    pub min_split_size: ByteCount,
     /// The estimated number of rows that pass the filter.
     pub rows: f64,
     /// Whether the filter rejected the whole sample, as a filter for one day of many may do. It may still accept
@@ -127,7 +120,7 @@ fn analyze(
         if !seen.insert(hashes.clone()) && hashes.iter().collect::<HashSet<_>>().len() > MANY_KEYS {
             continue;
         }
-        all.extend(hashes.iter().map(|&hash| PhysicalPlan::fingerprint(hash) | number & BATCH_MASK));
+        all.extend(hashes.iter().map(|&hash| AggregationPlan::fingerprint(hash) | number & BATCH_MASK));
         packed += packed_bytes(&batch);
         table += batch.group_bytes() * batch.rows;
     }
@@ -143,7 +136,7 @@ fn analyze(
         packed_bytes: packed as f64 / records.max(1.0),
         table_bytes: table as f64 / records.max(1.0),
     };
-    (all.into_iter().map(PhysicalPlan::fingerprint).collect(), key_stats)
+    (all.into_iter().map(AggregationPlan::fingerprint).collect(), key_stats)
 }
 
 /// Formats the key of the first of these partials whose hash has this fingerprint.
@@ -157,35 +150,45 @@ fn key_with_fingerprint(
     let (kind, mut hashes) = (grouping.id(RecordKind::Partials { set }), Vec::new());
     let found = batches.find_map(|batch| {
         hash_vectors(grouping.routing_vectors(kind, &batch), batch.rows, seed, &mut hashes);
-        let row = hashes.iter().position(|&hash| PhysicalPlan::fingerprint(hash) == fingerprint)?;
+        let row = hashes.iter().position(|&hash| AggregationPlan::fingerprint(hash) == fingerprint)?;
         Some(grouping.format_key(set, &batch, row))
     });
     found.unwrap_or_default()
 }
 
 impl SampleStats {
-    /// Samples the input, and gives the physical plan its dictionaries.
-    pub fn take(
-        physical: &mut PhysicalPlan,
-        source: &InputTable,
-        open: &dyn FileOpener,
-        workers: u32,
-    ) -> Result<Self, Failure> {
+    /// How many input rows to sample for this aggregation.
+    pub fn wanted_rows(physical: &AggregationPlan) -> usize {
         let computed = physical.query.keys().len() + physical.query.arguments().len();
         let wanted = (MAX_RECORDS / physical.grouping().kinds()).min(MAX_VALUES / computed.max(1));
-        let wanted = wanted.clamp(1024, MAX_ROWS);
-        let sample = tidewater_datasource::sample(source, &physical.query.columns(), wanted, open)?;
-        physical.input_dictionaries = sample.dictionary_bytes;
-        let sampled_rows: usize = sample.batches.iter().map(|batch| batch.num_rows()).sum();
+        wanted.clamp(1024, MAX_ROWS)
+    }
+
+    /// Analyses an aggregation's sample, and gives its plan its dictionaries. If another aggregation reads this one, it
+    /// also returns a sample of the result.
+    pub fn take(
+        physical: &mut AggregationPlan,
+        sample: &RowSample,
+        workers: u32,
+    ) -> Result<(Self, RowSample), Failure> {
+        // A sample that has come through joins or another aggregation was not drawn for this one, and may be too large.
+        let max_rows = if physical.is_first { 3 } else { 1 } * Self::wanted_rows(physical);
+        let mut sampled_rows = 0;
+        let batches = Vec::from_iter(sample.batches.iter().take_while(|batch| {
+            let is_wanted = sampled_rows < max_rows;
+            sampled_rows += if is_wanted { batch.num_rows() } else { 0 };
+            is_wanted
+        }));
         // Evaluation errors are ignored here. The job reports them.
         let evaluate = |evaluator: RowEvaluator| -> Vec<EvaluatedRows> {
-            let evaluated = sample.batches.iter().filter_map(|batch| evaluator.evaluate(batch).ok());
+            let evaluated = batches.iter().filter_map(|batch| evaluator.evaluate(batch).ok());
             evaluated.filter(|rows| rows.count > 0).collect()
         };
         let mut evaluated = evaluate(RowEvaluator::new(&physical.query)?);
         let kept: usize = evaluated.iter().map(|rows| rows.count).sum();
-        let ignores_filter = kept == 0 && sample.estimated_rows > sampled_rows as u64;
-        if ignores_filter {
+        let rejects_all = kept == 0 && sample.total_rows > sampled_rows as f64;
+        let ignores_filter = rejects_all || sample.ignores_filter;
+        if rejects_all {
             evaluated = evaluate(RowEvaluator::unfiltered(&physical.query)?);
         }
         learn_dictionaries(physical, &evaluated, workers);
@@ -195,8 +198,8 @@ impl SampleStats {
         let mut encoder = InputEncoder::new(&grouping, usize::MAX);
         let encode = |rows: &EvaluatedRows| encoder.encode(rows.count, &rows.keys, &rows.arguments).ok();
         let encoded: Vec<_> = evaluated.iter().filter_map(encode).collect();
-        let (mut hottest, scale) =
-            (HotKeyTracker::default(), sample.estimated_rows as f64 / sampled_rows as f64);
+        let mut hottest = HotKeyTracker::default();
+        let scale = sample.total_rows / sampled_rows as f64;
         let groups = |set| {
             let partials = || encoded.iter().map(|rows| rows.partials(set));
             let (hashes, key_stats) = analyze(&grouping, seed, RecordKind::Partials { set }, partials());
@@ -212,34 +215,45 @@ impl SampleStats {
         };
         let groups = (0..grouping.sets()).map(groups).collect();
         let column = |column| DistinctColumnStats::analyze(&grouping, column, &encoded, physical);
-        Ok(Self {
-            sampled_rows,
-            input_rows: sample.estimated_rows as f64,
-            input_bytes: source.files.iter().map(|file| file.size).sum(),
-            column_bytes: sample.column_bytes.0 as f64,
-            // This is a little less than a row group, so that no split gets two where one would do.
-            min_split_size: ByteCount(sample.row_group_bytes.0 / 4 * 3),
+        let stats = Self {
             ignores_filter,
             max_row_bytes: max_row_bytes(&physical.query, &sample.batches, &evaluated),
-            rows: sample.estimated_rows as f64
+            rows: sample.total_rows
                 * if kept == 0 { DEFAULT_SELECTIVITY } else { kept as f64 / sampled_rows as f64 },
             groups,
             sort_keys: SortKeys::of(&physical.query, &grouping, &encoded),
             hottest: if ignores_filter { HotKeyTracker::default() } else { hottest },
             columns: (0..grouping.distinct_columns()).map(column).collect(),
-        })
+        };
+        let results = if physical.is_last {
+            RowSample::default()
+        } else {
+            stats.result_sample(&physical.query, &grouping, &encoded)
+        };
+        Ok((stats, results))
     }
 
-    /// The statistics that the same sample would give for an input of this size.
-    pub fn scaled_to(self, input_bytes: ByteCount) -> Self {
-        let factor = input_bytes.0 as f64 / self.input_bytes.0.max(1) as f64;
-        Self {
-            input_bytes,
-            input_rows: self.input_rows * factor,
-            rows: self.rows * factor,
-            column_bytes: self.column_bytes * factor,
-            ..self
+    fn result_sample(
+        &self,
+        query: &AggregateQuery,
+        grouping: &Grouping,
+        encoded: &[EncodedInput],
+    ) -> RowSample {
+        let total_groups: f64 = self.groups.iter().map(|groups| groups.distinct_in(self.rows)).sum();
+        let finish = |query: &AggregateQuery| {
+            let mut sample = RowSample { ignores_filter: self.ignores_filter, ..RowSample::default() };
+            let groups =
+                finish_groups(query, grouping, encoded, |finished| sample.batches.push(finished.rows));
+            sample.total_rows = total_groups / groups.max(1) as f64 * sample.rows() as f64;
+            sample
+        };
+        let sample = finish(query);
+        if sample.rows() > 0 || query.having.is_none() {
+            return sample;
         }
+        // The sample's aggregates are too small for a condition such as `count(*) > 1000`.
+        let sample = finish(&AggregateQuery { having: None, ..query.clone() });
+        RowSample { total_rows: sample.total_rows * DEFAULT_SELECTIVITY, ignores_filter: true, ..sample }
     }
 
     pub fn result_bytes(&self) -> f64 {
@@ -256,12 +270,10 @@ fn max_row_bytes(query: &AggregateQuery, input: &[RecordBatch], evaluated: &[Eva
         let arguments = held.iter().map(|&&at| &rows.arguments[at]);
         rows.keys.iter().chain(arguments).map(|array| max_value_len(array)).sum::<usize>()
     };
-    let of_input =
-        |batch: &RecordBatch| batch.columns().iter().map(|array| max_value_len(array)).sum::<usize>();
-    evaluated.iter().map(of_group).chain(input.iter().map(of_input)).max().unwrap_or(0)
+    evaluated.iter().map(of_group).fold(input_sample::max_row_bytes(input), usize::max)
 }
 
-fn learn_dictionaries(physical: &mut PhysicalPlan, sample: &[EvaluatedRows], workers: u32) {
+fn learn_dictionaries(physical: &mut AggregationPlan, sample: &[EvaluatedRows], workers: u32) {
     let all_keys = MAX_COMMON_WORDS.min(MAX_COMMON_WORDS_SENT / workers as usize);
     for (at, field) in physical.query.keys().iter().enumerate() {
         let arrays: Vec<_> = sample.iter().map(|rows| rows.keys[at].clone()).collect();
@@ -290,7 +302,12 @@ fn learn_dictionaries(physical: &mut PhysicalPlan, sample: &[EvaluatedRows], wor
 }
 
 impl DistinctColumnStats {
-    fn analyze(grouping: &Grouping, column: usize, sample: &[EncodedInput], physical: &PhysicalPlan) -> Self {
+    fn analyze(
+        grouping: &Grouping,
+        column: usize,
+        sample: &[EncodedInput],
+        physical: &AggregationPlan,
+    ) -> Self {
         let seed = physical.sample_seed();
         let rows = || sample.iter().map(move |rows| rows.rows(column, false));
         let (hashes, values) = analyze(grouping, seed, RecordKind::Rows { column }, rows());

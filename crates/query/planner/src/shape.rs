@@ -521,11 +521,9 @@ impl<'a> ExchangePlanner<'a> {
         }
         // The number of tasks per slot grows only as the square root of the data, because each adds to every
         // source's reads.
-        let max = match flow.kind {
-            ExchangeKind::Group | ExchangeKind::Order => {
-                (FEW_RESULT_RANGES / slots).floor().clamp(RESULT_RANGES_PER_SLOT, RANGES_PER_SLOT)
-            }
-            ExchangeKind::Distinct => RANGES_PER_SLOT,
+        let max = match flow.is_final {
+            true => (FEW_RESULT_RANGES / slots).floor().clamp(RESULT_RANGES_PER_SLOT, RANGES_PER_SLOT),
+            false => RANGES_PER_SLOT,
         };
         // One more range for each slot costs a request to every source, and shortens the stage's last task.
         let affordable = (bytes / slots / (sources * REQUEST_COST_BYTES)).sqrt().max(1.0);

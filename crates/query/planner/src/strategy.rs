@@ -1,7 +1,7 @@
 //! Chooses which records the map sends, and estimates the data that flows through each exchange.
 
 use tidewater_memory::OperatorBudgets;
-use tidewater_physical_plan::{DistinctRoute, ExchangeKind, PhysicalPlan};
+use tidewater_physical_plan::{AggregationPlan, DistinctRoute, ExchangeKind};
 
 use crate::sample::{DistinctColumnStats, KeyStats, SampleStats};
 use crate::text::{format_count, size};
@@ -37,6 +37,8 @@ pub struct ExchangeFlow {
     pub parts: Vec<RecordFlow>,
     /// Hashes can be cut into any number of ranges, but sort keys only at the bounds that the sample offers.
     pub max_ranges: u32,
+    /// Whether its reduce tasks write the result, or sort it.
+    pub is_final: bool,
     /// The budgets of the tasks that write the exchange, merge it and reduce it.
     pub producer: OperatorBudgets,
     pub merger: OperatorBudgets,
@@ -123,7 +125,7 @@ pub struct Strategy {
 
 impl Strategy {
     /// Chooses the route of each DISTINCT column, and the column that carries the measures.
-    pub fn choose(sample: &SampleStats, physical: &mut PhysicalPlan, splits: u32) -> Self {
+    pub fn choose(sample: &SampleStats, physical: &mut AggregationPlan, splits: u32) -> Self {
         let combined = |key_stats: &KeyStats, growth: f64| RecordFlow {
             records: sample.rows,
             record_bytes: key_stats.packed_bytes * growth + 1.0,
@@ -195,7 +197,7 @@ impl Strategy {
 /// in that stage, so a group gets one record for each of its values instead of one for each row.
 fn after_distinct(
     sample: &SampleStats,
-    physical: &PhysicalPlan,
+    physical: &AggregationPlan,
     set: usize,
     partials: RecordFlow,
 ) -> RecordFlow {
@@ -210,7 +212,7 @@ fn after_distinct(
 }
 
 fn flows(
-    physical: &PhysicalPlan,
+    physical: &AggregationPlan,
     sample: &SampleStats,
     distinct: Vec<RecordFlow>,
     partials: Vec<RecordFlow>,
@@ -236,6 +238,7 @@ fn flows(
             kind,
             parts,
             max_ranges,
+            is_final: physical.is_last && kind != ExchangeKind::Distinct,
             producer: std::mem::replace(&mut producer, reducer),
             merger,
             reducer,

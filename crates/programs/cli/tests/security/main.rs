@@ -107,11 +107,12 @@ impl RawClient {
         let workers: Vec<_> = self.cluster().workers.into_iter().map(|worker| worker.member).collect();
         let source = resolve_table(path).unwrap();
         let query = tidewater_sql::plan(sql, &source.schema).unwrap().query;
-        let (destination, open) = (OutputDestination { table: None, replicas: 2 }, &PathOpener);
+        let (destination, open) =
+            (OutputDestination { table: None, replicas: 2 }, std::sync::Arc::new(PathOpener));
         let request = tidewater_planner::PlanRequest {
             sql,
-            query,
-            source: &source,
+            query: tidewater_expr::JobQuery::over_table(0, query),
+            tables: &[source],
             open,
             workers: &workers,
             speeds: Default::default(),

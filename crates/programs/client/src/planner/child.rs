@@ -226,9 +226,9 @@ impl Session {
         let JobRequest { sql, workers, speeds, is_encrypted, destination, overrides } = request;
         tidewater_planner::plan(tidewater_planner::PlanRequest {
             sql: &sql,
-            query: statement.query,
-            source: &source,
-            open: &*open,
+            query: tidewater_expr::JobQuery::over_table(0, statement.query),
+            tables: &[source],
+            open,
             workers: &workers,
             speeds,
             is_encrypted,

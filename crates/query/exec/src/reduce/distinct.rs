@@ -34,7 +34,7 @@ const MIN_BYTES_PER_PARTITION: usize = 4 << 10;
 
 pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let ReduceContext { attempt, exchange, budget, .. } = reduce;
-    let grouping = &attempt.job.grouping;
+    let grouping = &attempt.aggregation.grouping;
     let spans = reduce.spans(budget.max_span());
     let mut reader = reduce.read(&spans)?;
     let mut rows = PartitionWriter::temporary(attempt, exchange, 0, Buckets::all(1), budget.rows);
@@ -70,7 +70,7 @@ fn partitions_for(
     span: &Range<u32>,
     ReduceContext { attempt, exchange, input, budget }: ReduceContext,
 ) -> Buckets {
-    let (buckets, _) = attempt.input_buckets(exchange, attempt.job.plan.exchanges[exchange].merges.len());
+    let (buckets, _) = attempt.input_buckets(exchange, attempt.aggregation.shapes[exchange].merges.len());
     let bytes = input.bytes_in(span);
     let wanted = (estimated_rows(bytes, input) / PARTITION_ROWS).max(bytes / PARTITION_BYTES);
     let count = wanted.min((budget.rows / MIN_BYTES_PER_PARTITION) as u64) as u32;
@@ -81,7 +81,7 @@ fn partitions_for(
 /// A span's sub-buckets, unless it has more rows than the planner expected and they are too large to count.
 fn presorted_partitions(span: &Range<u32>, reduce: ReduceContext) -> Option<Buckets> {
     let ReduceContext { attempt, exchange, input, budget } = reduce;
-    let level = attempt.job.plan.exchanges[exchange].merges.len();
+    let level = attempt.aggregation.shapes[exchange].merges.len();
     let (buckets, sub_buckets) = attempt.input_buckets(exchange, level);
     let partitions = Buckets { span: span.clone(), ..buckets }.subdivided(sub_buckets);
     let count = partitions.span.len() as u64;
@@ -172,7 +172,7 @@ impl DistinctReducer<'_> {
 
     /// Reads the partitions back from the disk and counts them, as many at a time as fit the buffer.
     fn count_spilled(&mut self, run: &Run, buffer: &mut BucketBuffer) -> Result<(), TaskError> {
-        let codebook = self.reduce.attempt.job.codebook();
+        let codebook = self.reduce.attempt.aggregation.codebook();
         for partitions in run.spans(buffer.capacity() as u64)? {
             let mut fits = true;
             buffer.clear();

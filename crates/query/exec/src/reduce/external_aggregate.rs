@@ -58,10 +58,10 @@ impl OverflowSpill<'_> {
 
 impl<'a> ExternalHashAggregate<'a> {
     pub fn new(reduce: ReduceContext<'a>) -> Self {
-        let job = reduce.attempt.job;
-        let kinds = vec![false; job.grouping.kinds()];
+        let aggregation = reduce.attempt.aggregation;
+        let kinds = vec![false; aggregation.grouping.kinds()];
         Self {
-            table: Combiner::new(&job.grouping, reduce.budget.table, job.physical.hot_share),
+            table: Combiner::new(&aggregation.grouping, reduce.budget.table, aggregation.physical.hot_share),
             overflow: OverflowSpill { reduce, pass: 0, partition_writer: None, kinds, table_bytes: 0 },
         }
     }
@@ -88,10 +88,14 @@ impl<'a> ExternalHashAggregate<'a> {
             return Err(Failure::data(message).into());
         }
         // Groups that still overflow after several passes are very large, and two of them must fit to be combined.
-        let min_bytes = if overflow.pass >= 3 { 4 * attempt.job.physical.budget.max_record() } else { 0 };
+        let min_bytes =
+            if overflow.pass >= 3 { 4 * attempt.aggregation.physical.budget.max_record() } else { 0 };
         // The old tables were sized for other records, and would hold on to memory that these need.
-        *table =
-            Combiner::new(&attempt.job.grouping, budget.table.max(min_bytes), attempt.job.physical.hot_share);
+        *table = Combiner::new(
+            &attempt.aggregation.grouping,
+            budget.table.max(min_bytes),
+            attempt.aggregation.physical.hot_share,
+        );
         // The size that fits is an estimate. Each pass halves it, so that a wrong estimate cannot recur for ever.
         let share = 0.6 / f64::from(1 << (overflow.pass - 1));
         let fitting = run.bytes() as f64 * share * budget.table as f64 / table_bytes as f64;
@@ -99,7 +103,7 @@ impl<'a> ExternalHashAggregate<'a> {
             attempt.report_progress();
             let mut decoder = RowDecoder::new(BATCH_ROWS, BATCH_BYTES);
             let mut add = |kind, batch: ColumnarBatch| self.add(kind, &batch);
-            run.read(&span, &attempt.job.codebook(), |block| decoder.feed(block, &mut add))?;
+            run.read(&span, &attempt.aggregation.codebook(), |block| decoder.feed(block, &mut add))?;
             decoder.flush(&mut add)?;
             self.finish(complete)?;
         }

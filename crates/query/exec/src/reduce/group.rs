@@ -1,13 +1,15 @@
 //! The reduce task that merges each group's partials, and computes the result's rows from them.
 
 use tidewater_aggregate::RecordKind;
-use tidewater_expr::{GroupEvaluator, ResultRows};
+use tidewater_expr::{GroupEvaluator, ResultRows, RowEvaluator};
 use tidewater_types::{TaskError, TaskStats};
 
 use super::ReduceContext;
 use super::external_aggregate::ExternalHashAggregate;
 use super::order::SortWriter;
 use super::result::ResultSink;
+use crate::context::TaskContext;
+use crate::mapper::Mapper;
 
 /// A group in a table is about this many times the size of a packed partial.
 const UNPACKED_GROWTH: usize = 4;
@@ -15,7 +17,9 @@ const UNPACKED_GROWTH: usize = 4;
 const MAX_SPAN_BYTES: usize = 8 << 20;
 
 pub fn run(reduce: ReduceContext, stats: &mut TaskStats) -> Result<(), TaskError> {
-    if reduce.attempt.job.physical.query.is_ordered() {
+    if let Some(next) = reduce.attempt.for_next_aggregation() {
+        feed_next_aggregation(reduce, &next, stats)
+    } else if reduce.attempt.aggregation.physical.query.is_ordered() {
         let mut sort_writer = SortWriter::new(reduce)?;
         finish_groups(reduce, stats, |finished| sort_writer.add(&finished))?;
         sort_writer.finish()
@@ -26,25 +30,47 @@ pub fn run(reduce: ReduceContext, stats: &mut TaskStats) -> Result<(), TaskError
     }
 }
 
+/// The groups are complete and exact, so what reaches the next aggregation is the same in every attempt.
+fn feed_next_aggregation(
+    reduce: ReduceContext,
+    next: &TaskContext,
+    stats: &mut TaskStats,
+) -> Result<(), TaskError> {
+    let attempt = reduce.attempt;
+    let pipeline = next.prepare_pipeline(&attempt.job.rows.links[attempt.aggregation.position])?;
+    let evaluator = RowEvaluator::new(&next.aggregation.physical.query)?;
+    let mut mapper = Mapper::new(next, &evaluator)?;
+    if attempt.task.ranges.start == 0 {
+        mapper.add_empty_groups()?;
+    }
+    finish_groups(reduce, stats, |finished| pipeline.push(&finished.rows, &mut |rows| mapper.add(rows)))?;
+    stats.routed_rows = mapper.finish()?;
+    attempt.count_spill(next.spilled().0);
+    Ok(())
+}
+
 fn finish_groups(
     reduce: ReduceContext,
     stats: &mut TaskStats,
     mut emit: impl FnMut(ResultRows) -> Result<(), TaskError>,
 ) -> Result<(), TaskError> {
-    let job = reduce.attempt.job;
+    let aggregation = reduce.attempt.aggregation;
     let spans = reduce.spans((reduce.budget.table / UNPACKED_GROWTH).min(MAX_SPAN_BYTES));
     let mut reader = reduce.read(&spans)?;
     let (evaluator, mut groups) =
-        (GroupEvaluator::new(&job.physical.query)?, ExternalHashAggregate::new(reduce));
+        (GroupEvaluator::new(&aggregation.physical.query)?, ExternalHashAggregate::new(reduce));
     for span in &spans {
         reader.read_span(span, &mut |id, partials| groups.add(id, &partials))?;
         groups.finish(&mut |id, groups| {
-            let RecordKind::Partials { set } = job.grouping.kind(id) else {
+            let RecordKind::Partials { set } = aggregation.grouping.kind(id) else {
                 unreachable!("only partials come this far")
             };
-            stats.grouped_rows += job.grouping.rows_in(set, &groups);
-            job.grouping.offer_hot_keys(set, &groups, &mut stats.hot_keys);
-            let (keys, aggregates) = job.grouping.finish(set, &groups)?;
+            stats.grouped_rows += aggregation.grouping.rows_in(set, &groups);
+            // The report gives a hot key as a share of the input rows, which only the first aggregation sees.
+            if aggregation.physical.is_first {
+                aggregation.grouping.offer_hot_keys(set, &groups, &mut stats.hot_keys);
+            }
+            let (keys, aggregates) = aggregation.grouping.finish(set, &groups)?;
             evaluator.slices(set, groups.rows, keys, aggregates).try_for_each(|finished| {
                 reduce.attempt.report_progress();
                 match finished? {

@@ -17,14 +17,16 @@ use crate::reader::ShuffleReader;
 use crate::services::InputStats;
 
 pub fn run(attempt: &TaskContext, exchange: usize) -> Result<TaskStats, TaskError> {
-    let job = attempt.job;
-    let kind = job.physical.exchanges[exchange].kind;
+    let aggregation = attempt.aggregation;
+    let kind = aggregation.physical.exchanges[exchange].kind;
     let input = attempt.input_stats(exchange)?;
     let budget = match attempt.task.fragment {
-        Some(Fragment::Reduce(partitioning, _)) if partitioning.spreads_values => {
-            job.physical.budget.distinct(false)
+        Some(Fragment::Reduce(partitioning, _))
+            if partitioning.spreads_values && kind == ExchangeKind::Distinct =>
+        {
+            aggregation.physical.budget.distinct(false)
         }
-        _ => job.physical.reduce_budget(kind),
+        _ => aggregation.physical.reduce_budget(kind),
     };
     let reduce = ReduceContext { attempt, exchange, budget, input: &input };
     let mut stats = TaskStats::default();
@@ -51,7 +53,7 @@ impl<'a> ReduceContext<'a> {
     }
 
     fn read(&self, spans: &[Range<u32>]) -> Result<ShuffleReader<'a>, TaskError> {
-        let level = self.attempt.job.plan.exchanges[self.exchange].merges.len();
+        let level = self.attempt.aggregation.shapes[self.exchange].merges.len();
         ShuffleReader::new(self.attempt, self.exchange, level, spans, self.budget.input)
     }
 }

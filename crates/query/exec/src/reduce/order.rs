@@ -15,7 +15,7 @@ use crate::writer::PartitionWriter;
 
 /// A sorter that keeps only the first OFFSET plus LIMIT rows.
 fn sorter(reduce: ReduceContext<'_>, memory: usize) -> ExternalSorter<'_> {
-    let query = &reduce.attempt.job.physical.query;
+    let query = &reduce.attempt.aggregation.physical.query;
     let attempt = reduce.attempt;
     let limit = query.limit().map(|limit| limit + query.offset());
     ExternalSorter::new(limit, memory, attempt.temp_dir, || attempt.report_progress())
@@ -49,7 +49,7 @@ impl<'a> SortWriter<'a> {
     pub fn new(reduce: ReduceContext<'a>) -> Result<Self, TaskError> {
         let ReduceContext { attempt, exchange, budget, .. } = reduce;
         let partition_writer = PartitionWriter::output(attempt, exchange + 1, 0, None, budget.buffer)?;
-        let top_k = attempt.job.physical.query.limit().map(|_| sorter(reduce, budget.result));
+        let top_k = attempt.aggregation.physical.query.limit().map(|_| sorter(reduce, budget.result));
         Ok(Self { reduce, top_k, partition_writer })
     }
 
@@ -83,7 +83,7 @@ fn send(
     keys: BinaryArray,
     payloads: BinaryArray,
 ) -> Result<(), TaskError> {
-    let range_bounds = &reduce.attempt.job.physical.range_bounds;
+    let range_bounds = &reduce.attempt.aggregation.physical.range_bounds;
     let range = |row| range_bounds.partition_point(|bound| &bound[..] <= keys.value(row)) as u32;
     let rows = ColumnarBatch {
         rows: keys.len(),
@@ -93,7 +93,7 @@ fn send(
 }
 
 pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
-    let query = &reduce.attempt.job.physical.query;
+    let query = &reduce.attempt.aggregation.physical.query;
     let mut sorter = sorter(reduce, reduce.budget.table);
     let spans = [reduce.input.buckets.clone()];
     reduce.read(&spans)?.read_span(&spans[0], &mut |_, rows| {

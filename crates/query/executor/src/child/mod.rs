@@ -115,11 +115,10 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
         if memory.is_tight() {
             process::release_free_memory();
         }
+        let cached_bytes = job.prepared.as_ref().map_or(0, |(_, prepared)| prepared.cached_bytes());
+        let spare_bytes = (retained_page_bytes() + cached_bytes) as u64;
         socket = channel.lock();
-        child::send(
-            &mut *socket,
-            &ExecutorCall::Finished { outcome, spare_bytes: retained_page_bytes() as u64 },
-        )?;
+        child::send(&mut *socket, &ExecutorCall::Finished { outcome, spare_bytes })?;
     }
 }
 

@@ -20,6 +20,7 @@ fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, speeds: I
             compression_ratio: 0.82,
         }],
         max_ranges: u32::MAX,
+        is_final: false,
         producer: OperatorBudgets { buffer: share(62), ..OperatorBudgets::default() },
         merger: OperatorBudgets { buffer: share(62), ..OperatorBudgets::default() },
         reducer: OperatorBudgets { rows: share(35), table: share(5), ..OperatorBudgets::default() },

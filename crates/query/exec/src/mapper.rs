@@ -1,0 +1,147 @@
+//! Feeds rows into an aggregation: evaluates their keys and arguments, encodes them, and routes the records.
+
+use arrow::array::RecordBatch;
+use hashbrown::HashSet;
+use tidewater_aggregate::{BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, hash_vectors};
+use tidewater_expr::{EvaluatedRows, RowEvaluator};
+use tidewater_physical_plan::{AggregationPlan, DistinctRoute};
+use tidewater_types::TaskError;
+
+use crate::context::{AggregationContext, TaskContext};
+use crate::writer::ShuffleWriter;
+
+pub struct Mapper<'a> {
+    attempt: &'a TaskContext<'a>,
+    evaluator: &'a RowEvaluator,
+    encoder: InputEncoder<'a>,
+    /// For each DISTINCT column, the hashes of its hot values.
+    hot: Vec<HashSet<u64>>,
+    /// The rows to evaluate at a time. A query with many keys and aggregates gets fewer, because each adds column
+    /// vectors.
+    step_rows: usize,
+    output: ShuffleWriter<'a>,
+    rows: u64,
+}
+
+impl<'a> Mapper<'a> {
+    pub fn new(attempt: &'a TaskContext, evaluator: &'a RowEvaluator) -> Result<Self, TaskError> {
+        let AggregationContext { physical, grouping, .. } = attempt.aggregation;
+        let hot = |route: &DistinctRoute| match route {
+            DistinctRoute::ByValue { hot } => hot.iter().copied().collect(),
+            DistinctRoute::ByPair => HashSet::new(),
+        };
+        let columns = physical.query.keys().len() + physical.query.aggregates().len();
+        Ok(Self {
+            attempt,
+            evaluator,
+            encoder: InputEncoder::new(grouping, physical.budget.max_record()),
+            hot: physical.routes.iter().map(hot).collect(),
+            step_rows: (2 * BATCH_BYTES / (8 * columns.max(1))).max(64),
+            output: ShuffleWriter::new(attempt, 0, 0, None, physical.map_budget())?,
+            rows: 0,
+        })
+    }
+
+    /// The rows that have passed the aggregation's filter so far.
+    pub fn kept_rows(&self) -> u64 {
+        self.rows
+    }
+
+    /// A grouping set without keys has one group even if there are no rows. This adds those groups. They count no
+    /// rows, so it does no harm if several tasks add them.
+    pub fn add_empty_groups(&mut self) -> Result<(), TaskError> {
+        let grouping = &self.attempt.aggregation.grouping;
+        let mut groups = (0..grouping.sets()).filter_map(|set| Some((set, grouping.empty_group(set)?)));
+        groups.try_for_each(|(set, group)| self.output.add(RecordKind::Partials { set }, &group))
+    }
+
+    pub fn add(&mut self, input: &RecordBatch) -> Result<(), TaskError> {
+        self.attempt.report_progress();
+        for start in (0..input.num_rows()).step_by(self.step_rows) {
+            for rows in
+                self.evaluator.slices(&input.slice(start, self.step_rows.min(input.num_rows() - start)))
+            {
+                self.encode(&rows?)?;
+                self.attempt.report_progress();
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the run. Returns the rows that were sent towards groups, once for each grouping set.
+    pub fn finish(self) -> Result<u64, TaskError> {
+        self.output.finish()?;
+        Ok(self.rows * self.attempt.aggregation.grouping.sets() as u64)
+    }
+
+    fn encode(&mut self, rows: &EvaluatedRows) -> Result<(), TaskError> {
+        self.rows += rows.count as u64;
+        let step = self.encoder.step_rows();
+        for start in (0..rows.count).step_by(step) {
+            let count = step.min(rows.count - start);
+            let [keys, arguments] = [&rows.keys, &rows.arguments]
+                .map(|arrays| arrays.iter().map(|array| array.slice(start, count)).collect::<Vec<_>>());
+            let encoded = self.encoder.encode(count, &keys, &arguments)?;
+            self.route(&encoded)?;
+        }
+        Ok(())
+    }
+
+    fn route(&mut self, encoded: &EncodedInput) -> Result<(), TaskError> {
+        let AggregationContext { physical, grouping, .. } = self.attempt.aggregation;
+        if physical.measure_carrier.is_none() {
+            for set in 0..grouping.sets() {
+                self.output.add(RecordKind::Partials { set }, &encoded.partials(set))?;
+            }
+        }
+        for (column, route) in physical.routes.iter().enumerate() {
+            let rows = encoded.rows(column, physical.measure_carrier == Some(column));
+            let [by_value, by_pair, null] = self.classify(column, route, encoded, rows);
+            self.output.add(RecordKind::Rows { column }, &by_value)?;
+            for rows in [&by_pair, &null].into_iter().filter(|rows| rows.rows > 0) {
+                self.output.add_measures(column, rows)?;
+            }
+            for set in (0..grouping.sets()).filter(|_| by_pair.rows > 0) {
+                self.output
+                    .add(RecordKind::Pairs { column, set }, &grouping.pairs_of(column, set, &by_pair))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Classifies rows into those that are routed by value, those that are sent as pairs, and those whose value is
+    /// NULL. The class depends only on the value and the plan, so no value is ever sent both ways.
+    fn classify(
+        &self,
+        column: usize,
+        route: &DistinctRoute,
+        encoded: &EncodedInput,
+        rows: ColumnarBatch,
+    ) -> [ColumnarBatch; 3] {
+        let (hot, nulls, grouping) =
+            (&self.hot[column], encoded.nulls(column), &self.attempt.aggregation.grouping);
+        let default_class = usize::from(matches!(route, DistinctRoute::ByPair));
+        if hot.is_empty() && nulls.is_none() {
+            let mut classes = std::array::from_fn(|_| ColumnarBatch { rows: 0, vectors: Vec::new() });
+            classes[default_class] = rows;
+            return classes;
+        }
+        let mut hashes = Vec::new();
+        if !hot.is_empty() {
+            let values = grouping.routing_vectors(grouping.id(RecordKind::Rows { column }), &rows);
+            hash_vectors(values, rows.rows, self.attempt.aggregation.physical.sample_seed(), &mut hashes);
+        }
+        let mut classes = [const { Vec::new() }; 3];
+        for row in 0..rows.rows {
+            let is_hot =
+                hashes.get(row).is_some_and(|&hash| hot.contains(&AggregationPlan::fingerprint(hash)));
+            let class = if nulls.is_some_and(|nulls| nulls.is_null(row)) {
+                2
+            } else {
+                default_class.max(is_hot.into())
+            };
+            classes[class].push(row as u32);
+        }
+        classes.map(|class| rows.take(&class))
+    }
+}
