@@ -13,9 +13,9 @@ use tidewater_sys::ALIGN;
 use tidewater_types::{Failure, JobId, StageId, TaskError};
 
 use crate::block::ChecksumSeed;
+use crate::file::RunFile;
 use crate::memory::RunMemory;
 use crate::run::{FileSpill, Run};
-use crate::slice::RunFile;
 
 /// Receives the spills of one run, in order.
 pub trait SpillSink {

@@ -17,6 +17,7 @@
 
 mod block;
 mod builder;
+mod file;
 mod memory;
 mod run;
 mod slice;

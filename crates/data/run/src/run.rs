@@ -11,8 +11,9 @@ use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::TaskError;
 
 use crate::block::{BlockReader, CHECKSUM_BYTES, ChecksumSeed};
+use crate::file::RunFile;
 use crate::memory::{IndexReservation, RunGroup};
-use crate::slice::{RunFile, RunSlice, SliceLocation};
+use crate::slice::{RunSlice, SliceLocation};
 
 /// The immutable output of a task. Its file is removed when the run and all slices of it have been dropped.
 #[derive(Debug)]

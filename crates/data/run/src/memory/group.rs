@@ -9,12 +9,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_sys::{DirectFile, PagePool, align_up};
+use tidewater_memory::MemoryReservation;
+use tidewater_sys::{DirectFile, PagePool, PagePoolReservation, align_up};
 use tidewater_types::{JobId, StageId};
 
-use super::IndexReservation;
 use super::log::BucketLog;
-use crate::slice::RunFile;
+use crate::file::RunFile;
+
+/// Memory for an index, which cannot be evicted.
+#[derive(Debug)]
+pub(crate) struct IndexReservation {
+    pub(super) _share: MemoryReservation,
+    pub(super) _bytes: PagePoolReservation,
+}
 
 /// Runs with the same buckets, which share one log for each bucket. The group's memory and files are freed
 /// with its last run. The bytes of a run that is dropped earlier stay in the logs, and are skipped.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidewater_memory::RunBudget;
 use tidewater_sys::{PAGE_BYTES, Page, PagePool};
 
-use crate::slice::RunFile;
+use crate::file::RunFile;
 
 const PAGE: u64 = PAGE_BYTES as u64;
 

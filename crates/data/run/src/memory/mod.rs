@@ -25,12 +25,12 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_memory::RunBudget;
-use tidewater_memory::{MemoryPool, MemoryReservation};
+use tidewater_memory::{MemoryPool};
 use tidewater_sys::{PAGE_BYTES, PageBuffer, PagePool, PagePoolReservation};
 use tidewater_types::{JobId, StageId};
 
-pub(crate) use self::group::RunGroup;
 use self::group::total_size;
+pub(crate) use self::group::{IndexReservation, RunGroup};
 use self::log::BucketLog;
 
 /// How long the background thread waits after the disk has refused a write.
@@ -55,13 +55,6 @@ struct RunMemoryState {
     evicting: Mutex<()>,
     background_thread: OnceLock<SyncSender<()>>,
     latest_spill_bytes: AtomicUsize,
-}
-
-/// Memory for an index, which cannot be evicted.
-#[derive(Debug)]
-pub(crate) struct IndexReservation {
-    _share: MemoryReservation,
-    _bytes: PagePoolReservation,
 }
 
 impl RunMemory {
