@@ -41,7 +41,7 @@ static WORKER: LazyLock<Worker> = LazyLock::new(|| {
     let (folder, dialer) = (tempfile::tempdir().expect("a folder"), Dialer::new(PeerIdentity::UNKNOWN, None));
     let runs = RunStore::new(1 << 20);
     let run = run::write(Path::new(""), 1 << 20, 40);
-    runs.insert(JOB, ATTEMPT, StoredRun { run, stage: StageId(0), covers: Coverage::one(0) });
+    runs.insert(JOB, ATTEMPT, StoredRun { run, stage: StageId(0), coverage: Coverage::one(0) });
     let store = ReplicaStore::new(ReplicaStoreConfig {
         folder: folder.path().join("files"),
         memory: ByteCount::mib(1),

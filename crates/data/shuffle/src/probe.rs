@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewater_rpc::{Connection, NetError, Service};
+use tidewater_rpc::{Connection, Dialer, NetError, Service};
 use tidewater_types::{LoadMetric, ResourceProbe, WorkerId};
 
-use crate::ShuffleService;
 use crate::protocol::ShuffleRequest;
 
 /// Each peer's share is sent in this many round trips, so that the kernel's socket buffers can absorb little
@@ -15,32 +14,30 @@ const ROUNDS: u32 = 16;
 const FRAME_BYTES: usize = 32 << 10;
 static ZEROS: [u8; FRAME_BYTES] = [0; FRAME_BYTES];
 
-impl ShuffleService {
-    /// Blocks for `duration`, or until it has moved as much as the probe's rate allows in that time. A peer that
-    /// fails just adds no load.
-    pub fn saturate_link(&self, probe: &ResourceProbe, duration: Duration) {
-        let rounds = f64::from(ROUNDS) * probe.peers.len() as f64;
-        let bytes = (probe.max_rate as f64 * duration.as_secs_f64() / rounds).ceil() as u32;
-        let (upload_bytes, download_bytes) =
-            if probe.metric == LoadMetric::Outbound { (bytes, 1) } else { (0, bytes) };
-        let flows = probe.peers.iter().map(|&peer| self.exchange_zeros(peer, upload_bytes, download_bytes));
-        self.runtime.block_on(async { drop(tokio::time::timeout(duration, join_all(flows)).await) });
-    }
+/// Runs for `duration`, or until it has moved as many bytes as the probe's rate allows in that time. A peer that
+/// fails just adds no load.
+pub(crate) async fn saturate_link(dialer: &Dialer, probe: &ResourceProbe, duration: Duration) {
+    let rounds = f64::from(ROUNDS) * probe.peers.len() as f64;
+    let bytes = (probe.max_rate as f64 * duration.as_secs_f64() / rounds).ceil() as u32;
+    let (upload_bytes, download_bytes) =
+        if probe.metric == LoadMetric::Outbound { (bytes, 1) } else { (0, bytes) };
+    let flows = probe.peers.iter().map(|&peer| exchange_zeros(dialer, peer, upload_bytes, download_bytes));
+    drop(tokio::time::timeout(duration, join_all(flows)).await);
+}
 
-    async fn exchange_zeros(
-        &self,
-        peer: WorkerId,
-        upload_bytes: u32,
-        download_bytes: u32,
-    ) -> Result<(), NetError> {
-        let mut connection = self.dialer.connect(peer, Service::Shuffle).await?;
-        for _ in 0..ROUNDS {
-            connection.send_message(&ShuffleRequest::Probe { upload_bytes, download_bytes }).await?;
-            send_zeros(&mut connection, upload_bytes).await?;
-            receive_zeros(&mut connection, download_bytes).await?;
-        }
-        Ok(())
+async fn exchange_zeros(
+    dialer: &Dialer,
+    peer: WorkerId,
+    upload_bytes: u32,
+    download_bytes: u32,
+) -> Result<(), NetError> {
+    let mut connection = dialer.connect(peer, Service::Shuffle).await?;
+    for _ in 0..ROUNDS {
+        connection.send_message(&ShuffleRequest::Probe { upload_bytes, download_bytes }).await?;
+        send_zeros(&mut connection, upload_bytes).await?;
+        receive_zeros(&mut connection, download_bytes).await?;
     }
+    Ok(())
 }
 
 pub(crate) async fn send_zeros(connection: &mut Connection, bytes: u32) -> Result<(), NetError> {

@@ -54,7 +54,7 @@ pub struct TransferHeader {
     /// The size of the whole selection.
     pub selection_bytes: u64,
     /// What each run covers, for [`TransferExtent::AllIfAtMost`].
-    pub covers: Vec<Coverage>,
+    pub coverage: Vec<Coverage>,
 }
 
 impl TransferHeader {
@@ -75,7 +75,7 @@ pub struct RunSelection {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SelectionStats {
     /// What each run covers.
-    pub covers: Vec<Coverage>,
+    pub coverage: Vec<Coverage>,
     /// The size of each bucket, summed over the runs.
     pub sizes: Vec<u64>,
     /// These two are estimates, which assume that each run's rows are spread evenly over its bytes.

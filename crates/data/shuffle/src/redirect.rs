@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tidewater_types::RunRedirect;
+use tidewater_types::{RunRedirect, SourceList};
 use tokio::sync::watch;
 
 /// All the redirects that one attempt has been sent, in order. Clones share them.
@@ -53,4 +53,9 @@ impl RedirectLog {
         // The sender is `self`, so the channel cannot close.
         let _ = self.0.subscribe().wait_for(condition).await;
     }
+}
+
+/// Applies redirects to a list of sources, in order.
+pub(crate) fn apply_redirects(sources: &SourceList, moves: &[Arc<[RunRedirect]>]) -> SourceList {
+    moves.iter().fold(sources.clone(), |sources, moves| sources.redirected(moves))
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewater_types::TaskError;
 use tokio::time::{sleep, timeout};
 
-use crate::RedirectLog;
+use crate::redirect::RedirectLog;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// This is longer than the leader takes to declare a silent worker dead.

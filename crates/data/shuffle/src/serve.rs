@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use tidewater_rpc::{Connection, NetError};
 
-use crate::RunStore;
 use crate::probe::{receive_zeros, send_zeros};
 use crate::protocol::{MAX_MESSAGE_BYTES, RunSelection, ServeError, ShuffleRequest, TransferExtent};
-use crate::store::PendingSlices;
+use crate::store::{PendingSlices, RunStore};
 
 /// How long a buffer is kept for a reader that accepts no bytes.
 const STALL_TIMEOUT: Duration = Duration::from_millis(100);

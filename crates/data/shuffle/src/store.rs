@@ -27,7 +27,7 @@ const TARGET_CHUNK_COUNT: usize = 32;
 pub struct StoredRun {
     pub run: Run,
     pub stage: StageId,
-    pub covers: Coverage,
+    pub coverage: Coverage,
 }
 
 pub struct RunStore {
@@ -189,7 +189,7 @@ impl RunStore {
                 runs.iter().zip(&sizes.by_run).map(share).sum::<f64>().ceil() as u64
             };
             Ok(SelectionStats {
-                covers: runs.iter().map(|(_, stored)| stored.covers.clone()).collect(),
+                coverage: runs.iter().map(|(_, stored)| stored.coverage.clone()).collect(),
                 rows: estimate(|run| run.rows),
                 packed_bytes: estimate(|run| run.packed_bytes),
                 sizes: sizes.by_bucket,
@@ -212,13 +212,13 @@ impl RunStore {
             let selection_bytes = pending.bytes();
             pending.advance(extent.start());
             pending.truncate(extent.body_bytes(selection_bytes));
-            let covers = match extent {
+            let coverage = match extent {
                 TransferExtent::Bytes(_) => Vec::new(),
                 TransferExtent::AllIfAtMost(_) => {
-                    runs.iter().map(|(_, stored)| stored.covers.clone()).collect()
+                    runs.iter().map(|(_, stored)| stored.coverage.clone()).collect()
                 }
             };
-            Ok((TransferHeader { segments: pending.segments(), selection_bytes, covers }, pending))
+            Ok((TransferHeader { segments: pending.segments(), selection_bytes, coverage }, pending))
         })
         .await
     }

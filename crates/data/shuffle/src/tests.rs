@@ -3,13 +3,14 @@
 mod faults;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tidewater_rpc::{ClusterId, PeerIdentity, RpcListener, Service};
+use tidewater_rpc::{ClusterId, Dialer, PeerIdentity, RpcListener, Service};
 use tidewater_run::{Buckets, ChecksumSeed, RunBuilder, RunMemory, SpillSink, SpillSummary};
 use tidewater_sys::{SharedMemory, SharedSlice};
 use tidewater_types::{
-    AttemptId, ByteCount, Coverage, FailureKind, HashRanges, Partitioning, RunRedirect, RunSource,
-    SourceList, StageId, TaskDescription, TaskStats, WorkerId,
+    AttemptId, ByteCount, Coverage, FailureKind, HashRanges, JobId, Partitioning, RunRedirect, RunSource,
+    SourceList, StageId, TaskDescription, TaskError, TaskStats, WorkerId,
 };
 use tokio::runtime::Runtime;
 
@@ -28,6 +29,7 @@ struct Cluster {
     runtime: Runtime,
     /// Worker `n` is at position `n - 1`.
     workers: Vec<ShuffleService>,
+    dialers: Vec<Dialer>,
     sources: Vec<RunSource>,
     contents: Contents,
 }
@@ -37,6 +39,7 @@ impl Cluster {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let mut addresses = Vec::new();
+        let mut dialers = Vec::new();
         let start = |worker| {
             let dialer = Dialer::new(PeerIdentity { cluster: ClusterId(1), worker }, None);
             let runs = RunStore::new(SERVING_BYTES);
@@ -47,13 +50,14 @@ impl Cluster {
                 let runs = served.clone();
                 tokio::spawn(async move { runs.serve(arrival.open().unwrap()).await });
             }));
+            dialers.push(dialer.clone());
             ShuffleService::new(runs, dialer, runtime.handle().clone())
         };
         let workers: Vec<_> = (1..=workers).map(WorkerId).map(start).collect();
-        for shuffle in &workers {
-            addresses.iter().for_each(|(worker, address)| shuffle.dialer.set_address(*worker, address));
+        for dialer in &dialers {
+            addresses.iter().for_each(|(worker, address)| dialer.set_address(*worker, address));
         }
-        Self { runtime, workers, sources: Vec::new(), contents: BTreeMap::new() }
+        Self { runtime, workers, dialers, sources: Vec::new(), contents: BTreeMap::new() }
     }
 
     /// Adds a run of arbitrary bytes, which works because the shuffle does not parse blocks.
@@ -61,8 +65,8 @@ impl Cluster {
         self.add_run_covering(holder, Coverage::one(split), bucket_bytes)
     }
 
-    fn add_run_covering(&mut self, holder: u64, covers: Coverage, bucket_bytes: usize) -> AttemptId {
-        let split = covers.iter().next().unwrap_or(0);
+    fn add_run_covering(&mut self, holder: u64, coverage: Coverage, bucket_bytes: usize) -> AttemptId {
+        let split = coverage.iter().next().unwrap_or(0);
         let attempt = AttemptId { term: 1, serial: self.contents.len() as u32 };
         let mut run = RunBuilder::new(
             "".into(),
@@ -79,8 +83,8 @@ impl Cluster {
         }
         let bucket_ends = (1..=BUCKETS).map(|count| count * bucket_bytes as u32).collect();
         run.finish_spill(SpillSummary { file_offset: None, bucket_ends, rows: 1, packed_bytes: 1 }).unwrap();
-        let stored = StoredRun { run: run.finish(), stage: StageId(0), covers };
-        self.workers[holder as usize - 1].runs.insert(JOB, attempt, stored);
+        let stored = StoredRun { run: run.finish(), stage: StageId(0), coverage };
+        self.workers[holder as usize - 1].runs().insert(JOB, attempt, stored);
         match self.sources.iter_mut().find(|source| source.holder == WorkerId(holder)) {
             Some(source) => source.runs = source.runs.iter().chain([attempt]).collect(),
             None => self
@@ -185,7 +189,7 @@ fn a_run_that_is_gone_is_named() {
     let mut cluster = Cluster::start(2);
     cluster.add_run(2, 0, 10);
     let gone = cluster.add_run(2, 1, 10);
-    cluster.workers[1].runs.remove(JOB, |run| run == gone);
+    cluster.workers[1].runs().remove(JOB, |run| run == gone);
     assert!(matches!(cluster.fetch(2, 4096, None), Err(TaskError::RunLost { run, .. }) if run == gone));
 }
 
@@ -198,7 +202,7 @@ fn readers_that_stall_do_not_starve_a_healthy_one() {
         RunSelection { job: JOB, stage: StageId(0), runs: [run].into_iter().collect(), buckets: 0..BUCKETS };
     let request = ShuffleRequest::Transfer(selection, TransferExtent::Bytes(0..32 << 20));
     let stall =
-        |_| cluster.runtime.block_on(cluster.workers[0].dialer.call(WorkerId(2), Service::Shuffle, &request));
+        |_| cluster.runtime.block_on(cluster.dialers[0].call(WorkerId(2), Service::Shuffle, &request));
     let _stalled: Vec<_> = (0..12).map(stall).map(Result::unwrap).collect();
     assert!(cluster.fetch(1, 4 << 20, None).unwrap() == cluster.contents);
 }
@@ -210,7 +214,7 @@ fn a_request_that_repeats_runs_is_refused() {
     let run = cluster.add_run(1, 0, 10);
     let runs = std::iter::repeat_n(run, 1000).collect();
     let selection = RunSelection { job: JOB, stage: StageId(0), runs, buckets: 0..BUCKETS };
-    assert!(cluster.runtime.block_on(cluster.workers[0].runs.clone().describe(selection)).is_err());
+    assert!(cluster.runtime.block_on(cluster.workers[0].runs().clone().describe(selection)).is_err());
 }
 
 #[test]
@@ -228,12 +232,12 @@ fn a_redirected_reader_keeps_what_it_has_read_and_gets_the_rest_from_the_new_run
     let mut fetched = Contents::new();
     read_span(&mut fetcher, 0, &mut fetched).unwrap();
 
-    shuffle.dialer.set_dead(WorkerId(2), true);
+    cluster.dialers[0].set_dead(WorkerId(2), true);
     let moves = (0..2).map(|at| RunRedirect { old: old[at], new: new[at], holder: WorkerId(3 + at as u64) });
     attempt.redirects.add(moves.collect());
     (1..BUCKETS).for_each(|bucket| read_span(&mut fetcher, bucket, &mut fetched).unwrap());
 
-    assert_eq!(fetcher.covers(), Ok(&Coverage::all(3)));
+    assert_eq!(fetcher.coverage(), Ok(&Coverage::all(3)));
     let is_expected = |&(run, bucket): &(AttemptId, u32)| run == kept || old.contains(&run) == (bucket == 0);
     cluster.contents.retain(|key, _| is_expected(key));
     assert!(fetched == cluster.contents);
@@ -247,7 +251,7 @@ fn a_reader_waits_for_a_dead_source_to_be_replaced_and_checks_the_replacement() 
         let old = cluster.add_run(2, 1, 1000);
         let task = cluster.task(2, 2000);
         let new = cluster.add_run(3, split, 1000);
-        cluster.workers[0].dialer.set_dead(WorkerId(2), true);
+        cluster.dialers[0].set_dead(WorkerId(2), true);
         let attempt = AttemptHandle::default();
         let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(6000), &attempt);
         assert_eq!(fetcher.next(&mut TaskStats::default()).unwrap().unwrap().segments[0].run, kept);
@@ -274,7 +278,7 @@ fn a_reader_is_redirected_from_one_run_to_the_fragments_that_replace_it() {
         new: cluster.add_run_covering(holder, Coverage::partial(1, partitioning, buckets), 500),
         holder: WorkerId(holder),
     });
-    cluster.workers[0].dialer.set_dead(WorkerId(2), true);
+    cluster.dialers[0].set_dead(WorkerId(2), true);
     for moves in [&new[..], &new[..1]] {
         let attempt = AttemptHandle::default();
         let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(6000), &attempt);

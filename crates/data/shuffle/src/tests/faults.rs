@@ -1,6 +1,7 @@
 //! Sources that break connections, restart, misreport sizes, or are replaced part-way through.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use tidewater_rpc::Connection;
 
@@ -18,9 +19,9 @@ impl Cluster {
         F: Future<Output = ()> + Send + 'static,
     {
         let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        self.workers[0].dialer.set_address(SOURCE, &listener.address().unwrap().to_string());
-        let runs = self.workers[1].runs.clone();
-        self.runtime.spawn(listener.serve(self.workers[1].dialer.clone(), move |arrival| {
+        self.dialers[0].set_address(SOURCE, &listener.address().unwrap().to_string());
+        let runs = self.workers[1].runs().clone();
+        self.runtime.spawn(listener.serve(self.dialers[1].clone(), move |arrival| {
             tokio::spawn(serve(runs.clone(), arrival.open().unwrap()));
         }));
     }
@@ -62,7 +63,7 @@ fn a_suspended_reader_waits_for_as_long_as_the_runs_of_a_restarted_source_take_t
     let old = cluster.add_run(2, 0, 100);
     let task = cluster.task(1, 100);
     let new = cluster.add_run(3, 0, 100);
-    cluster.workers[1].runs.remove(JOB, |_| true);
+    cluster.workers[1].runs().remove(JOB, |_| true);
     let attempt = AttemptHandle::default();
     let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(BUFFER_BYTES), &attempt);
     let mut fetched = Contents::new();
@@ -84,8 +85,9 @@ fn a_source_that_misreports_its_size_fails_the_attempt_and_takes_no_memory() {
             if let Ok(ShuffleRequest::Transfer(_, TransferExtent::AllIfAtMost(_))) =
                 connection.receive_message(MAX_MESSAGE_BYTES).await
             {
-                let covers = vec![Coverage::one(0)];
-                let header = TransferHeader { segments: Vec::new(), selection_bytes: claimed_bytes, covers };
+                let coverage = vec![Coverage::one(0)];
+                let header =
+                    TransferHeader { segments: Vec::new(), selection_bytes: claimed_bytes, coverage };
                 connection.send_message(&Ok::<_, ServeError>(header)).await.unwrap();
                 connection.send_message(&Ok::<_, ServeError>(())).await.unwrap();
                 runs.serve(connection).await;
@@ -131,7 +133,7 @@ fn a_reader_that_is_redirected_part_way_through_a_source_reads_no_row_twice() {
             restarts += 1;
             continue;
         }
-        assert_eq!((outcome, fetcher.covers()), (Ok(()), Ok(&Coverage::all(2))));
+        assert_eq!((outcome, fetcher.coverage()), (Ok(()), Ok(&Coverage::all(2))));
         assert!(fetched.iter().all(|(key, bytes)| cluster.contents[key] == *bytes));
         for bucket in 0..BUCKETS {
             let has = |run| fetched.contains_key(&(run, bucket));

@@ -104,12 +104,12 @@ impl ExecutorPool {
 
     /// Answers a connection for [`tidewater_rpc::Service::Shuffle`] until it ends.
     pub async fn serve(&self, connection: Connection) {
-        self.shuffle.runs.serve(connection).await;
+        self.shuffle.runs().serve(connection).await;
     }
 
     /// Deletes one attempt's run. This method blocks.
     pub fn drop_run(&self, job: JobId, attempt: AttemptId) {
-        self.shuffle.runs.remove(job, |held| held == attempt);
+        self.shuffle.runs().remove(job, |held| held == attempt);
     }
 
     /// Deletes a job's runs. The caller must cancel the job's attempts first. This method blocks.
@@ -312,10 +312,10 @@ impl TaskSlot {
             if cancel.is_cancelled() {
                 return Err(TaskError::Cancelled);
             }
-            self.worker.shuffle.runs.insert(
+            self.worker.shuffle.runs().insert(
                 task.job,
                 task.attempt,
-                StoredRun { run, stage: task.stage, covers },
+                StoredRun { run, stage: task.stage, coverage: covers },
             );
         }
         Ok(TaskOutput::new(task, covers, files, stats))

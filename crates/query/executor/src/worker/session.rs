@@ -106,7 +106,7 @@ impl<'a> AttemptSession<'a> {
         let TaskStats { received_bytes, transfers, .. } = self.traffic;
         Ok(AttemptOutput {
             stats: TaskStats { received_bytes, transfers, ..outcome? },
-            covers: self.fetcher.as_ref().map_or(Ok(&self.task.coverage), ShuffleFetcher::covers)?.clone(),
+            covers: self.fetcher.as_ref().map_or(Ok(&self.task.coverage), ShuffleFetcher::coverage)?.clone(),
             run: self.run.map(RunBuilder::finish),
             files: self.saved_files,
         })

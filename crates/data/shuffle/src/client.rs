@@ -1,0 +1,131 @@
+//! Sending one request to one source, which is another worker or this one.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_rpc::{Dialer, IO_TIMEOUT, NetError, NetErrorKind, Service};
+use tidewater_sys::CancellationToken;
+use tidewater_types::{TaskError, WorkerId};
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+
+use crate::link_meter::LinkMeter;
+use crate::protocol::{
+    MAX_MESSAGE_BYTES, RunSelection, SelectionStats, ServeError, ShuffleRequest, TransferExtent,
+    TransferHeader,
+};
+use crate::store::RunStore;
+
+/// How often a waiting task checks whether it has been cancelled.
+const CANCEL_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The client side of the shuffle protocol. It never retries a request.
+pub(crate) struct ShuffleClient {
+    pub local_runs: Arc<RunStore>,
+    pub dialer: Dialer,
+    pub runtime: Handle,
+    pub link_meter: LinkMeter,
+}
+
+impl ShuffleClient {
+    /// Blocks the calling thread until `work` ends or the task is cancelled. Every request has its own timeout.
+    pub fn block_on<T>(
+        &self,
+        work: impl Future<Output = T>,
+        cancel: &CancellationToken,
+    ) -> Result<T, TaskError> {
+        self.runtime.block_on(async {
+            let mut work = std::pin::pin!(work);
+            while !cancel.is_cancelled() {
+                if let Ok(outcome) = timeout(CANCEL_CHECK_INTERVAL, &mut work).await {
+                    return Ok(outcome);
+                }
+            }
+            Err(TaskError::Cancelled)
+        })
+    }
+
+    /// Requests the sizes and the coverage of a selection.
+    pub async fn describe(
+        &self,
+        holder: WorkerId,
+        selection: RunSelection,
+    ) -> Result<SelectionStats, TaskError> {
+        let answer = if holder == self.dialer.worker_id() {
+            self.local_runs.clone().describe(selection).await
+        } else {
+            let _in_flight =
+                self.link_meter.start_request(holder, self.dialer.received_bytes(), Instant::now());
+            let mut connection =
+                self.dialer.call(holder, Service::Shuffle, &ShuffleRequest::Describe(selection)).await?;
+            let answer = connection.receive_message(MAX_MESSAGE_BYTES).await?;
+            self.dialer.release(connection);
+            answer
+        };
+        answer.map_err(|error: ServeError| error.into_task_error(holder))
+    }
+
+    /// Fills the start of `buffer` with the segments that the header lists.
+    pub async fn transfer(
+        &self,
+        holder: WorkerId,
+        selection: RunSelection,
+        extent: &TransferExtent,
+        buffer: &mut [u8],
+    ) -> Result<TransferHeader, TaskError> {
+        let header = if holder == self.dialer.worker_id() {
+            self.read_local(selection, extent, buffer).await
+        } else {
+            self.read_remote(holder, selection, extent, buffer).await?
+        };
+        let header = header.map_err(|error| error.into_task_error(holder))?;
+        if header.body_bytes() != extent.body_bytes(header.selection_bytes) {
+            return Err(wrong_size(holder));
+        }
+        Ok(header)
+    }
+
+    async fn read_local(
+        &self,
+        selection: RunSelection,
+        extent: &TransferExtent,
+        buffer: &mut [u8],
+    ) -> Result<TransferHeader, ServeError> {
+        let (header, pending) = self.local_runs.clone().locate(selection, extent.clone()).await?;
+        self.local_runs.read_into(pending, buffer).await.map(|()| header)
+    }
+
+    async fn read_remote(
+        &self,
+        holder: WorkerId,
+        selection: RunSelection,
+        extent: &TransferExtent,
+        buffer: &mut [u8],
+    ) -> Result<Result<TransferHeader, ServeError>, TaskError> {
+        let request = ShuffleRequest::Transfer(selection, extent.clone());
+        let in_flight = self.link_meter.start_request(holder, self.dialer.received_bytes(), Instant::now());
+        let mut connection = self.dialer.call(holder, Service::Shuffle, &request).await?;
+        let header = match connection
+            .receive_message::<Result<TransferHeader, ServeError>>(MAX_MESSAGE_BYTES)
+            .await?
+        {
+            Ok(header) => header,
+            Err(error) => return Ok(Err(error)),
+        };
+        let body = buffer.get_mut(..header.body_bytes() as usize).ok_or_else(|| wrong_size(holder))?;
+        if connection.receive_some(body, IO_TIMEOUT).await? < body.len() {
+            return Err(NetError { peer: holder, kind: NetErrorKind::TimedOut(IO_TIMEOUT) }.into());
+        }
+        let outcome: Result<(), ServeError> = connection.receive_message(MAX_MESSAGE_BYTES).await?;
+        self.dialer.release(connection);
+        in_flight.complete(header.body_bytes(), self.dialer.received_bytes(), Instant::now());
+        Ok(outcome.map(|()| header))
+    }
+}
+
+pub(crate) fn wrong_size(holder: WorkerId) -> TaskError {
+    TaskError::Peer {
+        peer: holder,
+        detail: "it sent a different number of bytes than it had described".into(),
+    }
+}

@@ -1,0 +1,241 @@
+//! Fetching one task's input from all its sources, ahead of the task. Spark's counterpart is
+//! `ShuffleBlockFetcherIterator`.
+//!
+//! The task reads one *span* of buckets after another. What one source holds of one span is cut into transfers
+//! that fit the task's buffers. They are requested in order, as buffers become free (`queue`), but within a span
+//! they are delivered as they arrive (`window`), so one slow source does not hold up the others. The exception is
+//! a source's later transfers. A cut may fall inside a block, so they directly follow its first.
+//!
+//! When a source is lost, the task keeps what it has read. The leader has the source's runs recomputed, and
+//! *redirects* the attempt to them (`sources`). A run has the same rows for a span in every attempt, so the fetcher
+//! can change runs between spans, and within a span unless only part of that source has been delivered.
+
+mod buffers;
+mod projection;
+mod queue;
+mod sources;
+mod window;
+
+use std::ops::Range;
+
+use tidewater_sys::SharedSlice;
+use tidewater_types::{ByteCount, Coverage, Failure, TaskDescription, TaskError, TaskStats};
+
+use self::projection::SizeProjection;
+use self::queue::{RequestQueue, TransferId};
+use self::sources::SourceSet;
+pub use self::window::ShuffleTransfer;
+use self::window::{Response, TransferWindow};
+use crate::protocol::TransferExtent;
+use crate::reader::AttemptReader;
+use crate::stats::SourceSizes;
+
+/// How a fetcher learns how many bytes each source holds.
+enum SizeMode {
+    /// It asks every source before it requests any data.
+    Known,
+    /// A task that reads all its buckets as one span has no use for their sizes, and asking for them would double
+    /// its requests. So it offers each source a buffer of an estimated size. A source that holds more answers with
+    /// its size instead, and is asked again.
+    ///
+    /// The projection is present while the task has a limit that has not been checked. The fetcher asks for all
+    /// the sizes only if the projection exceeds that limit.
+    Estimated(Option<SizeProjection>),
+}
+
+/// Delivers a task's input, one transfer at a time.
+pub struct ShuffleFetcher {
+    reader: AttemptReader,
+    mode: SizeMode,
+    sources: SourceSet,
+    queue: RequestQueue,
+    window: TransferWindow,
+    spans: Vec<Range<u32>>,
+    current_span: usize,
+    /// The transfer that must be delivered next, because it continues the previous one.
+    continuation: Option<TransferId>,
+    /// The transfer that the task is reading.
+    delivered: Option<ShuffleTransfer>,
+}
+
+impl ShuffleFetcher {
+    pub(crate) fn with_known_sizes(
+        reader: AttemptReader,
+        sizes: &SourceSizes,
+        spans: Vec<Range<u32>>,
+        memory: SharedSlice,
+    ) -> Self {
+        let queue = RequestQueue::new(memory.len(), 0.0);
+        Self::start(reader, SizeMode::Known, SourceSet::with_sizes(sizes, &spans), queue, spans, memory)
+    }
+
+    pub(crate) fn with_estimated_sizes(
+        reader: AttemptReader,
+        task: &TaskDescription,
+        buckets: Range<u32>,
+        memory: SharedSlice,
+    ) -> Self {
+        let runs: usize = task.sources.iter().map(|source| source.runs.len()).sum();
+        let mode = SizeMode::Estimated(task.max_input_bytes.map(|limit| SizeProjection::new(limit, runs)));
+        let queue = RequestQueue::new(memory.len(), task.input_bytes.0 as f64 / runs.max(1) as f64);
+        Self::start(reader, mode, SourceSet::new(task), queue, vec![buckets], memory)
+    }
+
+    fn start(
+        reader: AttemptReader,
+        mode: SizeMode,
+        sources: SourceSet,
+        queue: RequestQueue,
+        spans: Vec<Range<u32>>,
+        memory: SharedSlice,
+    ) -> Self {
+        let window = TransferWindow::new(reader.client.runtime.clone(), memory);
+        let mut fetcher = Self {
+            reader,
+            mode,
+            sources,
+            queue,
+            window,
+            spans,
+            current_span: 0,
+            continuation: None,
+            delivered: None,
+        };
+        fetcher.request_more();
+        fetcher
+    }
+
+    /// Releases the previous transfer's buffer, and waits for another transfer of the current span. When the span
+    /// has no more, it returns `None` once, and then goes on to the next span.
+    pub fn next(&mut self, stats: &mut TaskStats) -> Result<Option<&ShuffleTransfer>, TaskError> {
+        self.delivered = None;
+        loop {
+            let redirects = self.follow_redirects()?;
+            while let Some(response) = self.window.try_next_response()? {
+                self.record(response, stats)?;
+            }
+            self.check_size(stats)?;
+            self.request_more();
+            if let Some(transfer) = self.take_deliverable() {
+                return Ok(Some(self.delivered.insert(transfer)));
+            }
+            if self.queue.has_requested_all_of(self.current_span)
+                && self.window.has_delivered_all_of(self.current_span)
+            {
+                self.sources.finish_span(self.reader.target)?;
+                self.current_span += 1;
+                return Ok(None);
+            }
+            if let Some(response) = self.reader.unless_redirected(self.window.next_response(), redirects)? {
+                self.record(response?, stats)?;
+            }
+        }
+    }
+
+    /// Returns the coverage that the runs themselves report. It fails if the task has not read all of them.
+    pub fn coverage(&self) -> Result<&Coverage, TaskError> {
+        let coverage = self.sources.checked_coverage().filter(|_| self.current_span >= self.spans.len());
+        coverage.ok_or_else(|| Failure::internal("a task did not read all of its input").into())
+    }
+
+    fn request_more(&mut self) {
+        while let Some(bytes) =
+            self.queue.next_buffer_bytes(&self.sources, self.current_span, self.spans.len())
+            && let Some(buffer) = self.window.allocate(bytes)
+        {
+            let request = self.queue.pop();
+            let source = &self.sources[request.id.source].source;
+            let selection = self.reader.target.select(source, self.spans[request.id.span].clone());
+            self.window.send(&self.reader, source.holder, selection, request, buffer);
+        }
+    }
+
+    fn record(&mut self, response: Response, stats: &mut TaskStats) -> Result<(), TaskError> {
+        let Response { id, extent, header, mut data } = response;
+        let holder = self.sources[id.source].source.holder;
+        let is_superseded = self.reader.attempt.redirects.count() > self.reader.redirects_seen
+            && self.continuation.is_none_or(|it| (it.span, it.source) != (id.span, id.source));
+        let header = match header {
+            // The transfer is requested again when the redirect is followed.
+            Err(_) if is_superseded => return Ok(()),
+            header => header?,
+        };
+        let body_bytes = header.body_bytes();
+        if holder != self.reader.client.dialer.worker_id() {
+            stats.record_transfer(ByteCount(body_bytes));
+        }
+        if matches!(extent, TransferExtent::AllIfAtMost(_)) {
+            self.sources.set_coverage(id.source, self.reader.target.join(&header.coverage)?);
+            if let SizeMode::Estimated(Some(projection)) = &mut self.mode {
+                projection.add_source(header.coverage.len(), header.selection_bytes);
+            }
+            data.truncate(body_bytes as usize);
+            if body_bytes == 0 {
+                self.window.discard(id);
+                self.queue.push_source(id.source, header.selection_bytes);
+                return Ok(());
+            }
+        }
+        let is_last_of_source = id.offset + body_bytes == header.selection_bytes;
+        self.window
+            .complete(id, ShuffleTransfer { holder, segments: header.segments, data, is_last_of_source });
+        Ok(())
+    }
+
+    fn take_deliverable(&mut self) -> Option<ShuffleTransfer> {
+        let (id, transfer) = self.window.take(|id| match self.continuation {
+            Some(continuation) => id == continuation,
+            None => id.span == self.current_span && id.offset == 0,
+        })?;
+        let offset = id.offset + transfer.segments.iter().map(|segment| segment.bytes).sum::<u64>();
+        self.continuation = (!transfer.is_last_of_source).then_some(TransferId { offset, ..id });
+        if transfer.is_last_of_source {
+            self.sources.mark_read(id.source);
+        }
+        Some(transfer)
+    }
+
+    /// Checks the exact size of the input against the task's limit, once the projection has exceeded it.
+    fn check_size(&mut self, stats: &TaskStats) -> Result<(), TaskError> {
+        let SizeMode::Estimated(projection) = &mut self.mode else { return Ok(()) };
+        let Some(projection) = projection.take_if(|it| it.is_over_limit()) else { return Ok(()) };
+        let buckets = &self.spans[0];
+        let sizes = self.reader.request_sizes(self.sources.without_sizes(), buckets.clone())?;
+        sizes.map_or(Ok(()), |sizes| sizes.check_limit(buckets, Some(projection.limit), stats.received_bytes))
+    }
+
+    /// Replaces the sources that have moved, and requests again everything that has not been delivered. Returns
+    /// how many redirects it has looked at, which includes any that must wait for the end of a source.
+    fn follow_redirects(&mut self) -> Result<usize, TaskError> {
+        loop {
+            let moves = self.reader.attempt.redirects.since(self.reader.redirects_seen);
+            let seen = self.reader.redirects_seen + moves.len();
+            if moves.is_empty() {
+                return Ok(seen);
+            }
+            if let Some(unfinished) = self.continuation {
+                // Another attempt's run has the same rows in different bytes, so it cannot continue this one.
+                let is_lost = self.sources[unfinished.source].replacements(&moves).is_some();
+                return if is_lost { Err(TaskError::Cancelled) } else { Ok(seen) };
+            }
+            tracing::debug!(span = self.current_span, "a task goes on with recomputed runs");
+            self.reader.redirects_seen = seen;
+            self.window.clear();
+            self.queue.restart_at(self.current_span);
+            self.sources.redirect(&moves, self.current_span + 1 >= self.spans.len());
+            if matches!(self.mode, SizeMode::Known) {
+                self.request_missing_sizes()?;
+            }
+        }
+    }
+
+    /// Asks the new sources for their sizes. They stay unknown if another redirect arrives meanwhile.
+    fn request_missing_sizes(&mut self) -> Result<(), TaskError> {
+        let start = self.spans.iter().map(|span| span.start).min().unwrap_or(0);
+        let end = self.spans.iter().map(|span| span.end).max().unwrap_or(0);
+        if let Some(sizes) = self.reader.request_sizes(self.sources.without_sizes(), start..end)? {
+            self.sources.set_sizes(&sizes, &self.spans);
+        }
+        Ok(())
+    }
+}

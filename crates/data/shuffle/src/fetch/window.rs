@@ -1,0 +1,146 @@
+//! The transfers that have been requested and not yet delivered to the task, and their buffers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidewater_sys::SharedSlice;
+use tidewater_types::{TaskError, WorkerId};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use super::buffers::{Buffer, BufferPool};
+use super::queue::{TransferId, TransferRequest};
+use crate::client::wrong_size;
+use crate::protocol::{RunSegment, RunSelection, TransferExtent, TransferHeader};
+use crate::reader::{AttemptReader, MAX_REQUESTS_IN_FLIGHT};
+
+/// Bounds the bookkeeping when transfers are tiny.
+const MAX_UNDELIVERED: usize = 4 * MAX_REQUESTS_IN_FLIGHT;
+
+/// Consecutive bytes of what one worker holds of a span.
+pub struct ShuffleTransfer {
+    pub holder: WorkerId,
+    /// The runs that the bytes come from, in order.
+    pub segments: Vec<RunSegment>,
+    pub data: Buffer,
+    /// If this is false, the next transfer continues the last segment.
+    pub is_last_of_source: bool,
+}
+
+pub struct Response {
+    pub id: TransferId,
+    pub extent: TransferExtent,
+    pub header: Result<TransferHeader, TaskError>,
+    pub data: Buffer,
+}
+
+pub struct TransferWindow {
+    runtime: Handle,
+    pool: BufferPool,
+    permits: Arc<Semaphore>,
+    in_flight: JoinSet<Response>,
+    /// Every undelivered transfer, with its data once that has arrived.
+    transfers: BTreeMap<TransferId, Option<ShuffleTransfer>>,
+}
+
+impl TransferWindow {
+    pub fn new(runtime: Handle, memory: SharedSlice) -> Self {
+        Self {
+            runtime,
+            pool: BufferPool::new(memory),
+            permits: Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT)),
+            in_flight: JoinSet::new(),
+            transfers: BTreeMap::new(),
+        }
+    }
+
+    /// Returns a buffer for one more transfer, if the window has room for it.
+    pub fn allocate(&self, bytes: usize) -> Option<Buffer> {
+        (self.transfers.len() < MAX_UNDELIVERED).then(|| self.pool.allocate(bytes))?
+    }
+
+    /// Sends a request in the background, and retries it if it fails.
+    pub fn send(
+        &mut self,
+        reader: &AttemptReader,
+        holder: WorkerId,
+        selection: RunSelection,
+        request: TransferRequest,
+        mut data: Buffer,
+    ) {
+        let TransferRequest { id, extent, reported_bytes } = request;
+        let client = reader.client.clone();
+        let permits = self.permits.clone();
+        let mut retry = reader.new_retry();
+        let request = async move {
+            let header = loop {
+                let permit = permits.acquire().await;
+                let error = match client.transfer(holder, selection.clone(), &extent, &mut data).await {
+                    // Without this check, the task could mistake a part of the source for all of it.
+                    Ok(header) if reported_bytes.is_some_and(|bytes| bytes != header.selection_bytes) => {
+                        wrong_size(holder)
+                    }
+                    Ok(header) => break Ok(header),
+                    Err(error) => error,
+                };
+                drop(permit);
+                if let Err(error) = retry.after(error).await {
+                    break Err(error);
+                }
+            };
+            Response { id, extent, header, data }
+        };
+        self.in_flight.spawn_on(request, &self.runtime);
+        self.transfers.insert(id, None);
+    }
+
+    /// Returns a response that has already arrived. A request is aborted only if the runtime is shutting down.
+    pub fn try_next_response(&mut self) -> Result<Option<Response>, TaskError> {
+        self.in_flight.try_join_next().transpose().map_err(|_| TaskError::Cancelled)
+    }
+
+    pub async fn next_response(&mut self) -> Result<Response, TaskError> {
+        match self.in_flight.join_next().await {
+            Some(response) => response.map_err(|_| TaskError::Cancelled),
+            // The last request has been superseded by a redirect, which ends the caller's wait.
+            None => std::future::pending().await,
+        }
+    }
+
+    pub fn complete(&mut self, id: TransferId, transfer: ShuffleTransfer) {
+        self.transfers.insert(id, Some(transfer));
+    }
+
+    /// Forgets a transfer whose response had no bytes.
+    pub fn discard(&mut self, id: TransferId) {
+        self.transfers.remove(&id);
+    }
+
+    /// Takes the first transfer that has arrived and satisfies `is_deliverable`.
+    pub fn take(
+        &mut self,
+        is_deliverable: impl Fn(TransferId) -> bool,
+    ) -> Option<(TransferId, ShuffleTransfer)> {
+        let (&id, _) =
+            self.transfers.iter().find(|&(&id, transfer)| transfer.is_some() && is_deliverable(id))?;
+        Some((id, self.transfers.remove(&id)??))
+    }
+
+    pub fn has_delivered_all_of(&self, span: usize) -> bool {
+        self.transfers.keys().next().is_none_or(|id| id.span > span)
+    }
+
+    /// Aborts every request, waits until none can write to its buffer, and discards what has arrived.
+    pub fn clear(&mut self) {
+        self.runtime.block_on(self.in_flight.shutdown());
+        self.transfers.clear();
+    }
+}
+
+impl Drop for TransferWindow {
+    /// The requests must stop first, because their buffers are about to be used for another task.
+    fn drop(&mut self) {
+        self.clear();
+    }
+}

@@ -1,0 +1,139 @@
+//! The shuffle as the rest of the worker sees it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_rpc::Dialer;
+use tidewater_sys::{CancellationToken, SharedSlice};
+use tidewater_types::{ByteCount, JobId, ResourceProbe, TaskDescription, TaskError};
+use tokio::runtime::Handle;
+
+use crate::client::ShuffleClient;
+use crate::fetch::ShuffleFetcher;
+use crate::link_meter::LinkMeter;
+use crate::probe;
+use crate::reader::{AttemptHandle, AttemptReader};
+use crate::redirect::apply_redirects;
+use crate::stats::{MapOutputStats, SourceSizes};
+use crate::store::RunStore;
+use crate::target::FetchTarget;
+
+/// The most bucket sizes, over all sources, that are requested ahead of the task that needs them.
+const MAX_SIZES_AHEAD: usize = 32 << 10;
+
+/// A worker's access to its own runs and to those of other workers.
+pub struct ShuffleService {
+    client: Arc<ShuffleClient>,
+    /// The latest sizes that were requested for more buckets than one task needed.
+    cached_sizes: Mutex<Option<Arc<SourceSizes>>>,
+}
+
+impl ShuffleService {
+    pub fn new(runs: Arc<RunStore>, dialer: Dialer, runtime: Handle) -> Self {
+        let client = ShuffleClient { local_runs: runs, dialer, runtime, link_meter: LinkMeter::default() };
+        Self { client: Arc::new(client), cached_sizes: Mutex::default() }
+    }
+
+    /// Returns the runs that this worker holds.
+    pub fn runs(&self) -> &Arc<RunStore> {
+        &self.client.local_runs
+    }
+
+    pub fn link_meter(&self) -> &LinkMeter {
+        &self.client.link_meter
+    }
+
+    /// Forgets a job, and removes its runs. This may block on the disk.
+    pub fn drop_job(&self, job: JobId) {
+        self.cached_sizes.lock().take_if(|sizes| sizes.job() == job);
+        self.runs().remove(job, |_| true);
+    }
+
+    /// Returns the sizes of `buckets` in a task's sources. It fails if the sources overlap, cover anything but what
+    /// the task says, or hold more than the task's limit.
+    ///
+    /// A worker's next task usually reads the next buckets of the same runs, and on a real network a request costs
+    /// as much as a hundred kilobytes. So the buckets up to `ahead` are requested too, and cached.
+    pub fn map_output_stats(
+        &self,
+        task: &TaskDescription,
+        buckets: Range<u32>,
+        ahead: u32,
+        attempt: &AttemptHandle,
+    ) -> Result<MapOutputStats, TaskError> {
+        let max_ahead = (MAX_SIZES_AHEAD / task.sources.len().max(1)) as u32;
+        let end = ahead.min(buckets.end.saturating_add(max_ahead)).max(buckets.end);
+        loop {
+            let moves = attempt.redirects.since(0);
+            let reader = self.reader(task, attempt, moves.len());
+            let sources = apply_redirects(&task.sources, &moves);
+            let cached = self.cached_sizes.lock().clone();
+            let mut sizes = cached.filter(|sizes| sizes.include(reader.target, &sources, &buckets));
+            if sizes.is_none() {
+                sizes = reader.request_sizes(sources, buckets.start..end)?.map(Arc::new);
+                if end > buckets.end {
+                    self.cached_sizes.lock().clone_from(&sizes);
+                }
+            }
+            if let Some(sizes) = sizes {
+                reader.target.check(sizes.coverage(), &task.coverage)?;
+                sizes.check_limit(&buckets, task.max_input_bytes, ByteCount(0))?;
+                return Ok(MapOutputStats::new(sizes, moves.len(), buckets));
+            }
+        }
+    }
+
+    /// Starts fetching `spans` into `memory`. The task must then read them in that order.
+    pub fn fetch_spans(
+        &self,
+        task: &TaskDescription,
+        stats: &MapOutputStats,
+        spans: Vec<Range<u32>>,
+        memory: SharedSlice,
+        attempt: &AttemptHandle,
+    ) -> ShuffleFetcher {
+        let reader = self.reader(task, attempt, stats.redirects_seen);
+        ShuffleFetcher::with_known_sizes(reader, &stats.sizes, spans, memory)
+    }
+
+    /// Starts fetching `buckets` as one span, usually with one request to each source.
+    pub fn fetch_all(
+        &self,
+        task: &TaskDescription,
+        buckets: Range<u32>,
+        memory: SharedSlice,
+        attempt: &AttemptHandle,
+    ) -> ShuffleFetcher {
+        ShuffleFetcher::with_estimated_sizes(self.reader(task, attempt, 0), task, buckets, memory)
+    }
+
+    /// Loads this worker's link for a probe, and blocks for at most `duration`.
+    pub fn saturate_link(&self, probe: &ResourceProbe, duration: Duration) {
+        self.client.runtime.block_on(probe::saturate_link(&self.client.dialer, probe, duration));
+    }
+
+    /// Blocks the calling thread until `work` ends or the task is cancelled.
+    pub fn block_on<T>(
+        &self,
+        work: impl Future<Output = T>,
+        cancel: &CancellationToken,
+    ) -> Result<T, TaskError> {
+        self.client.block_on(work, cancel)
+    }
+
+    fn reader(
+        &self,
+        task: &TaskDescription,
+        attempt: &AttemptHandle,
+        redirects_seen: usize,
+    ) -> AttemptReader {
+        AttemptReader {
+            client: self.client.clone(),
+            attempt: attempt.clone(),
+            target: FetchTarget::new(task),
+            redirects_seen,
+        }
+    }
+}

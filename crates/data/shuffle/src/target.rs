@@ -1,0 +1,43 @@
+//! What one task reads, and the check that its sources hold exactly that.
+
+use std::ops::Range;
+
+use tidewater_types::{Coverage, Failure, HashRanges, JobId, RunSource, StageId, TaskDescription, TaskError};
+
+use crate::protocol::RunSelection;
+
+/// Identifies the runs of one stage, and one task's ranges in them.
+#[derive(Clone, Copy)]
+pub(crate) struct FetchTarget {
+    pub job: JobId,
+    pub stage: StageId,
+    pub ranges: HashRanges,
+}
+
+impl FetchTarget {
+    pub fn new(task: &TaskDescription) -> Self {
+        Self { job: task.job, stage: task.input_stage(), ranges: task.ranges }
+    }
+
+    pub fn select(self, source: &RunSource, buckets: Range<u32>) -> RunSelection {
+        RunSelection { job: self.job, stage: self.stage, runs: source.runs.clone(), buckets }
+    }
+
+    /// Joins what some runs say that they cover. No piece may be in two of them.
+    pub fn join<'a>(self, runs: impl IntoIterator<Item = &'a Coverage>) -> Result<Coverage, TaskError> {
+        Coverage::disjoint_union(runs).map_err(|overlap| {
+            Failure::internal(format!("the runs for {} overlap: {overlap}", self.ranges)).into()
+        })
+    }
+
+    pub fn check(self, found: &Coverage, wanted: &Coverage) -> Result<(), TaskError> {
+        if found != wanted {
+            return Err(Failure::internal(format!(
+                "the runs for {} cover {found} and not {wanted}",
+                self.ranges
+            ))
+            .into());
+        }
+        Ok(())
+    }
+}
