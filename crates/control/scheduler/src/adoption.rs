@@ -11,9 +11,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::{AttemptId, Coverage, HashRanges, TaskOutput};
 
+use crate::batching;
 use crate::execution::Execution;
-use crate::graph::{TaskGraph, TaskId, TaskState};
-use crate::workers::WorkerIdx;
+use crate::graph::{TaskGraph, TaskState};
+use crate::ids::{TaskId, WorkerIdx};
 
 #[derive(Debug, Default)]
 pub struct Adoption {
@@ -44,29 +45,29 @@ impl Adoption {
         &mut self,
         execution: &Execution,
         holder: WorkerIdx,
-        sealed: &TaskOutput,
+        output: &TaskOutput,
     ) -> AdoptionDecision {
         let graph = &execution.graph;
-        if sealed.fragment.is_some() {
-            return consider_fragment(graph, holder, sealed);
+        if output.fragment.is_some() {
+            return consider_fragment(graph, holder, output);
         }
-        let task = identify(graph, sealed);
-        if task.is_some_and(|task| graph.accepted(task) == Some((holder, sealed.attempt))) {
+        let task = identify(graph, output);
+        if task.is_some_and(|task| graph.accepted(task) == Some((holder, output.attempt))) {
             return AdoptionDecision::Ignore;
         }
-        let stage = usize::from(sealed.stage.0);
+        let stage = usize::from(output.stage.0);
         // This leader's own attempts count only while they run, since a cancelled one may have been deleted.
-        let is_from_earlier_term = graph.age_of(sealed.attempt).is_some_and(|age| age > 0);
-        let is_usable = is_from_earlier_term && execution.workers[holder].state.serves_runs();
+        let is_from_earlier_term = graph.age_of(output.attempt).is_some_and(|age| age > 0);
+        let is_usable = is_from_earlier_term && execution.workers[holder].state().serves_runs();
         let merge =
             graph.stages().get(stage).filter(|it| is_usable && it.is_merge() && !execution.has_started);
-        let ranges = sealed.ranges;
-        if let Some(merge) = merge.filter(|it| ranges.start < ranges.end && ranges.end <= it.ranges) {
-            let run_bytes = sealed.stats.run_bytes.0;
-            let run = Candidate { ranges, holder, attempt: sealed.attempt, run_bytes };
+        let ranges = output.ranges;
+        if let Some(merge) = merge.filter(|it| ranges.start < ranges.end && ranges.end <= it.shape().ranges) {
+            let run_bytes = output.stats.run_bytes.0;
+            let run = Candidate { ranges, holder, attempt: output.attempt, run_bytes };
             let runs = self
                 .candidates
-                .entry((stage, ranges.start / merge.ranges_per_batch(), sealed.coverage.clone()))
+                .entry((stage, ranges.start / merge.shape().ranges_per_batch(), output.coverage.clone()))
                 .or_default();
             if runs.contains(&run) {
                 return AdoptionDecision::Ignore;
@@ -95,43 +96,43 @@ impl Adoption {
     /// finished work.
     pub fn keep_disjoint_batches(&mut self, execution: &mut Execution) {
         let mut candidates: Vec<_> = std::mem::take(&mut self.candidates).into_iter().collect();
-        candidates.sort_by_key(|((stage, _, covers), runs)| {
-            (*stage, Reverse(runs.len() * covers.count() as usize))
+        candidates.sort_by_key(|((stage, _, coverage), runs)| {
+            (*stage, Reverse(runs.len() * coverage.count() as usize))
         });
-        for ((stage, part, covers), runs) in candidates {
-            keep_batch(execution, stage, part, &covers, runs);
+        for ((stage, part, coverage), runs) in candidates {
+            keep_batch(execution, stage, part, &coverage, runs);
         }
     }
 }
 
 /// Fragments are never adopted, so such a report either repeats a known one or comes too late.
-fn consider_fragment(graph: &TaskGraph, holder: WorkerIdx, sealed: &TaskOutput) -> AdoptionDecision {
-    let mut fragments = graph.split_tasks().flat_map(|task| graph.fragments(task));
-    let is_known = fragments.any(|fragment| graph.accepted(fragment) == Some((holder, sealed.attempt)));
-    if is_known || !sealed.files.is_empty() { AdoptionDecision::Ignore } else { AdoptionDecision::Drop }
+fn consider_fragment(graph: &TaskGraph, holder: WorkerIdx, output: &TaskOutput) -> AdoptionDecision {
+    let mut fragments = graph.fragments().split_tasks().flat_map(|task| graph.fragments().of(task));
+    let is_known = fragments.any(|fragment| graph.accepted(fragment) == Some((holder, output.attempt)));
+    if is_known || !output.files.is_empty() { AdoptionDecision::Ignore } else { AdoptionDecision::Drop }
 }
 
 /// Rebuilds a batch and accepts its runs, or drops them if it overlaps one that has been kept.
-fn keep_batch(execution: &mut Execution, stage: usize, part: u32, covers: &Coverage, runs: Vec<Candidate>) {
-    let inputs = unbatched_inputs(&execution.graph, stage, part, covers).filter(|_| !runs.is_empty());
+fn keep_batch(execution: &mut Execution, stage: usize, part: u32, coverage: &Coverage, runs: Vec<Candidate>) {
+    let inputs = unbatched_inputs(&execution.graph, stage, part, coverage).filter(|_| !runs.is_empty());
     let batch = inputs.map(|inputs| {
-        let group = execution.nearest_group(runs[0].holder, stage, part);
+        let group = batching::nearest_group(execution, runs[0].holder, stage, part);
         let graph = &mut execution.graph;
         let first_input = inputs.first().expect("a batch has an input").index as usize;
-        let source_set = graph[stage].source_set_of(graph[stage - 1].records[first_input].holder);
+        let source_set = graph[stage].shape().source_set_of(graph[stage - 1].records()[first_input].holder);
         let batch = graph[stage].add_batch(part, group as u32, source_set);
         for input in inputs {
-            graph[input.stage].started.insert(input.index);
+            graph[input.stage].metrics.mark_started(input.index);
             graph.join_batch(input, batch, graph[input.stage].metrics.mean_run_bytes());
         }
-        graph[stage].batches[batch as usize].closed = true;
+        graph[stage].close_batch(batch);
         batch
     });
-    let width = execution.graph[stage].width;
+    let width = execution.graph[stage].shape().width;
     for run in runs {
         let graph = &execution.graph;
         let task = batch
-            .zip(graph[stage].part_with_ranges(run.ranges))
+            .zip(graph[stage].shape().part_with_ranges(run.ranges))
             .map(|(batch, part)| TaskId::whole(stage, batch * width + part % width));
         match task.filter(|&task| graph.state(task) != TaskState::Done).zip(graph.age_of(run.attempt)) {
             Some((task, age)) => {
@@ -144,18 +145,18 @@ fn keep_batch(execution: &mut Execution, stage: usize, part: u32, covers: &Cover
 }
 
 /// Returns the task that produced this output, if the output matches one exactly.
-fn identify(graph: &TaskGraph, sealed: &TaskOutput) -> Option<TaskId> {
-    let number = usize::from(sealed.stage.0);
+fn identify(graph: &TaskGraph, output: &TaskOutput) -> Option<TaskId> {
+    let number = usize::from(output.stage.0);
     let stage = graph.stages().get(number)?;
-    let part = stage.part_with_ranges(sealed.ranges)?;
-    let piece = sealed.coverage.iter().next().filter(|&piece| piece < stage.pieces)?;
+    let part = stage.shape().part_with_ranges(output.ranges)?;
+    let piece = output.coverage.iter().next().filter(|&piece| piece < stage.shape().pieces)?;
     let task = match stage.is_map() {
         true => TaskId::whole(number, piece),
         false if stage.is_merge() => task_with_piece(graph, number, part, piece)?,
         false => TaskId::whole(number, part),
     };
     let is_fixed = !stage.is_merge() || stage.batch_of(task.index).is_some_and(|batch| batch.closed);
-    (is_fixed && graph.covers(task) == sealed.coverage).then_some(task)
+    (is_fixed && graph.coverage(task) == output.coverage).then_some(task)
 }
 
 /// The task of a stage whose run holds one part of a piece, if the piece has been batched that far.
@@ -163,7 +164,7 @@ fn task_with_piece(graph: &TaskGraph, stage: usize, part: u32, piece: u32) -> Op
     if !graph[stage].is_merge() {
         return graph[stage].tasks().contains(&piece).then_some(TaskId::whole(stage, piece));
     }
-    let width = graph[stage].width;
+    let width = graph[stage].shape().width;
     let input = task_with_piece(graph, stage - 1, part / width, piece)?;
     let batch = graph[stage - 1].reader_of(input.index)?;
     Some(TaskId::whole(stage, batch * width + part % width))
@@ -174,12 +175,12 @@ fn unbatched_inputs(
     graph: &TaskGraph,
     stage: usize,
     part: u32,
-    covers: &Coverage,
+    coverage: &Coverage,
 ) -> Option<BTreeSet<TaskId>> {
     let producers = &graph[stage - 1];
     let inputs: BTreeSet<_> =
-        covers.iter().map(|piece| task_with_piece(graph, stage - 1, part, piece)).collect::<Option<_>>()?;
+        coverage.iter().map(|piece| task_with_piece(graph, stage - 1, part, piece)).collect::<Option<_>>()?;
     let pieces: u32 = inputs.iter().map(|input| producers.pieces_of(input.index)).sum();
     let are_unbatched = inputs.iter().all(|input| producers.reader_of(input.index).is_none());
-    (are_unbatched && pieces > 0 && pieces == covers.count()).then_some(inputs)
+    (are_unbatched && pieces > 0 && pieces == coverage.count()).then_some(inputs)
 }

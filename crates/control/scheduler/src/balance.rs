@@ -9,8 +9,10 @@ use std::time::Duration;
 use tidewater_types::ByteCount;
 
 use crate::execution::Execution;
-use crate::graph::{Membership, TaskGraph, TaskId};
-use crate::workers::{WorkerIdx, Workers};
+use crate::graph::TaskGraph;
+use crate::ids::{Membership, TaskId, WorkerIdx};
+use crate::reduce_side;
+use crate::workers::Workers;
 
 /// Sending a split can cost its holder as much as mapping it. So a split is read remotely only if every
 /// holder needs longer for the tasks that it has left than this many usual tasks take.
@@ -50,10 +52,12 @@ impl LoadBalancer {
         }
         let workers = &execution.workers;
         // Every owner of a reduce-side merge waits for the last map task, so that comes before its own merges.
-        let can_postpone_merges =
-            |worker| execution.graph.stays_with_owners(1) && execution.backlog(worker, 0) == 0.0;
+        let can_postpone_merges = |worker| {
+            reduce_side::stays_with_owners(&execution.graph, 1) && execution.backlog(worker, 0) == 0.0
+        };
         let is_free = |&worker: &WorkerIdx| {
-            (workers[worker].idle || can_postpone_merges(worker)) && workers[worker].remote_group.is_none()
+            (workers[worker].is_idle() || can_postpone_merges(worker))
+                && workers[worker].remote_group().is_none()
         };
         let mut free: Vec<WorkerIdx> = workers.usable().filter(is_free).collect();
         while !free.is_empty()
@@ -86,7 +90,7 @@ impl LoadBalancer {
         }
         let is_eligible = |worker| {
             !execution.workers[worker].is_in(stage, group)
-                && (stage == 0 || execution.workers[worker].idle)
+                && (stage == 0 || execution.workers[worker].is_idle())
                 && (is_open || has_finished_stage(execution, worker, stage))
         };
         let Some(at) = free.iter().position(|&worker| is_eligible(worker)) else { return false };
@@ -102,16 +106,17 @@ impl LoadBalancer {
         worker: WorkerIdx,
         membership: Membership,
     ) -> bool {
+        let running = execution.attempts.count_on(worker);
         let worker = &execution.workers[worker];
         let stage = &execution.graph[usize::from(membership.stage)];
         let group = execution.graph.group(membership);
         if stage.is_map() || group.running == 0 || self.median_received < MIN_BYTES_TO_BALANCE.0 {
             return false;
         }
-        let range_bytes = stage.input_bytes(stage.tasks_of(membership.group).start) as f64;
+        let range_bytes = stage.input_bytes(stage.shape().tasks_of(membership.group).start) as f64;
         let median = self.median_received as f64 + range_bytes * (group.tasks_per_slot() + 1.0);
-        let own = worker.received.0 as f64 + range_bytes * (worker.attempts.len() + 1) as f64;
-        own / f64::from(worker.slots) > median * MAX_RECEIVED_OVER_MEDIAN
+        let own = worker.received().0 as f64 + range_bytes * (running + 1) as f64;
+        own / f64::from(worker.slots()) > median * MAX_RECEIVED_OVER_MEDIAN
     }
 }
 
@@ -126,11 +131,11 @@ pub fn take_remote_task(
     open_stages: usize,
     now: Duration,
 ) -> Option<TaskId> {
-    let (stage, group) = execution.workers[worker].remote_group?;
+    let (stage, group) = execution.workers[worker].remote_group()?;
     execution.clear_remote_group(worker);
     let stays = match stage {
         0 => needs_remote_workers(execution, stage, group, now),
-        _ if execution.graph.stays_with_owners(stage) => {
+        _ if reduce_side::stays_with_owners(&execution.graph, stage) => {
             stage < open_stages && needs_remote_workers(execution, stage, group, now)
         }
         _ => stage < open_stages && !is_throttled(execution, stage, group),
@@ -147,9 +152,9 @@ pub fn is_throttled(execution: &Execution, stage: usize, group: usize) -> bool {
     let stage = &execution.graph[stage];
     let column = &stage.groups[group];
     !(stage.is_map() || stage.is_merge())
-        && execution.attempts().next().is_some_and(|(task, ..)| task.stage == 0)
+        && execution.attempts.iter().next().is_some_and(|(task, ..)| task.stage == 0)
         && 3 * column.running > column.slots
-        && column.workers().any(|worker| execution.workers[worker].runs_stage(0))
+        && column.workers().any(|worker| execution.attempts.runs_stage(worker, 0))
 }
 
 fn most_overloaded(graph: &TaskGraph, groups: &[OverloadedGroup]) -> Option<usize> {
@@ -160,9 +165,9 @@ fn most_overloaded(graph: &TaskGraph, groups: &[OverloadedGroup]) -> Option<usiz
 fn wake_workers_with_tasks(execution: &mut Execution, now: Duration) {
     for index in execution.workers.all() {
         let worker = &execution.workers[index];
-        let is_assigned = worker.remote_group.is_some() || !worker.pinned.is_empty();
+        let is_assigned = worker.remote_group().is_some() || !worker.pinned.is_empty();
         let has_ready_tasks = |&membership: &Membership| execution.graph.group(membership).ready > 0;
-        if worker.idle && (is_assigned || worker.memberships.iter().any(has_ready_tasks)) {
+        if worker.is_idle() && (is_assigned || worker.memberships().iter().any(has_ready_tasks)) {
             execution.wake(index, now);
         }
     }
@@ -172,7 +177,7 @@ fn wake_workers_with_tasks(execution: &mut Execution, now: Duration) {
 fn has_finished_stage(execution: &Execution, worker: WorkerIdx, stage: usize) -> bool {
     let tasks = &execution.graph[stage];
     let is_finished =
-        |group: usize| tasks.batches.get(group).is_none_or(|it| it.wanted <= tasks.groups[group].running);
+        |group: usize| tasks.batches().get(group).is_none_or(|it| it.wanted <= tasks.groups[group].running);
     execution.workers[worker].memberships_in(stage).all(|membership| is_finished(membership.group as usize))
 }
 
@@ -191,7 +196,7 @@ fn needs_remote_workers(execution: &Execution, stage: usize, group: usize, now: 
         true => target.workers().all(is_behind),
         false => !tasks.is_merge() && target.tasks_per_slot() > MIN_BACKLOG_FOR_REMOTE_REDUCE,
     };
-    (is_overloaded && !execution.graph.stays_with_owners(stage))
+    (is_overloaded && !reduce_side::stays_with_owners(&execution.graph, stage))
         || is_open_to_all(execution, stage, group, now)
 }
 
@@ -199,9 +204,9 @@ fn needs_remote_workers(execution: &Execution, stage: usize, group: usize, now: 
 /// serves its readers before it runs its own task, so one that has many readers maps slowly.
 fn map_slowdown(execution: &Execution, worker: WorkerIdx, now: Duration) -> f64 {
     let usual = execution.graph[0].metrics.mean_task_time().filter(|usual| !usual.is_zero());
-    let tasks = execution.workers[worker].attempts.iter().map(|&(_, task)| task);
+    let tasks = execution.attempts.tasks_on(worker);
     let started =
-        tasks.filter(|task| task.stage == 0).map(|task| execution.attempt(task, worker).started).min();
+        tasks.filter(|task| task.stage == 0).map(|task| execution.attempts.get(task, worker).started).min();
     let ratio = |(usual, started)| now.saturating_sub(started).div_duration_f64(usual);
     usual.zip(started).map_or(1.0, ratio).max(1.0)
 }
@@ -209,14 +214,14 @@ fn map_slowdown(execution: &Execution, worker: WorkerIdx, now: Duration) -> f64 
 /// Whether no member is present, or the members are no closer to the input than other workers.
 fn is_open_to_all(execution: &Execution, stage: usize, group: usize, now: Duration) -> bool {
     let timeout = execution.absence_timeout();
-    execution.graph.has_moved_from_owner(stage, group)
+    reduce_side::has_moved_from_owner(&execution.graph, stage, group)
         || execution.graph[stage].groups[group]
             .workers()
             .all(|worker| execution.workers[worker].is_absent(now, timeout))
 }
 
 fn median_received(workers: &Workers) -> u64 {
-    let per_slot = |worker| workers[worker].received.0 / u64::from(workers[worker].slots);
+    let per_slot = |worker| workers[worker].received().0 / u64::from(workers[worker].slots());
     let mut shares: Vec<u64> = workers.usable().map(per_slot).collect();
     let middle = shares.len() / 2;
     if shares.is_empty() { 0 } else { *shares.select_nth_unstable(middle).1 }

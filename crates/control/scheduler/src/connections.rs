@@ -1,7 +1,7 @@
 //! Which workers have read from which, for the job's report.
 
 use crate::containers::BitSet;
-use crate::workers::WorkerIdx;
+use crate::ids::WorkerIdx;
 
 /// A set of ordered pairs of workers: for each reader, the workers that it reads from.
 #[derive(Debug, Default)]

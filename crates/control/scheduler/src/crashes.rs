@@ -11,7 +11,6 @@ use tidewater_types::{Failure, TaskKey, WorkerId};
 
 use crate::execution::Execution;
 use crate::graph::TaskState;
-use crate::retry::RetryTracker;
 
 const MAX_CRASHED_WORKERS: usize = 2;
 
@@ -68,11 +67,11 @@ impl CrashTracker {
 
     /// Turns each ready task that has crashed into a retry, which goes ahead of other tasks. Otherwise a job
     /// whose every task is at fault would crash a worker with each of them before it repeated any.
-    pub fn retry_first(&self, execution: &mut Execution, retries: &mut RetryTracker, now: Duration) {
+    pub fn retry_first(&self, execution: &mut Execution, now: Duration) {
         for &key in self.crashes.keys() {
             for task in execution.graph.tasks_with_key(key) {
                 if execution.graph.state(task) == TaskState::Ready {
-                    retries.hold(execution, task, now);
+                    execution.hold(task, now);
                 }
             }
         }

@@ -13,10 +13,12 @@
 
 use std::time::Duration;
 
-use crate::balance::{self, LoadBalancer};
+use crate::balance::LoadBalancer;
+use crate::crashes::CrashTracker;
 use crate::execution::Execution;
-use crate::graph::{MemberQueue, Membership, QueueKind, TaskId, TaskState};
-use crate::workers::WorkerIdx;
+use crate::graph::{MemberQueue, QueueKind, TaskState};
+use crate::ids::{Membership, TaskId, WorkerIdx};
+use crate::{balance, reduce_side};
 
 /// A task is queued behind a running one only while each slot has this many more tasks to run. Even a worker
 /// of half the usual speed then finishes both before the other workers run out of tasks.
@@ -26,7 +28,7 @@ const MIN_BACKLOG_TO_QUEUE: f64 = 4.0;
 /// it or hold it.
 pub struct Dispatcher<'a> {
     pub execution: &'a mut Execution,
-    pub balancer: &'a mut LoadBalancer,
+    pub balancer: &'a LoadBalancer,
     pub worker: WorkerIdx,
     /// Only the tasks of this many stages may start.
     pub open_stages: usize,
@@ -34,7 +36,28 @@ pub struct Dispatcher<'a> {
 }
 
 impl Dispatcher<'_> {
-    pub fn take_for_free_slot(&mut self) -> Option<TaskId> {
+    /// Takes the worker's next task. `is_queued` says that the task would wait behind a running one.
+    pub fn take(&mut self, crashes: &CrashTracker, is_queued: bool) -> Option<TaskId> {
+        let id = self.execution.workers[self.worker].id;
+        let takes_only_retries = crashes.awaits_retry(self.execution, id);
+        loop {
+            let task = match (takes_only_retries, is_queued) {
+                (false, false) => self.take_for_free_slot()?,
+                (false, true) => self.take_for_queue()?,
+                (true, false) => self.take_pinned()?,
+                (true, true) => return None,
+            };
+            if !crashes.must_move(self.execution, self.execution.graph.key_of(task), id) {
+                return Some(task);
+            }
+            // A speculative attempt is simply not started.
+            if self.execution.graph.state(task) != TaskState::Running {
+                self.execution.hold(task, self.now);
+            }
+        }
+    }
+
+    fn take_for_free_slot(&mut self) -> Option<TaskId> {
         self.take_pinned()
             .or_else(|| (0..self.open_stages).find_map(|stage| self.take_recovery(stage)))
             .or_else(|| self.take_fragment())
@@ -50,24 +73,24 @@ impl Dispatcher<'_> {
 
     /// Whether the worker has been assigned to map other workers' splits, and has none of its own left.
     fn helps_map(&self) -> bool {
-        self.execution.workers[self.worker].remote_group.is_some_and(|(stage, _)| stage == 0)
+        self.execution.workers[self.worker].remote_group().is_some_and(|(stage, _)| stage == 0)
             && self.execution.backlog(self.worker, 0) == 0.0
     }
 
     /// Takes a task to queue behind a running one, which hides the round trip to the leader.
-    pub fn take_for_queue(&mut self) -> Option<TaskId> {
+    fn take_for_queue(&mut self) -> Option<TaskId> {
         if self.has_task_that_needs_a_free_slot() || self.execution.has_waiting_attempt(self.worker) {
             return None;
         }
         self.take_local(true)
     }
 
-    pub fn take_pinned(&mut self) -> Option<TaskId> {
+    fn take_pinned(&mut self) -> Option<TaskId> {
         while let Some(pinned) = self.execution.workers[self.worker].pinned.pop_front() {
             let expected = if pinned.is_speculative { TaskState::Running } else { TaskState::Held };
             if self.execution.graph.state(pinned.task) == expected
                 && self.execution.graph.has_inputs(pinned.task)
-                && !self.execution.is_running_on(pinned.task, self.worker)
+                && !self.execution.attempts.is_running_on(pinned.task, self.worker)
             {
                 return Some(pinned.task);
             }
@@ -85,12 +108,12 @@ impl Dispatcher<'_> {
     /// Takes a fragment, up to the worker's fair share. When there are fewer fragments than slots, the first
     /// worker to ask must not fill all of its own slots.
     fn take_fragment(&self) -> Option<TaskId> {
-        let ready = self.execution.graph.ready_fragments();
+        let ready = self.execution.graph.fragments().ready();
         let fragment = *ready.first().filter(|fragment| fragment.stage < self.open_stages)?;
         let worker = &self.execution.workers[self.worker];
         let is_working = |task: TaskId| task.is_fragment() && self.execution.graph.has_inputs(task);
-        let running = worker.attempts.iter().filter(|&&(_, task)| is_working(task)).count();
-        let share = (ready.len() + running) * worker.slots as usize;
+        let running = self.execution.attempts.tasks_on(self.worker).filter(|&task| is_working(task)).count();
+        let share = (ready.len() + running) * worker.slots() as usize;
         (running < share.div_ceil(self.execution.usable_slots() as usize)).then_some(fragment)
     }
 
@@ -106,8 +129,8 @@ impl Dispatcher<'_> {
         let worker = &self.execution.workers[self.worker];
         !worker.pinned.is_empty()
             || self.helps_map()
-            || !graph.ready_fragments().is_empty()
-            || worker.memberships.iter().any(has_one)
+            || !graph.fragments().ready().is_empty()
+            || worker.memberships().iter().any(has_one)
     }
 
     fn take_local(&mut self, is_queued: bool) -> Option<TaskId> {
@@ -123,14 +146,15 @@ impl Dispatcher<'_> {
         let execution = &*self.execution;
         let has_producers_left = || execution.backlog(self.worker, stage - 1) > 0.0;
         if !execution.graph[stage].is_merge()
-            || (can_wait && execution.graph.awaits_last_wave(stage) && has_producers_left())
+            || (can_wait && reduce_side::awaits_last_wave(&execution.graph, stage) && has_producers_left())
         {
             return None;
         }
         let tasks = &mut self.execution.graph[stage];
         let index = self.execution.workers[self.worker].memberships_in(stage).find_map(|membership| {
             let group = membership.group as usize;
-            tasks.pop_own_merge(membership, can_wait).or_else(|| tasks.pop(group, QueueKind::Shared))
+            reduce_side::pop_own_merge(tasks, membership, can_wait)
+                .or_else(|| tasks.pop(group, QueueKind::Shared))
         })?;
         Some(TaskId::whole(stage, index))
     }
@@ -186,8 +210,9 @@ impl Dispatcher<'_> {
         let worker = &self.execution.workers[self.worker];
         let stage = usize::from(membership.stage);
         let group = self.execution.graph.group(membership);
-        let running = worker.attempts.iter().filter(|(_, task)| task.stage == stage).count() as u64;
-        let share = u64::from(group.ready + group.running) * u64::from(worker.slots);
+        let running =
+            self.execution.attempts.tasks_on(self.worker).filter(|task| task.stage == stage).count() as u64;
+        let share = u64::from(group.ready + group.running) * u64::from(worker.slots());
         stage > 0 && running >= share.div_ceil(u64::from(group.slots.max(1))).max(1)
     }
 
@@ -208,7 +233,7 @@ impl Dispatcher<'_> {
 
     /// Chooses the member of a row to steal from: one that is absent, or else the one with the longest queue.
     fn find_victim(&self, stage: usize, row: usize) -> Option<u32> {
-        let Execution { graph, workers, .. } = &*self.execution;
+        let Execution { graph, workers, attempts, .. } = &*self.execution;
         let group = &graph[stage].groups[row];
         let timeout = self.execution.absence_timeout();
         if let Some(absent) =
@@ -218,9 +243,8 @@ impl Dispatcher<'_> {
         }
         // A member that has only just been woken is about to ask for the task itself.
         let victim = group.busiest_member(|member: &MemberQueue| {
-            let worker = &workers[member.worker];
-            !worker.attempts.is_empty() || self.now > worker.seen_at
+            attempts.count_on(member.worker) > 0 || self.now > workers[member.worker].seen_at()
         });
-        victim.filter(|_| !graph.stays_with_owners(stage))
+        victim.filter(|_| !reduce_side::stays_with_owners(graph, stage))
     }
 }

@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use tidewater_types::ExcludedWorkerReport;
 
-use crate::workers::{Worker, WorkerIdx, WorkerState, Workers};
+use crate::ids::WorkerIdx;
+use crate::workers::{Worker, WorkerState, Workers};
 
 const MAX_FAILURES: usize = 3;
 const LINK_FAILURE_WINDOW: Duration = Duration::from_secs(120);
@@ -46,7 +47,7 @@ pub enum Evidence {
     /// A peer answered no ping.
     LinkTimeout,
     /// Another worker ran a task that this one said it could not.
-    Unfit,
+    Unsuitable,
 }
 
 #[derive(Debug)]
@@ -80,7 +81,7 @@ impl LinkFailure {
 
     /// Whether the job still uses the link.
     fn is_open(&self, workers: &Workers) -> bool {
-        workers[self.caller].state.keeps_attempts() && workers[self.peer].state.serves_runs()
+        workers[self.caller].state().keeps_attempts() && workers[self.peer].state().serves_runs()
     }
 }
 
@@ -207,6 +208,7 @@ impl ExclusionTracker {
 /// Returns whether at least half of the workers would still be usable after one more exclusion. When more
 /// than that fail, the cause is probably not in the workers.
 pub fn has_room_for_exclusion(workers: &Workers) -> bool {
-    let is_candidate = |worker: &&Worker| worker.state.holds_replicas() && worker.normal_state.takes_tasks();
+    let is_candidate =
+        |worker: &&Worker| worker.state().holds_replicas() && worker.normal_state().takes_tasks();
     2 * workers.usable().count().saturating_sub(1) >= workers.iter().filter(is_candidate).count()
 }

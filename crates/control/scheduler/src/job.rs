@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tidewater_types::{ByteCount, JobId, JobPlan, JobSplits};
 
-use crate::graph::{TaskGraph, TaskId};
+use crate::graph::TaskGraph;
+use crate::ids::TaskId;
 
 /// A job's timeout is this minimum, plus the time for each worker to process its input at this rate.
 const MIN_JOB_TIMEOUT: Duration = Duration::from_secs(15 * 60);
@@ -42,7 +43,7 @@ impl JobInfo {
         let file =
             split.and_then(|(input, slices)| Some(self.plan.inputs[input].files.get(slices.first()?.file)));
         let subject = file.map_or_else(|| stage.ranges_of(task.index).to_string(), |file| file.name());
-        format!("the {} task for {subject}", self.plan.stage_name(stage.kind))
+        format!("the {} task for {subject}", self.plan.stage_name(stage.shape().kind))
     }
 }
 

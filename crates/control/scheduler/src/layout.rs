@@ -11,20 +11,21 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_types::{FileId, FileLocation, InputFile, WorkerId};
+use tidewater_types::{FileId, FileLocation, HashRanges, InputFile, WorkerId};
 
 use crate::adoption::Adoption;
 use crate::containers::{TaskQueue, splitmix64};
 use crate::execution::Execution;
-use crate::graph::{LocalityGroup, MemberQueue, Membership, QueueKind, TaskState};
+use crate::graph::{LocalityGroup, MemberQueue, StageState};
+use crate::ids::{Membership, WorkerIdx};
 use crate::job::JobInfo;
-use crate::workers::WorkerIdx;
+use crate::reduce_side;
 
 #[derive(Debug, Default)]
 pub struct GroupLayout {
     /// The map stage's group for each set of replica holders. With no holders, every worker is a member.
     map_groups: BTreeMap<Vec<WorkerIdx>, u32>,
-    /// Each file's index in `split_groups`, sorted. It is built when a file first moves, which is rare.
+    /// Each file's span of splits, sorted. It is built when a file first moves, which is rare.
     spans: Vec<(FileId, u32)>,
     /// The files that moved before the groups were formed, with their new holders.
     early_moves: BTreeMap<FileId, Vec<WorkerId>>,
@@ -46,11 +47,12 @@ impl GroupLayout {
         adoption: &Adoption,
         now: Duration,
     ) {
+        let mut spans = Vec::new();
         for (split, file) in job.splits.starts(&job.plan.inputs) {
             let group = self.map_group(execution, file.as_ref().map_or(&[], InputFile::holders), now);
-            execution.graph[0].split_groups.push((split, group));
+            spans.push((split, group));
         }
-        execution.graph[0].split_groups.shrink_to_fit();
+        execution.graph[0].split_groups.set_spans(spans);
         execution.graph[0].groups.shrink_to_fit();
 
         let mut order: Vec<WorkerIdx> = execution.workers.usable().collect();
@@ -64,27 +66,16 @@ impl GroupLayout {
             if !execution.graph[stage - 1].is_merge() {
                 subgrids = vec![everyone.clone()];
             }
-            execution.graph.restore_parts(stage, adoption.merged_runs(stage).map(|(ranges, _)| ranges));
+            execution.part_sizer.restore_parts(
+                &mut execution.graph,
+                stage,
+                adoption.merged_runs(stage).map(|(ranges, _)| ranges),
+            );
             subgrids = form_stage_groups(execution, adoption, stage, &subgrids);
         }
-        order.iter().for_each(|&worker| self.add_worker(execution, worker));
+        order.iter().for_each(|&worker| add_worker(execution, worker));
         for (file, holders) in std::mem::take(&mut self.early_moves) {
             self.reassign_splits(job, execution, file, &holders, now);
-        }
-    }
-
-    /// Puts a worker into the smallest row and column of each exchange in which it has none yet.
-    pub fn add_worker(&self, execution: &mut Execution, worker: WorkerIdx) {
-        if let Some(&anywhere) = self.map_groups.get(&Vec::new()) {
-            join_group(execution, worker, 0, anywhere as usize);
-        }
-        for stage in 1..execution.graph.stage_count() {
-            let is_inner_level = execution.graph[stage].is_merge() && execution.graph[stage - 1].is_merge();
-            if !is_inner_level && execution.workers[worker].memberships_in(stage).next().is_none() {
-                let groups = &execution.graph[stage].groups;
-                let smallest = (0..groups.len()).min_by_key(|&group| groups[group].slots);
-                smallest.into_iter().for_each(|group| join_group(execution, worker, stage, group));
-            }
         }
     }
 
@@ -114,19 +105,7 @@ impl GroupLayout {
     ) {
         let Some(span) = self.span_of(job, file) else { return };
         let group = self.map_group(execution, holders, now);
-        let map = &mut execution.graph[0];
-        let end = map.split_groups.get(span + 1).map_or(map.tasks().end, |next| next.0);
-        let splits = map.split_groups[span].0..end;
-        let ready: Vec<u32> = splits.filter(|&split| map.state(split) == TaskState::Ready).collect();
-        // The change of state moves each task from the old group's count of ready tasks to the new one's.
-        ready.iter().for_each(|&split| map.set_state(split, TaskState::Blocked));
-        map.split_groups[span].1 = group;
-        for split in ready {
-            map.set_state(split, TaskState::Ready);
-            let kind =
-                if map.accepted_once.contains(split) { QueueKind::Recovery } else { QueueKind::Shared };
-            map.groups[group as usize].queue(kind).push(split);
-        }
+        execution.graph[0].move_splits(span, group);
     }
 
     fn span_of(&mut self, job: &JobInfo, file: FileId) -> Option<usize> {
@@ -155,8 +134,26 @@ impl GroupLayout {
         execution.graph[0].groups.push(LocalityGroup::default());
         let members = if holders.is_empty() { execution.workers.usable().collect() } else { holders.clone() };
         members.into_iter().for_each(|worker| join_group(execution, worker, 0, group));
+        if holders.is_empty() {
+            execution.graph[0].split_groups.external = Some(group);
+        }
         self.map_groups.insert(holders, group as u32);
         group as u32
+    }
+}
+
+/// Puts a worker into the smallest row and column of each exchange in which it has none yet.
+pub fn add_worker(execution: &mut Execution, worker: WorkerIdx) {
+    if let Some(external) = execution.graph[0].split_groups.external {
+        join_group(execution, worker, 0, external);
+    }
+    for stage in 1..execution.graph.stage_count() {
+        let is_inner_level = execution.graph[stage].is_merge() && execution.graph[stage - 1].is_merge();
+        if !is_inner_level && execution.workers[worker].memberships_in(stage).next().is_none() {
+            let groups = &execution.graph[stage].groups;
+            let smallest = (0..groups.len()).min_by_key(|&group| groups[group].slots);
+            smallest.into_iter().for_each(|group| join_group(execution, worker, stage, group));
+        }
     }
 }
 
@@ -186,13 +183,14 @@ fn form_stage_groups(
     subgrids: &[Vec<SubgridMember>],
 ) -> Vec<Vec<SubgridMember>> {
     let is_merge = execution.graph[stage].is_merge();
-    let width = if is_merge { execution.graph[stage].width as usize } else { 0 };
+    let width = if is_merge { execution.graph[stage].shape().width as usize } else { 0 };
     let mut next_subgrids = vec![Vec::new(); subgrids.len() * width];
     for (part, subgrid) in subgrids.iter().enumerate() {
-        let rows = execution.graph[stage].rows_for(subgrid.len());
+        let rows = row_count(&execution.graph[stage], subgrid.len());
         for row in 0..rows {
             let group = execution.graph[stage].groups.len();
-            let open_batches = vec![(!is_merge).then_some(part as u32); execution.graph[stage].source_sets()];
+            let open_batches =
+                vec![(!is_merge).then_some(part as u32); execution.graph[stage].shape().source_sets];
             execution.graph[stage].groups.push(LocalityGroup {
                 part: part as u32,
                 open_batches,
@@ -205,7 +203,7 @@ fn form_stage_groups(
                 }
             }
             let owners =
-                is_merge.then(|| execution.graph[stage].owners_in(group, adoption.merged_runs(stage)));
+                is_merge.then(|| slice_owners(&execution.graph[stage], group, adoption.merged_runs(stage)));
             let formed = &mut execution.graph[stage].groups[group];
             formed.owners = owners.unwrap_or_default();
             formed.next_groups = vec![0; width];
@@ -219,6 +217,28 @@ fn form_stage_groups(
     next_subgrids
 }
 
+/// Returns the number of rows into which a subgrid of this many workers is divided.
+fn row_count(stage: &StageState, workers: usize) -> usize {
+    let shape = stage.shape();
+    reduce_side::row_count(stage).unwrap_or(match shape.is_merge() && shape.width > 1 {
+        // Rounding down makes rows a little long. In a row that is too short, some members would own two slices.
+        true => (workers / shape.fan_in as usize).max(1),
+        false => workers.div_ceil(shape.fan_in as usize).max(1),
+    })
+}
+
+/// Returns the position in a row of the owner of each of a merge stage's slices.
+fn slice_owners(
+    stage: &StageState,
+    row: usize,
+    adopted: impl Iterator<Item = (HashRanges, WorkerIdx)>,
+) -> Vec<u32> {
+    let width = stage.shape().width;
+    let members = stage.groups[row].members.len().max(1) as u32;
+    reduce_side::owners(stage, adopted)
+        .unwrap_or_else(|| (0..width).map(|slice| (slice + row as u32) % width % members).collect())
+}
+
 fn join_group(execution: &mut Execution, index: WorkerIdx, stage: usize, group: usize) {
     let worker = &mut execution.workers[index];
     if worker.is_in(stage, group) {
@@ -227,8 +247,7 @@ fn join_group(execution: &mut Execution, index: WorkerIdx, stage: usize, group: 
     let joined = &mut execution.graph[stage].groups[group];
     let membership =
         Membership { stage: stage as u8, group: group as u32, member: joined.members.len() as u32 };
-    let position = worker.memberships.partition_point(|other| other.stage <= membership.stage);
-    worker.memberships.insert(position, membership);
+    worker.add_membership(membership);
     joined.members.push(MemberQueue { worker: index, queue: TaskQueue::default() });
-    joined.slots += if worker.is_usable() { worker.slots } else { 0 };
+    joined.slots += worker.usable_slots();
 }

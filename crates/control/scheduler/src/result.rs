@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tidewater_types::{Failure, FailureKind, OutputDestination, StoredFile, WorkerId};
 
-use crate::ReplicaPlacement;
-use crate::graph::TaskId;
-use crate::workers::{Worker, WorkerIdx, Workers};
+use crate::ids::{TaskId, WorkerIdx};
+use crate::placement::ReplicaPlacement;
+use crate::workers::{Worker, Workers};
 
 /// How long a job waits for workers to come back, when those that are left cannot finish it.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -22,6 +22,8 @@ pub struct ResultFiles {
     has_two_domains: bool,
     has_two_live_domains: bool,
     stalled_since: Option<Duration>,
+    /// How many attempts at the result each worker has been given.
+    attempts: BTreeMap<WorkerIdx, u64>,
 }
 
 impl ResultFiles {
@@ -35,6 +37,7 @@ impl ResultFiles {
             has_two_domains: false,
             has_two_live_domains: false,
             stalled_since: None,
+            attempts: BTreeMap::new(),
         }
     }
 
@@ -76,11 +79,15 @@ impl ResultFiles {
     }
 
     /// Chooses the workers that get a replica besides the writer. It prefers usable workers, but if there are
-    /// none, any live worker takes the second replica. Each `serial` gives a different copyset.
-    pub fn choose_replicas(&mut self, workers: &Workers, writer: WorkerIdx, serial: u64) -> Vec<WorkerId> {
+    /// none, any live worker takes the second replica.
+    pub fn choose_replicas(&mut self, workers: &Workers, writer: WorkerIdx) -> Vec<WorkerId> {
+        // A worker takes its copysets in turn, so they hold equal shares and a retry gets another one.
+        let attempts = self.attempts.entry(writer).or_default();
+        let serial = u64::from(writer) + *attempts;
+        *attempts += 1;
         let placement = self.placement.get_or_insert_with(|| {
             ReplicaPlacement::from_failure_domains(
-                workers.iter().filter_map(|it| Some((it.id, it.failure_domain.as_deref()?))).collect(),
+                workers.iter().filter_map(|it| Some((it.id, it.failure_domain()?))).collect(),
             )
         });
         let mut holders = vec![workers[writer].id];
@@ -112,7 +119,7 @@ impl ResultFiles {
 }
 
 fn is_alive(worker: &Worker) -> bool {
-    worker.state.holds_replicas()
+    worker.state().holds_replicas()
 }
 
 /// Removes dead holders from the files, and returns whether each file is still in enough failure domains.
@@ -121,7 +128,7 @@ fn retain_live_replicas(workers: &Workers, files: &mut [StoredFile], needs_two: 
     files.iter_mut().all(|file| {
         file.holders.retain(|&id| alive(id).is_some());
         let domain_names: BTreeSet<_> =
-            file.holders.iter().filter_map(|&id| Some(&alive(id)?.failure_domain)).collect();
+            file.holders.iter().filter_map(|&id| alive(id)?.failure_domain()).collect();
         domain_names.len() > usize::from(needs_two)
     })
 }

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use tidewater_types::{Failure, FailureKind};
 
+use crate::backoff::MAX_BACKOFF;
 use crate::containers::splitmix64;
 use crate::crashes::CrashTracker;
 use crate::execution::Execution;
-use crate::graph::{TaskId, TaskState};
-use crate::workers::{PinnedTask, Worker, WorkerIdx, Workers};
+use crate::ids::{TaskId, WorkerIdx};
+use crate::workers::{PinnedTask, Workers};
 
 /// With the backoff between them, this many failures take about 20 s, which is enough for a restart or a
 /// repair.
@@ -21,8 +22,6 @@ pub const MAX_TASK_FAILURES: usize = 24;
 /// workers and the successes by this ratio.
 const FAILURE_WINDOW: Duration = Duration::from_secs(20);
 const MAX_FAILURE_RATIO: usize = 3;
-const MIN_BACKOFF: Duration = Duration::from_millis(25);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// This many retries stay in the task's locality group. After that every other one may leave it, since
 /// the whole group can be at fault.
 const LOCAL_RETRIES: usize = 3;
@@ -42,7 +41,7 @@ pub enum FailureCause {
     /// No replica of the input, or no object store, could be read.
     InputUnavailable,
     /// The worker said that it cannot run the task, though another may.
-    Unfit(Failure),
+    Unsuitable(Failure),
     TimedOut,
     Other,
 }
@@ -63,13 +62,7 @@ struct FailureWindow {
 pub struct RetryTracker {
     window: Option<FailureWindow>,
     failures: BTreeMap<TaskId, Vec<TaskFailure>>,
-    /// Held tasks, by the time at which their backoff ends.
-    due: BTreeSet<(Duration, TaskId)>,
     lost_before: BTreeSet<WorkerIdx>,
-}
-
-pub fn backoff(failures: usize) -> Duration {
-    MAX_BACKOFF.min(MIN_BACKOFF * (1 << failures.min(16)))
 }
 
 impl RetryTracker {
@@ -82,12 +75,12 @@ impl RetryTracker {
     }
 
     /// The workers that have said that they cannot run a task, and why.
-    pub fn unfit_workers(&self, task: TaskId) -> BTreeMap<WorkerIdx, &Failure> {
-        let unfit = self.failures(task).iter().filter_map(|failure| match &failure.cause {
-            FailureCause::Unfit(reason) => Some((failure.worker, reason)),
+    pub fn unsuitable_workers(&self, task: TaskId) -> BTreeMap<WorkerIdx, &Failure> {
+        let unsuitable = self.failures(task).iter().filter_map(|failure| match &failure.cause {
+            FailureCause::Unsuitable(reason) => Some((failure.worker, reason)),
             _ => None,
         });
-        unfit.collect()
+        unsuitable.collect()
     }
 
     /// Returns how many failures the task now has.
@@ -127,7 +120,7 @@ impl RetryTracker {
         let is_persistent = window.failures >= MAX_FAILURE_RATIO * window.successes.max(window.workers.len());
         window.workers.extend(excluded);
         let failing = window.workers.len();
-        let members = workers.iter().filter(|worker| worker.failure_domain.is_some()).count();
+        let members = workers.members().count();
         if is_persistent && 2 * failing > members {
             let message =
                 format!("tasks keep failing on {failing} of {members} workers: {}", window.last_error);
@@ -136,42 +129,22 @@ impl RetryTracker {
         Ok(())
     }
 
-    /// Takes a task out of its queue, to be pinned to a worker at the given time.
-    pub fn hold(&mut self, execution: &mut Execution, task: TaskId, until: Duration) {
-        if !execution.graph.has_inputs(task) {
-            return execution.graph.set_state(task, TaskState::Blocked);
-        }
-        execution.graph.set_state(task, TaskState::Held);
-        self.due.insert((until, task));
-    }
-
-    /// Schedules a task's retry for this time. It has no effect unless the task is still held then.
-    fn retry_at(&mut self, time: Duration, task: TaskId) {
-        self.due.insert((time, task));
-    }
-
     /// Pins each task whose backoff is over to the worker that is least likely to fail it again. Tasks
     /// beyond the first `open_stages` stages wait.
     pub fn assign_due(
-        &mut self,
+        &self,
         execution: &mut Execution,
         crashes: &CrashTracker,
         open_stages: usize,
         now: Duration,
     ) {
-        while let Some(&(due, task)) = self.due.first()
-            && due <= now
-        {
-            self.due.pop_first();
-            if execution.graph.state(task) != TaskState::Held {
-                continue;
-            }
+        while let Some(task) = execution.pop_due(now) {
             match self.choose_worker(execution, crashes, task, now).filter(|_| task.stage < open_stages) {
                 // It goes ahead of older retries, so that a doomed job soon has one task at its limit.
                 Some(worker) => {
                     execution.workers[worker].pinned.push_front(PinnedTask { task, is_speculative: false })
                 }
-                None => self.retry_at(now + MAX_BACKOFF, task),
+                None => execution.hold(task, now + MAX_BACKOFF),
             }
         }
     }
@@ -184,7 +157,7 @@ impl RetryTracker {
         now: Duration,
     ) -> Option<WorkerIdx> {
         let failures = self.failures(task);
-        let unfit = self.unfit_workers(task);
+        let unsuitable = self.unsuitable_workers(task);
         let group = execution.graph.group_of(task);
         let key = execution.graph.key_of(task);
         let absence_timeout = execution.absence_timeout();
@@ -192,7 +165,7 @@ impl RetryTracker {
         let salt = splitmix64(u64::from(task.index) << 8 | failures.len() as u64);
         execution.workers.usable().min_by_key(|&index| {
             let worker = &execution.workers[index];
-            let is_known_to_fail = crashes.has_crashed(key, worker.id) || unfit.contains_key(&index);
+            let is_known_to_fail = crashes.has_crashed(key, worker.id) || unsuitable.contains_key(&index);
             let is_absent = worker.is_absent(now, absence_timeout);
             let is_remote = prefers_local && !worker.is_in(task.stage, group);
             let failures_there = failures.iter().filter(|failure| failure.worker == index).count();
@@ -208,17 +181,11 @@ impl RetryTracker {
         })
     }
 
-    /// Takes back the retries that were pinned to a worker. Its speculative attempts are dropped.
-    pub fn unpin_all(&mut self, worker: &mut Worker, now: Duration) {
-        let retries = std::mem::take(&mut worker.pinned).into_iter().filter(|pinned| !pinned.is_speculative);
-        self.due.extend(retries.map(|pinned| (now, pinned.task)));
-    }
-
     /// Forgets a task's failures to read its input, since its success shows that the outage is over.
     pub fn task_succeeded(&mut self, task: TaskId) {
         if let Some(failures) = self.failures.get_mut(&task) {
             failures.retain(|failure| {
-                !matches!(failure.cause, FailureCause::InputUnavailable | FailureCause::Unfit(_))
+                !matches!(failure.cause, FailureCause::InputUnavailable | FailureCause::Unsuitable(_))
             });
         }
     }
@@ -239,7 +206,7 @@ impl RetryTracker {
         let is_first_loss = self.lost_before.insert(worker);
         self.forget(|it| {
             it.worker == worker
-                && (is_first_loss || matches!(it.cause, FailureCause::RunLost | FailureCause::Unfit(_)))
+                && (is_first_loss || matches!(it.cause, FailureCause::RunLost | FailureCause::Unsuitable(_)))
         });
     }
 

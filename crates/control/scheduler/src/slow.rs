@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use tidewater_types::{Slowdown, WorkerId};
 
+use crate::exclusion::ExclusionTracker;
 use crate::execution::Execution;
-use crate::graph::{TaskId, TaskState};
+use crate::graph::TaskState;
+use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
-use crate::workers::{WorkerIdx, WorkerState};
-use crate::{JobScheduler, speculation};
+use crate::workers::WorkerState;
+use crate::{lineage, speculation, transitions};
 
 /// With fewer other workers than this, slow ones are used like any other.
 const MIN_HEALTHY_WORKERS: usize = 2;
@@ -25,47 +27,60 @@ const MAX_RECOMPUTING_WORKERS: usize = 8;
 #[derive(Debug, Default)]
 pub struct SlowWorkers(BTreeMap<WorkerIdx, Duration>);
 
-impl JobScheduler {
-    /// Sets the complete list of slow workers. Call it before the scheduler starts, and with every tick.
-    pub fn set_slow_workers(&mut self, slow: &[(WorkerId, Slowdown)], now: Duration) {
-        if self.outcome.is_some() || (slow.is_empty() && self.slow.0.is_empty()) {
+impl SlowWorkers {
+    /// Excludes the workers that are slow now, and reinstates those that have recovered.
+    pub fn update(
+        &mut self,
+        job: &JobInfo,
+        execution: &mut Execution,
+        exclusions: &ExclusionTracker,
+        slow: &[(WorkerId, Slowdown)],
+        now: Duration,
+    ) {
+        if slow.is_empty() && self.0.is_empty() {
             return;
         }
-        let workers = &self.execution.workers;
+        let workers = &execution.workers;
         let mut slow: BTreeMap<WorkerIdx, Slowdown> =
-            slow.iter().filter_map(|&(id, slowness)| Some((workers.find(id)?, slowness))).collect();
-        slow.retain(|&worker, _| workers[worker].state.serves_runs());
+            slow.iter().filter_map(|&(id, slowdown)| Some((workers.find(id)?, slowdown))).collect();
+        slow.retain(|&worker, _| workers[worker].state().serves_runs());
         let is_healthy = |worker: &WorkerIdx| {
-            let state = workers[*worker].state;
-            let has_recovered = state == WorkerState::Excluded && self.slow.0.contains_key(worker);
+            let state = workers[*worker].state();
+            let has_recovered = state == WorkerState::Excluded && self.0.contains_key(worker);
             (state.takes_tasks() || has_recovered) && !slow.contains_key(worker)
         };
         if workers.all().filter(is_healthy).count() < MIN_HEALTHY_WORKERS {
             slow.clear();
         }
-        let recovered: Vec<_> = self.slow.0.extract_if(.., |worker, _| !slow.contains_key(worker)).collect();
+        let recovered: Vec<_> = self.0.extract_if(.., |worker, _| !slow.contains_key(worker)).collect();
         for (worker, _) in recovered {
-            if self.execution.workers[worker].state == WorkerState::Excluded {
-                self.reinstate(worker, now);
+            if execution.workers[worker].state() == WorkerState::Excluded {
+                transitions::reinstate(execution, worker, exclusions.is_excluded(worker), now);
             }
         }
-        for (worker, slowness) in slow {
-            self.slow.0.entry(worker).or_insert(now);
-            self.restrict(worker, WorkerState::Excluded, now);
-            self.recompute_runs_if_faster(worker, slowness.serving_bytes_per_second, now);
+        for (worker, slowdown) in slow {
+            self.0.entry(worker).or_insert(now);
+            transitions::restrict(execution, worker, WorkerState::Excluded, now);
+            self.recompute_runs_if_faster(job, execution, worker, slowdown.serving_bytes_per_second, now);
         }
     }
 
-    fn recompute_runs_if_faster(&mut self, worker: WorkerIdx, bytes_per_second: u64, now: Duration) {
-        let execution = &mut self.execution;
-        if !execution.has_started || execution.workers[worker].runs == 0 || now < self.slow.0[&worker] {
+    fn recompute_runs_if_faster(
+        &mut self,
+        job: &JobInfo,
+        execution: &mut Execution,
+        worker: WorkerIdx,
+        bytes_per_second: u64,
+        now: Duration,
+    ) {
+        if !execution.has_started || !execution.holds_runs(worker) || now < self.0[&worker] {
             return;
         }
-        self.slow.0.insert(worker, now + COMPARISON_INTERVAL);
-        let costs = RecomputeCosts::of(&self.job, execution, worker);
+        self.0.insert(worker, now + COMPARISON_INTERVAL);
+        let costs = RecomputeCosts::of(job, execution, worker);
         if costs.unread_bytes > costs.recomputing.as_secs_f64() * bytes_per_second as f64 {
             // The runs are not dropped, so that their readers keep their progress until they are redirected.
-            execution.invalidate_worker(worker, now);
+            lineage::invalidate_worker(execution, worker, now);
         }
     }
 }
@@ -90,10 +105,12 @@ impl RecomputeCosts {
             let task_time = speculation::expected_time(job, graph, first);
             time_so_far += task_time.saturating_mul((held.len() as u32).div_ceil(recomputers));
             let unread_share = |&(task, _): &(TaskId, _)| match graph[stage].reader_of(task.index) {
-                _ if graph.is_repartition(task) => f64::from(graph.state(task.parent()) == TaskState::Split),
+                _ if graph.fragments().is_repartition(task) => {
+                    f64::from(graph.state(task.parent()) == TaskState::Split)
+                }
                 Some(batch) => {
                     let readers = &graph[stage + 1];
-                    f64::from(readers.batches[batch as usize].wanted) / readers.tasks_of(batch).len() as f64
+                    f64::from(readers.batch(batch).wanted) / readers.shape().tasks_of(batch).len() as f64
                 }
                 None => 1.0,
             };

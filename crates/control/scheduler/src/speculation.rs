@@ -6,14 +6,14 @@
 
 use std::time::Duration;
 
-use crate::execution::Execution;
-use crate::graph::{TaskGraph, TaskId};
+use crate::execution::{Execution, MIN_ABSENCE_TIMEOUT, STRAGGLER_FACTOR};
+use crate::graph::TaskGraph;
+use crate::ids::{TaskId, WorkerIdx};
 use crate::job::{JobInfo, time_for};
 use crate::retry::RetryTracker;
-use crate::workers::{PinnedTask, WorkerIdx};
+use crate::workers::PinnedTask;
 
-/// A straggler has taken this many times the expected time, plus this margin. Machines differ twofold.
-pub const STRAGGLER_FACTOR: u32 = 3;
+/// An attempt must exceed [`STRAGGLER_FACTOR`] times its expected time by this much to be a straggler.
 const STRAGGLER_MARGIN: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 /// Before any task of a stage has ended, the expected time is estimated from these.
@@ -26,8 +26,6 @@ const FRAGMENT_SLOWDOWN: u64 = 3;
 const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 const TIMEOUT_FACTOR: u32 = 20;
 const MIN_BYTES_PER_SECOND: u64 = 4 << 20;
-/// This is longer than the leader takes to declare a silent worker dead, which is the better remedy.
-pub const MIN_ABSENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct SlowAttempts {
@@ -44,7 +42,7 @@ pub fn find_slow_attempts(
 ) -> SlowAttempts {
     let graph = &execution.graph;
     let mut slow = SlowAttempts::default();
-    for (task, worker, attempt) in execution.attempts() {
+    for (task, worker, attempt) in execution.attempts.iter() {
         let elapsed = now.saturating_sub(attempt.started);
         if elapsed < STRAGGLER_MARGIN || !graph.has_inputs(task) {
             continue;
@@ -67,11 +65,11 @@ pub fn speculate(execution: &mut Execution, stragglers: &[(TaskId, WorkerIdx)], 
         return;
     }
     let workers = &execution.workers;
-    let is_free = |&worker: &WorkerIdx| workers[worker].idle && workers[worker].pinned.is_empty();
+    let is_free = |&worker: &WorkerIdx| workers[worker].is_idle() && workers[worker].pinned.is_empty();
     let mut free: Vec<WorkerIdx> = workers.usable().filter(is_free).collect();
     for &(task, slow) in stragglers {
-        let running: Vec<WorkerIdx> = execution.workers_running(task).collect();
-        let youngest = running.iter().max_by_key(|&&worker| execution.attempt(task, worker).sequence);
+        let running: Vec<WorkerIdx> = execution.attempts.workers_running(task).collect();
+        let youngest = running.iter().max_by_key(|&&worker| execution.attempts.get(task, worker).sequence);
         if free.is_empty() || running.len() >= MAX_CONCURRENT_ATTEMPTS || youngest != Some(&slow) {
             continue;
         }
@@ -81,12 +79,12 @@ pub fn speculate(execution: &mut Execution, stragglers: &[(TaskId, WorkerIdx)], 
             |&at: &usize| !task.is_fragment() && !execution.workers[free[at]].is_in(task.stage, group);
         let Some(at) = candidates.min_by_key(is_remote) else { continue };
         // Delay scheduling: a remote attempt reads all its input over the network, so wait for a local worker.
-        let waited = now.saturating_sub(execution.attempt(task, slow).started);
+        let waited = now.saturating_sub(execution.attempts.get(task, slow).started);
         if is_remote(&at) && waited < execution.absence_timeout() * 2 {
             continue;
         }
         let worker = free.swap_remove(at);
-        execution.count_speculation(task, slow);
+        execution.attempts.count_speculation(task, slow);
         execution.workers[worker].pinned.push_back(PinnedTask { task, is_speculative: true });
         execution.wake(worker, now);
     }
@@ -101,13 +99,14 @@ pub fn stalled_attempts(
     now: Duration,
 ) -> Vec<(WorkerIdx, Duration)> {
     let is_stalled = |&worker: &WorkerIdx| {
-        let attempt = execution.attempt(task, worker);
+        let attempt = execution.attempts.get(task, worker);
         !attempt.is_queued && now > attempt.started + elapsed * STRAGGLER_FACTOR + MIN_ABSENCE_TIMEOUT
     };
     execution
+        .attempts
         .workers_running(task)
         .filter(is_stalled)
-        .map(|worker| (worker, execution.attempt(task, worker).started))
+        .map(|worker| (worker, execution.attempts.get(task, worker).started))
         .collect()
 }
 
@@ -117,10 +116,10 @@ pub fn expected_time(job: &JobInfo, graph: &TaskGraph, task: TaskId) -> Duration
         let bytes = graph.input_bytes(task).saturating_mul(FRAGMENT_SLOWDOWN);
         let usual = expected_time(job, graph, task.parent());
         let scale = bytes as f64 / graph.input_bytes(task.parent()).max(1) as f64;
-        return usual.mul_f64(scale.clamp(1.0, f64::from(stage.ranges)));
+        return usual.mul_f64(scale.clamp(1.0, f64::from(stage.shape().ranges)));
     }
     stage.metrics.mean_task_time().unwrap_or_else(|| {
-        let bytes = max_input_bytes(job, graph, task) / u64::from(stage.width);
+        let bytes = max_input_bytes(job, graph, task) / u64::from(stage.shape().width);
         DEFAULT_TASK_TIME + time_for(bytes, DEFAULT_BYTES_PER_SECOND)
     })
 }

@@ -2,7 +2,7 @@
 //! partitions for the same reasons. A task is split in two cases:
 //!
 //! - **It is oversize.** Each task is given a limit on its input. It learns its exact size from its sources, and
-//!   reports `Oversize` if that is over the limit. So a job with no skew sends the leader no sizes at all.
+//!   reports `InputTooLarge` if that is over the limit. So a job with no skew sends the leader no sizes at all.
 //! - **Most slots would be idle beside it,** as when a few ranges are recomputed after a late loss.
 //!
 //! A split needs no entry in the replicated log, because nothing outside the task depends on it: the next stage
@@ -17,8 +17,8 @@ use tidewater_types::{ByteCount, Partitioning, WorkerId};
 
 use crate::containers::splitmix64;
 use crate::execution::Execution;
-use crate::graph::{InputId, SecondStep, SplitPlan, TaskGraph, TaskId, TaskState};
-use crate::workers::WorkerIdx;
+use crate::graph::{InputId, SecondStep, SplitPlan, TaskGraph, TaskState};
+use crate::ids::{TaskId, WorkerIdx};
 
 /// A reduce task may exceed the usual size by this much of a slot's *share*: the bytes that each slot
 /// receives in the job's largest exchange.
@@ -48,29 +48,30 @@ const MIN_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 4;
 const MAX_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 16;
 const MIN_FRAGMENT_TIME: Duration = Duration::from_millis(100);
 
-/// Returns the input size above which an attempt must report `Oversize`, or `None` if the task cannot be
+/// Returns the input size above which an attempt must report `InputTooLarge`, or `None` if the task cannot be
 /// split.
 pub fn max_input_bytes(execution: &Execution, task: TaskId) -> Option<ByteCount> {
     let graph = &execution.graph;
     let stage = &graph[task.stage];
-    if task.is_fragment() || !stage.is_splittable {
+    if task.is_fragment() || !stage.shape().is_splittable {
         return None;
     }
     if stage.is_merge() {
         let limit = graph.input_bytes(task) as f64 * MAX_MERGE_OVER_MEAN;
         return Some(ByteCount(limit as u64).max(MIN_OVERSIZE_MERGE));
     }
-    let (mean, share) = (mean_range_bytes(graph, task.stage), bytes_per_slot(execution));
+    let mean = mean_range_bytes(graph, task.stage);
+    let share = bytes_per_slot(execution);
     // With far fewer ranges than slots, even a range of the mean size may be too much for one worker.
     let slots = execution.usable_slots();
-    let usual = match 2 * stage.ranges < slots && share >= MIN_SHARE_TO_DIVIDE_EVENLY.0 as f64 {
-        true => (mean * f64::from(stage.ranges) / f64::from(slots)).max(share * MAX_EXCESS_OF_SHARE),
+    let usual = match 2 * stage.shape().ranges < slots && share >= MIN_SHARE_TO_DIVIDE_EVENLY.0 as f64 {
+        true => (mean * f64::from(stage.shape().ranges) / f64::from(slots)).max(share * MAX_EXCESS_OF_SHARE),
         false => mean,
     };
     Some(ByteCount((usual + share * MAX_EXCESS_OF_SHARE) as u64).max(MIN_OVERSIZE_REDUCE))
 }
 
-/// Splits a task whose attempt has reported `Oversize`. All of its inputs must be done.
+/// Splits a task whose attempt has reported `InputTooLarge`. All of its inputs must be done.
 pub fn split_oversize(
     execution: &mut Execution,
     task: TaskId,
@@ -88,7 +89,7 @@ pub fn split_oversize(
     let first_step = divide(&sizes, count);
     let sources = u64::from(slots).min(first_step.len() as u64);
     // A range that is no larger than the others has no hot value. A stage's only range may have one.
-    let spreads_values = graph[task.stage].ranges == 1
+    let spreads_values = graph[task.stage].shape().ranges == 1
         || bytes > mean_range_bytes(graph, task.stage) + bytes_per_slot(execution) * MAX_EXCESS_OF_SHARE;
     let second_step = (!graph[task.stage].is_merge()).then(|| SecondStep {
         partitioning: partitioning(graph, task, count, spreads_values),
@@ -114,7 +115,10 @@ pub fn split_for_idle_slots(execution: &mut Execution, task: TaskId, now: Durati
 fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId) -> Option<u32> {
     let graph = &execution.graph;
     let stage = &graph[task.stage];
-    if task.is_fragment() || !stage.is_splittable || stage.is_merge() || graph.state(task) != TaskState::Ready
+    if task.is_fragment()
+        || !stage.shape().is_splittable
+        || stage.is_merge()
+        || graph.state(task) != TaskState::Ready
     {
         return None;
     }
@@ -123,13 +127,13 @@ fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId) -> Option<u
     // An attempt that waits for a lost input gives up its slot when that is needed.
     let busy = execution.working_attempts().count();
     let idle =
-        worthwhile(execution.usable_slots().saturating_sub((busy + graph.ready_fragments().len()) as u32))?;
+        worthwhile(execution.usable_slots().saturating_sub((busy + graph.fragments().ready().len()) as u32))?;
     let ready: u32 = graph.stages().iter().flat_map(|stage| &stage.groups).map(|group| group.ready).sum();
     // The stage's other tasks will want slots too, even if they cannot start yet.
     let is_whole_task_of_stage = |&other: &TaskId| other.stage == task.stage && !other.is_fragment();
-    let split = graph.split_tasks().filter(|&other| graph.state(other) == TaskState::Split);
+    let split = graph.fragments().split_tasks().filter(|&other| graph.state(other) == TaskState::Split);
     let started = execution.working_attempts().chain(split).filter(is_whole_task_of_stage).count() as u32;
-    let unstarted = stage.batches.iter().map(|batch| batch.wanted).sum::<u32>().saturating_sub(started);
+    let unstarted = stage.batches().iter().map(|batch| batch.wanted).sum::<u32>().saturating_sub(started);
     let by_slots = worthwhile(idle / ready.max(unstarted))?;
     // Sending a row can cost as much as reducing it, so a few holders would be as slow as the whole task.
     let by_holders = worthwhile(execution.inputs_of(task).source_count() as u32)?;
@@ -144,11 +148,11 @@ fn bytes_per_slot(execution: &Execution) -> f64 {
 }
 
 fn mean_range_bytes(graph: &TaskGraph, stage: usize) -> f64 {
-    graph[stage - 1].projected_run_bytes() / f64::from(graph[stage].ranges)
+    graph[stage - 1].projected_run_bytes() / f64::from(graph[stage].shape().ranges)
 }
 
 fn partitioning(graph: &TaskGraph, task: TaskId, fragments: u32, spreads_values: bool) -> Partitioning {
-    let ranges = if spreads_values { 1 } else { graph[task.stage].ranges };
+    let ranges = if spreads_values { 1 } else { graph[task.stage].shape().ranges };
     let buckets = (fragments * BUCKETS_PER_FRAGMENT).min(MAX_BUCKETS).min(MAX_BUCKETS_IN_EXCHANGE / ranges);
     Partitioning { buckets, spreads_values }
 }

@@ -1,16 +1,13 @@
 //! The state of each worker, as one job sees it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, ByteCount, WorkerId};
+use tidewater_types::{AttemptId, ByteCount, Member, TaskStats, WorkerId};
 
-use crate::graph::{Membership, TaskId};
-use crate::retry::backoff;
-
-/// A worker's index in [`Workers`], small enough to store for every task.
-pub type WorkerIdx = u16;
+use crate::backoff::backoff;
+use crate::ids::{Membership, TaskId, WorkerIdx};
 
 /// What a job may use a worker for. Each state allows less than the one before it.
 ///
@@ -61,64 +58,180 @@ pub struct PinnedTask {
 #[derive(Debug)]
 pub struct Worker {
     pub id: WorkerId,
+    /// The tasks that only this worker may take.
+    pub pinned: VecDeque<PinnedTask>,
     /// This is `None` for a worker that the job knows only as a holder of input, and not as a member.
-    pub failure_domain: Option<String>,
-    pub slots: u32,
-    pub memory: ByteCount,
-    pub state: WorkerState,
+    failure_domain: Option<String>,
+    memory: ByteCount,
+    slots: u32,
+    state: WorkerState,
     /// The state that it returns to when it is no longer excluded or unreachable.
-    pub normal_state: WorkerState,
-    /// A job suspects each worker at most once.
-    pub has_been_suspected: bool,
-    /// The runs that it held when it became unreachable, which are taken back if it returns.
-    pub unreachable_runs: Vec<(TaskId, AttemptId)>,
+    normal_state: WorkerState,
+    availability: Availability,
+    /// The locality groups that it belongs to, sorted by stage.
+    memberships: Vec<Membership>,
+    /// The stage and the group, not its own, that it has been assigned to help.
+    remote_group: Option<(usize, usize)>,
+    spilled: ByteCount,
+    received: ByteCount,
+}
+
+/// Whether a worker is asking for tasks, and whether it may have one.
+#[derive(Debug, Default)]
+struct Availability {
+    /// It has a free slot, was refused a task, and has not been woken since.
+    is_idle: bool,
+    /// When it last asked for a task or was woken.
+    seen_at: Duration,
     consecutive_failures: usize,
     backoff_until: Duration,
-    /// The locality groups that it belongs to, sorted by stage.
-    pub memberships: Vec<Membership>,
-    /// The stage and the group, not its own, that it has been assigned to help.
-    pub remote_group: Option<(usize, usize)>,
-    pub pinned: VecDeque<PinnedTask>,
-    pub attempts: Vec<(AttemptId, TaskId)>,
-    /// How many accepted runs it holds.
-    pub runs: u32,
-    /// How many attempts it has been given that write the result.
-    pub result_attempts: u64,
-    /// It has a free slot, was refused a task, and has not been woken since.
-    pub idle: bool,
-    /// When it last asked for a task or was woken.
-    pub seen_at: Duration,
-    pub spilled: ByteCount,
-    pub received: ByteCount,
 }
 
 impl Worker {
+    fn new(id: WorkerId, now: Duration) -> Self {
+        Self {
+            id,
+            pinned: VecDeque::new(),
+            failure_domain: None,
+            memory: ByteCount(0),
+            slots: 1,
+            state: WorkerState::Dead,
+            normal_state: WorkerState::Up,
+            availability: Availability { seen_at: now, ..Availability::default() },
+            memberships: Vec::new(),
+            remote_group: None,
+            spilled: ByteCount(0),
+            received: ByteCount(0),
+        }
+    }
+
+    /// Takes the worker's failure domain and memory from the membership list, and ends any drain. Returns whether
+    /// its failure domain has changed.
+    pub fn update_member(&mut self, member: &Member) -> bool {
+        self.memory = member.memory;
+        self.normal_state = WorkerState::Up;
+        self.failure_domain.replace(member.failure_domain.clone()).as_ref() != Some(&member.failure_domain)
+    }
+
+    pub fn failure_domain(&self) -> Option<&str> {
+        self.failure_domain.as_deref()
+    }
+
+    pub fn slots(&self) -> u32 {
+        self.slots
+    }
+
+    pub fn state(&self) -> WorkerState {
+        self.state
+    }
+
+    pub fn normal_state(&self) -> WorkerState {
+        self.normal_state
+    }
+
+    /// Only [`crate::transitions`] calls this, because the worker's groups and attempts must follow the change.
+    pub fn set_state(&mut self, state: WorkerState, slots: u32) {
+        self.state = state;
+        self.slots = slots;
+    }
+
+    pub fn mark_draining(&mut self) {
+        self.normal_state = WorkerState::Draining;
+    }
+
+    /// Returns its slots, or zero if it gets no tasks.
+    pub fn usable_slots(&self) -> u32 {
+        if self.is_usable() { self.slots } else { 0 }
+    }
+
     pub fn is_usable(&self) -> bool {
         self.state.takes_tasks()
     }
 
     pub fn can_take_task(&self, now: Duration) -> bool {
-        self.is_usable() && now >= self.backoff_until
+        self.is_usable() && now >= self.availability.backoff_until
     }
 
     /// Returns whether the worker should have asked for a task by now. It may be hung, or busy with another
     /// job.
     pub fn is_absent(&self, now: Duration, timeout: Duration) -> bool {
-        !self.is_usable() || (!self.idle && now > self.seen_at + timeout)
+        !self.is_usable() || (!self.is_idle() && now > self.availability.seen_at + timeout)
     }
 
     /// Without a backoff, a worker that fails at once would fail every task in its queues within moments.
     pub fn back_off(&mut self, now: Duration) {
-        self.backoff_until = now + backoff(self.consecutive_failures);
-        self.consecutive_failures += 1;
+        self.availability.backoff_until = now + backoff(self.availability.consecutive_failures);
+        self.availability.consecutive_failures += 1;
     }
 
     pub fn reset_backoff(&mut self) {
-        self.consecutive_failures = 0;
+        self.availability.consecutive_failures = 0;
+    }
+
+    /// Returns whether it has a free slot, was refused a task, and has not been woken since.
+    pub fn is_idle(&self) -> bool {
+        self.availability.is_idle
+    }
+
+    pub fn mark_idle(&mut self) {
+        self.availability.is_idle = true;
+    }
+
+    pub fn seen_at(&self) -> Duration {
+        self.availability.seen_at
+    }
+
+    /// Records that it asked for a task, for a free slot or for its queue, and whether it got one.
+    pub fn record_request(&mut self, is_queued: bool, got_task: bool, now: Duration) {
+        if !is_queued || got_task {
+            self.availability.seen_at = now;
+        }
+        self.availability.is_idle = !is_queued && !got_task;
+    }
+
+    /// Ends its idleness if it may take a task, and returns whether it did.
+    pub fn wake(&mut self, now: Duration) -> bool {
+        let wakes = self.is_idle() && self.can_take_task(now);
+        if wakes {
+            self.availability.is_idle = false;
+            self.availability.seen_at = now;
+        }
+        wakes
+    }
+
+    pub fn spilled(&self) -> ByteCount {
+        self.spilled
+    }
+
+    pub fn received(&self) -> ByteCount {
+        self.received
+    }
+
+    pub fn record_traffic(&mut self, stats: &TaskStats) {
+        self.spilled += stats.spilled_bytes;
+        self.received += stats.received_bytes;
     }
 
     pub fn consecutive_failures(&self) -> usize {
-        self.consecutive_failures
+        self.availability.consecutive_failures
+    }
+
+    pub fn remote_group(&self) -> Option<(usize, usize)> {
+        self.remote_group
+    }
+
+    /// Returns the previous remote group. The caller must update both groups' counts of remote slots.
+    pub fn replace_remote_group(&mut self, group: Option<(usize, usize)>) -> Option<(usize, usize)> {
+        std::mem::replace(&mut self.remote_group, group)
+    }
+
+    pub fn add_membership(&mut self, membership: Membership) {
+        let position = self.memberships.partition_point(|other| other.stage <= membership.stage);
+        self.memberships.insert(position, membership);
+    }
+
+    pub fn memberships(&self) -> &[Membership] {
+        &self.memberships
     }
 
     pub fn memberships_in(&self, stage: usize) -> impl Iterator<Item = Membership> + '_ {
@@ -129,10 +242,6 @@ impl Worker {
     pub fn is_in(&self, stage: usize, group: usize) -> bool {
         self.memberships_in(stage).any(|membership| membership.group as usize == group)
     }
-
-    pub fn runs_stage(&self, stage: usize) -> bool {
-        self.attempts.iter().any(|(_, task)| task.stage == stage)
-    }
 }
 
 /// Every worker that the job has heard of. None is ever removed.
@@ -140,10 +249,13 @@ impl Worker {
 pub struct Workers {
     list: Vec<Worker>,
     indexes: BTreeMap<WorkerId, WorkerIdx>,
-    /// The workers that have died since the job started, and those that are unreachable because they are
-    /// silent.
-    pub lost: Vec<WorkerId>,
-    pub suspects: Vec<WorkerId>,
+    /// The workers that have died since the job started.
+    lost: Vec<WorkerId>,
+    /// The workers that are unreachable because they are silent, and all that have ever been so.
+    suspects: Vec<WorkerId>,
+    suspected_before: BTreeSet<WorkerIdx>,
+    /// The runs that each unreachable worker held, which are accepted again if it returns.
+    unreachable_runs: BTreeMap<WorkerIdx, Vec<(TaskId, AttemptId)>>,
 }
 
 impl Workers {
@@ -159,28 +271,7 @@ impl Workers {
         }
         let index = WorkerIdx::try_from(self.list.len()).ok().filter(|&index| index < WorkerIdx::MAX)?;
         self.indexes.insert(id, index);
-        self.list.push(Worker {
-            id,
-            failure_domain: None,
-            slots: 1,
-            memory: ByteCount(0),
-            state: WorkerState::Dead,
-            normal_state: WorkerState::Up,
-            has_been_suspected: false,
-            unreachable_runs: Vec::new(),
-            consecutive_failures: 0,
-            backoff_until: Duration::ZERO,
-            memberships: Vec::new(),
-            remote_group: None,
-            pinned: VecDeque::new(),
-            attempts: Vec::new(),
-            runs: 0,
-            result_attempts: 0,
-            idle: false,
-            seen_at: now,
-            spilled: ByteCount(0),
-            received: ByteCount(0),
-        });
+        self.list.push(Worker::new(id, now));
         Some(index)
     }
 
@@ -201,9 +292,52 @@ impl Workers {
         self.usable().any(|other| other != worker)
     }
 
+    /// Returns the workers that the job knows as members of the cluster, whether or not they are alive.
+    pub fn members(&self) -> impl Iterator<Item = &Worker> {
+        self.iter().filter(|worker| worker.failure_domain.is_some())
+    }
+
     pub fn has_less_memory_than_most(&self, worker: WorkerIdx) -> bool {
-        let members = || self.iter().filter(|other| other.failure_domain.is_some());
-        2 * members().filter(|other| other.memory > self[worker].memory).count() >= members().count()
+        2 * self.members().filter(|other| other.memory > self[worker].memory).count()
+            >= self.members().count()
+    }
+
+    /// Makes a worker a suspect, and returns whether it did. A job suspects each worker at most once.
+    pub fn suspect(&mut self, worker: WorkerIdx) -> bool {
+        let is_first = self.suspected_before.insert(worker);
+        if is_first {
+            self.suspects.push(self[worker].id);
+        }
+        is_first
+    }
+
+    pub fn is_suspected(&self, worker: WorkerIdx) -> bool {
+        self.suspects.contains(&self[worker].id)
+    }
+
+    /// Returns whether the worker was a suspect.
+    pub fn clear_suspicion(&mut self, worker: WorkerIdx) -> bool {
+        let id = self[worker].id;
+        self.suspects.extract_if(.., |suspect| *suspect == id).count() > 0
+    }
+
+    pub fn record_loss(&mut self, worker: WorkerIdx) {
+        if !self.lost.contains(&self[worker].id) {
+            self.lost.push(self[worker].id);
+        }
+    }
+
+    /// Returns the workers that the job has lost. A suspect counts only if the job `has_ended` without it.
+    pub fn lost(&self, has_ended: bool) -> impl Iterator<Item = &WorkerId> {
+        self.lost.iter().chain(self.suspects.iter().filter(move |it| has_ended && !self.lost.contains(it)))
+    }
+
+    pub fn add_unreachable_runs(&mut self, worker: WorkerIdx, runs: Vec<(TaskId, AttemptId)>) {
+        self.unreachable_runs.entry(worker).or_default().extend(runs);
+    }
+
+    pub fn take_unreachable_runs(&mut self, worker: WorkerIdx) -> Vec<(TaskId, AttemptId)> {
+        self.unreachable_runs.remove(&worker).unwrap_or_default()
     }
 
     /// Returns whether the workers that satisfy `counts` are in more than one failure domain.

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use tidewater_types::AttemptId;
 
-use crate::workers::WorkerIdx;
+use crate::ids::WorkerIdx;
 
 /// Each of a worker's blocks is twice as long as its last, so at most half of the ids are wasted.
 const FIRST_BLOCK_LENGTH: u32 = 32;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidewater_types::{AttemptId, Coverage, RunSource, SourceList, WorkerId};
 
 use crate::containers::BitSet;
-use crate::workers::WorkerIdx;
+use crate::ids::WorkerIdx;
 
 /// The cache holds about this many sources and spans of coverage, and always the latest batch.
 const MAX_CACHED_ENTRIES: usize = 24 << 10;
@@ -19,13 +19,13 @@ pub struct BatchInputs {
     /// The sources, sorted by their workers' indexes.
     sources: Arc<[RunSource]>,
     pub holders: BitSet,
-    pub covers: Coverage,
+    pub coverage: Coverage,
 }
 
 impl BatchInputs {
     pub fn new(
         mut runs: Vec<(WorkerIdx, AttemptId)>,
-        covers: Coverage,
+        coverage: Coverage,
         id_of: impl Fn(WorkerIdx) -> WorkerId,
     ) -> Self {
         runs.sort_unstable();
@@ -35,7 +35,7 @@ impl BatchInputs {
             runs: runs.iter().map(|&(_, run)| run).collect(),
         };
         let holders = by_holder().map(|runs| runs[0].0.into()).collect();
-        Self { sources: by_holder().map(source).collect(), holders, covers }
+        Self { sources: by_holder().map(source).collect(), holders, coverage }
     }
 
     /// Returns the sources rotated to start after `reader`, so that readers do not all ask the same source
@@ -50,7 +50,7 @@ impl BatchInputs {
 
     fn entries(&self) -> usize {
         // A source takes about as much memory as eight spans.
-        self.sources.len() + self.covers.span_count() / 8
+        self.sources.len() + self.coverage.span_count() / 8
     }
 }
 

@@ -2,72 +2,64 @@
 //!
 //! Attempts are started and ended only here, which keeps these true:
 //!
-//! - A running attempt is listed by its worker, and is counted by its task's locality group.
+//! - A running attempt is counted by its task's locality group.
 //! - A worker has at most one attempt at a task.
 //! - An attempt that the scheduler itself ends is cancelled with a [`SchedulerAction`].
 
 mod attempt_ids;
+mod attempts;
 mod batch_inputs;
-mod fragments;
-mod lineage;
-mod preemption;
 mod waiting;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, Coverage, WorkerId};
+use tidewater_types::{AttemptId, Coverage, JobPlan, RunRedirect, WorkerId};
 
-use self::attempt_ids::AttemptIds;
+pub use self::attempts::{Attempts, RunningAttempt};
 use self::batch_inputs::{BatchInputs, BatchInputsCache};
 use self::waiting::WaitingReaders;
-use crate::SchedulerAction;
-use crate::graph::{TaskGraph, TaskId, TaskState};
-use crate::speculation::{MIN_ABSENCE_TIMEOUT, STRAGGLER_FACTOR};
-use crate::workers::{WorkerIdx, Workers};
+use crate::action::SchedulerAction;
+use crate::graph::{QueueKind, SplitPlan, TaskGraph, TaskState};
+use crate::ids::{TaskId, WorkerIdx};
+use crate::reduce_side::PartSizer;
+use crate::workers::{Worker, Workers};
 
-#[derive(Debug)]
-pub struct RunningAttempt {
-    pub id: AttemptId,
-    /// The order in which attempts were started. Their ids do not show that order.
-    pub sequence: u64,
-    group: usize,
-    /// In the last stage, the other workers that get a replica of its files.
-    pub replicas: Vec<WorkerId>,
-    /// Whether it waits behind another attempt. If so, `started` is reset when one of its worker's attempts
-    /// ends.
-    pub is_queued: bool,
-    pub started: Duration,
-    /// How many speculative attempts it has caused. Each doubles the wait for the next.
-    pub speculations: u32,
-}
+/// A straggler has taken this many times the expected time. Machines differ twofold.
+pub const STRAGGLER_FACTOR: u32 = 3;
+/// This is longer than the leader takes to declare a silent worker dead, which is the better remedy.
+pub const MIN_ABSENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub struct Execution {
     pub graph: TaskGraph,
     pub workers: Workers,
+    pub attempts: Attempts,
+    pub part_sizer: PartSizer,
     /// Until the scheduler has started there are no locality groups, so no task can be queued.
     pub has_started: bool,
-    attempts: BTreeMap<(TaskId, WorkerIdx), RunningAttempt>,
-    attempts_started: u64,
-    attempt_ids: AttemptIds,
-    batch_inputs: BatchInputsCache,
+    /// How many accepted runs each worker holds.
+    run_counts: BTreeMap<WorkerIdx, u32>,
+    /// Held tasks, by the time at which their backoff ends. Every held task is here or pinned to a worker.
+    held: BTreeSet<(Duration, TaskId)>,
     waiting: WaitingReaders,
+    batch_inputs: BatchInputsCache,
     actions: VecDeque<SchedulerAction>,
 }
 
 impl Execution {
-    pub fn new(graph: TaskGraph, term: u32) -> Self {
+    pub fn new(plan: &JobPlan, graph: TaskGraph, term: u32) -> Self {
         Self {
+            part_sizer: PartSizer::new(plan, &graph),
             graph,
             workers: Workers::default(),
+            attempts: Attempts::new(term),
             has_started: false,
-            attempts: BTreeMap::new(),
-            attempts_started: 0,
-            attempt_ids: AttemptIds::new(term),
-            batch_inputs: BatchInputsCache::default(),
+            run_counts: BTreeMap::new(),
+            held: BTreeSet::new(),
             waiting: WaitingReaders::default(),
+            batch_inputs: BatchInputsCache::default(),
             actions: VecDeque::new(),
         }
     }
@@ -76,64 +68,38 @@ impl Execution {
         self.actions.pop_front()
     }
 
-    pub fn attempts_started(&self) -> u64 {
-        self.attempts_started
-    }
-
-    /// Returns the running attempts, sorted by task.
-    pub fn attempts(&self) -> impl Iterator<Item = (TaskId, WorkerIdx, &RunningAttempt)> {
-        self.attempts.iter().map(|(&(task, worker), attempt)| (task, worker, attempt))
-    }
-
-    pub fn attempt(&self, task: TaskId, worker: WorkerIdx) -> &RunningAttempt {
-        &self.attempts[&(task, worker)]
-    }
-
-    pub fn is_running_on(&self, task: TaskId, worker: WorkerIdx) -> bool {
-        self.attempts.contains_key(&(task, worker))
-    }
-
-    pub fn task_of(&self, worker: WorkerIdx, attempt: AttemptId) -> Option<TaskId> {
-        self.workers[worker].attempts.iter().find(|(id, _)| *id == attempt).map(|&(_, task)| task)
-    }
-
-    /// The workers that have an attempt at a task.
-    pub fn workers_running(&self, task: TaskId) -> impl Iterator<Item = WorkerIdx> + '_ {
-        self.attempts.range((task, 0)..=(task, WorkerIdx::MAX)).map(|(&(_, worker), _)| worker)
-    }
-
     /// Returns the sources and the coverage that a task reads. All of its inputs must be done.
     pub fn inputs_of(&mut self, task: TaskId) -> Arc<BatchInputs> {
-        let width = self.graph[task.stage].width;
+        let width = self.graph[task.stage].shape().width;
         if let Some(cached) = self.cached_inputs(task) {
             return cached.clone();
         }
         let accepted = |input| self.graph.accepted(input).expect("a task that can run has its inputs");
         let runs = self.graph.input_runs(task).map(accepted).collect();
         let inputs =
-            Arc::new(BatchInputs::new(runs, self.graph.covers(task), |worker| self.workers[worker].id));
+            Arc::new(BatchInputs::new(runs, self.graph.coverage(task), |worker| self.workers[worker].id));
         if task.stage > 0 && width > 1 && !task.is_fragment() {
             self.batch_inputs.insert(
                 task.stage,
-                self.graph[task.stage].batch_number(task.index),
+                self.graph[task.stage].shape().batch_number(task.index),
                 inputs.clone(),
             );
         }
         inputs
     }
 
-    pub fn covers(&self, task: TaskId) -> Coverage {
-        self.cached_inputs(task).map_or_else(|| self.graph.covers(task), |inputs| inputs.covers.clone())
+    pub fn coverage(&self, task: TaskId) -> Coverage {
+        self.cached_inputs(task).map_or_else(|| self.graph.coverage(task), |inputs| inputs.coverage.clone())
     }
 
     fn cached_inputs(&self, task: TaskId) -> Option<&Arc<BatchInputs>> {
-        let batch = self.graph[task.stage].batch_number(task.index);
+        let batch = self.graph[task.stage].shape().batch_number(task.index);
         self.batch_inputs.get(task.stage, batch).filter(|_| !task.is_fragment())
     }
 
     /// The task slots of the usable workers, and at least one.
     pub fn usable_slots(&self) -> u32 {
-        self.workers.iter().filter(|worker| worker.is_usable()).map(|worker| worker.slots).sum::<u32>().max(1)
+        self.workers.iter().map(Worker::usable_slots).sum::<u32>().max(1)
     }
 
     pub fn start_attempt(
@@ -144,44 +110,22 @@ impl Execution {
         is_queued: bool,
         now: Duration,
     ) -> AttemptId {
-        self.attempts_started += 1;
-        let id = self.attempt_ids.next(worker, task.stage);
         self.graph.set_state(task, TaskState::Running);
         if !is_queued {
             self.graph.mark_started(task);
         }
         let group = self.graph.group_of(task);
         self.graph[task.stage].groups[group].running += 1;
-        let attempt = RunningAttempt {
-            id,
-            sequence: self.attempts_started,
-            group,
-            replicas,
-            is_queued,
-            started: now,
-            speculations: 0,
-        };
-        let earlier = self.attempts.insert((task, worker), attempt);
-        assert!(earlier.is_none(), "a worker has at most one attempt at a task");
-        self.workers[worker].attempts.push((id, task));
-        id
-    }
-
-    pub fn count_speculation(&mut self, task: TaskId, worker: WorkerIdx) {
-        self.attempts.entry((task, worker)).and_modify(|attempt| attempt.speculations += 1);
+        self.attempts.start(task, worker, group, replicas, is_queued, now)
     }
 
     /// Forgets a running attempt. The caller must then update its task's state.
     pub fn end_attempt(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) -> RunningAttempt {
-        let attempt = self.attempts.remove(&(task, worker)).expect("a running attempt");
+        let attempt = self.attempts.end(task, worker, now);
         self.graph[task.stage].groups[attempt.group].running -= 1;
-        self.workers[worker].attempts.retain(|&(id, _)| id != attempt.id);
-        for &(_, other) in self.workers[worker].attempts.iter().filter(|_| !attempt.is_queued) {
-            if let Some(next) = self.attempts.get_mut(&(other, worker)).filter(|next| next.is_queued) {
-                next.is_queued = false;
-                next.started = now;
-                self.graph.mark_started(other);
-            }
+        if !attempt.is_queued {
+            // An attempt that was queued behind it now has a slot.
+            self.attempts.tasks_on(worker).for_each(|other| self.graph.mark_started(other));
         }
         attempt
     }
@@ -192,26 +136,220 @@ impl Execution {
     }
 
     pub fn cancel_all(&mut self, task: TaskId, now: Duration) {
-        let running: Vec<_> = self.workers_running(task).collect();
+        let running: Vec<_> = self.attempts.workers_running(task).collect();
         running.into_iter().for_each(|worker| self.cancel(task, worker, now));
     }
 
     /// Cancels the attempts that run on a worker or send it a replica. The caller must requeue their tasks.
     pub fn cancel_attempts_involving(&mut self, worker: WorkerIdx, now: Duration) -> Vec<TaskId> {
         let id = self.workers[worker].id;
-        let involved = self
-            .attempts()
-            .filter(|(_, worker_running, it)| *worker_running == worker || it.replicas.contains(&id));
-        let involved: Vec<_> = involved.map(|(task, worker_running, _)| (task, worker_running)).collect();
-        involved.iter().for_each(|&(task, worker_running)| self.cancel(task, worker_running, now));
+        let involved =
+            self.attempts.iter().filter(|(_, owner, it)| *owner == worker || it.replicas.contains(&id));
+        let involved: Vec<_> = involved.map(|(task, owner, _)| (task, owner)).collect();
+        involved.iter().for_each(|&(task, owner)| self.cancel(task, owner, now));
         involved.into_iter().map(|(task, _)| task).collect()
     }
 
     /// Queues a task again if its last attempt has ended through no fault of its own.
     pub fn requeue_if_stopped(&mut self, task: TaskId, now: Duration) {
-        if self.graph.state(task) == TaskState::Running && self.workers_running(task).next().is_none() {
+        if self.graph.state(task) == TaskState::Running
+            && self.attempts.workers_running(task).next().is_none()
+        {
             self.requeue(task, now);
         }
+    }
+
+    /// Records an attempt as the accepted one. `age` is how many terms ago it was started.
+    pub fn mark_done(&mut self, task: TaskId, holder: WorkerIdx, serial: u32, age: u8) {
+        *self.run_counts.entry(holder).or_default() += u32::from(!self.graph.writes_result(task));
+        self.graph.set_attempt(task, holder, serial, age);
+        self.set_done(task);
+    }
+
+    pub fn set_done(&mut self, task: TaskId) {
+        self.graph.set_state(task, TaskState::Done);
+        let stage = &mut self.graph[task.stage];
+        stage.metrics.mark_started(task.index);
+        if stage.batch_of(task.index).is_some_and(|batch| batch.wanted == 0) {
+            self.batch_inputs.remove(task.stage, stage.shape().batch_number(task.index));
+        }
+    }
+
+    /// Queues a task, or blocks it if an input is missing. The caller must wake the task's group.
+    pub fn enqueue(&mut self, task: TaskId) {
+        if !self.graph.has_inputs(task) {
+            return self.graph.set_state(task, TaskState::Blocked);
+        }
+        self.graph.set_state(task, TaskState::Ready);
+        if task.is_fragment() {
+            return;
+        }
+        let stage = &mut self.graph[task.stage];
+        let is_recomputation = stage.metrics.was_accepted(task.index);
+        let slice = task.index % stage.shape().width;
+        let group = stage.group_of(task.index);
+        let group = &mut stage.groups[group];
+        let is_usable = |&member: &u32| {
+            group.members.get(member as usize).is_some_and(|member| self.workers[member.worker].is_usable())
+        };
+        let kind = match group.owners.get(slice as usize).copied().filter(is_usable) {
+            _ if is_recomputation => QueueKind::Recovery,
+            Some(member) => QueueKind::Member(member),
+            None => QueueKind::Shared,
+        };
+        group.queue(kind).push(task.index);
+    }
+
+    pub fn requeue(&mut self, task: TaskId, now: Duration) {
+        self.enqueue(task);
+        match task.is_fragment() {
+            true => self.wake_for_fragments(now),
+            false => self.wake_group(task.stage, self.graph.group_of(task), now),
+        }
+    }
+
+    /// Forgets the accepted attempt at a task, and returns its id. The caller decides whether to recompute it.
+    pub fn mark_lost(&mut self, task: TaskId) -> Option<AttemptId> {
+        let (holder, run) = self.graph.accepted(task)?;
+        *self.run_counts.entry(holder).or_default() -= u32::from(!self.graph.writes_result(task));
+        self.graph.set_state(task, TaskState::Unneeded);
+        Some(run)
+    }
+
+    pub fn holds_runs(&self, worker: WorkerIdx) -> bool {
+        self.run_counts.get(&worker).is_some_and(|&count| count > 0)
+    }
+
+    /// Takes a task out of its queue, to be pinned to a worker at the given time.
+    pub fn hold(&mut self, task: TaskId, until: Duration) {
+        if !self.graph.has_inputs(task) {
+            return self.graph.set_state(task, TaskState::Blocked);
+        }
+        self.graph.set_state(task, TaskState::Held);
+        self.held.insert((until, task));
+    }
+
+    /// Takes a held task whose backoff is over. The caller must pin it or hold it again.
+    pub fn pop_due(&mut self, now: Duration) -> Option<TaskId> {
+        while self.held.first().is_some_and(|&(due, _)| due <= now) {
+            let (_, task) = self.held.pop_first()?;
+            if self.graph.state(task) == TaskState::Held {
+                return Some(task);
+            }
+        }
+        None
+    }
+
+    /// Takes back the retries that were pinned to a worker. Its speculative attempts are dropped.
+    pub fn unpin_all(&mut self, worker: WorkerIdx, now: Duration) {
+        let pinned = std::mem::take(&mut self.workers[worker].pinned);
+        self.held.extend(pinned.into_iter().filter(|it| !it.is_speculative).map(|it| (now, it.task)));
+    }
+
+    /// Replaces a task that is needed and not done by its fragments.
+    pub fn split(&mut self, task: TaskId, plan: SplitPlan, now: Duration) {
+        self.cancel_all(task, now);
+        self.graph.split(task, plan);
+        self.update_fragments(task, now);
+    }
+
+    /// Brings the states of a task's fragments into line with its own state and with their inputs.
+    ///
+    /// The first step waits and is redirected just as the whole task would be. The second step is short, and simply
+    /// starts again if it loses an input.
+    pub fn update_fragments(&mut self, task: TaskId, now: Duration) {
+        let is_needed = self.graph.state(task) == TaskState::Split;
+        for fragment in self.graph.fragments().of(task) {
+            let has_inputs = self.graph.has_inputs(fragment);
+            let state = match self.graph.state(fragment) {
+                TaskState::Done => continue,
+                _ if !is_needed => TaskState::Unneeded,
+                TaskState::Running if has_inputs || !self.graph.fragments().is_second_step(fragment) => {
+                    continue;
+                }
+                _ if !has_inputs => TaskState::Blocked,
+                TaskState::Held => continue,
+                _ => TaskState::Ready,
+            };
+            self.cancel_all(fragment, now);
+            self.graph.set_state(fragment, state);
+        }
+        self.wake_for_fragments(now);
+    }
+
+    /// Wakes the idle workers, any of which may run a fragment. Those that have received the fewest bytes go
+    /// first.
+    pub fn wake_for_fragments(&mut self, now: Duration) {
+        if !self.graph.fragments().ready().is_empty() {
+            let mut idle: Vec<WorkerIdx> =
+                self.workers.usable().filter(|&it| self.workers[it].is_idle()).collect();
+            idle.sort_by_key(|&worker| self.workers[worker].received());
+            idle.into_iter().for_each(|worker| self.wake(worker, now));
+        }
+    }
+
+    /// Tells the attempts of a batch to wait, because it has lost `run`, which is the output of `input`.
+    pub fn suspend_batch(&mut self, stage: usize, batch: u32, input: TaskId, run: AttemptId, now: Duration) {
+        self.batch_inputs.remove(stage, batch);
+        if self.graph[stage].batch(batch).missing == 1 {
+            let tasks = self.graph[stage].shape().tasks_of(batch).map(|index| TaskId::whole(stage, index));
+            for task in tasks.flat_map(|task| self.graph.fragments().first_step(task)).collect::<Vec<_>>() {
+                if self.suspend_attempts(task, now) {
+                    self.waiting.suspend(stage, batch, now);
+                } else if self.graph.state(task).is_runnable() {
+                    self.graph.set_state(task, TaskState::Blocked);
+                }
+            }
+        }
+        self.waiting.record_lost_input(stage, batch, input, run);
+    }
+
+    /// Cancels the queued attempts at a task, and suspends the others. Returns whether there were any others.
+    fn suspend_attempts(&mut self, task: TaskId, now: Duration) -> bool {
+        let is_queued = |&worker: &WorkerIdx| self.attempts.get(task, worker).is_queued;
+        let (queued, running): (Vec<_>, Vec<_>) = self.attempts.workers_running(task).partition(is_queued);
+        queued.into_iter().for_each(|worker| self.cancel(task, worker, now));
+        running.iter().for_each(|&worker| self.redirect(task, worker, Arc::default()));
+        !running.is_empty()
+    }
+
+    /// Redirects the waiting attempts of a batch that has all its inputs again.
+    pub fn resume_batch(&mut self, stage: usize, batch: u32, now: Duration) {
+        let Some(waiting) = self.waiting.resume(stage, batch) else { return };
+        let moves = waiting.redirects(&self.graph, &self.workers);
+        for (task, worker) in self.attempts_of_batch(stage, batch).collect::<Vec<_>>() {
+            // The wait must not make it look like a straggler, or count in the stage's mean time.
+            self.attempts.discount_wait(task, worker, now.saturating_sub(waiting.since), now);
+            self.redirect(task, worker, moves.clone());
+        }
+    }
+
+    fn redirect(&mut self, task: TaskId, worker: WorkerIdx, moves: Arc<[RunRedirect]>) {
+        let attempt = self.attempts.get(task, worker).id;
+        self.actions.push_back(SchedulerAction::Redirect(self.workers[worker].id, attempt, moves));
+    }
+
+    /// Returns the attempts that read a batch's inputs, which those of a second step do not.
+    fn attempts_of_batch(&self, stage: usize, batch: u32) -> impl Iterator<Item = (TaskId, WorkerIdx)> + '_ {
+        let tasks = self.graph[stage].shape().tasks_of(batch);
+        let attempts =
+            self.attempts.at_tasks(TaskId::whole(stage, tasks.start)..TaskId::whole(stage, tasks.end));
+        attempts.filter(|&(task, _)| !self.graph.fragments().is_second_step(task))
+    }
+
+    /// Returns the attempts that are waiting for lost input.
+    pub fn waiting_attempts(&self) -> impl Iterator<Item = (TaskId, WorkerIdx)> + '_ {
+        self.waiting.batches().flat_map(|(stage, batch)| self.attempts_of_batch(stage, batch))
+    }
+
+    pub fn has_waiting_attempt(&self, worker: WorkerIdx) -> bool {
+        self.attempts.tasks_on(worker).any(|task| !self.graph.has_inputs(task))
+    }
+
+    /// The tasks of the attempts that have a slot and all their input.
+    pub fn working_attempts(&self) -> impl Iterator<Item = TaskId> + '_ {
+        let running = self.attempts.iter().filter(|(.., attempt)| !attempt.is_queued);
+        running.map(|(task, ..)| task).filter(|&task| self.graph.has_inputs(task))
     }
 
     pub fn drop_run(&mut self, holder: WorkerIdx, run: AttemptId) {
@@ -220,11 +358,8 @@ impl Execution {
 
     /// Tells the caller to request a task for an idle worker again.
     pub fn wake(&mut self, worker: WorkerIdx, now: Duration) {
-        let worker = &mut self.workers[worker];
-        if worker.idle && worker.can_take_task(now) {
-            worker.idle = false;
-            worker.seen_at = now;
-            self.actions.push_back(SchedulerAction::Wake(worker.id));
+        if self.workers[worker].wake(now) {
+            self.actions.push_back(SchedulerAction::Wake(self.workers[worker].id));
         }
     }
 
@@ -238,14 +373,14 @@ impl Execution {
 
     /// Assigns a worker to help a group that it is not a member of.
     pub fn assign_remote_group(&mut self, worker: WorkerIdx, stage: usize, group: usize) {
-        let earlier = self.workers[worker].remote_group.replace((stage, group));
+        let earlier = self.workers[worker].replace_remote_group(Some((stage, group)));
         assert!(earlier.is_none(), "a worker helps at most one group");
-        self.graph[stage].groups[group].remote_slots += self.workers[worker].slots;
+        self.graph[stage].groups[group].remote_slots += self.workers[worker].slots();
     }
 
     pub fn clear_remote_group(&mut self, worker: WorkerIdx) {
-        if let Some((stage, group)) = self.workers[worker].remote_group.take() {
-            self.graph[stage].groups[group].remote_slots -= self.workers[worker].slots;
+        if let Some((stage, group)) = self.workers[worker].replace_remote_group(None) {
+            self.graph[stage].groups[group].remote_slots -= self.workers[worker].slots();
         }
     }
 

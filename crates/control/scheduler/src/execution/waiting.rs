@@ -10,10 +10,9 @@ use std::time::Duration;
 
 use tidewater_types::{AttemptId, RunRedirect};
 
-use super::Execution;
-use crate::SchedulerAction;
-use crate::graph::{TaskId, TaskState};
-use crate::workers::WorkerIdx;
+use crate::graph::TaskGraph;
+use crate::ids::TaskId;
+use crate::workers::Workers;
 
 #[derive(Debug, Default)]
 pub struct WaitingReaders {
@@ -22,85 +21,45 @@ pub struct WaitingReaders {
 }
 
 #[derive(Debug)]
-struct WaitingBatch {
-    since: Duration,
+pub struct WaitingBatch {
+    pub since: Duration,
     /// Each lost input, and the run that the batch's attempts know it by.
     lost_inputs: BTreeMap<TaskId, AttemptId>,
 }
 
-impl Execution {
-    /// Call this when a batch has lost `run`, which is the output of `input`.
-    pub(super) fn suspend_batch(
-        &mut self,
-        stage: usize,
-        batch: u32,
-        input: TaskId,
-        run: AttemptId,
-        now: Duration,
-    ) {
-        if self.graph[stage].batches[batch as usize].missing == 1 {
-            let tasks = self.graph[stage].tasks_of(batch).map(|index| TaskId::whole(stage, index));
-            for task in tasks.flat_map(|task| self.graph.first_step(task)).collect::<Vec<_>>() {
-                let queued: Vec<_> = self
-                    .workers_running(task)
-                    .filter(|&worker| self.attempt(task, worker).is_queued)
-                    .collect();
-                queued.into_iter().for_each(|worker| self.cancel(task, worker, now));
-                for worker in self.workers_running(task).collect::<Vec<_>>() {
-                    self.redirect(task, worker, Arc::default());
-                }
-                if self.workers_running(task).next().is_some() {
-                    let waiting = WaitingBatch { since: now, lost_inputs: BTreeMap::new() };
-                    self.waiting.batches.entry((stage, batch)).or_insert(waiting);
-                } else if self.graph.state(task).is_runnable() {
-                    self.graph.set_state(task, TaskState::Blocked);
-                }
-            }
-        }
-        if let Some(waiting) = self.waiting.batches.get_mut(&(stage, batch)) {
+impl WaitingReaders {
+    pub fn batches(&self) -> impl Iterator<Item = (usize, u32)> + '_ {
+        self.batches.keys().copied()
+    }
+
+    pub fn suspend(&mut self, stage: usize, batch: u32, now: Duration) {
+        self.batches
+            .entry((stage, batch))
+            .or_insert(WaitingBatch { since: now, lost_inputs: BTreeMap::new() });
+    }
+
+    /// If the batch is suspended, records which of `input`'s runs its attempts were told to read.
+    pub fn record_lost_input(&mut self, stage: usize, batch: u32, input: TaskId, run: AttemptId) {
+        if let Some(waiting) = self.batches.get_mut(&(stage, batch)) {
             waiting.lost_inputs.entry(input).or_insert(run);
         }
     }
 
-    /// Call this when a batch has all its inputs again.
-    pub(super) fn resume_batch(&mut self, stage: usize, batch: u32, now: Duration) {
-        let Some(waiting) = self.waiting.batches.remove(&(stage, batch)) else { return };
-        let lost = waiting.lost_inputs.into_iter();
+    pub fn resume(&mut self, stage: usize, batch: u32) -> Option<WaitingBatch> {
+        self.batches.remove(&(stage, batch))
+    }
+}
+
+impl WaitingBatch {
+    /// Returns the runs that replace the lost ones. An input that has been split since is replaced by several.
+    pub fn redirects(&self, graph: &TaskGraph, workers: &Workers) -> Arc<[RunRedirect]> {
+        let lost = self.lost_inputs.iter();
         let outputs =
-            lost.flat_map(|(input, old)| self.graph.outputs(input).map(move |output| (output, old)));
-        let moves = outputs.filter_map(|(output, old)| {
-            let (holder, new) = self.graph.accepted(output)?;
-            Some(RunRedirect { old, new, holder: self.workers[holder].id })
+            lost.flat_map(|(&input, &old)| graph.fragments().outputs(input).map(move |output| (output, old)));
+        let redirects = outputs.filter_map(|(output, old)| {
+            let (holder, new) = graph.accepted(output)?;
+            Some(RunRedirect { old, new, holder: workers[holder].id })
         });
-        let moves: Arc<[RunRedirect]> = moves.collect();
-        for (task, worker) in self.attempts_of_batch(stage, batch).collect::<Vec<_>>() {
-            let attempt = self.attempts.get_mut(&(task, worker)).expect("it was just listed");
-            // The wait must not make it look like a straggler, or count in the stage's mean time.
-            attempt.started = now.min(attempt.started + now.saturating_sub(waiting.since));
-            self.redirect(task, worker, moves.clone());
-        }
-    }
-
-    fn redirect(&mut self, task: TaskId, worker: WorkerIdx, moves: Arc<[RunRedirect]>) {
-        let attempt = self.attempt(task, worker).id;
-        self.actions.push_back(SchedulerAction::Redirect(self.workers[worker].id, attempt, moves));
-    }
-
-    fn attempts_of_batch(&self, stage: usize, batch: u32) -> impl Iterator<Item = (TaskId, WorkerIdx)> + '_ {
-        let tasks = self.graph[stage].tasks_of(batch);
-        let first = (TaskId::whole(stage, tasks.start), 0);
-        let end = (TaskId::whole(stage, tasks.end), 0);
-        self.attempts
-            .range(first..end)
-            .map(|(&key, _)| key)
-            .filter(|&(task, _)| !self.graph.is_second_step(task))
-    }
-
-    pub(super) fn waiting_attempts(&self) -> impl Iterator<Item = (TaskId, WorkerIdx)> + '_ {
-        self.waiting.batches.keys().flat_map(|&(stage, batch)| self.attempts_of_batch(stage, batch))
-    }
-
-    pub fn has_waiting_attempt(&self, worker: WorkerIdx) -> bool {
-        self.workers[worker].attempts.iter().any(|&(_, task)| !self.graph.has_inputs(task))
+        redirects.collect()
     }
 }

@@ -13,12 +13,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_types::{Coverage, Fragment, Partitioning};
+use tidewater_types::{Fragment, Partitioning};
 
-use super::{TaskGraph, TaskId, TaskRecord, TaskState};
+use super::task::{TaskRecord, TaskState};
+use crate::ids::{TaskId, WorkerIdx};
 
+/// The fragments of all of a job's split tasks.
 #[derive(Debug, Default)]
-pub struct SplitTasks {
+pub struct FragmentTable {
     /// The split tasks, by the id of the whole task.
     tasks: BTreeMap<TaskId, SplitTask>,
     ready: BTreeSet<TaskId>,
@@ -60,12 +62,12 @@ struct SplitTask {
 }
 
 #[derive(Debug)]
-pub struct FragmentRecord {
-    pub record: TaskRecord,
+struct FragmentRecord {
+    record: TaskRecord,
     /// The positions in the task's inputs that the fragment reads. In the second step, these are buckets.
     span: Range<u32>,
-    pub input_bytes: u64,
-    pub was_started: bool,
+    input_bytes: u64,
+    was_started: bool,
     /// The size of its run, which is known once it has first been accepted.
     run_bytes: Option<u64>,
 }
@@ -105,52 +107,49 @@ fn ids(task: TaskId, positions: Range<usize>) -> impl Iterator<Item = TaskId> {
     positions.map(move |position| TaskId { fragment: position as u16 + 1, ..task })
 }
 
-impl TaskGraph {
-    pub fn split(&mut self, task: TaskId, SplitPlan { inputs, first_step, second_step }: SplitPlan) {
+impl FragmentTable {
+    pub(super) fn split(&mut self, task: TaskId, SplitPlan { inputs, first_step, second_step }: SplitPlan) {
         let fragments: Vec<_> = first_step.into_iter().map(FragmentRecord::new).collect();
         let first_step_len = fragments.len();
         let split =
             SplitTask { inputs, second_step, fragments, first_step_len, missing: [first_step_len, 0] };
-        assert!(self.splits.tasks.insert(task, split).is_none(), "a task is split at most once");
-        self.set_state(task, TaskState::Split);
+        assert!(self.tasks.insert(task, split).is_none(), "a task is split at most once");
+    }
+
+    /// Returns the list of inputs of the first split task among `tasks`, which are those of one batch.
+    pub(super) fn shared_inputs(&self, tasks: Range<TaskId>) -> Option<Arc<[InputId]>> {
+        self.tasks.range(tasks).next().map(|(_, split)| split.inputs.clone())
     }
 
     /// Whether this is a whole task that has been split.
     pub fn is_split(&self, task: TaskId) -> bool {
-        self.splits.tasks.contains_key(&task)
+        self.tasks.contains_key(&task)
     }
 
     pub fn split_tasks(&self) -> impl Iterator<Item = TaskId> + '_ {
-        self.splits.tasks.keys().copied()
-    }
-
-    /// Returns the list of inputs of another split task in the same batch, so that it can be shared.
-    pub fn shared_inputs(&self, task: TaskId) -> Option<Arc<[InputId]>> {
-        let batch = self[task.stage].tasks_of(self[task.stage].batch_number(task.index));
-        let ids = TaskId::whole(task.stage, batch.start)..TaskId::whole(task.stage, batch.end);
-        self.splits.tasks.range(ids).next().map(|(_, split)| split.inputs.clone())
+        self.tasks.keys().copied()
     }
 
     /// Returns the fragments that are ready to run, those of the earliest stage first.
-    pub fn ready_fragments(&self) -> &BTreeSet<TaskId> {
-        &self.splits.ready
+    pub fn ready(&self) -> &BTreeSet<TaskId> {
+        &self.ready
     }
 
     /// A task's fragments, if it has been split.
-    pub fn fragments(&self, task: TaskId) -> impl Iterator<Item = TaskId> + use<> {
-        ids(task, 0..self.splits.tasks.get(&task).map_or(0, |split| split.fragments.len()))
+    pub fn of(&self, task: TaskId) -> impl Iterator<Item = TaskId> + use<> {
+        ids(task, 0..self.tasks.get(&task).map_or(0, |split| split.fragments.len()))
     }
 
     /// Returns the tasks that read a whole task's inputs: the task itself, or the fragments of its first
     /// step.
     pub fn first_step(&self, task: TaskId) -> impl Iterator<Item = TaskId> + use<> {
-        let split = self.splits.tasks.get(&task);
+        let split = self.tasks.get(&task);
         ids(task, 0..split.map_or(0, |it| it.first_step_len)).chain(split.is_none().then_some(task))
     }
 
     /// Returns the tasks that produce a task's output: the task itself, or its output fragments.
     pub fn outputs(&self, task: TaskId) -> impl Iterator<Item = TaskId> + use<> {
-        let split = self.splits.tasks.get(&task);
+        let split = self.tasks.get(&task);
         ids(task, split.map_or(0..0, SplitTask::outputs)).chain(split.is_none().then_some(task))
     }
 
@@ -161,7 +160,7 @@ impl TaskGraph {
 
     /// Returns whether a task is a fragment whose run is read only by the second step of the same task.
     pub fn is_repartition(&self, task: TaskId) -> bool {
-        task.is_fragment() && !self[task.stage].is_merge() && !self.is_second_step(task)
+        task.is_fragment() && self.split_of(task).second_step.is_some() && !self.is_second_step(task)
     }
 
     pub fn is_first_step_done(&self, task: TaskId) -> bool {
@@ -172,11 +171,11 @@ impl TaskGraph {
     pub fn completed_bytes(&self, task: TaskId) -> Option<u64> {
         let split = self.split_of(task);
         let is_complete = split.missing[usize::from(split.second_step.is_some())] == 0;
-        (is_complete && !split.outputs().is_empty()).then(|| split.run_bytes(split.outputs()))?
+        self.accepted_bytes(task).filter(|_| is_complete)
     }
 
     /// Returns the description of a fragment that its worker receives, or `None` for a whole task.
-    pub fn describe_fragment(&self, task: TaskId) -> Option<Fragment> {
+    pub fn describe(&self, task: TaskId) -> Option<Fragment> {
         let split = task.is_fragment().then(|| self.split_of(task))?;
         Some(match split.second_step {
             None => Fragment::Merge,
@@ -187,53 +186,52 @@ impl TaskGraph {
         })
     }
 
+    pub(super) fn record(&self, task: TaskId) -> TaskRecord {
+        self.fragment(task).record
+    }
+
+    pub(super) fn set_attempt(&mut self, task: TaskId, holder: WorkerIdx, serial: u32, age: u8) {
+        let record = &mut self.fragment_mut(task).record;
+        *record = TaskRecord { serial, age, holder, ..*record };
+    }
+
+    pub(super) fn was_started(&self, task: TaskId) -> bool {
+        self.fragment(task).was_started
+    }
+
+    pub(super) fn mark_started(&mut self, task: TaskId) {
+        self.fragment_mut(task).was_started = true;
+    }
+
     /// Records the size of a fragment's run, and returns whether this is its first acceptance. The last
-    /// repartitioning fragment to be accepted creates the second step. The last output fragment counts as the
-    /// acceptance of the whole task.
-    pub fn count_fragment_acceptance(&mut self, task: TaskId, run_bytes: u64) -> bool {
+    /// repartitioning fragment to be accepted creates the second step.
+    pub(super) fn record_acceptance(&mut self, task: TaskId, run_bytes: u64) -> bool {
         if self.fragment(task).run_bytes.is_some() {
             return false;
         }
         self.fragment_mut(task).run_bytes = Some(run_bytes);
         let is_repartition = self.is_repartition(task);
         let split = self.split_mut(task);
-        match split.second_step.filter(|_| is_repartition) {
-            Some(step) => {
-                if let Some(bytes) = split.run_bytes(0..split.first_step_len) {
-                    split.add_second_step(step, bytes);
-                }
-            }
-            None => {
-                if let Some(bytes) = split.run_bytes(split.outputs()) {
-                    self[task.stage].count_acceptance(task.index, bytes);
-                }
-            }
+        if let Some(step) = split.second_step.filter(|_| is_repartition)
+            && let Some(bytes) = split.run_bytes(0..split.first_step_len)
+        {
+            split.add_second_step(step, bytes);
         }
         true
     }
 
-    pub fn fragment(&self, task: TaskId) -> &FragmentRecord {
-        &self.split_of(task).fragments[usize::from(task.fragment - 1)]
+    /// Returns the size of a split task's output, once each output fragment has been accepted at some time.
+    pub(super) fn accepted_bytes(&self, task: TaskId) -> Option<u64> {
+        let split = self.split_of(task);
+        split.run_bytes(split.outputs()).filter(|_| !split.outputs().is_empty())
     }
 
-    /// The caller must not change the fragment's state, which only [`TaskGraph::set_state`] may do.
-    pub fn fragment_mut(&mut self, task: TaskId) -> &mut FragmentRecord {
-        &mut self.split_mut(task).fragments[usize::from(task.fragment - 1)]
+    pub(super) fn input_bytes(&self, task: TaskId) -> u64 {
+        self.fragment(task).input_bytes
     }
 
-    pub(super) fn set_fragment_state(&mut self, task: TaskId, new: TaskState) {
-        let old = std::mem::replace(&mut self.fragment_mut(task).record.state, new);
-        let split = self.split_mut(task);
-        let missing = &mut split.missing[usize::from(split.is_second_step(task))];
-        *missing = *missing + usize::from(old == TaskState::Done) - usize::from(new == TaskState::Done);
-        match new {
-            TaskState::Ready => self.splits.ready.insert(task),
-            _ => self.splits.ready.remove(&task),
-        };
-    }
-
-    /// The tasks that a fragment reads. Some may have been split since it was made.
-    pub(super) fn fragment_inputs(&self, task: TaskId) -> Vec<TaskId> {
+    /// Returns the tasks that a fragment reads. Some of them may have been split since it was created.
+    pub(super) fn inputs_of(&self, task: TaskId) -> Vec<TaskId> {
         if self.is_second_step(task) {
             return self.first_step(task.parent()).collect();
         }
@@ -242,24 +240,30 @@ impl TaskGraph {
         inputs.iter().map(|&(index, fragment)| TaskId { stage: task.stage - 1, index, fragment }).collect()
     }
 
-    /// Returns the coverage that a fragment of the first step reads.
-    pub(super) fn first_step_covers(&self, task: TaskId) -> Coverage {
-        let output_coverage = |input: TaskId| match self.describe_fragment(input) {
-            Some(Fragment::Reduce(partitioning, buckets)) => {
-                Coverage::partial(input.index, partitioning, buckets)
-            }
-            _ if self[input.stage].is_merge() => self.covers(input),
-            _ => Coverage::one(input.index),
+    fn fragment(&self, task: TaskId) -> &FragmentRecord {
+        &self.split_of(task).fragments[usize::from(task.fragment - 1)]
+    }
+
+    fn fragment_mut(&mut self, task: TaskId) -> &mut FragmentRecord {
+        &mut self.split_mut(task).fragments[usize::from(task.fragment - 1)]
+    }
+
+    pub(super) fn set_state(&mut self, task: TaskId, new: TaskState) {
+        let old = std::mem::replace(&mut self.fragment_mut(task).record.state, new);
+        let split = self.split_mut(task);
+        let missing = &mut split.missing[usize::from(split.is_second_step(task))];
+        *missing = *missing + usize::from(old == TaskState::Done) - usize::from(new == TaskState::Done);
+        match new {
+            TaskState::Ready => self.ready.insert(task),
+            _ => self.ready.remove(&task),
         };
-        let inputs: Vec<Coverage> = self.fragment_inputs(task).into_iter().map(output_coverage).collect();
-        Coverage::disjoint_union(&inputs).expect("a batch's inputs are disjoint")
     }
 
     fn split_of(&self, task: TaskId) -> &SplitTask {
-        &self.splits.tasks[&task.parent()]
+        &self.tasks[&task.parent()]
     }
 
     fn split_mut(&mut self, task: TaskId) -> &mut SplitTask {
-        self.splits.tasks.get_mut(&task.parent()).expect("a split is never undone")
+        self.tasks.get_mut(&task.parent()).expect("a split is never undone")
     }
 }

@@ -9,9 +9,10 @@
 //! Deletion from a queue is lazy. A task that stops being ready stays in its queue, and is skipped when
 //! it reaches the front. Every ready task is in at least one queue of its group.
 
-use super::{StageState, TaskState};
+use std::ops::Range;
+
 use crate::containers::TaskQueue;
-use crate::workers::WorkerIdx;
+use crate::ids::WorkerIdx;
 
 #[derive(Debug, Default)]
 pub struct LocalityGroup {
@@ -40,14 +41,6 @@ pub struct LocalityGroup {
 pub struct MemberQueue {
     pub worker: WorkerIdx,
     pub queue: TaskQueue,
-}
-
-/// A worker's position in one group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Membership {
-    pub stage: u8,
-    pub group: u32,
-    pub member: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -82,27 +75,30 @@ impl LocalityGroup {
     }
 }
 
-impl StageState {
-    /// The groups and source sets that have an open batch.
-    pub fn open_batches(&self) -> impl Iterator<Item = (usize, usize)> + '_ {
-        self.groups.iter().enumerate().flat_map(|(row, group)| {
-            group.open_batches.iter().enumerate().filter_map(move |(set, batch)| batch.map(|_| (row, set)))
-        })
+/// The locality group of each split of the map stage. Consecutive splits that are stored together form a *span*.
+#[derive(Debug, Default)]
+pub struct SplitGroups {
+    /// The first split and the group of each span.
+    spans: Vec<(u32, u32)>,
+    /// The group for input that no worker stores, if there is any. Every worker is a member of it.
+    pub external: Option<usize>,
+}
+
+impl SplitGroups {
+    pub fn set_spans(&mut self, mut spans: Vec<(u32, u32)>) {
+        spans.shrink_to_fit();
+        self.spans = spans;
     }
 
-    pub fn pop(&mut self, group: usize, kind: QueueKind) -> Option<u32> {
-        let mut queue = std::mem::take(self.groups[group].queue(kind));
-        let task = queue.pop(|task| self.state(task) == TaskState::Ready && self.group_of(task) == group);
-        *self.groups[group].queue(kind) = queue;
-        task
+    pub(super) fn group_of(&self, split: u32) -> usize {
+        self.spans[self.spans.partition_point(|&(first, _)| first <= split) - 1].1 as usize
     }
 
-    /// Takes a ready task from any of a group's queues.
-    pub fn pop_any(&mut self, group: usize) -> Option<u32> {
-        let mut task = self.pop(group, QueueKind::Recovery).or_else(|| self.pop(group, QueueKind::Shared));
-        while task.is_none() {
-            task = self.pop(group, QueueKind::Member(self.groups[group].busiest_member(|_| true)?));
-        }
-        task
+    pub(super) fn splits_of(&self, span: usize, split_count: u32) -> Range<u32> {
+        self.spans[span].0..self.spans.get(span + 1).map_or(split_count, |next| next.0)
+    }
+
+    pub(super) fn set_group(&mut self, span: usize, group: u32) {
+        self.spans[span].1 = group;
     }
 }

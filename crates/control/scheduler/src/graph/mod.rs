@@ -1,19 +1,32 @@
 //! A job's stages and tasks, the state of each task, and which runs each task reads.
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `task` | One task's state and its accepted attempt |
+//! | `shape` | How a stage divides the hash space |
+//! | `stage` | A stage's tasks and run batches |
+//! | `locality` | The groups of workers in whose queues tasks wait |
+//! | `fragments` | The tasks that have been split |
+//! | `metrics` | A stage's counts and times |
 
 mod fragments;
 mod locality;
-mod reduce_side;
+mod metrics;
+mod shape;
 mod stage;
+mod task;
 
 use std::ops::{Index, IndexMut, Range};
+use std::sync::Arc;
 
-use tidewater_types::{self as model, AttemptId, Coverage, StageId, TaskKey};
+use tidewater_types::{AttemptId, Coverage, Fragment, StageId, StageKind, TaskKey};
 
-use self::fragments::SplitTasks;
-pub use self::fragments::{InputId, SecondStep, SplitPlan};
-pub use self::locality::{LocalityGroup, MemberQueue, Membership, QueueKind};
-pub use self::stage::{StageState, TaskId, TaskRecord, TaskState};
-use crate::workers::WorkerIdx;
+pub use self::fragments::{FragmentTable, InputId, SecondStep, SplitPlan};
+pub use self::locality::{LocalityGroup, MemberQueue, QueueKind};
+pub use self::shape::StageShape;
+pub use self::stage::StageState;
+pub use self::task::{TaskRecord, TaskState};
+use crate::ids::{Membership, TaskId, WorkerIdx};
 
 /// The stages of a job and their tasks. Stages form a chain, so the tasks of stage `n` read runs of stage `n
 /// - 1`.
@@ -21,14 +34,15 @@ use crate::workers::WorkerIdx;
 pub struct TaskGraph {
     /// This is empty if the plan was refused.
     stages: Vec<StageState>,
-    splits: SplitTasks,
+    fragments: FragmentTable,
     /// The leader's term. A task's record gives the term of its attempt relative to this.
     term: u32,
 }
 
 impl TaskGraph {
-    pub fn new(stages: Vec<StageState>, term: u32) -> Self {
-        Self { stages, splits: SplitTasks::default(), term }
+    pub fn new(shapes: Vec<StageShape>, term: u32) -> Self {
+        let stages = shapes.into_iter().map(StageState::new).collect();
+        Self { stages, fragments: FragmentTable::default(), term }
     }
 
     pub fn stages(&self) -> &[StageState] {
@@ -50,23 +64,68 @@ impl TaskGraph {
 
     /// Whether a task's output is files of the result, and not a run.
     pub fn writes_result(&self, task: TaskId) -> bool {
-        self.is_last(task.stage) && !self.is_repartition(task)
+        self.is_last(task.stage) && !self.fragments.is_repartition(task)
     }
 
     pub fn record(&self, task: TaskId) -> TaskRecord {
         match task.is_fragment() {
-            true => self.fragment(task).record,
-            false => self[task.stage].records[task.index as usize],
+            true => self.fragments.record(task),
+            false => self[task.stage].records()[task.index as usize],
         }
     }
 
     /// Records which attempt at a task has been accepted. The caller changes the task's state separately.
     pub fn set_attempt(&mut self, task: TaskId, holder: WorkerIdx, serial: u32, age: u8) {
-        let record = match task.is_fragment() {
-            true => &mut self.fragment_mut(task).record,
-            false => &mut self[task.stage].records[task.index as usize],
-        };
-        *record = TaskRecord { serial, age, holder, ..*record };
+        match task.is_fragment() {
+            true => self.fragments.set_attempt(task, holder, serial, age),
+            false => self[task.stage].set_attempt(task.index, holder, serial, age),
+        }
+    }
+
+    /// Returns whether an attempt at the task has had a slot. One that was cancelled in a worker's queue did no work.
+    pub fn was_started(&self, task: TaskId) -> bool {
+        match task.is_fragment() {
+            true => self.fragments.was_started(task),
+            false => self[task.stage].metrics.was_started(task.index),
+        }
+    }
+
+    pub fn mark_started(&mut self, task: TaskId) {
+        match task.is_fragment() {
+            true => self.fragments.mark_started(task),
+            false => self[task.stage].metrics.mark_started(task.index),
+        }
+    }
+
+    /// Records the size of an accepted run, and returns whether its rows are accepted for the first time. A split
+    /// task counts as accepted with its last output fragment.
+    pub fn count_acceptance(&mut self, task: TaskId, run_bytes: u64) -> bool {
+        if !task.is_fragment() {
+            return self[task.stage].count_acceptance(task.index, run_bytes);
+        }
+        let was_whole_accepted = self[task.stage].metrics.was_accepted(task.index);
+        let is_first = self.fragments.record_acceptance(task, run_bytes);
+        if let Some(bytes) = self.fragments.accepted_bytes(task) {
+            self[task.stage].count_acceptance(task.index, bytes);
+        }
+        is_first && !was_whole_accepted
+    }
+
+    pub fn fragments(&self) -> &FragmentTable {
+        &self.fragments
+    }
+
+    pub fn split(&mut self, task: TaskId, plan: SplitPlan) {
+        self.fragments.split(task, plan);
+        self.set_state(task, TaskState::Split);
+    }
+
+    /// Returns the list of inputs of another split task in the same batch, so that it can be shared.
+    pub fn shared_inputs(&self, task: TaskId) -> Option<Arc<[InputId]>> {
+        let shape = self[task.stage].shape();
+        let batch = shape.tasks_of(shape.batch_number(task.index));
+        self.fragments
+            .shared_inputs(TaskId::whole(task.stage, batch.start)..TaskId::whole(task.stage, batch.end))
     }
 
     pub fn state(&self, task: TaskId) -> TaskState {
@@ -75,28 +134,13 @@ impl TaskGraph {
 
     /// Whether an attempt at a task could be accepted now.
     pub fn awaits_output(&self, task: TaskId) -> bool {
-        self.state(task) != TaskState::Done && !self.is_split(task)
+        self.state(task) != TaskState::Done && !self.fragments.is_split(task)
     }
 
     pub fn set_state(&mut self, task: TaskId, state: TaskState) {
         match task.is_fragment() {
-            true => self.set_fragment_state(task, state),
+            true => self.fragments.set_state(task, state),
             false => self[task.stage].set_state(task.index, state),
-        }
-    }
-
-    /// Whether an attempt of the task has had a slot. One that was cancelled in a worker's queue did no work.
-    pub fn was_started(&self, task: TaskId) -> bool {
-        match task.is_fragment() {
-            true => self.fragment(task).was_started,
-            false => self[task.stage].started.contains(task.index),
-        }
-    }
-
-    pub fn mark_started(&mut self, task: TaskId) {
-        match task.is_fragment() {
-            true => self.fragment_mut(task).was_started = true,
-            false => _ = self[task.stage].started.insert(task.index),
         }
     }
 
@@ -118,19 +162,20 @@ impl TaskGraph {
     pub fn accepted(&self, task: TaskId) -> Option<(WorkerIdx, AttemptId)> {
         let record = self.record(task);
         let attempt = AttemptId { term: self.term - u32::from(record.age), serial: record.serial };
-        (record.state == TaskState::Done && !self.is_split(task)).then_some((record.holder, attempt))
+        (record.state == TaskState::Done && !self.fragments.is_split(task))
+            .then_some((record.holder, attempt))
     }
 
     /// The tasks and fragments whose accepted runs a worker holds, stage by stage. It reads every task's
     /// record, which is cheaper than keeping an index.
     pub fn runs_held_by(&self, worker: WorkerIdx) -> Vec<(TaskId, AttemptId)> {
         let whole = self.stages_with_runs().flat_map(|stage| {
-            let records = (0..).zip(&self[stage].records);
+            let records = (0..).zip(self[stage].records());
             records
                 .filter(move |(_, it)| it.holder == worker)
                 .map(move |(index, _)| TaskId::whole(stage, index))
         });
-        let fragments = self.split_tasks().flat_map(|task| self.fragments(task));
+        let fragments = self.fragments.split_tasks().flat_map(|task| self.fragments.of(task));
         let held = whole.chain(fragments.filter(|&task| !self.writes_result(task))).filter_map(|task| {
             self.accepted(task).filter(|&(holder, _)| holder == worker).map(|(_, run)| (task, run))
         });
@@ -148,23 +193,23 @@ impl TaskGraph {
     /// The tasks and fragments whose runs a task reads.
     pub fn input_runs(&self, task: TaskId) -> impl Iterator<Item = TaskId> + '_ {
         let inputs =
-            if task.is_fragment() { self.fragment_inputs(task) } else { self.inputs(task).collect() };
-        inputs.into_iter().flat_map(|input| self.outputs(input))
+            if task.is_fragment() { self.fragments.inputs_of(task) } else { self.inputs(task).collect() };
+        inputs.into_iter().flat_map(|input| self.fragments.outputs(input))
     }
 
     /// Estimates how many bytes a task will read from its input runs.
     pub fn input_bytes(&self, task: TaskId) -> u64 {
         let stage = &self[task.stage];
         match task.is_fragment() {
-            true => self.fragment(task).input_bytes,
+            true => self.fragments.input_bytes(task),
             false => stage.input_bytes(task.index),
         }
     }
 
     /// Returns whether all the runs that a task reads exist. A running task may be waiting for a lost one.
     pub fn has_inputs(&self, task: TaskId) -> bool {
-        match self.is_second_step(task) {
-            true => self.is_first_step_done(task),
+        match self.fragments.is_second_step(task) {
+            true => self.fragments.is_first_step_done(task),
             false => self[task.stage].batch_of(task.index).is_none_or(|batch| batch.missing == 0),
         }
     }
@@ -172,21 +217,34 @@ impl TaskGraph {
     /// Whether a task's run has yet to be read.
     pub fn is_needed(&self, task: TaskId) -> bool {
         let reader = self[task.stage].reader_of(task.index);
-        reader.is_none_or(|batch| self[task.stage + 1].batches[batch as usize].wanted > 0)
+        reader.is_none_or(|batch| self[task.stage + 1].batch(batch).wanted > 0)
     }
 
-    pub fn covers(&self, task: TaskId) -> Coverage {
+    pub fn coverage(&self, task: TaskId) -> Coverage {
         let stage = &self[task.stage];
-        match stage.kind {
-            _ if task.is_fragment() && !self.is_second_step(task) => self.first_step_covers(task),
-            model::StageKind::Map => Coverage::one(task.index),
-            model::StageKind::Reduce { .. } => Coverage::all(stage.pieces),
-            model::StageKind::Merge { .. } => {
+        match stage.shape().kind {
+            _ if task.is_fragment() && !self.fragments.is_second_step(task) => self.first_step_coverage(task),
+            StageKind::Map => Coverage::one(task.index),
+            StageKind::Reduce { .. } => Coverage::all(stage.shape().pieces),
+            StageKind::Merge { .. } => {
                 let mut pieces = Vec::new();
                 self.gather_pieces(task, &mut pieces);
                 Coverage::from_pieces(pieces).expect("a task joins one batch")
             }
         }
+    }
+
+    /// Returns the coverage that a fragment of the first step reads.
+    fn first_step_coverage(&self, task: TaskId) -> Coverage {
+        let output_coverage = |input: TaskId| match self.fragments.describe(input) {
+            Some(Fragment::Reduce(partitioning, buckets)) => {
+                Coverage::partial(input.index, partitioning, buckets)
+            }
+            _ if self[input.stage].is_merge() => self.coverage(input),
+            _ => Coverage::one(input.index),
+        };
+        let inputs: Vec<Coverage> = self.fragments.inputs_of(task).into_iter().map(output_coverage).collect();
+        Coverage::disjoint_union(&inputs).expect("a batch's inputs are disjoint")
     }
 
     fn gather_pieces(&self, merge: TaskId, pieces: &mut Vec<u32>) {
@@ -198,17 +256,12 @@ impl TaskGraph {
 
     /// Makes a task an input of a batch of the next stage.
     pub fn join_batch(&mut self, task: TaskId, batch: u32, run_bytes: u64) {
-        let producers = &mut self[task.stage];
-        producers.set_reader(task.index, batch);
-        let pieces = producers.pieces_of(task.index);
-        let is_done = producers.state(task.index) == TaskState::Done;
-        let readers = &mut self[task.stage + 1];
-        let batch = &mut readers.batches[batch as usize];
-        batch.inputs.push(task.index);
-        batch.pieces += pieces;
-        batch.bytes = batch.bytes.saturating_add(run_bytes);
-        batch.missing += u32::from(!is_done);
-        readers.batched[batch.part as usize] += pieces;
+        self[task.stage].set_reader(task.index, batch);
+        let pieces = self[task.stage].pieces_of(task.index);
+        self[task.stage + 1].add_input(batch, task.index, pieces, run_bytes);
+        if self.state(task) != TaskState::Done {
+            self[task.stage + 1].mark_input_missing(batch);
+        }
     }
 
     pub fn key_of(&self, task: TaskId) -> TaskKey {

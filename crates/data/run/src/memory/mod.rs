@@ -24,8 +24,8 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
+use tidewater_memory::MemoryPool;
 use tidewater_memory::RunBudget;
-use tidewater_memory::{MemoryPool};
 use tidewater_sys::{PAGE_BYTES, PageBuffer, PagePool, PagePoolReservation};
 use tidewater_types::{JobId, StageId};
 

@@ -1,0 +1,180 @@
+//! Grouping accepted runs into the next stage's batches, and queueing the tasks of each batch that is complete.
+//!
+//! A merge stage starts while the previous stage is still running. Its batch closes when it is full, when the
+//! exchange's whole input is in some batch, or when its row expects no more input.
+
+use std::time::Duration;
+
+use crate::execution::Execution;
+use crate::graph::{TaskRecord, TaskState};
+use crate::ids::{TaskId, WorkerIdx};
+use crate::reduce_side;
+
+/// Lets the next stage read the run of a task that has just been accepted.
+pub fn publish_run(execution: &mut Execution, task: TaskId, run_bytes: u64, now: Duration) {
+    if task.is_fragment() {
+        return publish_fragment(execution, task, now);
+    }
+    if execution.graph.is_last(task.stage) {
+        return;
+    }
+    let Some(batch) = execution.graph[task.stage].reader_of(task.index) else {
+        return add_to_open_batch(execution, task, run_bytes, now);
+    };
+    execution.graph[task.stage + 1].mark_input_restored(batch);
+    if execution.graph[task.stage + 1].batch(batch).missing == 0 {
+        execution.resume_batch(task.stage + 1, batch, now);
+    }
+    release_batch(execution, task.stage + 1, batch, now);
+}
+
+/// Call this when a fragment is done. It may complete a step, or the task.
+fn publish_fragment(execution: &mut Execution, fragment: TaskId, now: Duration) {
+    let task = fragment.parent();
+    if execution.graph.fragments().is_repartition(fragment) {
+        if execution.graph.fragments().is_first_step_done(task) {
+            execution.update_fragments(task, now);
+        }
+    } else if let Some(run_bytes) = execution.graph.fragments().completed_bytes(task) {
+        // The last fragment's holder decides which row of a grid reads them all.
+        let TaskRecord { holder, serial, age, .. } = execution.graph.record(fragment);
+        execution.graph.set_attempt(task, holder, serial, age);
+        execution.set_done(task);
+        execution.update_fragments(task, now);
+        publish_run(execution, task, run_bytes, now);
+    }
+}
+
+fn add_to_open_batch(execution: &mut Execution, task: TaskId, run_bytes: u64, now: Duration) {
+    let next = task.stage + 1;
+    let group = reading_group(execution, task);
+    let holder = execution.graph.record(task).holder;
+    let stage = &mut execution.graph[next];
+    let part = stage.groups[group].part;
+    let set = stage.shape().source_set_of(holder);
+    let batch = stage.open_batch(group, set);
+    execution.graph.join_batch(task, batch, run_bytes);
+    let stage = &execution.graph[next];
+    if stage.is_fully_batched(part) {
+        let open: Vec<_> = stage.open_batches().filter(|&(row, _)| stage.groups[row].part == part).collect();
+        open.into_iter().for_each(|(row, set)| close_batch(execution, next, row, set, now));
+    } else if stage.batch(batch).pieces >= stage.shape().batch_pieces
+        || expects_no_input(execution, next, group, set)
+    {
+        close_batch(execution, next, group, set, now);
+    }
+}
+
+/// Returns the group that reads a task's run. The run of a map or reduce task is read by its holder's
+/// row. A merged run goes to the group that the grid assigns, whichever worker produced it.
+fn reading_group(execution: &Execution, task: TaskId) -> usize {
+    let stage = &execution.graph[task.stage];
+    if stage.is_merge() {
+        let group = &stage.groups[stage.group_of(task.index)];
+        return group.next_groups[(task.index % stage.shape().width) as usize] as usize;
+    }
+    nearest_group(execution, execution.graph.record(task).holder, task.stage + 1, 0)
+}
+
+/// Returns the worker's own group for one part of the previous level, or else any group for that part.
+pub fn nearest_group(execution: &Execution, worker: WorkerIdx, stage: usize, part: u32) -> usize {
+    let groups = &execution.graph[stage].groups;
+    let mut own = execution.workers[worker].memberships_in(stage).map(|membership| membership.group as usize);
+    own.find(|&group| groups[group].part == part).unwrap_or_else(|| {
+        let first = groups.partition_point(|group| group.part < part);
+        first + usize::from(worker) % (groups.partition_point(|group| group.part <= part) - first)
+    })
+}
+
+/// Whether no worker in one source set of a first-level row is running a task of the previous stage, or
+/// has one left to run.
+fn expects_no_input(execution: &Execution, stage: usize, row: usize, set: usize) -> bool {
+    let producers = &execution.graph[stage - 1];
+    let has_tasks_left = |group: u32| match producers.batches().get(group as usize) {
+        Some(column) => column.wanted > producers.groups[group as usize].running,
+        None => producers.groups[group as usize].ready > 0,
+    };
+    let is_producing = |worker: WorkerIdx| {
+        let is_running = execution.attempts.runs_stage(worker, stage - 1);
+        let worker = &execution.workers[worker];
+        is_running
+            || (worker.is_usable() && worker.memberships_in(stage - 1).any(|it| has_tasks_left(it.group)))
+    };
+    let readers = &execution.graph[stage];
+    let mut sources =
+        readers.groups[row].workers().filter(|&worker| readers.shape().source_set_of(worker) == set);
+    let is_first_level = readers.is_merge() && !producers.is_merge();
+    execution.has_started
+        && is_first_level
+        && !sources.any(is_producing)
+        && !reduce_side::keeps_batches_open(&execution.graph, stage)
+}
+
+/// Closes the batches that expect no more input. Accepting a run does not catch every case, because other
+/// workers may take the last tasks of a row's members.
+pub fn close_idle_batches(execution: &mut Execution, now: Duration) {
+    for stage in 1..execution.graph.stage_count() {
+        for (row, set) in execution.graph[stage].open_batches().collect::<Vec<_>>() {
+            if expects_no_input(execution, stage, row, set) {
+                close_batch(execution, stage, row, set, now);
+            }
+        }
+    }
+}
+
+fn close_batch(execution: &mut Execution, stage: usize, group: usize, set: usize, now: Duration) {
+    let Some(number) = execution.graph[stage].groups[group].open_batches[set].take() else { return };
+    execution.part_sizer.size_parts(&mut execution.graph, stage, &execution.workers);
+    execution.graph[stage].close_batch(number);
+    release_batch(execution, stage, number, now);
+}
+
+/// Queues a batch's blocked tasks, if all the runs that they read exist.
+fn release_batch(execution: &mut Execution, stage: usize, number: u32, now: Duration) {
+    let batch = execution.graph[stage].batch(number);
+    if execution.has_started && batch.closed && batch.missing == 0 && batch.wanted > 0 {
+        let group = batch.group as usize;
+        for index in execution.graph[stage].shape().tasks_of(number) {
+            match execution.graph[stage].state(index) {
+                TaskState::Blocked => execution.enqueue(TaskId::whole(stage, index)),
+                TaskState::Split => execution.update_fragments(TaskId::whole(stage, index), now),
+                _ => {}
+            }
+        }
+        execution.wake_group(stage, group, now);
+    }
+}
+
+/// Batches the adopted runs that are in no batch yet, and queues every task that can run. The locality
+/// groups must have been formed.
+pub fn start(execution: &mut Execution, now: Duration) {
+    for stage in execution.graph.stages_with_runs() {
+        for index in execution.graph[stage].tasks() {
+            let tasks = &execution.graph[stage];
+            if tasks.state(index) == TaskState::Done && tasks.reader_of(index).is_none() {
+                publish_run(execution, TaskId::whole(stage, index), tasks.metrics.mean_run_bytes(), now);
+            }
+        }
+    }
+    execution.has_started = true;
+    (0..execution.graph.stage_count()).rev().for_each(|stage| enqueue_stage(execution, stage, now));
+}
+
+/// Queues a stage's tasks. Only a merge can be skipped as unneeded, because the rows of every other task
+/// must be counted for the receipt.
+fn enqueue_stage(execution: &mut Execution, stage: usize, now: Duration) {
+    for index in execution.graph[stage].tasks() {
+        let task = TaskId::whole(stage, index);
+        if execution.graph.state(task) == TaskState::Done {
+            continue;
+        }
+        if execution.graph[stage].is_merge() && !execution.graph.is_needed(task) {
+            execution.graph.set_state(task, TaskState::Unneeded);
+        } else if execution.graph[stage].batch_of(index).is_none_or(|it| it.closed && it.missing == 0) {
+            execution.enqueue(task);
+        } else {
+            execution.graph.set_state(task, TaskState::Blocked);
+        }
+    }
+    (0..execution.graph[stage].groups.len()).for_each(|group| execution.wake_group(stage, group, now));
+}

@@ -1,0 +1,143 @@
+//! The running attempts, indexed by task and by worker.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use tidewater_types::{AttemptId, WorkerId};
+
+use super::attempt_ids::AttemptIds;
+use crate::ids::{TaskId, WorkerIdx};
+
+#[derive(Debug)]
+pub struct RunningAttempt {
+    pub id: AttemptId,
+    /// The order in which attempts were started. Their ids do not show that order.
+    pub sequence: u64,
+    /// The locality group that counts it as running.
+    pub(super) group: usize,
+    /// In the last stage, the other workers that get a replica of its files.
+    pub replicas: Vec<WorkerId>,
+    /// Whether it waits behind another attempt. If so, `started` is reset when one of its worker's attempts
+    /// ends.
+    pub is_queued: bool,
+    pub started: Duration,
+    /// How many speculative attempts it has caused. Each doubles the wait for the next.
+    pub speculations: u32,
+}
+
+#[derive(Debug)]
+pub struct Attempts {
+    by_task: BTreeMap<(TaskId, WorkerIdx), RunningAttempt>,
+    /// Each worker's attempts, oldest first.
+    by_worker: Vec<Vec<(AttemptId, TaskId)>>,
+    started: u64,
+    ids: AttemptIds,
+}
+
+impl Attempts {
+    pub(super) fn new(term: u32) -> Self {
+        Self { by_task: BTreeMap::new(), by_worker: Vec::new(), started: 0, ids: AttemptIds::new(term) }
+    }
+
+    /// Returns how many attempts have ever been started.
+    pub fn started(&self) -> u64 {
+        self.started
+    }
+
+    /// Returns the running attempts, sorted by task.
+    pub fn iter(&self) -> impl Iterator<Item = (TaskId, WorkerIdx, &RunningAttempt)> {
+        self.by_task.iter().map(|(&(task, worker), attempt)| (task, worker, attempt))
+    }
+
+    pub fn get(&self, task: TaskId, worker: WorkerIdx) -> &RunningAttempt {
+        &self.by_task[&(task, worker)]
+    }
+
+    pub fn is_running_on(&self, task: TaskId, worker: WorkerIdx) -> bool {
+        self.by_task.contains_key(&(task, worker))
+    }
+
+    /// Returns the workers that have an attempt at a task.
+    pub fn workers_running(&self, task: TaskId) -> impl Iterator<Item = WorkerIdx> + '_ {
+        self.by_task.range((task, 0)..=(task, WorkerIdx::MAX)).map(|(&(_, worker), _)| worker)
+    }
+
+    /// Returns the attempts at a range of tasks.
+    pub(super) fn at_tasks(&self, tasks: Range<TaskId>) -> impl Iterator<Item = (TaskId, WorkerIdx)> + '_ {
+        self.by_task.range((tasks.start, 0)..(tasks.end, 0)).map(|(&key, _)| key)
+    }
+
+    /// Returns the tasks of a worker's attempts, oldest first.
+    pub fn tasks_on(&self, worker: WorkerIdx) -> impl ExactSizeIterator<Item = TaskId> + '_ {
+        self.of_worker(worker).iter().map(|&(_, task)| task)
+    }
+
+    pub fn count_on(&self, worker: WorkerIdx) -> usize {
+        self.of_worker(worker).len()
+    }
+
+    pub fn runs_stage(&self, worker: WorkerIdx, stage: usize) -> bool {
+        self.tasks_on(worker).any(|task| task.stage == stage)
+    }
+
+    pub fn task_of(&self, worker: WorkerIdx, attempt: AttemptId) -> Option<TaskId> {
+        self.of_worker(worker).iter().find(|(id, _)| *id == attempt).map(|&(_, task)| task)
+    }
+
+    pub fn count_speculation(&mut self, task: TaskId, worker: WorkerIdx) {
+        self.by_task.entry((task, worker)).and_modify(|attempt| attempt.speculations += 1);
+    }
+
+    /// Leaves the time that an attempt has waited for lost input out of its duration.
+    pub(super) fn discount_wait(&mut self, task: TaskId, worker: WorkerIdx, wait: Duration, now: Duration) {
+        self.by_task
+            .entry((task, worker))
+            .and_modify(|attempt| attempt.started = now.min(attempt.started + wait));
+    }
+
+    pub(super) fn start(
+        &mut self,
+        task: TaskId,
+        worker: WorkerIdx,
+        group: usize,
+        replicas: Vec<WorkerId>,
+        is_queued: bool,
+        now: Duration,
+    ) -> AttemptId {
+        self.started += 1;
+        let id = self.ids.next(worker, task.stage);
+        let attempt = RunningAttempt {
+            id,
+            sequence: self.started,
+            group,
+            replicas,
+            is_queued,
+            started: now,
+            speculations: 0,
+        };
+        let earlier = self.by_task.insert((task, worker), attempt);
+        assert!(earlier.is_none(), "a worker has at most one attempt at a task");
+        self.by_worker.resize(self.by_worker.len().max(usize::from(worker) + 1), Vec::new());
+        self.by_worker[usize::from(worker)].push((id, task));
+        id
+    }
+
+    /// Removes an attempt. If it had a slot, an attempt that was queued behind it starts now.
+    pub(super) fn end(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) -> RunningAttempt {
+        let attempt = self.by_task.remove(&(task, worker)).expect("only a running attempt is ended");
+        let others = &mut self.by_worker[usize::from(worker)];
+        others.retain(|&(id, _)| id != attempt.id);
+        for &(_, other) in others.iter().filter(|_| !attempt.is_queued) {
+            if let Some(next) = self.by_task.get_mut(&(other, worker)).filter(|next| next.is_queued) {
+                next.is_queued = false;
+                next.started = now;
+            }
+        }
+        attempt
+    }
+
+    fn of_worker(&self, worker: WorkerIdx) -> &[(AttemptId, TaskId)] {
+        self.by_worker.get(usize::from(worker)).map_or(&[], Vec::as_slice)
+    }
+}

@@ -1,0 +1,129 @@
+//! Counts and times of one stage's tasks, for the scheduling policies and for the report.
+
+use std::time::Duration;
+
+use tidewater_types::{ByteCount, StageReport, TaskReport, TaskStats};
+
+use crate::containers::BitSet;
+use crate::ids::WorkerIdx;
+
+const MAX_SLOWEST_TASKS: usize = 3;
+
+#[derive(Debug, Default)]
+pub struct StageMetrics {
+    /// The tasks that have been started at least once, and those that have been accepted at least once.
+    started_tasks: BitSet,
+    accepted_tasks: BitSet,
+    /// The number of those accepted tasks, the pieces that they cover, and the size of their runs.
+    accepted: u32,
+    pieces: u64,
+    run_bytes: u64,
+    redone: u32,
+    spilled: ByteCount,
+    received: ByteCount,
+    /// The attempts that this leader saw from start to end, and how long they took together.
+    timed: u32,
+    total_time: Duration,
+    /// The longest of those attempts, longest first, with their tasks and workers.
+    slowest: Vec<(Duration, u32, WorkerIdx)>,
+    started: Option<Duration>,
+    ended: Duration,
+}
+
+impl StageMetrics {
+    pub(super) fn was_started(&self, task: u32) -> bool {
+        self.started_tasks.contains(task)
+    }
+
+    /// Marks a task as started, by this leader or an earlier one.
+    pub fn mark_started(&mut self, task: u32) {
+        self.started_tasks.insert(task);
+    }
+
+    /// Records the start of an attempt, and whether it repeats work that failed or was lost.
+    pub fn record_start(&mut self, is_redone: bool, now: Duration) {
+        self.started.get_or_insert(now);
+        self.redone += u32::from(is_redone);
+    }
+
+    pub(super) fn record_acceptance(&mut self, task: u32, pieces: u32, run_bytes: u64) -> bool {
+        let is_first = self.accepted_tasks.insert(task);
+        if is_first {
+            self.accepted += 1;
+            self.pieces += u64::from(pieces);
+            self.run_bytes = self.run_bytes.saturating_add(run_bytes);
+        }
+        is_first
+    }
+
+    pub fn record_traffic(&mut self, stats: &TaskStats) {
+        self.spilled += stats.spilled_bytes;
+        self.received += stats.received_bytes;
+    }
+
+    pub fn record_task_time(&mut self, task: u32, worker: WorkerIdx, elapsed: Duration, now: Duration) {
+        let rank = self.slowest.partition_point(|&(other, ..)| other >= elapsed);
+        self.slowest.insert(rank, (elapsed, task, worker));
+        self.slowest.truncate(MAX_SLOWEST_TASKS);
+        self.ended = now;
+        self.timed += 1;
+        self.total_time += elapsed;
+    }
+
+    /// Records that a fragment has ended. Its duration is left out, because it says nothing about the stage's
+    /// whole tasks.
+    pub fn record_fragment_end(&mut self, now: Duration) {
+        self.ended = now;
+    }
+
+    /// Returns whether a task has ever been accepted, even if its run has been lost since.
+    pub fn was_accepted(&self, task: u32) -> bool {
+        self.accepted_tasks.contains(task)
+    }
+
+    pub fn accepted(&self) -> u32 {
+        self.accepted
+    }
+
+    pub fn pieces(&self) -> u64 {
+        self.pieces
+    }
+
+    pub fn run_bytes(&self) -> u64 {
+        self.run_bytes
+    }
+
+    pub fn received(&self) -> ByteCount {
+        self.received
+    }
+
+    /// Fills in the measured fields of a report, with times counted from `origin`. `describe` is given each of the
+    /// slowest attempts.
+    pub fn report(
+        &self,
+        origin: Duration,
+        describe: impl Fn(&(Duration, u32, WorkerIdx)) -> TaskReport,
+    ) -> StageReport {
+        let seconds = |time: Duration| time.saturating_sub(origin).as_secs_f64();
+        StageReport {
+            done: self.accepted,
+            redone: self.redone,
+            started_s: self.started.map_or(0.0, seconds),
+            ended_s: seconds(self.ended),
+            run_bytes: ByteCount(self.run_bytes),
+            spilled_bytes: self.spilled,
+            received_bytes: self.received,
+            mean_task_s: self.mean_task_time().unwrap_or_default().as_secs_f64(),
+            slowest_tasks: self.slowest.iter().map(describe).collect(),
+            ..StageReport::default()
+        }
+    }
+
+    pub fn mean_task_time(&self) -> Option<Duration> {
+        self.total_time.checked_div(self.timed)
+    }
+
+    pub fn mean_run_bytes(&self) -> u64 {
+        self.run_bytes / u64::from(self.accepted.max(1))
+    }
+}

@@ -1,0 +1,198 @@
+//! How a stage divides the hash space among its tasks, and the checks on the plan from which that follows.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_types::{ByteCount, Exchange, Failure, HashRanges, JobPlan, MergeLevel, StageKind};
+
+use crate::ids::WorkerIdx;
+
+/// These limits are above what any cluster needs. They keep a malformed plan from exhausting the leader's
+/// memory.
+const MAX_RANGES: u32 = 1 << 20;
+const MAX_STAGES: usize = 32;
+/// A job may have one task for this many bytes of the leader's memory cap. A task's records take about 28
+/// bytes.
+const CAP_BYTES_PER_TASK: u64 = 128;
+const MAX_SOURCE_SETS: u32 = 256;
+
+/// The geometry of a stage. It is fixed by the plan, except that the parts of a reduce-side merge are sized later.
+#[derive(Debug)]
+pub struct StageShape {
+    pub kind: StageKind,
+    /// The number of ranges in its exchange, and the number of pieces that the exchange's input consists of.
+    pub ranges: u32,
+    pub pieces: u32,
+    /// Into how many slices its tasks cut the hash space, and how many of those one batch has.
+    pub parts: u32,
+    pub width: u32,
+    pub fan_in: u32,
+    /// A batch is closed when it covers this many pieces.
+    pub batch_pieces: u32,
+    pub is_splittable: bool,
+    /// Whether this is the merge level of a reduce-side merge. Only [`crate::reduce_side`] acts on it.
+    pub is_reduce_side: bool,
+    /// The workers are divided into this many *source sets*, and a batch takes runs from only one of them.
+    pub source_sets: usize,
+    /// If an exchange's parts are unequal: the first range of each, and then the end. They are the slices of its
+    /// merge stage, and the batches of its reduce stage, whose `width` is then only their mean.
+    part_bounds: Option<Arc<[u32]>>,
+}
+
+impl StageShape {
+    /// Returns the shape of each of a plan's stages. It refuses a plan that is malformed, or whose tasks would not
+    /// fit in a leader with this memory `cap`.
+    pub fn from_plan(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<Vec<Self>, Failure> {
+        check_shape(plan)?;
+        check_task_count(plan, splits, cap)?;
+        let mut shapes = vec![Self::new(StageKind::Map, plan.exchanges[0].ranges, splits, 1, 1)];
+        let mut pieces = splits;
+        for (exchange, exchange_plan) in plan.exchanges.iter().enumerate() {
+            let Exchange { ranges, is_splittable, is_reduce_side_merge: is_reduce_side, .. } = *exchange_plan;
+            let mut parts_before = 1;
+            for (level, &MergeLevel { parts, fan_in, batch_pieces }) in
+                exchange_plan.merges.iter().enumerate()
+            {
+                let fan_in = fan_in.max(1);
+                let source_sets =
+                    if is_reduce_side { parts.div_ceil(fan_in).min(MAX_SOURCE_SETS) as usize } else { 1 };
+                let merge =
+                    Self::new(StageKind::Merge { exchange, level }, ranges, pieces, parts, parts_before);
+                shapes.push(Self {
+                    fan_in,
+                    batch_pieces,
+                    is_splittable,
+                    is_reduce_side,
+                    source_sets,
+                    ..merge
+                });
+                parts_before = parts;
+            }
+            let reduce = Self::new(StageKind::Reduce { exchange }, ranges, pieces, ranges, parts_before);
+            shapes.push(Self { is_splittable, ..reduce });
+            pieces = ranges;
+        }
+        Ok(shapes)
+    }
+
+    fn new(kind: StageKind, ranges: u32, pieces: u32, parts: u32, parts_before: u32) -> Self {
+        Self {
+            kind,
+            ranges,
+            pieces,
+            parts,
+            width: parts / parts_before,
+            fan_in: u32::MAX,
+            batch_pieces: pieces,
+            is_splittable: false,
+            is_reduce_side: false,
+            source_sets: 1,
+            part_bounds: None,
+        }
+    }
+
+    pub fn is_merge(&self) -> bool {
+        matches!(self.kind, StageKind::Merge { .. })
+    }
+
+    /// Returns the number of parts in the previous level, which is one in an exchange's first stage.
+    pub fn parts_before(&self) -> u32 {
+        self.parts / self.width
+    }
+
+    pub fn source_set_of(&self, holder: WorkerIdx) -> usize {
+        usize::from(holder) % self.source_sets
+    }
+
+    pub fn batch_number(&self, task: u32) -> u32 {
+        match self.batch_bounds() {
+            Some(bounds) => bounds.partition_point(|&first| first <= task) as u32 - 1,
+            None => task / self.width,
+        }
+    }
+
+    pub fn tasks_of(&self, batch: u32) -> Range<u32> {
+        match self.batch_bounds() {
+            Some(bounds) => bounds[batch as usize]..bounds[batch as usize + 1],
+            None => batch * self.width..(batch + 1) * self.width,
+        }
+    }
+
+    /// In a merge stage, the size of one part of the level before.
+    pub fn ranges_per_batch(&self) -> u32 {
+        self.ranges / self.parts * self.width
+    }
+
+    pub fn ranges_of_part(&self, part: u32) -> HashRanges {
+        let first_range = |part: u32| match self.slice_bounds() {
+            Some(bounds) => bounds[part as usize],
+            None => part * (self.ranges / self.parts),
+        };
+        HashRanges { start: first_range(part), end: first_range(part + 1) }
+    }
+
+    /// Returns the part that consists of exactly these ranges, if there is one.
+    pub fn part_with_ranges(&self, ranges: HashRanges) -> Option<u32> {
+        let part = match self.slice_bounds() {
+            Some(bounds) => bounds.binary_search(&ranges.start).ok()? as u32,
+            None => ranges.start / (self.ranges / self.parts),
+        };
+        (part < self.parts && self.ranges_of_part(part) == ranges).then_some(part)
+    }
+
+    pub(super) fn set_part_bounds(&mut self, bounds: Arc<[u32]>) {
+        self.part_bounds = Some(bounds);
+    }
+
+    fn batch_bounds(&self) -> Option<&[u32]> {
+        self.part_bounds.as_deref().filter(|_| !self.is_merge())
+    }
+
+    fn slice_bounds(&self) -> Option<&[u32]> {
+        self.part_bounds.as_deref().filter(|_| self.is_merge())
+    }
+}
+
+fn check_task_count(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), Failure> {
+    let mut tasks = u64::from(splits);
+    let mut pieces = u64::from(splits);
+    for exchange_plan in &plan.exchanges {
+        let merges =
+            |level: &MergeLevel| pieces.div_ceil(level.batch_pieces.max(1).into()) * u64::from(level.parts);
+        tasks += exchange_plan.merges.iter().map(merges).sum::<u64>() + u64::from(exchange_plan.ranges);
+        pieces = exchange_plan.ranges.into();
+    }
+    let limit = cap.0 / CAP_BYTES_PER_TASK;
+    if tasks > limit {
+        return Err(Failure::invalid(format!(
+            "the job has {tasks} tasks, and a leader of {cap} has room for {limit}: use a larger --split-size"
+        )));
+    }
+    Ok(())
+}
+
+fn check_shape(plan: &JobPlan) -> Result<(), Failure> {
+    let divides = |exchange_plan: &Exchange| {
+        let parts = exchange_plan.merges.iter().map(|level| level.parts).chain([exchange_plan.ranges]);
+        let mut steps = parts.scan(1, |before, parts| Some((std::mem::replace(before, parts), parts)));
+        exchange_plan.ranges <= MAX_RANGES
+            && steps.all(|(before, parts)| parts > 0 && parts.is_multiple_of(before))
+    };
+    if plan.exchanges.is_empty() || plan.stages().count() > MAX_STAGES {
+        return Err(Failure::invalid(format!("a plan needs an exchange, and at most {MAX_STAGES} stages")));
+    }
+    if plan
+        .exchanges
+        .iter()
+        .any(|exchange_plan| exchange_plan.is_reduce_side_merge && exchange_plan.merges.len() != 1)
+    {
+        return Err(Failure::invalid("a reduce-side merge must have exactly one merge level"));
+    }
+    match plan.exchanges.iter().find(|exchange_plan| !divides(exchange_plan)) {
+        Some(exchange_plan) => Err(Failure::invalid(format!(
+            "exchange '{}' must have at most {MAX_RANGES} ranges, which each level's parts divide",
+            exchange_plan.name
+        ))),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,128 @@
+//! Every rule in which a reduce-side merge differs from a grid. The rest of the scheduler asks here.
+//!
+//! Its merge level is a grid with a single row. Each worker *owns* one part: it runs that part's merges, so
+//! the part's reduce tasks find their input on its own disk. Work that leaves its owner crosses the network
+//! twice, so it cannot be evened out afterwards. The parts are instead sized by their owners' speeds, just before
+//! the first merge. The merged runs name their ranges, so a new leader learns the sizes from them.
+//!
+//! The workers are also divided into *source sets*, and a batch takes runs from one set only. A merge therefore
+//! asks few sources for much each, and a lost source holds up only its own set's batches.
+
+mod bounds;
+mod sizing;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tidewater_types::{Exchange, HashRanges};
+
+pub use self::sizing::PartSizer;
+use crate::containers::splitmix64;
+use crate::graph::{MemberQueue, QueueKind, StageState, TaskGraph};
+use crate::ids::{Membership, TaskId, WorkerIdx};
+
+/// A source set serves at most this many times its share of the slots while there is other work.
+const MAX_OVERSUBSCRIPTION: f64 = 1.5;
+
+/// Returns the number of rows in a stage, unless the grid's rule applies.
+pub fn row_count(stage: &StageState) -> Option<usize> {
+    stage.shape().is_reduce_side.then_some(1)
+}
+
+/// Returns the position in the only row of each part's owner, unless the grid's rule applies. `adopted` has the ranges
+/// and the holder of each merged run from an earlier leader.
+pub fn owners(
+    stage: &StageState,
+    adopted: impl Iterator<Item = (HashRanges, WorkerIdx)>,
+) -> Option<Vec<u32>> {
+    let shape = stage.shape();
+    let adopted = adopted.filter_map(|(ranges, holder)| Some((shape.part_with_ranges(ranges)?, holder)));
+    shape.is_reduce_side.then(|| assign_parts(shape.width, &stage.groups[0].members, adopted))
+}
+
+/// Returns the fan-in to report for an exchange, or `None` if each worker reads from all the others.
+pub fn reported_fan_in(exchange: &Exchange) -> Option<u32> {
+    exchange.merges.first().filter(|_| !exchange.is_reduce_side_merge).map(|level| level.fan_in)
+}
+
+/// Takes one of a member's own merges. In a grid, that is simply the first in its queue.
+///
+/// An owner takes the merge whose sources have the fewest readers. Otherwise all workers would read from the same
+/// source set at once, and use only its share of the network. With `can_wait`, it takes no merge whose sources are
+/// busy enough already.
+pub fn pop_own_merge(stage: &mut StageState, membership: Membership, can_wait: bool) -> Option<u32> {
+    let own = QueueKind::Member(membership.member);
+    if !stage.shape().is_reduce_side {
+        return stage.pop(membership.group as usize, own);
+    }
+    let ready: Vec<u32> = std::iter::from_fn(|| stage.pop(0, own)).collect();
+    let max_readers =
+        f64::from(stage.groups[0].slots) / stage.shape().source_sets as f64 * MAX_OVERSUBSCRIPTION;
+    let best =
+        ready.iter().copied().min_by_key(|&task| (stage.concurrent_readers(task), splitmix64(task.into())));
+    let best = best.filter(|&task| !can_wait || f64::from(stage.concurrent_readers(task)) < max_readers);
+    let rest = stage.groups[0].queue(own);
+    ready.into_iter().filter(|&task| Some(task) != best).for_each(|task| rest.push(task));
+    best
+}
+
+/// Whether a stage's tasks leave their owner only if it is absent. Elsewhere they send their rows a second
+/// time, which costs the owner about as much as reducing them.
+pub fn stays_with_owners(graph: &TaskGraph, stage: usize) -> bool {
+    graph[stage].shape().is_reduce_side || (stage > 0 && graph[stage - 1].shape().is_reduce_side)
+}
+
+/// Whether a part's merged runs are mostly not with its owner, because its merges were split. Any worker can
+/// then reduce it as cheaply as the owner.
+pub fn has_moved_from_owner(graph: &TaskGraph, stage: usize, part: usize) -> bool {
+    let follows_merges = stage > 0 && graph[stage - 1].shape().is_reduce_side;
+    let Some(batch) = graph[stage].batches().get(part).filter(|_| follows_merges) else { return false };
+    let split =
+        batch.inputs.iter().filter(|&&merge| graph.fragments().is_split(TaskId::whole(stage - 1, merge)));
+    2 * split.count() > batch.inputs.len()
+}
+
+/// Each batch is a task for every worker, so none is closed early while the stage before has tasks to start.
+pub fn keeps_batches_open(graph: &TaskGraph, stage: usize) -> bool {
+    graph[stage].shape().is_reduce_side && graph[stage - 1].groups.iter().any(|group| group.ready > 0)
+}
+
+/// Whether the tasks of the stage before go ahead of this stage's merges, because so few are left.
+///
+/// Every owner waits for the last wave. A worker that ran its merges before the last few map tasks, which
+/// may have no other replica after a loss, would delay the whole job by as long as those merges take.
+pub fn awaits_last_wave(graph: &TaskGraph, stage: usize) -> bool {
+    let producers = &graph[stage - 1];
+    graph[stage].shape().is_reduce_side
+        && producers.tasks().end - producers.done() < graph[stage].groups[0].slots
+}
+
+/// For each part, the position in `members` of its owner. A part with none gets a position past the end.
+///
+/// `adopted` has the part and the holder of each merged run from an earlier leader. A worker that holds most
+/// of a part keeps it, so that those runs need not cross the network again.
+fn assign_parts(
+    parts: u32,
+    members: &[MemberQueue],
+    adopted: impl Iterator<Item = (u32, WorkerIdx)>,
+) -> Vec<u32> {
+    let mut runs_held = BTreeMap::<(u32, WorkerIdx), u32>::new();
+    adopted.for_each(|run| *runs_held.entry(run).or_default() += 1);
+    let mut claims: Vec<_> = runs_held.into_iter().collect();
+    claims.sort_by_key(|&(_, count)| Reverse(count));
+
+    let no_owner = members.len() as u32;
+    let mut free: BTreeMap<WorkerIdx, u32> = members.iter().map(|member| member.worker).zip(0..).collect();
+    let mut owners = vec![no_owner; parts as usize];
+    for ((part, holder), _) in claims {
+        if owners[part as usize] == no_owner {
+            owners[part as usize] = free.remove(&holder).unwrap_or(no_owner);
+        }
+    }
+    let mut free: Vec<u32> = free.into_values().collect();
+    free.sort_unstable();
+    for (owner, member) in owners.iter_mut().filter(|owner| **owner == no_owner).zip(free) {
+        *owner = member;
+    }
+    owners
+}

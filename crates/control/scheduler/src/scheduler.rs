@@ -1,0 +1,516 @@
+//! [`JobScheduler`], which receives a job's events and passes each one to the parts that it concerns.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_memory::WorkerBudget;
+use tidewater_types::{
+    AttemptId, ByteCount, CoverageReport, ExcludedWorkerReport, Failure, FailureKind, FileId, JobId, JobPlan,
+    JobReport, Member, RedoneReport, Slowdown, StageId, TableManifest, TaskDescription, TaskError, TaskKey,
+    TaskOutput, TaskStats, WorkerId,
+};
+
+use crate::action::SchedulerAction;
+use crate::adoption::{Adoption, AdoptionDecision};
+use crate::balance::LoadBalancer;
+use crate::crashes::CrashRecord;
+use crate::dispatch::Dispatcher;
+use crate::execution::Execution;
+use crate::faults::{FailedAttempt, FaultTracker};
+use crate::graph::{StageShape, TaskGraph, TaskState};
+use crate::ids::{TaskId, WorkerIdx};
+use crate::job::JobInfo;
+use crate::layout::GroupLayout;
+use crate::metrics::JobMetrics;
+use crate::result::ResultFiles;
+use crate::slow::SlowWorkers;
+use crate::{batching, layout, lineage, preemption, speculation, splitting, transitions};
+
+/// The result of a job that has passed every check and is ready to commit.
+#[derive(Clone, Debug, PartialEq)]
+pub struct CompletedJob {
+    pub manifest: TableManifest,
+    pub receipt: CoverageReport,
+}
+
+/// Schedules the tasks of one job during one leader's term.
+///
+/// The scheduler *starts* at the first call of [`JobScheduler::next_task`] or [`JobScheduler::tick`]. Until
+/// then it only collects what it is told about workers and about runs from earlier terms.
+#[derive(Debug)]
+pub struct JobScheduler {
+    job: Arc<JobInfo>,
+    execution: Execution,
+    layout: GroupLayout,
+    adoption: Adoption,
+    balancer: LoadBalancer,
+    faults: FaultTracker,
+    slow: SlowWorkers,
+    result: ResultFiles,
+    metrics: JobMetrics,
+    outcome: Option<Result<CompletedJob, Failure>>,
+}
+
+impl JobScheduler {
+    /// Creates a scheduler. Pass every member, and then call [`JobScheduler::worker_lost`] for those that are
+    /// down. Dead members still determine the copysets, and whether the result needs two failure domains.
+    pub fn new<'a>(
+        id: JobId,
+        term: u32,
+        plan: Arc<JobPlan>,
+        members: impl IntoIterator<Item = &'a Member>,
+        now: Duration,
+    ) -> Self {
+        let members: Vec<_> = members.into_iter().collect();
+        let job = Arc::new(JobInfo::new(id, plan, members.len(), now));
+        // Any member may become the leader, so the task records must fit in the smallest memory cap.
+        let cap = members.iter().map(|member| member.memory).min().unwrap_or_default();
+        let shapes = StageShape::from_plan(&job.plan, job.splits.count(), cap.max(WorkerBudget::MIN_CAP));
+        let outcome = shapes.as_ref().err().cloned().map(Err);
+        let mut scheduler = Self {
+            execution: Execution::new(&job.plan, TaskGraph::new(shapes.unwrap_or_default(), term), term),
+            layout: GroupLayout::default(),
+            adoption: Adoption::default(),
+            balancer: LoadBalancer::default(),
+            faults: FaultTracker::new(job.clone()),
+            slow: SlowWorkers::default(),
+            result: ResultFiles::new(&job.plan.destination),
+            metrics: JobMetrics::new(&job.plan.inputs),
+            job,
+            outcome,
+        };
+        members.into_iter().for_each(|member| scheduler.add_member(member, now));
+        scheduler.recompute_unreplicated_results(now);
+        scheduler
+    }
+
+    /// Returns the time after which the scheduler fails the job: 15 minutes, plus one second for each MiB of
+    /// input per worker and grouping set.
+    pub fn time_bound(&self) -> Duration {
+        self.job.timeout
+    }
+
+    /// Adopts output that a worker finished under an earlier leader, if it matches a task. A merged run that
+    /// is reported after the scheduler has started seldom matches, because its inputs are in new batches by
+    /// then.
+    pub fn adopt(&mut self, worker: WorkerId, output: TaskOutput, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        match self.adoption.consider(&self.execution, worker, &output) {
+            AdoptionDecision::Ignore => {}
+            AdoptionDecision::Candidate => {
+                self.metrics.count_traffic(&mut self.execution, output.stage.0.into(), worker, &output.stats)
+            }
+            AdoptionDecision::Accept(task) => self.accept(task, worker, output, now),
+            AdoptionDecision::Drop => self.execution.drop_run(worker, output.attempt),
+        }
+    }
+
+    /// Returns the next task for a worker. `is_queued` says that all of the worker's slots are busy, so the
+    /// task would wait behind a running one.
+    ///
+    /// After `None`, ask again when one of the worker's attempts ends, or on [`SchedulerAction::Wake`].
+    pub fn next_task(&mut self, worker: WorkerId, is_queued: bool, now: Duration) -> Option<TaskDescription> {
+        self.start(now);
+        let index = self.find_if_running(worker)?;
+        let can_take_task = self.execution.workers[index].can_take_task(now);
+        let mut task = can_take_task.then(|| self.choose_task(index, is_queued, now)).flatten();
+        while let Some(whole) = task
+            && splitting::split_for_idle_slots(&mut self.execution, whole, now)
+        {
+            self.metrics.count_start(&self.job, &mut self.execution.graph, whole, now);
+            self.execution.graph.mark_started(whole);
+            task = self.choose_task(index, is_queued, now);
+        }
+        self.execution.workers[index].record_request(is_queued, task.is_some(), now);
+        Some(self.start_attempt(task?, index, is_queued, now))
+    }
+
+    /// Records a successful attempt. It is safe to repeat a report, and to report an attempt that was
+    /// cancelled or belongs to another term.
+    pub fn attempt_succeeded(&mut self, worker: WorkerId, output: TaskOutput, now: Duration) {
+        let Some(index) = self.find_if_running(worker) else { return };
+        match self.execution.attempts.task_of(index, output.attempt) {
+            Some(task) => self.complete_attempt(task, index, output, now),
+            None => self.adopt(worker, output, now),
+        }
+    }
+
+    /// Records a failed attempt. Report an attempt that never reached its worker as [`TaskError::Cancelled`].
+    pub fn attempt_failed(&mut self, worker: WorkerId, attempt: AttemptId, error: TaskError, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        let Some(task) = self.execution.attempts.task_of(worker, attempt) else { return };
+        let started = self.execution.end_attempt(task, worker, now).started;
+        if let TaskError::InputTooLarge { bytes_by_holder, received } = &error
+            && splitting::max_input_bytes(&self.execution, task).is_some()
+        {
+            return self.split_oversize_task(task, worker, bytes_by_holder, *received, now);
+        }
+        let failed = FailedAttempt { task, worker, started };
+        if let Err(failure) = self.faults.attempt_failed(&mut self.execution, attempt, &failed, error, now) {
+            self.fail(failure);
+        }
+    }
+
+    /// Records that a worker crashed while it ran this task. The task's running attempts are restarted, because
+    /// they may be on that worker or share a worker with another job. It is safe to repeat a report.
+    pub fn task_crashed(&mut self, key: TaskKey, crash: CrashRecord, now: Duration) {
+        if self.outcome.is_none() {
+            match self.faults.task_crashed(&mut self.execution, key, crash, now) {
+                Ok(is_new) if is_new && self.execution.has_started => self.assign_retries(now),
+                Ok(_) => {}
+                Err(failure) => self.fail(failure),
+            }
+        }
+    }
+
+    /// Forgets the crashes of former members. A faulty machine that loses its disk joins again under a new id, and
+    /// would otherwise count as a second worker.
+    pub fn forget_crashes_of_former_members(&mut self, is_member: impl Fn(WorkerId) -> bool) {
+        self.faults.forget_crashes_of_former_members(is_member);
+    }
+
+    /// Records that a worker has joined, has returned after being lost, or has stopped draining.
+    pub fn worker_up(&mut self, member: &Member, now: Duration) {
+        if self.outcome.is_none() {
+            self.add_member(member, now);
+            self.recompute_unreplicated_results(now);
+        }
+    }
+
+    /// Records that a worker is draining. It gets no new tasks or replicas, but still serves its runs.
+    pub fn worker_draining(&mut self, worker: WorkerId, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        transitions::drain(&mut self.execution, worker, now);
+    }
+
+    /// Records that a worker may be dead. Follow this with [`JobScheduler::worker_lost`] or
+    /// [`JobScheduler::worker_cleared`]. It is safe to repeat the call.
+    pub fn worker_suspected(&mut self, worker: WorkerId, now: Duration) {
+        let Some(worker) = self.find_if_running(worker).filter(|_| self.execution.has_started) else {
+            return;
+        };
+        transitions::suspect(&mut self.execution, worker, now);
+    }
+
+    /// Records that a suspected worker has been heard from, and has not restarted.
+    pub fn worker_cleared(&mut self, worker: WorkerId, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        if self.execution.workers.clear_suspicion(worker) {
+            let is_excluded = self.faults.exclusions().is_excluded(worker);
+            transitions::reinstate(&mut self.execution, worker, is_excluded, now);
+        }
+    }
+
+    /// Records that a worker is dead or has restarted. Its attempts, its runs and its replicas of the result are
+    /// gone.
+    pub fn worker_lost(&mut self, worker: WorkerId, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        if transitions::mark_dead(&mut self.execution, worker, now) {
+            self.adoption.forget_holder(worker);
+            self.faults.worker_lost(worker);
+            self.recompute_unreplicated_results(now);
+        }
+    }
+
+    /// Sets the complete list of slow workers. Call it before the scheduler starts, and with every tick.
+    pub fn set_slow_workers(&mut self, slow: &[(WorkerId, Slowdown)], now: Duration) {
+        if self.outcome.is_none() {
+            self.slow.update(&self.job, &mut self.execution, self.faults.exclusions(), slow, now);
+        }
+    }
+
+    /// Returns the live workers that are excluded for their failures. Slow workers are not among them.
+    pub fn excluded_workers(&self) -> impl Iterator<Item = (WorkerId, &ExcludedWorkerReport)> {
+        let current = self.faults.exclusions().current();
+        current.map(|(worker, _, report)| (self.execution.workers[worker].id, report))
+    }
+
+    /// Returns whether a worker is running an attempt, or holds a run or a replica that the job may still
+    /// need.
+    pub fn needs_worker(&self, id: WorkerId) -> bool {
+        let Some(worker) = self.find_if_running(id) else { return false };
+        self.execution.holds_runs(worker)
+            || self.execution.attempts.count_on(worker) > 0
+            || self.execution.workers.is_suspected(worker)
+            || self.execution.attempts.iter().any(|(.., attempt)| attempt.replicas.contains(&id))
+            || self.result.iter().any(|file| file.holders.contains(&id))
+    }
+
+    /// Records that repair has changed the holders of a file. A file that is not in the input is ignored.
+    pub fn file_moved(&mut self, file: FileId, holders: &[WorkerId], now: Duration) {
+        if !holders.is_empty() {
+            self.layout.file_moved(&self.job, &mut self.execution, file, holders, now);
+        }
+    }
+
+    /// Checks timeouts, and assigns retries, speculative attempts and remote workers. Call it about every
+    /// 100 ms.
+    pub fn tick(&mut self, now: Duration) {
+        self.start(now);
+        if self.outcome.is_some() {
+            return;
+        }
+        if let Err(failure) = self.faults.tick(&mut self.execution, now) {
+            return self.fail(failure);
+        }
+        self.assign_retries(now);
+        batching::close_idle_batches(&mut self.execution, now);
+        preemption::preempt_waiting_readers(&mut self.execution, now);
+        let open_stages = self.open_stages();
+        self.balancer.rebalance(&mut self.execution, open_stages, now);
+        self.execution.wake_for_fragments(now);
+        self.metrics.update_progress(&self.job, &self.execution.graph);
+        if let Err(failure) = self.result.check_stall(&self.execution.workers, now) {
+            self.fail(failure);
+        }
+        if now > self.job.created + self.job.timeout {
+            let message = format!("the job did not end within its bound of {} s", self.job.timeout.as_secs());
+            self.fail(Failure::new(FailureKind::Faults, message));
+        }
+    }
+
+    /// Returns the workers that could start one of the job's tasks if they had a free slot. The list is empty
+    /// while any of the job's attempts can make progress.
+    pub fn wanted_workers(&self) -> Vec<WorkerId> {
+        match self.outcome {
+            Some(_) => Vec::new(),
+            None => preemption::wanted_workers(&self.execution, self.open_stages()),
+        }
+    }
+
+    /// Preempts an attempt on one of `workers` for a job that has no slot, and returns whether it found one.
+    pub fn yield_slot(&mut self, workers: &[WorkerId], now: Duration) -> bool {
+        self.outcome.is_none() && preemption::yield_slot(&mut self.execution, workers, now)
+    }
+
+    /// Returns the next pending action. The caller must drain the actions after every other call.
+    pub fn poll_action(&mut self) -> Option<SchedulerAction> {
+        self.execution.poll_action()
+    }
+
+    /// Returns the job's outcome once it has ended. Only [`JobScheduler::update_uncommitted`] can change an
+    /// outcome. The caller is responsible for dropping all of the job's attempts and runs.
+    pub fn outcome(&self) -> Option<&Result<CompletedJob, Failure>> {
+        self.outcome.as_ref()
+    }
+
+    /// Applies `change` even if the job has succeeded, for a caller that has not committed the result yet.
+    /// The success stands unless `change` leaves a file with too few replicas.
+    pub fn update_uncommitted(&mut self, change: impl FnOnce(&mut Self)) {
+        let had_succeeded = self.outcome.take_if(|outcome| outcome.is_ok()).is_some();
+        change(self);
+        if had_succeeded {
+            self.finish_if_complete();
+        }
+    }
+
+    /// Returns a fraction that grows roughly in step with time. It never falls, and is 1 only after success.
+    pub fn progress(&self) -> f64 {
+        if matches!(self.outcome, Some(Ok(_))) { 1.0 } else { self.metrics.progress() }
+    }
+
+    /// Returns the input size of all map attempts that this scheduler has started, including repeated ones.
+    pub fn input_bytes_started(&self) -> ByteCount {
+        self.metrics.input_bytes_started()
+    }
+
+    /// Returns how many attempts this scheduler has started, including speculative ones.
+    pub fn attempts_started(&self) -> u64 {
+        self.execution.attempts.started()
+    }
+
+    pub fn speculative_attempts_started(&self) -> u64 {
+        self.metrics.speculative_attempts()
+    }
+
+    pub fn redone(&self) -> RedoneReport {
+        self.metrics.redone(&self.execution.workers, self.outcome.is_some())
+    }
+
+    /// Returns the job's report. The caller fills in `state`, `error`, `seconds`, `timed_from_s` and the
+    /// workers' `peak_rss_bytes`.
+    pub fn report(&self) -> JobReport {
+        let receipt = self.outcome.as_ref().and_then(|outcome| Some(&outcome.as_ref().ok()?.receipt));
+        let report = self.metrics.report(&self.job, &self.execution, &self.result, receipt);
+        let excluded_workers = self.faults.exclusions().history().to_vec();
+        JobReport { progress: self.progress(), redone: self.redone(), excluded_workers, ..report }
+    }
+
+    /// Returns the worker's index, unless the worker is unknown or the job has ended.
+    fn find_if_running(&self, worker: WorkerId) -> Option<WorkerIdx> {
+        self.execution.workers.find(worker).filter(|_| self.outcome.is_none())
+    }
+
+    /// Returns how many stages may start tasks. The last stage waits while its files could not be replicated.
+    fn open_stages(&self) -> usize {
+        self.execution.graph.stage_count() - usize::from(!self.result.can_replicate())
+    }
+
+    /// Forms the locality groups from the workers that are usable now, and queues what is left to do.
+    fn start(&mut self, now: Duration) {
+        if self.execution.has_started || self.outcome.is_some() {
+            return;
+        }
+        let execution = &mut self.execution;
+        self.layout.form_groups(&self.job, execution, &self.adoption, now);
+        self.adoption.keep_disjoint_batches(execution);
+        batching::start(execution, now);
+        layout::distribute_splits(&self.job, execution);
+        self.assign_retries(now);
+        self.finish_if_complete();
+    }
+
+    fn choose_task(&mut self, worker: WorkerIdx, is_queued: bool, now: Duration) -> Option<TaskId> {
+        let open_stages = self.open_stages();
+        let mut dispatcher =
+            Dispatcher { execution: &mut self.execution, balancer: &self.balancer, worker, open_stages, now };
+        dispatcher.take(self.faults.crashes(), is_queued)
+    }
+
+    fn assign_retries(&mut self, now: Duration) {
+        let open_stages = self.open_stages();
+        self.faults.assign_retries(&mut self.execution, open_stages, now);
+    }
+
+    fn add_member(&mut self, member: &Member, now: Duration) {
+        if transitions::add_member(&mut self.execution, member, now) {
+            self.result.failure_domains_changed();
+        }
+    }
+
+    fn recompute_unreplicated_results(&mut self, now: Duration) {
+        for task in self.result.workers_changed(&self.execution.workers) {
+            lineage::invalidate(&mut self.execution, task, now);
+        }
+    }
+
+    fn start_attempt(
+        &mut self,
+        task: TaskId,
+        worker: WorkerIdx,
+        is_queued: bool,
+        now: Duration,
+    ) -> TaskDescription {
+        let execution = &mut self.execution;
+        let mut replicas = Vec::new();
+        if execution.graph.writes_result(task) {
+            replicas = self.result.choose_replicas(&execution.workers, worker);
+        }
+        let inputs = execution.inputs_of(task);
+        self.metrics.connections.add(worker, &inputs.holders);
+        self.metrics.count_start(&self.job, &mut execution.graph, task, now);
+        TaskDescription {
+            job: self.job.id,
+            attempt: execution.start_attempt(task, worker, replicas.clone(), is_queued, now),
+            stage: StageId(task.stage as u8),
+            ranges: execution.graph[task.stage].ranges_of(task.index),
+            fragment: execution.graph.fragments().describe(task),
+            coverage: inputs.coverage.clone(),
+            sources: inputs.sources_for(worker),
+            input_bytes: ByteCount(execution.graph.input_bytes(task)),
+            max_input_bytes: splitting::max_input_bytes(execution, task),
+            replica_targets: replicas,
+        }
+    }
+
+    /// Handles the output of a running attempt. Output that is not exactly what was asked for fails the job.
+    fn complete_attempt(&mut self, task: TaskId, worker: WorkerIdx, output: TaskOutput, now: Duration) {
+        let execution = &mut self.execution;
+        let attempt = execution.end_attempt(task, worker, now);
+        let ranges = execution.graph[task.stage].ranges_of(task.index);
+        let coverage = execution.coverage(task);
+        let is_same_task = usize::from(output.stage.0) == task.stage
+            && output.fragment == execution.graph.fragments().describe(task);
+        if !is_same_task || output.ranges != ranges || output.coverage != coverage {
+            let message = format!(
+                "{} on {} was to cover {coverage} in {ranges}, but covers {} in {}",
+                self.job.describe(&execution.graph, task),
+                execution.workers[worker].id,
+                output.coverage,
+                output.ranges
+            );
+            return self.fail(Failure::internal(message));
+        }
+        let elapsed = now.saturating_sub(attempt.started);
+        let metrics = &mut execution.graph[task.stage].metrics;
+        match task.is_fragment() {
+            true => metrics.record_fragment_end(now),
+            false => metrics.record_task_time(task.index, worker, elapsed, now),
+        }
+        execution.part_sizer.record_speed(&execution.graph, task, worker, output.stats.run_bytes.0, elapsed);
+        let stalled = speculation::stalled_attempts(execution, task, elapsed, now);
+        self.faults.attempt_succeeded(execution, task, worker, &attempt);
+        self.accept(task, worker, output, now);
+        if self.execution.graph.state(task) == TaskState::Running {
+            let failed = FailedAttempt { task, worker, started: attempt.started };
+            let error = "its result has too few replicas";
+            if let Err(failure) = self.faults.handle_local_error(&mut self.execution, &failed, error, now) {
+                self.fail(failure);
+            }
+        }
+        for (other, started) in stalled {
+            self.faults.count_worker_failure(
+                &mut self.execution,
+                other,
+                started,
+                "another worker ran its task far faster",
+                now,
+            );
+        }
+    }
+
+    /// Splits a task whose attempt found its input too large. If the task has lost an input meanwhile, it is
+    /// requeued instead, and its next attempt measures the input again.
+    fn split_oversize_task(
+        &mut self,
+        task: TaskId,
+        worker: WorkerIdx,
+        bytes_by_holder: &[(WorkerId, ByteCount)],
+        received_bytes: ByteCount,
+        now: Duration,
+    ) {
+        let execution = &mut self.execution;
+        let traffic = TaskStats { received_bytes, ..TaskStats::default() };
+        self.metrics.count_traffic(execution, task.stage, worker, &traffic);
+        match execution.graph.has_inputs(task) {
+            true => splitting::split_oversize(execution, task, bytes_by_holder, now),
+            false => execution.requeue_if_stopped(task, now),
+        }
+    }
+
+    /// Accepts an attempt's output, unless it is part of the result and has already lost too many replicas.
+    fn accept(&mut self, task: TaskId, worker: WorkerIdx, output: TaskOutput, now: Duration) {
+        let execution = &mut self.execution;
+        let Some(age) = execution.graph.age_of(output.attempt) else { return };
+        if execution.graph.writes_result(task) && !self.result.add(&execution.workers, task, output.files) {
+            return;
+        }
+        let is_recomputation = execution.graph[task.stage].metrics.was_accepted(task.index);
+        execution.cancel_all(task, now);
+        execution.mark_done(task, worker, output.attempt.serial, age);
+        self.metrics.count_accepted(execution, task, worker, &output.stats);
+        if execution.has_started {
+            batching::publish_run(execution, task, output.stats.run_bytes.0, now);
+            if is_recomputation {
+                preemption::preempt_waiting_readers(execution, now);
+            }
+        }
+        self.faults.task_accepted(execution, task, worker, is_recomputation, now);
+        if self.execution.has_started {
+            self.finish_if_complete();
+        }
+    }
+
+    fn finish_if_complete(&mut self) {
+        let Some(receipt) = self.metrics.receipt(&self.job, &self.execution.graph) else { return };
+        let manifest = || TableManifest {
+            schema: self.job.plan.result_schema.clone(),
+            files: self.result.iter().cloned().collect(),
+        };
+        self.outcome.get_or_insert(receipt.map(|receipt| CompletedJob { manifest: manifest(), receipt }));
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.outcome.get_or_insert(Err(failure));
+    }
+}
