@@ -106,7 +106,8 @@ pub fn conversations() -> Vec<Vec<u8>> {
     let put = [upload, ClientRequest::Publish { id, name: "t".into(), manifest: manifest() }];
     let open = ClientRequest::Open { what: ReadTarget::Table("t".into()), reader };
     let read = (4..12).map(|version| submit(version, Some(CatalogVersion(version)), Vec::new()));
-    let file = |location| InputFile { location, size: ByteCount(3000), split_offsets: vec![1000] };
+    let file =
+        |location| InputFile { split_offsets: vec![1000], ..InputFile::new(location, ByteCount(3000)) };
     let path = file(FileLocation::Path { path: "/t".into(), modified_ns: 1 });
     let stored = file(FileLocation::Stored { id: FileId(1), holders: vec![WorkerId(1), WorkerId(2)] });
     let job = JobId(2);
@@ -144,12 +145,7 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
     };
     let plan = JobPlan {
         sql: "SELECT".into(),
-        inputs: vec![JobInput {
-            format: InputFormat::Csv,
-            files: files.into_iter().collect(),
-            split_size: ByteCount(1000),
-            partition_columns: Default::default(),
-        }],
+        inputs: vec![JobInput::new(InputFormat::Csv, files.into_iter().collect(), ByteCount(1000))],
         side_inputs: Vec::new(),
         exchanges: vec![exchange(4, grid), exchange(1, Vec::new())],
         extension: None,

@@ -135,16 +135,10 @@ pub fn plan(
             vec![(path, ByteCount(FILE_SIZE.0 * u64::from(random.random_range(1..=2 * size))))]
         }
     };
-    let files =
-        files.into_iter().map(|(location, size)| InputFile { location, size, split_offsets: Vec::new() });
+    let files = files.into_iter().map(|(location, size)| InputFile::new(location, size));
     JobPlan {
         sql: "SELECT 1".into(),
-        inputs: vec![JobInput {
-            format: InputFormat::Parquet,
-            partition_columns: Default::default(),
-            files: files.collect(),
-            split_size: ByteCount(FILE_SIZE.0 / 2),
-        }],
+        inputs: vec![JobInput::new(InputFormat::Parquet, files.collect(), ByteCount(FILE_SIZE.0 / 2))],
         side_inputs: Vec::new(),
         exchanges: (0..random.random_range(1..=2)).map(|_| exchange(random, size)).collect(),
         extension: None,

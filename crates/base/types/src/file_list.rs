@@ -154,7 +154,7 @@ mod tests {
 
     fn file(path: String, size: u64) -> InputFile {
         let location = FileLocation::Path { path, modified_ns: (1 << 60) + size as i64 };
-        InputFile { location, size: ByteCount(size), split_offsets: Vec::new() }
+        InputFile::new(location, ByteCount(size))
     }
 
     proptest! {

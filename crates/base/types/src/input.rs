@@ -1,10 +1,11 @@
 //! A job's input files, and their division into splits.
 
+use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, Failure, FileId, FileList, WorkerId, ensure_valid};
+use crate::{ByteCount, Failure, FileId, FileList, ReadOptions, WorkerId, ensure_valid};
 
 /// The files that a job reads, as they were when it was submitted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,14 +15,16 @@ pub struct JobInput {
     /// About how much of the input one map task reads.
     pub split_size: ByteCount,
     pub partition_columns: Box<PartitionColumns>,
+    pub options: Box<ReadOptions>,
 }
 
-/// The partition columns of an input that has Hive-style folders, such as `day=2027-01-01`.
+/// The columns that have one value for each file, and the files that the filter has ruled out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionColumns {
-    /// The columns whose values come from folder names instead of from the files.
     pub names: Vec<String>,
-    /// The number of files that were left out of the input because the filter excludes their folders.
+    /// Whether the values are in [`InputFile::partition_values`], and not in folder names such as `day=2027-01-01`.
+    pub are_listed: bool,
+    /// The number of files that were left out of the input because they cannot match the filter.
     pub pruned_files: u64,
     pub pruned_bytes: ByteCount,
 }
@@ -30,15 +33,29 @@ pub struct PartitionColumns {
 pub enum InputFormat {
     Parquet,
     Csv,
+    /// One JSON object on each line.
+    Json,
+}
+
+impl fmt::Display for InputFormat {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Parquet => "Parquet",
+            Self::Csv => "CSV",
+            Self::Json => "JSON lines",
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputFile {
     pub location: FileLocation,
     pub size: ByteCount,
-    /// For CSV, the sorted offsets at which a split may begin. A record starts at each of them. A Parquet file may
+    /// For text, the sorted offsets at which a split may begin. A record starts at each of them. A Parquet file may
     /// be split anywhere, because a row group belongs to the slice that contains its midpoint.
     pub split_offsets: Vec<u64>,
+    /// The name and the value, as text, of each partition column. A column that is absent is read from the file.
+    pub partition_values: Vec<(String, Option<String>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +69,25 @@ pub enum FileLocation {
     Object { url: Box<str>, etag: Box<str> },
 }
 
+impl FileLocation {
+    /// Returns a local path or an `s3://` location whose version is not checked. It is for a file that a table's
+    /// metadata lists, and that is never rewritten. Its size is still checked.
+    pub fn unversioned(path: String) -> Self {
+        match path.starts_with("s3://") {
+            true => Self::Object { url: path.into(), etag: Box::default() },
+            false => Self::Path { path, modified_ns: Self::ANY_TIME },
+        }
+    }
+
+    /// The modification time of an [unversioned](Self::unversioned) path.
+    pub const ANY_TIME: i64 = i64::MIN;
+}
+
 impl InputFile {
+    pub fn new(location: FileLocation, size: ByteCount) -> Self {
+        Self { location, size, split_offsets: Vec::new(), partition_values: Vec::new() }
+    }
+
     /// Returns the workers that have this file on their own disk. The list is empty for an external file.
     pub fn holders(&self) -> &[WorkerId] {
         match &self.location {
@@ -124,7 +159,7 @@ impl InputSplits {
                 InputFormat::Parquet => {
                     ((file.size.0 + target / 2) / target).clamp(1, u32::MAX.into()) as u32
                 }
-                InputFormat::Csv => file.split_offsets.len() as u32 + 1,
+                InputFormat::Csv | InputFormat::Json => file.split_offsets.len() as u32 + 1,
             };
             let cost =
                 file.size.0 + if file.is_object_store() { OBJECT_OPEN_COST_BYTES } else { OPEN_COST_BYTES };
@@ -174,7 +209,7 @@ impl InputSplits {
             let cut = |part: u32| match input.format {
                 _ if part == 0 => 0,
                 _ if part == group.splits => file.size.0,
-                InputFormat::Csv => file.split_offsets[part as usize - 1],
+                InputFormat::Csv | InputFormat::Json => file.split_offsets[part as usize - 1],
                 InputFormat::Parquet => {
                     (u128::from(file.size.0) * u128::from(part) / u128::from(group.splits)) as u64
                 }
@@ -186,11 +221,15 @@ impl InputSplits {
 }
 
 impl JobInput {
+    pub fn new(format: InputFormat, files: FileList, split_size: ByteCount) -> Self {
+        Self { format, files, split_size, partition_columns: Box::default(), options: Box::default() }
+    }
+
     pub fn check(&self) -> Result<(), Failure> {
         let is_valid = |file: InputFile| {
             let ends = [0].into_iter().chain(file.split_offsets.iter().copied()).chain([file.size.0]);
             let has_valid_offsets =
-                ends.is_sorted() && (self.format == InputFormat::Csv || file.split_offsets.is_empty());
+                ends.is_sorted() && (self.format != InputFormat::Parquet || file.split_offsets.is_empty());
             let location_bytes =
                 postcard::experimental::serialized_size(&file.location).unwrap_or(usize::MAX);
             has_valid_offsets
@@ -214,13 +253,9 @@ mod tests {
     proptest! {
         #[test]
         fn splits_tile_every_file(sizes in prop::collection::vec(0u64..3_000_000, 0..30), target in 50_000u64..2_000_000) {
-            let file = |&size| InputFile {
-                location: FileLocation::Path { path: String::new(), modified_ns: 0 },
-                size: ByteCount(size),
-                split_offsets: vec![],
-            };
+            let file = |&size| InputFile::new(FileLocation::Path { path: String::new(), modified_ns: 0 }, ByteCount(size));
             let files = sizes.iter().map(file).collect();
-            let input = JobInput { format: InputFormat::Parquet, files, split_size: ByteCount(target), partition_columns: Box::default() };
+            let input = JobInput::new(InputFormat::Parquet, files, ByteCount(target));
             let splits = InputSplits::new(&input);
             let mut read = vec![0; sizes.len()];
             for slice in (0..splits.count()).flat_map(|split| splits.get(&input, split)) {

@@ -1,4 +1,4 @@
-//! Reads Parquet and CSV input, and writes Parquet results, within a memory limit.
+//! Finds the files of a table, and reads them as Parquet, CSV or JSON lines, within a memory limit.
 //!
 //! The client calls [`resolve_table`] to turn a path into a list of files with one schema, takes a [`sample`] of the
 //! rows for the planner, and calls [`build_input`] to make a job's input. Workers [`scan`] the input's splits, and
@@ -13,27 +13,35 @@
 //! - No input can cause a panic. Invalid input gives an error that names the file, and the column or line.
 
 mod allowed_paths;
-mod csv;
+
 mod error;
 mod listing;
+mod merge;
 mod open;
 mod parallel;
 mod partition_columns;
 mod prefetch;
+mod read_files;
+mod resolve;
 mod sample;
 mod scan;
 mod schema;
+mod spec;
 mod staging;
 mod table;
+mod text;
 
 pub use allowed_paths::AllowedPaths;
 pub use error::into_client_failure;
 pub use listing::{STARTED_MARKER, SUCCESS_MARKER};
 pub use open::PathOpener;
+pub use parallel::parallel_map_with;
 pub use prefetch::prefetch_files;
+pub use resolve::{open_files, resolve_table, resolve_table_with};
 pub use sample::{InputSample, columns_fit_in_memory, sample};
 pub use scan::{SplitScan, scan};
 pub use schema::{decode_schema, encode_schema};
-pub use table::{InputTable, build_input, resolve_table, resolve_table_with};
+pub use spec::TableSpec;
+pub use table::{DeferredChecks, InputTable, build_input};
 pub use tidewater_fileio::{FileOpener, PruningFn, ReadAt, RowFilter, ScanOutput};
 pub use tidewater_parquet::{ResultWriter, WRITER_BYTES_PER_COLUMN, cast_to_schema, max_value_len};

@@ -80,7 +80,8 @@ impl LocalFile {
     fn check_unchanged(&self) -> Result<(), TaskError> {
         for file in [&self.direct, &self.cached] {
             let now = file.file().metadata().map_err(|error| unreadable(&self.path, &error))?;
-            if (now.len(), modified_ns(&now)) != (self.size, self.modified_ns) {
+            let has_same_time = [FileLocation::ANY_TIME, modified_ns(&now)].contains(&self.modified_ns);
+            if now.len() != self.size || !has_same_time {
                 let message = format!("{} changed while the job was running", self.path);
                 return Err(TaskError::UnsuitableWorker(Failure::data(message)));
             }

@@ -15,3 +15,16 @@ pub(crate) fn parallel_map<I: Send, T: Send, E: Send>(
         threads.into_iter().map(|thread| thread.join().expect("a panic ends the process")).collect()
     })
 }
+
+/// Like [`parallel_map`], for any number of items. Each thread takes consecutive items, with its own `state`.
+pub fn parallel_map_with<I: Sync, S, T: Send, E: Send>(
+    items: &[I],
+    state: impl Fn() -> S + Sync,
+    work: impl Fn(&I, &mut S) -> Result<T, E> + Sync,
+) -> Result<Vec<T>, E> {
+    let chunks = parallel_map(items.chunks(items.len().div_ceil(THREADS).max(1)), |chunk| {
+        let mut state = state();
+        chunk.iter().map(|item| work(item, &mut state)).collect::<Result<Vec<T>, E>>()
+    });
+    Ok(chunks?.into_iter().flatten().collect())
+}

@@ -2,6 +2,8 @@
 //!
 //! The client infers their names and types. A worker parses each value from the file's own path, so partition values
 //! do not make a plan larger. A file that is under no folder of a column has NULL in that column.
+//!
+//! The files of an explicit list or of a lake table carry their partition values instead.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,9 +12,9 @@ use arrow::array::{ArrayRef, BinaryArray, DictionaryArray, Int32Array};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, Schema};
 use tidewater_fileio::{Result, ScanError};
-use tidewater_types::{Failure, InputFile};
+use tidewater_types::{Failure, InputFile, PartitionColumns};
 
-use crate::csv::{TypeEvidence, parse};
+use crate::text::{TypeEvidence, parse_stated};
 
 const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 
@@ -32,7 +34,12 @@ fn unescape(text: &str) -> String {
 /// Infers the partition columns of these paths.
 pub(crate) fn columns<'a>(paths: impl Iterator<Item = &'a str>) -> Vec<Field> {
     let mut columns: Vec<(String, TypeEvidence, bool)> = Vec::new();
-    for (name, value) in paths.flat_map(partition_values) {
+    let mut last_folder = None;
+    let is_new_folder = |path: &&'a str| {
+        let folder = path.rsplit_once('/').map(|(folder, _)| folder);
+        std::mem::replace(&mut last_folder, folder) != folder
+    };
+    for (name, value) in paths.filter(is_new_folder).flat_map(partition_values) {
         let known = columns.iter().position(|(known, ..)| *known == name);
         let position = known.unwrap_or_else(|| {
             columns.push((name, TypeEvidence::default(), false));
@@ -72,21 +79,38 @@ fn may_be_typed(value: &str) -> bool {
     starts_with_a_date || is_integer || matches!(value, "true" | "false")
 }
 
-/// Returns, for each wanted column that is in `names`, its value for this file as an array of one row.
-pub(crate) fn values(file: &InputFile, wanted: &Schema, names: &[String]) -> Result<Vec<Option<ArrayRef>>> {
-    let path = file.name();
-    let fields = wanted.fields().iter();
-    fields.map(|field| names.contains(field.name()).then(|| value(&path, field)).transpose()).collect()
+/// A partition column's value as text, or `None` for NULL.
+type ValueText = Option<String>;
+
+/// Returns, for each wanted column that is a partition column of this file, its value as text.
+pub(crate) fn texts(file: &InputFile, wanted: &Schema, columns: &PartitionColumns) -> Vec<Option<ValueText>> {
+    let in_path = match columns.are_listed || columns.names.is_empty() {
+        true => Vec::new(),
+        false => partition_values(&file.name()).collect(),
+    };
+    let text = |name: &String| {
+        // If several folders name the column, the innermost one applies.
+        let values = if columns.are_listed { &file.partition_values } else { &in_path };
+        let value = values.iter().rfind(|(column, _)| column == name).map(|(_, value)| value.clone());
+        if columns.are_listed { value } else { columns.names.contains(name).then(|| value.flatten()) }
+    };
+    wanted.fields().iter().map(|field| text(field.name())).collect()
 }
 
-/// Parses one partition value. If several folders name the column, the innermost one applies.
-fn value(path: &str, column: &Field) -> Result<ArrayRef> {
-    let text =
-        partition_values(path).filter(|(name, _)| name == column.name()).last().and_then(|(_, value)| value);
-    parse(BinaryArray::from_iter([text]), column.data_type()).map_err(|_| {
-        ScanError::InvalidData(format!("its folder's name is no {}", column.data_type()))
+/// Parses the result of [`texts`] into arrays of one row.
+pub(crate) fn parse(texts: &[Option<ValueText>], wanted: &Schema) -> Result<Vec<Option<ArrayRef>>> {
+    let value = |text: &ValueText, column: &Field| {
+        parse_stated(BinaryArray::from_iter([text.as_ref()]), column.data_type()).map_err(|_| {
+            let text = text.as_deref().unwrap_or_default();
+            ScanError::InvalidData(format!(
+                "its partition value {text:?} is not of type {}",
+                column.data_type()
+            ))
             .in_column(column.name())
-    })
+        })
+    };
+    let columns = texts.iter().zip(wanted.fields());
+    columns.map(|(text, column)| text.as_ref().map(|text| value(text, column)).transpose()).collect()
 }
 
 /// Returns an array that repeats `value` for `rows` rows.
@@ -101,6 +125,7 @@ pub(crate) fn repeat(value: &ArrayRef, rows: usize) -> ArrayRef {
 #[cfg(test)]
 mod tests {
     use arrow::util::display::array_value_to_string;
+    use tidewater_types::{ByteCount, FileLocation};
 
     use super::*;
 
@@ -108,7 +133,13 @@ mod tests {
     fn check(folders: [&str; 2], kind: &str, values: [&str; 2]) {
         let paths = folders.map(|folder| format!("/lake/{folder}/k=not a folder.parquet"));
         let columns = columns(paths.iter().map(String::as_str));
-        let show = |path: String| match value(&path, &columns[0]).unwrap() {
+        let schema = Schema::new(columns.clone());
+        let partitions = PartitionColumns { names: vec!["k".into()], ..PartitionColumns::default() };
+        let value = |path| {
+            let file = InputFile::new(FileLocation::unversioned(path), ByteCount(0));
+            parse(&texts(&file, &schema, &partitions), &schema).unwrap().remove(0).unwrap()
+        };
+        let show = |path: String| match value(path) {
             null if null.is_null(0) => "NULL".into(),
             value => array_value_to_string(&value, 0).unwrap(),
         };
@@ -127,8 +158,9 @@ mod tests {
             "Timestamp(µs)",
             ["2027-01-01T06:00:00", "2027-01-02T00:00:00"],
         );
-        for texts in [["NO", "T"], ["1.10", "1.1"], ["007", "7"], ["+47", "47"], ["", "1"], ["100%", "%FF"]] {
-            check([&format!("k={}", texts[0]), &format!("k={}", texts[1])], "Utf8", texts);
+        for values in [["NO", "T"], ["1.10", "1.1"], ["007", "7"], ["+47", "47"], ["", "1"], ["100%", "%FF"]]
+        {
+            check([&format!("k={}", values[0]), &format!("k={}", values[1])], "Utf8", values);
         }
         check(["k=a%2Fb=c", "k=Troms%C3%B8+"], "Utf8", ["a/b=c", "Tromsø+"]);
     }

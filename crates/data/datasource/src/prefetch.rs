@@ -137,11 +137,8 @@ mod tests {
 
     #[test]
     fn small_files_are_fetched_together_and_each_reader_gets_its_own() {
-        let file = |id| InputFile {
-            location: FileLocation::Stored { id: FileId(id), holders: Vec::new() },
-            size: ByteCount(100),
-            split_offsets: Vec::new(),
-        };
+        let file =
+            |id| InputFile::new(FileLocation::Stored { id: FileId(id), holders: Vec::new() }, ByteCount(100));
         let files: Vec<_> = (0..MAX_FILES_AHEAD as u64).map(file).collect();
         let opener = prefetch_files(&files, Arc::new(Gate(Barrier::new(MAX_FILES_AHEAD))));
         let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&(7..9)));

@@ -13,7 +13,7 @@ use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, TaskError};
 
 use crate::error::{into_client_failure, retry_local};
 use crate::parallel::{THREADS, parallel_map};
-use crate::scan::SliceSequence;
+use crate::scan::{FileLayout, SliceSequence};
 use crate::table::InputTable;
 
 /// A sample stops at about this size, however few rows it has.
@@ -36,18 +36,19 @@ pub struct InputSample {
     pub column_bytes: ByteCount,
     /// The memory that a scan needs to hold the largest dictionaries that the sample saw.
     pub dictionary_bytes: ByteCount,
-    /// The mean row group size of the sampled file whose row groups are smallest. It is zero for CSV.
+    /// The mean row group size of the sampled file whose row groups are smallest. It is zero for text.
     pub row_group_bytes: ByteCount,
 }
 
 /// Samples about `rows` rows from up to 16 strata, deterministically. Reading can start only at a row group of a
-/// Parquet file, and only at the start of a CSV file.
+/// Parquet file, and only at the start of a text file.
 pub fn sample(
     table: &InputTable,
     columns: &SchemaRef,
     rows: usize,
     open: &dyn FileOpener,
 ) -> Result<InputSample, Failure> {
+    table.check_columns(columns, open)?;
     retry_local(|| take_sample(table, columns, rows, open)).map_err(into_client_failure)
 }
 
@@ -66,13 +67,8 @@ fn take_sample(
         let entry = start + (period as f64 * (stratum as f64 * STAGGER).fract()) as u64;
         let slices = [slices_within(table, entry..end), slices_within(table, start..entry)];
         let slices = slices.into_iter().flatten().take(MAX_FILES_PER_STRATUM).collect();
-        let slices = SliceSequence::new(
-            table.format,
-            slices,
-            columns.clone(),
-            &table.folders,
-            ScanMemory::for_sampling(),
-        );
+        let slices =
+            SliceSequence::new(layout_of(table), slices, columns.clone(), ScanMemory::for_sampling());
         Stratum { slices, batches: Vec::new(), rows: 0, bytes: 0, has_more: true }
     };
     let mut strata: Vec<Stratum> = (0..count).map(stratum).collect();
@@ -110,9 +106,12 @@ pub fn columns_fit_in_memory(
     open: &dyn FileOpener,
 ) -> bool {
     let first = slices_within(table, 0..u64::MAX);
-    let mut slices =
-        SliceSequence::new(table.format, first, columns.clone(), &table.folders, ScanMemory::new(memory));
+    let mut slices = SliceSequence::new(layout_of(table), first, columns.clone(), ScanMemory::new(memory));
     !slices.next(open).is_err_and(|error| error.is_too_large())
+}
+
+fn layout_of(table: &InputTable) -> FileLayout<'_> {
+    FileLayout { format: table.format, partitions: &table.folders, options: &table.options }
 }
 
 struct Stratum {
@@ -164,8 +163,8 @@ fn slices_within(table: &InputTable, range: Range<u64>) -> Vec<(InputFile, Range
             InputFormat::Parquet => {
                 range.start.clamp(start, end) - start..range.end.clamp(start, end) - start
             }
-            InputFormat::Csv if range.contains(&start) => 0..file.size.0,
-            InputFormat::Csv => 0..0,
+            _ if range.contains(&start) => 0..file.size.0,
+            _ => 0..0,
         };
         (!bytes.is_empty()).then(|| (file.clone(), bytes))
     };

@@ -12,11 +12,13 @@ use tidewater_fileio::{
     ScanOutput, ScanStats, SliceReader,
 };
 use tidewater_parquet::ParquetSlice;
-use tidewater_types::{Failure, InputFile, InputFormat, JobInput, PartitionColumns, Split, TaskError};
+use tidewater_types::{
+    Failure, InputFile, InputFormat, JobInput, PartitionColumns, ReadOptions, Split, TaskError,
+};
 
-use crate::csv::CsvSlice;
 use crate::parallel::parallel_map;
 use crate::partition_columns;
+use crate::text::TextSlice;
 
 /// A small S3 object takes one request to read, so this many are requested concurrently.
 const CONCURRENT_OBJECT_OPENS: usize = 6;
@@ -34,13 +36,9 @@ pub fn scan(
     open: Arc<dyn FileOpener>,
 ) -> SplitScan {
     let slices = split.into_iter().map(|slice| (input.files.get(slice.file), slice.bytes));
-    let slices = SliceSequence::new(
-        input.format,
-        slices.collect(),
-        columns,
-        &input.partition_columns,
-        ScanMemory::new(memory),
-    );
+    let layout =
+        FileLayout { format: input.format, partitions: &input.partition_columns, options: &input.options };
+    let slices = SliceSequence::new(layout, slices.collect(), columns, ScanMemory::new(memory));
     SplitScan { slices, open }
 }
 
@@ -93,6 +91,14 @@ impl Iterator for SplitScan {
     }
 }
 
+/// What all the files of a table share.
+#[derive(Clone, Copy)]
+pub(crate) struct FileLayout<'a> {
+    pub format: InputFormat,
+    pub partitions: &'a PartitionColumns,
+    pub options: &'a ReadOptions,
+}
+
 /// Reads a list of slices one after another.
 pub(crate) struct SliceSequence {
     format: InputFormat,
@@ -106,7 +112,8 @@ pub(crate) struct SliceSequence {
     /// The next file on a disk, whose footer is read while the current one is decoded.
     next_footer: Option<PendingTail>,
     logical: SchemaRef,
-    partition_names: Vec<String>,
+    partitions: PartitionColumns,
+    options: ReadOptions,
     /// For each partition column, its value for the current file.
     partition_values: Vec<Option<ArrayRef>>,
     pruning: Option<Box<PruningFn<'static>>>,
@@ -119,21 +126,22 @@ pub(crate) struct SliceSequence {
 
 impl SliceSequence {
     pub fn new(
-        format: InputFormat,
+        layout: FileLayout,
         slices: Vec<(InputFile, Range<u64>)>,
         columns: SchemaRef,
-        folders: &PartitionColumns,
+
         budget: ScanMemory,
     ) -> Self {
         Self {
-            format,
+            format: layout.format,
             pending: slices.into_iter(),
             current: None,
             name: String::new(),
             read_pool: ReadPool::default(),
             opened: VecDeque::new(),
             next_footer: None,
-            partition_names: folders.names.clone(),
+            partitions: layout.partitions.clone(),
+            options: layout.options.clone(),
             partition_values: Vec::new(),
             pruning: None,
             pruned_row_groups: 0,
@@ -182,20 +190,35 @@ impl SliceSequence {
         bytes: &Range<u64>,
         open: &dyn FileOpener,
     ) -> Result<Box<dyn SliceReader>> {
-        self.partition_values = partition_columns::values(file, &self.logical, &self.partition_names)?;
+        let texts = partition_columns::texts(file, &self.logical, &self.partitions);
+        self.partition_values = partition_columns::parse(&texts, &self.logical)?;
         let fields = self.logical.fields().iter().zip(&self.partition_values);
         let fields = fields.filter(|(_, value)| value.is_none()).map(|(field, _)| field.clone());
         let in_file = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let (file, budget) = (self.open_file(file, open)?, &self.budget);
-        if self.format == InputFormat::Csv {
-            return Ok(Box::new(CsvSlice::open(&file, bytes, &in_file, budget)?));
+        if self.format != InputFormat::Parquet {
+            return Ok(Box::new(TextSlice::open(
+                &file,
+                bytes,
+                &in_file,
+                self.format,
+                &self.options,
+                budget,
+            )?));
         }
         let pruning = self.pruning.as_ref().map(|pruning| {
             |bounds: Vec<Option<ArrayRef>>| {
                 pruning(&interleave(&self.partition_values, bounds, |value| Some(value.clone())))
             }
         });
-        let slice = ParquetSlice::open(file, bytes, &in_file, pruning.as_ref().map(|it| it as _), budget)?;
+        let slice = ParquetSlice::open(
+            file,
+            bytes,
+            &in_file,
+            &self.options,
+            pruning.as_ref().map(|it| it as _),
+            budget,
+        )?;
         self.pruned_row_groups += slice.pruned_row_groups;
         self.next_footer = self.request_next_footer(open);
         Ok(Box::new(slice))

@@ -66,12 +66,7 @@ fn read(
     memory: usize,
     context: &ExportContext,
 ) -> impl Iterator<Item = Result<RecordBatch, TaskError>> + use<> {
-    let input = JobInput {
-        format: InputFormat::Parquet,
-        split_size: file.size,
-        files: [file.clone()].into_iter().collect(),
-        partition_columns: Default::default(),
-    };
+    let input = JobInput::new(InputFormat::Parquet, [file.clone()].into_iter().collect(), file.size);
     let whole = vec![FileSlice { file: 0, bytes: 0..file.size.0 }];
     scan(&input, whole, schema.clone(), memory, context.opener.clone()).with_spill_dir(context.temp_dir)
 }

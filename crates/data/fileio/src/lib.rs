@@ -8,6 +8,7 @@
 mod byte_stream;
 mod error;
 mod file;
+mod io_adapter;
 mod memory;
 mod range_reader;
 mod read_pool;
@@ -17,6 +18,7 @@ mod spillable;
 pub use byte_stream::{ByteStream, MAX_LOOKAHEAD, unexpected_eof};
 pub use error::{Result, ScanError, corrupt};
 pub use file::{FileOpener, ReadAt, RemoteFile};
+pub use io_adapter::IoAdapter;
 pub use memory::{BATCH_ROWS, ScanMemory, SpillableReservation};
 pub use range_reader::{OpenFile, PendingTail, RangeReader};
 pub use read_pool::ReadPool;

@@ -8,13 +8,15 @@
 //! afford: see `journal/streaming-parquet-pages.md`. Names follow the [Parquet
 //! specification](https://parquet.apache.org/docs/file-format/).
 //!
-//! It does not read lists, maps and structs (a file may have them if the query does not use them), intervals,
-//! decimals of over 38 digits, encrypted columns or LZO.
+//! It reads the fields of structs, as columns named like `address.city`. It does not read lists, maps, whole structs,
+//! intervals, decimals of over 38 digits, encrypted columns or LZO. A file may have them if the query does not use them.
 
 mod reader;
 mod types;
+mod widening;
 mod writer;
 
 pub use reader::{FileColumn, Footer, MAGIC, ParquetSlice};
 pub use types::{cast_to_schema, max_value_len};
+pub use widening::common_type;
 pub use writer::{ResultWriter, WRITER_BYTES_PER_COLUMN};

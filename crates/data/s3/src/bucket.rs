@@ -9,7 +9,8 @@ use object_store::{BackoffConfig, ClientConfigKey, RetryConfig};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Result, S3Error, S3ErrorKind, S3Url};
+use crate::error::{Result, S3Error, S3ErrorKind};
+use crate::url::S3Url;
 
 /// Each client holds its own connections and its own copy of the trusted certificates.
 const MAX_CLIENTS: usize = 2;

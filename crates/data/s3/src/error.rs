@@ -2,7 +2,7 @@
 
 use tidewater_types::{Failure, FailureKind, TaskError};
 
-use crate::S3Url;
+use crate::url::S3Url;
 
 pub type Result<T, E = S3Error> = std::result::Result<T, E>;
 

@@ -7,7 +7,8 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 
 use crate::bucket::Direction;
-use crate::{Result, S3Error, S3ErrorKind, S3Url};
+use crate::error::{Result, S3Error, S3ErrorKind};
+use crate::url::S3Url;
 
 /// The limit on one listing, which bounds the client's memory.
 const MAX_LISTED_OBJECTS: usize = 2_000_000;
@@ -35,6 +36,7 @@ pub struct FolderListing {
 pub struct S3Object {
     pub url: S3Url,
     pub size: u64,
+    /// If this is empty, any version of that size is read.
     pub etag: String,
 }
 
@@ -128,7 +130,7 @@ impl S3Object {
         }
         let mut left = bytes.end - bytes.start;
         let options = GetOptions {
-            if_match: Some(self.etag.clone()),
+            if_match: Some(self.etag.clone()).filter(|etag| !etag.is_empty()),
             range: Some(bytes.into()),
             ..GetOptions::default()
         };
@@ -137,7 +139,8 @@ impl S3Object {
             let response = store.get_opts(&self.url.key, options).await?;
             // Not every store honours `If-Match`.
             let etag = response.meta.e_tag.as_deref().map(|etag| etag.trim_matches('"'));
-            if (response.meta.size, etag) != (self.size, Some(self.etag.trim_matches('"'))) {
+            let has_same_etag = self.etag.is_empty() || etag == Some(self.etag.trim_matches('"'));
+            if response.meta.size != self.size || !has_same_etag {
                 return fail(S3ErrorKind::Changed, "it has another size or ETag");
             }
             let mut body = response.into_stream();

@@ -5,8 +5,9 @@ use object_store::multipart::{MultipartStore, PartId};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 
 use crate::bucket::Direction;
+use crate::error::{Result, S3ErrorKind};
 use crate::read::retry_unavailable;
-use crate::{Result, S3ErrorKind, S3Url};
+use crate::url::S3Url;
 
 /// The smallest part that S3 allows. An upload has at most 10,000 parts, so an object can have about 50 GB.
 const PART_BYTES: usize = 5 << 20;

@@ -27,12 +27,7 @@ pub fn plan(dataset: DatasetSpec, destination: OutputDestination) -> Result<JobP
     Ok(JobPlan {
         extension: Some(EXTENSION.name.into()),
         sql: format!("-- {} sample scans, from seed {}", dataset.rows, dataset.seed),
-        inputs: vec![JobInput {
-            format: InputFormat::Parquet,
-            files: Default::default(),
-            split_size: ByteCount(1),
-            partition_columns: Default::default(),
-        }],
+        inputs: vec![JobInput::new(InputFormat::Parquet, Default::default(), ByteCount(1))],
         side_inputs: Vec::new(),
         exchanges: vec![Exchange {
             name: "generate".into(),

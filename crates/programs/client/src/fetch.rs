@@ -7,9 +7,7 @@ use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{CatalogVersion, ClientReply, ClientRequest, ReadTarget, ReaderId};
 use tidewater_datasource::{FileOpener, InputTable, cast_to_schema, decode_schema, prefetch_files, scan};
 use tidewater_expr::PruningPredicate;
-use tidewater_types::{
-    Failure, FileLocation, FileSlice, InputFile, InputFormat, JobInput, PartitionColumns, TableManifest,
-};
+use tidewater_types::{Failure, FileLocation, FileSlice, InputFile, InputFormat, TableManifest};
 
 use crate::error::to_failure;
 use crate::lease::Lease;
@@ -82,17 +80,10 @@ impl TableSnapshot {
     }
 
     pub(crate) fn source(&self) -> InputTable {
-        let files = self.manifest.files.iter().map(|file| InputFile {
-            location: FileLocation::Stored { id: file.id, holders: file.holders.clone() },
-            size: file.size,
-            split_offsets: Vec::new(),
+        let files = self.manifest.files.iter().map(|file| {
+            InputFile::new(FileLocation::Stored { id: file.id, holders: file.holders.clone() }, file.size)
         });
-        InputTable {
-            format: InputFormat::Parquet,
-            files: files.collect(),
-            schema: self.schema(),
-            folders: PartitionColumns::default(),
-        }
+        InputTable::new(InputFormat::Parquet, files.collect(), self.schema())
     }
 }
 
@@ -102,18 +93,15 @@ pub(crate) fn read(
     sieve: Option<PruningPredicate>,
     open: Arc<dyn FileOpener>,
 ) -> impl Iterator<Item = Result<RecordBatch, Failure>> + Send {
-    let InputTable { format, files, schema, folders } = source;
+    let mut source = source;
+    let files = std::mem::take(&mut source.files);
     let sieve = sieve.map(Arc::new);
     let open = prefetch_files(&files, open);
     files.into_iter().flat_map(move |file| {
         let whole = vec![FileSlice { file: 0, bytes: 0..file.size.0 }];
-        let input = JobInput {
-            format,
-            split_size: file.size,
-            files: [file].into_iter().collect(),
-            partition_columns: folders.clone().into(),
-        };
-        let schema = schema.clone();
+        let size = file.size;
+        let input = source.input_of([file], size);
+        let schema = source.schema.clone();
         let memory = READER_MEMORY.max(READER_MEMORY_PER_COLUMN * schema.fields().len());
         let mut scan = scan(&input, whole, schema.clone(), memory, open.clone());
         if let Some(sieve) = sieve.clone() {

@@ -91,7 +91,7 @@ pub(crate) fn request_digests(fingerprint: RequestFingerprint) -> [u64; 2] {
 pub(crate) fn digest_files(files: &[InputFile]) -> u64 {
     let mut hasher = Xxh3::new();
     for file in files {
-        hasher.update(&postcard::to_stdvec(&(&file.location, file.size)).expect("plain data"));
+        hasher.update(&postcard::to_stdvec(file).expect("plain data"));
     }
     hasher.digest()
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_control::protocol::{ClientReply, ClientRequest, UploadRequest};
 use tidewater_datasource::{
@@ -23,8 +23,8 @@ use tidewater_datasource::{
 use tidewater_storage::ReplicaMeta;
 use tidewater_sys::{CancellationToken, ScratchFile};
 use tidewater_types::{
-    ByteCount, FileId, InputFile, InputFormat, InputSplits, JobId, JobInput, QuorumRisk, Split, StoredFile,
-    TableManifest, TaskError, WorkerId,
+    ByteCount, FileId, InputFile, InputSplits, JobId, JobInput, QuorumRisk, Split, StoredFile, TableManifest,
+    TaskError, WorkerId,
 };
 use tokio::time::sleep;
 
@@ -48,6 +48,8 @@ struct Uploader {
     upload: UploadRequest,
     input: JobInput,
     schema: SchemaRef,
+    /// Whether a whole local file can be stored as it is.
+    copies_files: bool,
     next_copyset: AtomicU64,
     cancel: CancellationToken,
 }
@@ -99,9 +101,14 @@ impl Client {
         progress: impl Fn(ByteCount, ByteCount),
     ) -> Result<(TableManifest, Option<QuorumRisk>)> {
         let path = path.to_owned();
-        let (input, schema) = run_blocking(move || {
-            let source = resolve_table(&path)?;
-            Ok((build_input(&source, FILE_SIZE, &PathOpener)?, source.schema))
+        let (input, schema, copies_files) = run_blocking(move || {
+            let table = resolve_table(&path)?;
+            // A struct is stored as its fields, which the schema lists after it.
+            let fields =
+                table.schema.fields().iter().filter(|it| !matches!(it.data_type(), DataType::Struct(_)));
+            let schema = Arc::new(Schema::new(Vec::from_iter(fields.cloned())));
+            table.check_columns(&schema, &PathOpener)?;
+            Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, table.has_self_contained_files()))
         })
         .await?;
         let (id, as_of) = (JobId(rand::random()), self.cluster().await?.as_of);
@@ -112,7 +119,8 @@ impl Client {
 
         let stop = CancelOnDrop(CancellationToken::default());
         let (client, next_copyset, cancel) = (self.clone(), AtomicU64::new(0), stop.0.clone());
-        let uploader = Arc::new(Uploader { client, upload, input, schema, next_copyset, cancel });
+        let uploader =
+            Arc::new(Uploader { client, upload, input, schema, copies_files, next_copyset, cancel });
         match lease.guard(uploader.store_all(progress)).await {
             Ok(manifest) => {
                 let publish = ClientRequest::Publish { id, name: name.into(), manifest: manifest.clone() };
@@ -147,13 +155,8 @@ impl Uploader {
 
     fn check(&self, split: Split) -> Result<ValidatedFile> {
         let whole = match &split[..] {
-            [slice]
-                if self.input.format == InputFormat::Parquet
-                    && self.input.partition_columns.names.is_empty() =>
-            {
-                Some(self.input.files.get(slice.file))
-                    .filter(|file| slice.bytes == (0..file.size.0) && !file.is_object_store())
-            }
+            [slice] if self.copies_files => Some(self.input.files.get(slice.file))
+                .filter(|file| slice.bytes == (0..file.size.0) && !file.is_object_store()),
             _ => None,
         };
         let memory = READER_OR_WRITER_MEMORY.max(READER_MEMORY_PER_COLUMN * self.schema.fields().len());

@@ -177,7 +177,7 @@ fn speeds(speeds: IoLimits) -> String {
 /// The types of the columns that the query reads from CSV or from the names of folders.
 fn inferred_types(input: &JobInput, read: &TableRead) -> Option<String> {
     let inferred = read.columns.fields().iter().filter(|field| {
-        input.format == InputFormat::Csv || input.partition_columns.names.contains(field.name())
+        input.format != InputFormat::Parquet || input.partition_columns.names.contains(field.name())
     });
     let types =
         Vec::from_iter(inferred.map(|field| format!("{} {}", field.name(), sql_name(field.data_type()))));
@@ -202,7 +202,7 @@ fn sql_name(data_type: &DataType) -> String {
 }
 
 fn pruning(input: &JobInput, read: &TableRead) -> Vec<String> {
-    let PartitionColumns { names: columns, pruned_files, pruned_bytes } = &*input.partition_columns;
+    let PartitionColumns { names: columns, pruned_files, pruned_bytes, .. } = &*input.partition_columns;
     let mut lines = Vec::new();
     if !columns.is_empty() {
         let files = pluralize((pruned_files + input.files.len() as u64) as u32, "file");

@@ -88,10 +88,8 @@ impl NewJob {
     /// over time, so every worker must do this at the same position in the log.
     pub(super) fn list_files(&mut self, tables: &[Option<&TableVersion>]) {
         let mut plan: JobPlan = crate::decode_from_log(&self.plan);
-        let input_file = |file: &TableFile| InputFile {
-            location: FileLocation::Stored { id: file.id, holders: file.holders().collect() },
-            size: file.size,
-            split_offsets: Vec::new(),
+        let input_file = |file: &TableFile| {
+            InputFile::new(FileLocation::Stored { id: file.id, holders: file.holders().collect() }, file.size)
         };
         for (input, table) in plan.all_inputs_mut().zip(tables) {
             if let Some(table) = table.filter(|_| input.files.is_empty()) {

@@ -17,19 +17,13 @@ pub const READER: ReaderId = ReaderId(7);
 
 pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
     let size = ByteCount::mib(1);
-    let file = InputFile {
-        location: FileLocation::Path { path: "input".into(), modified_ns: 0 },
-        size: ByteCount(size.0 * splits),
-        split_offsets: Vec::new(),
-    };
+    let file = InputFile::new(
+        FileLocation::Path { path: "input".into(), modified_ns: 0 },
+        ByteCount(size.0 * splits),
+    );
     JobPlan {
         sql: task_ms.to_string(),
-        inputs: vec![JobInput {
-            format: InputFormat::Parquet,
-            files: [file].into_iter().collect(),
-            split_size: size,
-            partition_columns: Default::default(),
-        }],
+        inputs: vec![JobInput::new(InputFormat::Parquet, [file].into_iter().collect(), size)],
         side_inputs: Vec::new(),
         exchanges: vec![Exchange {
             name: "group".into(),
@@ -166,10 +160,11 @@ impl TestCluster {
     pub fn scan(&mut self, name: &str, task_ms: u32) -> JobId {
         let (version, manifest) = self.open(name).unwrap();
         let mut submission = self.submission(plan(1, task_ms, None));
-        let input = |file: StoredFile| InputFile {
-            location: FileLocation::Stored { id: file.id, holders: file.holders },
-            size: submission.plan.inputs[0].split_size,
-            split_offsets: Vec::new(),
+        let input = |file: StoredFile| {
+            InputFile::new(
+                FileLocation::Stored { id: file.id, holders: file.holders },
+                submission.plan.inputs[0].split_size,
+            )
         };
         submission.plan.inputs[0].files = manifest.files.into_iter().map(input).collect();
         submission.reads = vec![Some(version)];

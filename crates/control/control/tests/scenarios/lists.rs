@@ -14,13 +14,14 @@ const GIGABIT: Duration = Duration::from_nanos(10);
 /// A job over files with random names, which pack into about 30 bytes each.
 fn long_submission(cluster: &mut TestCluster, files: u64) -> JobSubmission {
     let mut long = plan(1, 1, None);
-    let file = |_| InputFile {
-        location: FileLocation::Path {
-            path: format!("/scans/{:016x}", cluster.next_id()),
-            modified_ns: cluster.next_id() as i64,
-        },
-        size: ByteCount(100),
-        split_offsets: Vec::new(),
+    let file = |_| {
+        InputFile::new(
+            FileLocation::Path {
+                path: format!("/scans/{:016x}", cluster.next_id()),
+                modified_ns: cluster.next_id() as i64,
+            },
+            ByteCount(100),
+        )
     };
     (long.inputs[0].files, long.inputs[0].split_size) = ((0..files).map(file).collect(), ByteCount::mib(64));
     cluster.submission(long)

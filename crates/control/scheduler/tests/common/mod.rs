@@ -21,20 +21,13 @@ pub fn member(id: u64, label: u64, slots: u32) -> Member {
 /// Returns a table with three replicas of each file, placed as `table put` would place them.
 pub fn table(members: &[Member], files: u64, splits_per_file: u64, split_size: ByteCount) -> JobInput {
     let placement = ReplicaPlacement::new(members);
-    let file = |serial| InputFile {
-        location: FileLocation::Stored {
-            id: FileId(serial),
-            holders: placement.choose(&[], 3, serial, |_| true),
-        },
-        size: ByteCount(split_size.0 * splits_per_file),
-        split_offsets: Vec::new(),
+    let file = |serial| {
+        InputFile::new(
+            FileLocation::Stored { id: FileId(serial), holders: placement.choose(&[], 3, serial, |_| true) },
+            ByteCount(split_size.0 * splits_per_file),
+        )
     };
-    JobInput {
-        format: InputFormat::Parquet,
-        files: (0..files).map(file).collect(),
-        split_size,
-        partition_columns: Default::default(),
-    }
+    JobInput::new(InputFormat::Parquet, (0..files).map(file).collect(), split_size)
 }
 
 /// Builds an exchange. Each level is given as its parts, its fan-in and the size of a batch.

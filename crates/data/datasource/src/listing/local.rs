@@ -8,31 +8,35 @@ use std::path::{Path, PathBuf};
 use tidewater_parquet::MAGIC;
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
+use super::folder::{check_depth, unreadable};
+use super::names::{ListedFile, WILDCARDS, check_skippable, format_of, is_hidden};
 use super::table_format::{self, MARKERS, Marker};
-use super::{ListedFile, WILDCARDS, check_skippable, format_of, is_hidden, wildcards};
+use super::wildcards;
 use crate::open::modified_ns;
+use crate::parallel::parallel_map_with;
 
-/// The limit on nested folders, which ends a loop of symbolic links.
-const MAX_FOLDER_DEPTH: u32 = 32;
-
-pub(super) fn list(given: &str) -> Result<Vec<ListedFile>, Failure> {
+pub(super) fn list(given: &str, stated: Option<InputFormat>) -> Result<Vec<ListedFile>, Failure> {
     let path = Path::new(given);
     if path.is_file() {
-        let metadata = fs::metadata(path).map_err(|error| unreadable(path, &error))?;
-        return Ok(vec![listed_file(path, &metadata, format_of_file(path)?.unwrap_or(InputFormat::Csv))?]);
+        let metadata = metadata(path)?;
+        return Ok(vec![listed_file(
+            path,
+            &metadata,
+            format_of_file(path, &metadata, stated)?.or(stated).unwrap_or(InputFormat::Csv),
+        )?]);
     }
-    let mut walker = Walker::default();
+    let mut walker = Walker { stated, ..Walker::default() };
     if path.exists() || !given.contains(WILDCARDS) {
-        walker.visit(path, &canonical(path)?, 0)?;
+        walker.visit(path, &canonical(path)?, &metadata(path)?, 0)?;
         if walker.found.is_empty() && walker.has_skipped_files {
-            return Err(Failure::invalid(format!("{given} holds no Parquet or CSV file")));
+            return Err(Failure::invalid(format!("{given} holds no Parquet, CSV or JSON file")));
         }
     } else {
         for entry in wildcards::expand(given)? {
-            walker.visit(&entry, &canonical(&entry)?, 0)?;
+            walker.visit(&entry, &canonical(&entry)?, &metadata(&entry)?, 0)?;
         }
         if walker.found.is_empty() {
-            return Err(Failure::invalid(format!("no Parquet or CSV file matches {given}")));
+            return Err(Failure::invalid(format!("no Parquet, CSV or JSON file matches {given}")));
         }
     }
     Ok(walker.found)
@@ -40,6 +44,7 @@ pub(super) fn list(given: &str) -> Result<Vec<ListedFile>, Failure> {
 
 #[derive(Default)]
 struct Walker {
+    stated: Option<InputFormat>,
     found: Vec<ListedFile>,
     /// The position in `found` of each file, by its canonical path.
     positions: HashMap<PathBuf, usize>,
@@ -50,10 +55,15 @@ struct Walker {
 
 impl Walker {
     /// Adds the data files at or below `path`, whose canonical form is `canonical_path`.
-    fn visit(&mut self, path: &Path, canonical_path: &Path, depth: u32) -> Result<(), Failure> {
-        let metadata = fs::metadata(path).map_err(|error| unreadable(path, &error))?;
+    fn visit(
+        &mut self,
+        path: &Path,
+        canonical_path: &Path,
+        metadata: &Metadata,
+        depth: u32,
+    ) -> Result<(), Failure> {
         if !metadata.is_dir() {
-            return self.visit_file(path, canonical_path, &metadata);
+            return self.visit_file(path, canonical_path, metadata);
         }
         check_depth(path, depth)?;
         let entries = fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
@@ -65,12 +75,12 @@ impl Walker {
         entries.retain(|entry| !is_hidden(&entry.file_name().to_string_lossy()));
         // Sorting makes the same folder always give the same error.
         entries.sort_by_cached_key(fs::DirEntry::file_name);
-        for entry in entries {
+        for (entry, metadata) in entries.iter().zip(metadata_of_all(&entries)?) {
             let child = entry.path();
             let is_link = entry.file_type().map_err(|error| unreadable(&child, &error))?.is_symlink();
             let canonical_child =
                 if is_link { canonical(&child)? } else { canonical_path.join(entry.file_name()) };
-            self.visit(&child, &canonical_child, depth + 1)?;
+            self.visit(&child, &canonical_child, &metadata, depth + 1)?;
         }
         Ok(())
     }
@@ -81,7 +91,7 @@ impl Walker {
         }
         self.check_not_table_format(canonical_path.parent().expect("a file is in a folder"), |_| true)?;
         table_format::check_data_file(&canonical_path.to_string_lossy())?;
-        let Some(format) = format_of_file(path)? else {
+        let Some(format) = format_of_file(path, metadata, self.stated)? else {
             self.has_skipped_files = true;
             return check_skippable(&path.to_string_lossy(), metadata.len());
         };
@@ -132,38 +142,45 @@ fn has_marker(root: &Path, marker: &Marker) -> bool {
     entries.any(|entry| marker.is_confirmed_by(&entry.file_name().to_string_lossy()))
 }
 
-pub(super) fn check_depth(folder: &Path, depth: u32) -> Result<(), Failure> {
-    if depth == MAX_FOLDER_DEPTH {
-        return Err(Failure::invalid(format!("{} is too deep: its links may form a loop", folder.display())));
+/// On a network file system each lookup is a round trip, so those of a large folder are made concurrently.
+fn metadata_of_all(entries: &[fs::DirEntry]) -> Result<Vec<Metadata>, Failure> {
+    const MIN_CONCURRENT_LOOKUPS: usize = 256;
+    if entries.len() < MIN_CONCURRENT_LOOKUPS {
+        return entries.iter().map(|entry| metadata(&entry.path())).collect();
     }
-    Ok(())
+    parallel_map_with(entries, || (), |entry, ()| metadata(&entry.path()))
+}
+
+pub(super) fn metadata(path: &Path) -> Result<Metadata, Failure> {
+    fs::metadata(path).map_err(|error| unreadable(path, &error))
 }
 
 fn canonical(path: &Path) -> Result<PathBuf, Failure> {
     path.canonicalize().map_err(|error| unreadable(path, &error))
 }
 
-fn format_of_file(path: &Path) -> Result<Option<InputFormat>, Failure> {
-    format_of(&path.to_string_lossy(), || {
+fn format_of_file(
+    path: &Path,
+    metadata: &Metadata,
+    stated: Option<InputFormat>,
+) -> Result<Option<InputFormat>, Failure> {
+    format_of(&path.to_string_lossy(), metadata.len(), stated, || {
         let mut start = Vec::new();
         let read = File::open(path).and_then(|file| file.take(MAGIC.len() as u64).read_to_end(&mut start));
         read.map(|_| start).map_err(|error| unreadable(path, &error))
     })
 }
 
-fn listed_file(path: &Path, metadata: &Metadata, format: InputFormat) -> Result<ListedFile, Failure> {
+pub(super) fn listed_file(
+    path: &Path,
+    metadata: &Metadata,
+    format: InputFormat,
+) -> Result<ListedFile, Failure> {
     // Workers do not share the client's working folder.
     let absolute: PathBuf = std::path::absolute(path).map_err(|error| unreadable(path, &error))?;
     let name =
         absolute.to_str().ok_or_else(|| Failure::invalid(format!("{} is not UTF-8", path.display())))?;
     let location = FileLocation::Path { path: name.into(), modified_ns: modified_ns(metadata) };
-    let file = InputFile { location, size: ByteCount(metadata.len()), split_offsets: Vec::new() };
+    let file = InputFile::new(location, ByteCount(metadata.len()));
     Ok(ListedFile { format, file, path: path.to_string_lossy().into() })
-}
-
-pub(super) fn unreadable(path: &Path, error: &io::Error) -> Failure {
-    Failure::invalid(match error.kind() {
-        io::ErrorKind::NotFound => format!("{} does not exist", path.display()),
-        _ => format!("cannot read {}: {error}", path.display()),
-    })
 }

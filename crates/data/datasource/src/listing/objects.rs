@@ -7,14 +7,14 @@ use tidewater_parquet::MAGIC;
 use tidewater_s3::{ListedObject, S3ErrorKind, S3Url};
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
-use super::table_format::{self, MARKERS, Marker};
-use super::{
+use super::names::{
     ListedFile, SHELL_MATCH_OPTIONS, STARTED_MARKER, SUCCESS_MARKER, WILDCARDS, check_skippable,
     format_by_suffix, format_of, is_hidden_by_wildcard,
 };
-use crate::parallel::{THREADS, parallel_map};
+use super::table_format::{self, MARKERS, Marker};
+use crate::parallel::{THREADS, parallel_map, parallel_map_with};
 
-pub(super) fn list(url: &S3Url) -> Result<Vec<ListedFile>, Failure> {
+pub(super) fn list(url: &S3Url, stated: Option<InputFormat>) -> Result<Vec<ListedFile>, Failure> {
     let key = url.key();
     let prefix = match key.find(WILDCARDS) {
         Some(wildcard) => key[..wildcard].to_owned(),
@@ -29,7 +29,13 @@ pub(super) fn list(url: &S3Url) -> Result<Vec<ListedFile>, Failure> {
     };
     if may_be_an_object && !key.is_empty() {
         match url.head() {
-            Ok(object) => return Ok(Vec::from_iter(listed_object(object.into(), Some(InputFormat::Csv))?)),
+            Ok(object) => {
+                return Ok(Vec::from_iter(listed_object(
+                    object.into(),
+                    stated,
+                    stated.or(Some(InputFormat::Csv)),
+                )?));
+            }
             Err(error) if error.kind == S3ErrorKind::Unavailable => return Err(error.into_client_failure()),
             Err(_) => {}
         }
@@ -38,12 +44,10 @@ pub(super) fn list(url: &S3Url) -> Result<Vec<ListedFile>, Failure> {
     let table_roots = table_roots(url, &prefix, &listed)?;
     let matched = matching(url, listed)?;
     matched.iter().try_for_each(|listed| check_not_table_format(&listed.url, &table_roots))?;
-    let chunks = parallel_map(matched.chunks(matched.len().div_ceil(THREADS).max(1)), |chunk| {
-        chunk.iter().map(|listed| listed_object(listed.clone(), None)).collect::<Result<Vec<_>, _>>()
-    });
-    let found: Vec<ListedFile> = chunks?.into_iter().flatten().flatten().collect();
+    let found = parallel_map_with(&matched, || (), |listed, ()| listed_object(listed.clone(), stated, None))?;
+    let found: Vec<ListedFile> = found.into_iter().flatten().collect();
     if found.is_empty() {
-        return Err(Failure::invalid(format!("no Parquet or CSV file is at {url}")));
+        return Err(Failure::invalid(format!("no Parquet, CSV or JSON file is at {url}")));
     }
     Ok(found)
 }
@@ -82,11 +86,12 @@ fn matching(url: &S3Url, mut listed: Vec<ListedObject>) -> Result<Vec<ListedObje
 /// `otherwise` is the format to assume if neither the name nor the content shows one.
 fn listed_object(
     listed: ListedObject,
+    stated: Option<InputFormat>,
     otherwise: Option<InputFormat>,
 ) -> Result<Option<ListedFile>, Failure> {
     let object = listed.into_object().map_err(tidewater_s3::S3Error::into_client_failure)?;
     let path = object.url.to_string();
-    let format = format_of(&path, || {
+    let format = format_of(&path, object.size, stated, || {
         let mut start = vec![0; object.size.min(MAGIC.len() as u64) as usize];
         object.read(0, &mut start).map(|()| start).map_err(tidewater_s3::S3Error::into_client_failure)
     })?;
@@ -94,7 +99,7 @@ fn listed_object(
         return check_skippable(&path, object.size).map(|()| None);
     };
     let location = FileLocation::Object { url: path.as_str().into(), etag: object.etag.into() };
-    let file = InputFile { location, size: ByteCount(object.size), split_offsets: Vec::new() };
+    let file = InputFile::new(location, ByteCount(object.size));
     Ok(Some(ListedFile { format, file, path }))
 }
 

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use glob::Pattern;
 use tidewater_types::Failure;
 
-use super::local::{check_depth, unreadable};
-use super::{SHELL_MATCH_OPTIONS, WILDCARDS, is_hidden_by_wildcard};
+use super::folder::{check_depth, unreadable};
+use super::names::{SHELL_MATCH_OPTIONS, WILDCARDS, is_hidden_by_wildcard};
 
 /// The paths that match, except hidden ones that the pattern does not spell out. A path may repeat.
 pub(super) fn expand(pattern: &str) -> Result<Vec<PathBuf>, Failure> {

@@ -1,6 +1,7 @@
 //! Tests of CSV type inference, quirks, invalid lines and split points.
 
 use std::fs;
+use std::path::Path;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
@@ -15,7 +16,13 @@ use crate::{check_refused, read};
 pub fn check(text: &str, expected: &[&str]) {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("a.csv"), text).unwrap();
-    let rows = read(folder.path(), 1 << 20);
+    check_table(folder.path(), expected);
+}
+
+/// Reads a table, and compares each column with `name type: values`.
+#[track_caller]
+pub fn check_table(path: &Path, expected: &[&str]) {
+    let rows = read(path, 1 << 20);
     let schema = rows.schema();
     let show = |(field, column): (&FieldRef, &ArrayRef)| {
         let column = match field.data_type() {

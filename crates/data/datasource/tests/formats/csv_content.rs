@@ -1,4 +1,4 @@
-//! A file is read as CSV only if its content is comma-separated text with a header.
+//! A file is read as CSV only if its content is delimited text with a header.
 
 use std::fs;
 
@@ -41,8 +41,7 @@ fn binary_content_is_refused() {
     let little_endian: Vec<u8> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
     check_not_csv(&[b"\xFF\xFE", &little_endian[..]].concat(), "UTF-16");
     check_not_csv(&little_endian, "UTF-8");
-    check_not_csv(&zstd::encode_all(text.as_bytes(), 0).unwrap(), "zstd");
-    check_not_csv(b"\x1F\x8B\x08\0\0\0", "gzip");
+    check_not_csv(b"BZh91AY&SY\x01\x02\xFF", "bzip2");
     check_not_csv(b"ORC\n\x0B\n\x03\0\0\0\x12\x04", "ORC");
     check_not_csv(b"Obj\x01\x04\x14avro.codec", "Avro");
     check_not_csv(b"ARROW1\0\0", "Arrow");
@@ -52,25 +51,32 @@ fn binary_content_is_refused() {
 }
 
 #[test]
-fn other_delimiters_are_refused() {
-    for (text, words) in [
-        ("a\tb\n1\t2\n", "tabs"),
-        ("a\tb\n", "tabs"),
-        ("a\tb\nx, y\t2\n", "tabs"),
-        ("a;b\r\n1,5;2\r\n", "semicolons"),
-        ("\"a\";\"b\"\n\"1\";\"2\"\n", "semicolons"),
-        ("item;price, EUR\nx;1,5\ny;2,5\n", "semicolons"),
-        ("sep=;\na;b\n1;2\n", "semicolons"),
-        ("a|b\n1|2\n", "pipes"),
-        ("a\u{1}b\n1\u{1}2\n", "Ctrl-A"),
+fn other_delimiters_are_detected_and_must_be_the_same_in_every_file() {
+    let numbers = ["a Int64: 1", "b Int64: 2"];
+    for (text, expected) in [
+        ("a\tb\n1\t2\n", numbers),
+        ("a\tb\n", ["a Utf8: ", "b Utf8: "]),
+        ("a\tb\nx, y\t2\n", ["a Utf8: x, y", "b Int64: 2"]),
+        ("a;b\r\n1,5;2\r\n", ["a Utf8: 1,5", "b Int64: 2"]),
+        ("\"a\";\"b\"\n\"1\";\"2\"\n", numbers),
+        ("item;price, EUR\nx;1,5\ny;2,5\n", ["item Utf8: x|y", "price, EUR Utf8: 1,5|2,5"]),
+        ("a|b\n1|2\n", numbers),
+        ("a\u{1}b\n1\u{1}2\n", numbers),
     ] {
-        check_not_csv(text.as_bytes(), words);
+        check(text, &expected);
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("a.csv"), "a,b\n1,2\n").unwrap();
+        fs::write(folder.path().join("z.csv"), text).unwrap();
+        check_invalid(folder.path(), &["z.csv", "seem to be separated by"]);
     }
+    check_not_csv(b"sep=;\na;b\n1;2\n", "sep=");
 }
 
 #[test]
 fn a_file_with_no_header_is_refused() {
-    for text in ["1,x\n2,y\n", "x,,2027-01-01\ny,1,2027-01-02\n", "1.5\n2\n", "1,x\n"] {
+    for text in
+        ["1,x\n2,y\n", "x,,2027-01-01\ny,1,2027-01-02\n", "1.5\n2\n", "1,x\n", "x,2026,2027\ny,2020,2030\n"]
+    {
         check_not_csv(text.as_bytes(), "no header");
     }
 }
@@ -83,6 +89,8 @@ fn csv_that_resembles_something_else_is_read() {
     check("a;b,c,d\n1;2,3,4\n", &["a;b Utf8: 1;2", "c Int64: 3", "d Int64: 4"]);
     check("ORCID,[b]\n1,\0\n", &["ORCID Int64: 1", "[b] Utf8: \0"]);
     check("[id],{b}\n1,2\n", &["[id] Int64: 1", "{b} Int64: 2"]);
+    check("depot,2026,2027\nx,1,2\n", &["depot Utf8: x", "2026 Int64: 1", "2027 Int64: 2"]);
+    check(",0,1\n0,5,6\n", &["column0 Int64: 0", "0 Int64: 5", "1 Int64: 6"]);
     check("id,2027\n1,2\n", &["id Int64: 1", "2027 Int64: 2"]);
     check("json\n\"{\"\"a\"\":1}\"\n", &["json Utf8: {\"a\":1}"]);
 }

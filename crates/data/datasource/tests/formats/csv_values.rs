@@ -61,8 +61,8 @@ fn numerals_that_no_type_preserves_are_refused() {
         (&["1e400"][..], "neither DOUBLE nor"),
         (&["1e-400"], "neither DOUBLE nor"),
         (&[&"1".repeat(39)], "neither DOUBLE nor"),
-        (&[&"1".repeat(20), "0.1234567890123456789012"], "no type holds all"),
-        (&["NaN", "99.857142857142857123"], "no type holds all"),
+        (&[&"1".repeat(20), "0.1234567890123456789012"], "would change"),
+        (&["NaN", "99.857142857142857123"], "would change"),
     ] {
         fs::write(&path, format!("v\n{}\n", values.join("\n"))).unwrap();
         check_refused(&path, &["column \"v\"", words]);

@@ -89,7 +89,7 @@ fn ordinary_folders_with_similar_names_are_read() {
 
 #[test]
 fn a_file_that_may_hold_rows_is_never_skipped() {
-    for name in ["b.csv.deflate", "b.csv.br", "b.tsv", "b.json", "b.orc", "b.csv.1", "day=1/000000_0"] {
+    for name in ["b.csv.deflate", "b.csv.br", "b.txt", "b.json", "b.orc", "b.csv.1", "day=1/000000_0"] {
         let folder = tempfile::tempdir().unwrap();
         write_text(&folder.path().join("a.csv"), "n\n1\n");
         write_text(&folder.path().join(name), "n\n2\n");

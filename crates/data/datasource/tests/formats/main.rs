@@ -2,10 +2,13 @@
 
 mod csv;
 mod csv_content;
+mod csv_options;
 mod csv_values;
+mod json;
 mod listing;
 mod parquet;
 mod parquet_writers;
+mod schemas;
 mod tables;
 mod writer;
 
@@ -22,6 +25,7 @@ const MEMORY: usize = 1 << 20;
 /// Every batch of every split, as the scan gave it.
 fn batches(path: &Path, split_size: u64) -> Result<Vec<RecordBatch>, TaskError> {
     let source = resolve_table(path.to_str().unwrap())?;
+    source.check_columns(&source.schema, &PathOpener)?;
     let input = build_input(&source, ByteCount(split_size), &PathOpener)?;
     let splits = InputSplits::new(&input);
     let one =

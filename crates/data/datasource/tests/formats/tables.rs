@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Int64Array, NullArray, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
@@ -35,7 +35,7 @@ fn finds_the_data_files_of_a_folder_or_a_glob() {
     let at = |name: &str| folder.path().join(name);
     assert_eq!(read(folder.path(), 1 << 20).num_rows(), 0);
     fs::write(at("README.md"), "Scans").unwrap();
-    check_refused(folder.path(), &["holds no Parquet or CSV file"]);
+    check_refused(folder.path(), &["holds no Parquet, CSV or JSON file"]);
     for (name, first) in
         [("a.parquet", 0), ("day=1/000000_0", 1), ("_temporary/b.parquet", 9), (".c.parquet", 9)]
     {
@@ -46,31 +46,11 @@ fn finds_the_data_files_of_a_folder_or_a_glob() {
     assert_eq!(read(&at("*"), 1 << 20).column(0), &numbers(0..2));
     assert_eq!(read(&at("_temp*/*"), 1 << 20).column(0), &numbers(9..10));
     check_refused(&at("nowhere"), &["nowhere does not exist"]);
-    check_refused(&at("*.csv"), &["no Parquet or CSV file matches"]);
+    check_refused(&at("*.csv"), &["no Parquet, CSV or JSON file matches"]);
     fs::write(at("b.csv"), "n\n1\n").unwrap();
     check_refused(folder.path(), &["mixes Parquet and CSV", "b.csv"]);
-    fs::write(at("b.csv.gz"), "").unwrap();
-    check_refused(folder.path(), &["b.csv.gz is compressed"]);
-}
-
-#[test]
-fn files_must_agree_on_their_columns_but_not_on_their_order() {
-    let folder = tempfile::tempdir().unwrap();
-    let second = folder.path().join("b.parquet");
-    write(&folder.path().join("a.parquet"), &[("m", Arc::new(NullArray::new(1))), ("n", numbers(0..1))]);
-    write(&second, &[("n", numbers(1..2)), ("m", numbers(7..8))]);
-    let nulls_first: ArrayRef = Arc::new(Int64Array::from(vec![None, Some(7)]));
-    assert_eq!(read(folder.path(), 1 << 20).columns(), [nulls_first, numbers(0..2)]);
-
-    write(&second, &[("m", numbers(0..1)), ("n", Arc::new(StringArray::from(vec!["1"])))]);
-    check_refused(
-        folder.path(),
-        &["disagree: column \"n\" is Int64 in", "a.parquet, but Utf8 in", "b.parquet"],
-    );
-    write(&second, &[("n", numbers(0..1))]);
-    check_refused(folder.path(), &["column \"m\" is in", "but not in", "b.parquet"]);
-    write(&second, &[("m", numbers(0..1)), ("n", numbers(0..1)), ("o", numbers(0..1))]);
-    check_refused(folder.path(), &["column \"o\" is in", "b.parquet, but not in"]);
+    fs::write(at("b.csv.bz2"), "").unwrap();
+    check_refused(folder.path(), &["b.csv.bz2 is compressed"]);
 }
 
 #[test]

@@ -14,10 +14,12 @@ use super::encodings::{PLAIN, PLAIN_DICTIONARY, RLE, ValueEncoding};
 use super::footer::ColumnChunk;
 use super::page::PageStream;
 use super::page_header::{DataPageHeader, LevelLayout, PageHeader, PageType};
+use super::projection::ProjectedColumn;
 use super::rle::DefinitionLevels;
 use super::schema::LeafColumn;
 use super::values::{PageRows, ValueDecoder, value_decoder};
 use crate::types::stored_type;
+use crate::widening::convert;
 
 /// Rows that share a page with wanted ones are decoded and dropped, this many at a time.
 const SKIP_STEP_ROWS: u64 = 1024;
@@ -25,6 +27,7 @@ const SKIP_STEP_ROWS: u64 = 1024;
 pub(super) struct ColumnReader {
     leaf: LeafColumn,
     logical: DataType,
+    converted: Option<DataType>,
     chunks: Box<dyn Iterator<Item = ColumnChunk> + Send>,
     /// What is left of the current chunk, after the current page.
     chunk: ColumnChunk,
@@ -49,21 +52,22 @@ pub(super) struct ColumnReader {
 
 impl ColumnReader {
     pub fn new(
-        leaf: LeafColumn,
-        logical: &DataType,
+        column: &ProjectedColumn,
         chunks: impl Iterator<Item = ColumnChunk> + Clone + Send + 'static,
         always_compressed: bool,
         reader: RangeReader,
         max_batch_bytes: usize,
         budget: &ScanMemory,
     ) -> Result<Self> {
+        let ProjectedColumn { leaf, decoded: logical, converted } = column.clone();
         // The window is reserved now, before any column's dictionary can take the memory.
         let mut page = PageStream::new(reader, budget.clone());
         page.ensure_capacity(chunks.clone().map(|chunk| chunk.uncompressed_size).max().unwrap_or(0))?;
         Ok(Self {
-            values: value_decoder(&leaf, &stored_type(logical), max_batch_bytes, budget)?,
+            values: value_decoder(&leaf, &stored_type(&logical), max_batch_bytes, budget)?,
             leaf,
-            logical: logical.clone(),
+            logical,
+            converted,
             chunks: Box::new(chunks),
             chunk: ColumnChunk {
                 bytes: 0..0,
@@ -149,8 +153,12 @@ impl ColumnReader {
         }
         let array = self.as_logical(array)?;
         check_precision(&array)?;
-        match self.leaf.rebase {
-            Some(rebase) => rebase.apply(array),
+        let array = match self.leaf.rebase {
+            Some(rebase) => rebase.apply(array)?,
+            None => array,
+        };
+        match &self.converted {
+            Some(data_type) => convert(&array, data_type),
             None => Ok(array),
         }
     }
@@ -230,22 +238,28 @@ impl ColumnReader {
         let rows_left = self.chunk.rows.checked_sub(data.rows as u64);
         self.chunk.rows = rows_left.ok_or_else(too_many_rows)?;
         let (budget, page) = (&self.page.budget.clone(), &mut self.page);
+        let max_level = self.leaf.max_definition_level;
         match data.levels {
             LevelLayout::V1 { encoding } => {
                 page.start(self.chunk.codec, size)?;
-                if self.leaf.is_optional && encoding != RLE {
+                if self.leaf.is_optional() && encoding != RLE {
                     return Err(ScanError::Unsupported(format!("encoding {encoding} of NULLs")));
-                } else if self.leaf.is_optional {
+                } else if self.leaf.is_optional() {
                     let length = u32::from_le_bytes(page.array()?) as usize;
-                    self.definition_levels =
-                        Some(DefinitionLevels::load(page, length.min(page.remaining_len()), budget)?);
+                    self.definition_levels = Some(DefinitionLevels::load(
+                        page,
+                        length.min(page.remaining_len()),
+                        max_level,
+                        budget,
+                    )?);
                 }
             }
             LevelLayout::V2 { repetition, definition, is_compressed } => {
                 let size = size.checked_sub(repetition + definition).ok_or_else(unexpected_eof)?;
                 page.reader.skip(repetition)?;
-                let definition_levels = DefinitionLevels::load(&mut page.reader, definition, budget)?;
-                self.definition_levels = self.leaf.is_optional.then_some(definition_levels);
+                let definition_levels =
+                    DefinitionLevels::load(&mut page.reader, definition, max_level, budget)?;
+                self.definition_levels = self.leaf.is_optional().then_some(definition_levels);
                 let codec = if is_compressed || self.always_compressed {
                     self.chunk.codec
                 } else {

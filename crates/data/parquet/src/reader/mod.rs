@@ -10,6 +10,7 @@ mod footer;
 mod lz4;
 mod page;
 mod page_header;
+mod projection;
 mod rle;
 mod schema;
 mod snappy;
@@ -21,20 +22,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, new_null_array};
-use arrow::datatypes::{DataType, Field, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use tidewater_fileio::{
-    BATCH_ROWS, DecodedColumns, OpenFile, Result, RowFilter, ScanError, ScanMemory, ScanOutput, ScanStats,
-    SliceReader, corrupt,
+    BATCH_ROWS, DecodedColumns, OpenFile, Result, RowFilter, ScanMemory, ScanOutput, ScanStats, SliceReader,
+    corrupt,
 };
+use tidewater_types::ReadOptions;
 
 use self::codec::{Codec, WINDOW_MEMORY};
 use self::column::ColumnReader;
-use self::footer::{ColumnChunk, RowGroupSelection};
+use self::footer::ColumnChunk;
 pub use self::footer::{Footer, MAGIC};
+use self::projection::{FilePruningFn, ProjectedColumn, project};
 pub use self::schema::FileColumn;
-use self::schema::LeafColumn;
-use self::statistics::Statistics;
-use crate::types::stored_type;
 
 /// Reads the row groups of one slice of a file.
 ///
@@ -48,8 +48,8 @@ pub struct ParquetSlice {
     file: OpenFile,
     budget: ScanMemory,
     wanted: SchemaRef,
-    /// `None` where the file's column has the NULL type.
-    leaves: Vec<Option<LeafColumn>>,
+    /// `None` for a column that is NULL in the whole file, because the file lacks it or gives it the NULL type.
+    leaves: Vec<Option<ProjectedColumn>>,
     /// For each leaf that is present, its chunk in each row group.
     chunks: Vec<Arc<[ColumnChunk]>>,
     /// The row group that is being read, and how many of its rows have been returned.
@@ -65,18 +65,16 @@ pub struct ParquetSlice {
     pub pruned_row_groups: u64,
 }
 
-/// Like [`PruningFn`](tidewater_fileio::PruningFn), for the columns that are read from the file.
-type FilePruningFn<'a> = &'a dyn Fn(Vec<Option<ArrayRef>>) -> bool;
-
 impl ParquetSlice {
     pub fn open(
         mut file: OpenFile,
         slice: &Range<u64>,
         wanted: &SchemaRef,
+        options: &ReadOptions,
         pruning: Option<FilePruningFn>,
         budget: &ScanMemory,
     ) -> Result<Self> {
-        let (leaves, selection) = locate(&mut file, slice, wanted, pruning, budget)?;
+        let (leaves, selection) = project(&mut file, slice, wanted, options, pruning, budget)?;
         selection.chunks.iter().try_for_each(|chunks| check_disjoint(chunks))?;
         let row_bytes: usize =
             wanted.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(4) + 4).sum();
@@ -142,24 +140,16 @@ impl ParquetSlice {
         let readers = pass.iter().map(|chunks| chunks.iter().map(|chunk| chunk.bytes.clone()));
         let file = self.file.stage_ranges(readers, budget)?;
         let mut all_chunks = self.chunks.iter();
-        let mut open = |leaf: LeafColumn, field: &Field| {
+        let mut open = |leaf: &ProjectedColumn| {
             let shared = all_chunks.next().expect("chunks for each leaf").clone();
             let chunks = &shared[row_groups.clone()];
             let memory = (budget.read_ahead as f64 * size(chunks) as f64 / total as f64) as usize;
             let reader = file.range_reader(chunks.iter().map(|chunk| chunk.bytes.clone()), memory, budget)?;
             let chunks = row_groups.clone().map(move |row_group| shared[row_group].clone());
-            ColumnReader::new(
-                leaf,
-                field.data_type(),
-                chunks,
-                self.always_compressed,
-                reader,
-                max_batch_bytes,
-                budget,
-            )
+            ColumnReader::new(leaf, chunks, self.always_compressed, reader, max_batch_bytes, budget)
         };
         let columns = self.leaves.iter().zip(fields).map(|(leaf, field)| {
-            leaf.map(|leaf| open(leaf, field).map_err(|error| error.in_column(field.name()))).transpose()
+            leaf.as_ref().map(|leaf| open(leaf).map_err(|error| error.in_column(field.name()))).transpose()
         });
         self.columns = columns.collect::<Result<_>>()?;
         Ok(())
@@ -251,46 +241,6 @@ fn check_disjoint(chunks: &[ColumnChunk]) -> Result<()> {
     Ok(())
 }
 
-/// Finds each wanted column in the file, and selects the column chunks to read.
-fn locate(
-    file: &mut OpenFile,
-    slice: &Range<u64>,
-    wanted: &SchemaRef,
-    pruning: Option<FilePruningFn>,
-    budget: &ScanMemory,
-) -> Result<(Vec<Option<LeafColumn>>, RowGroupSelection)> {
-    let footer = Footer::read(file, budget)?;
-    let find =
-        |field: &Field| find_leaf(&footer.columns, field).map_err(|error| error.in_column(field.name()));
-    let mut leaves = wanted.fields().iter().map(|field| find(field)).collect::<Result<Vec<_>>>()?;
-    let present: Vec<LeafColumn> = leaves.iter().flatten().copied().collect();
-    let prune = |footer: Footer, leaves: &[Option<LeafColumn>], unreliable_leaves: &[usize]| {
-        let may_be_wanted = |statistics: &[Statistics], rows: u64| {
-            let bounds = leaves.iter().zip(wanted.fields()).map(|(leaf, field)| match leaf {
-                Some(leaf) if unreliable_leaves.contains(&leaf.index) => None,
-                Some(leaf) => statistics[leaf.index]
-                    .bounds_array(leaf, field.data_type(), rows)
-                    .filter(|bounds| leaf.rebase.is_none_or(|rebase| rebase.keeps(bounds))),
-                None => Some(new_null_array(field.data_type(), 1)),
-            });
-            pruning.is_none_or(|pruning| pruning(bounds.collect()))
-        };
-        footer.select_row_groups(&present, slice, pruning.and(Some(&may_be_wanted)), budget)
-    };
-    let mut selection = prune(footer, &leaves, &[])?;
-    for (leaf, field) in leaves.iter_mut().zip(wanted.fields()) {
-        if let Some(leaf) = leaf {
-            leaf.rebase = selection.calendar.rebase_for(leaf.physical, field.data_type());
-        }
-    }
-    let is_rebased = leaves.iter().flatten().any(|leaf| leaf.rebase.is_some());
-    // The writer's name comes last in the footer, so only now is it known whether the statistics are reliable.
-    if selection.pruned_row_groups > 0 && (is_rebased || !selection.unreliable_leaves.is_empty()) {
-        selection = prune(Footer::read(file, budget)?, &leaves, &selection.unreliable_leaves)?;
-    }
-    Ok((leaves, selection))
-}
-
 /// Whether these columns stream through small windows and small dictionaries.
 fn needs_little_memory(columns: &[&[ColumnChunk]]) -> bool {
     const SMALL_DICTIONARIES: u64 = 1 << 20;
@@ -326,23 +276,4 @@ impl SliceReader for ParquetSlice {
         let in_pass = self.columns.iter().flatten().map(|column| column.largest_dictionary).sum();
         ScanStats { dictionary_bytes: self.stats.dictionary_bytes.max(in_pass), ..self.stats }
     }
-}
-
-fn find_leaf(columns: &[FileColumn], wanted: &Field) -> Result<Option<LeafColumn>> {
-    let column = columns.iter().find(|column| column.name == *wanted.name());
-    let column = column.ok_or_else(|| ScanError::InvalidData("the file has no such column".into()))?;
-    match (&column.logical, &stored_type(wanted.data_type())) {
-        (DataType::Null, _) => return Ok(None),
-        (found, stored) if found == stored => {}
-        // A table's schema can express types that Parquet's schema cannot.
-        (DataType::Int64, DataType::Duration(_)) => {}
-        (DataType::Timestamp(found, Some(_)), DataType::Timestamp(stored, Some(_))) if found == stored => {}
-        (found, _) => {
-            return Err(ScanError::InvalidData(format!(
-                "it is {found} here, and {} elsewhere",
-                wanted.data_type()
-            )));
-        }
-    }
-    column.leaf.map(Some).ok_or_else(|| ScanError::Unsupported(format!("the nested type {}", column.logical)))
 }

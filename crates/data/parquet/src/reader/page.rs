@@ -6,11 +6,11 @@
 //! that fits in memory: it is decompressed in one call, into a larger window.
 
 use std::cell::RefCell;
-use std::io::{self, BufRead, Read};
+use std::io::Read;
 use std::ops::Range;
 
 use tidewater_fileio::{
-    ByteStream, MAX_LOOKAHEAD, RangeReader, Result, ScanError, ScanMemory, SpillableBuffer,
+    ByteStream, IoAdapter, MAX_LOOKAHEAD, RangeReader, Result, ScanError, ScanMemory, SpillableBuffer,
     SpillableReservation, corrupt,
 };
 use tidewater_memory::MemoryReservation;
@@ -230,32 +230,4 @@ fn history_bytes(codec: Codec, start: &[u8]) -> usize {
 
 fn wrong_size() -> ScanError {
     corrupt("a page is not of the size that it says")
-}
-
-/// Adapts a range reader to `io::Read` for the codec libraries. It keeps the reader's own errors, which are not
-/// corruption.
-struct IoAdapter<'a> {
-    reader: &'a mut RangeReader,
-    error: Option<ScanError>,
-}
-
-impl BufRead for IoAdapter<'_> {
-    fn fill_buf(&mut self) -> io::Result<&[u8]> {
-        self.reader.fill(1).map_err(|error| {
-            self.error.get_or_insert(error);
-            io::ErrorKind::Other.into()
-        })
-    }
-
-    fn consume(&mut self, count: usize) {
-        self.reader.consume(count);
-    }
-}
-
-impl Read for IoAdapter<'_> {
-    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
-        let count = self.fill_buf()?.read(out)?;
-        self.reader.consume(count);
-        Ok(count)
-    }
 }

@@ -2,7 +2,7 @@
 
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::NullBuffer;
-use tidewater_fileio::{ByteStream, Result, ScanMemory, corrupt, unexpected_eof};
+use tidewater_fileio::{ByteStream, Result, ScanError, ScanMemory, corrupt, unexpected_eof};
 use tidewater_memory::MemoryReservation;
 
 /// Values are bit-packed in groups of eight, so a group's size in bytes equals the bit width.
@@ -142,6 +142,8 @@ pub(super) struct DefinitionLevels {
     next_header: usize,
     run: Run,
     run_left: usize,
+    /// For a field of an optional struct, whose levels are wider than one bit: their decoder and the maximum level.
+    nested: Option<(RleDecoder, u32)>,
     _reserved: MemoryReservation,
 }
 
@@ -152,15 +154,35 @@ enum Run {
 }
 
 impl DefinitionLevels {
-    pub fn load(input: &mut impl ByteStream, length: usize, budget: &ScanMemory) -> Result<Self> {
+    pub fn load(
+        input: &mut impl ByteStream,
+        length: usize,
+        max_level: u8,
+        budget: &ScanMemory,
+    ) -> Result<Self> {
         let reserved = budget.reserve(length, "a page's list of NULLs")?;
         let mut bytes = Vec::with_capacity(length);
         input.append_to(&mut bytes, length)?;
-        Ok(Self { bytes, next_header: 0, run: Run::Rle(true), run_left: 0, _reserved: reserved })
+        let nested = match max_level {
+            0 | 1 => None,
+            _ => Some((RleDecoder::new(max_level.ilog2() as u8 + 1)?, max_level.into())),
+        };
+        Ok(Self { bytes, nested, next_header: 0, run: Run::Rle(true), run_left: 0, _reserved: reserved })
     }
 
     /// Reads the levels of the next rows. Returns `None` if none of them is NULL.
     pub fn read(&mut self, rows: usize) -> Result<Option<NullBuffer>> {
+        if let Some((decoder, max_level)) = &mut self.nested {
+            let mut rest = &self.bytes[self.next_header..];
+            let mut levels = vec![0; rows];
+            decoder.read(&mut rest, &mut levels)?;
+            self.next_header = self.bytes.len() - rest.len();
+            if levels.iter().any(|level| level > max_level) {
+                return Err(level_too_high());
+            }
+            let nulls = NullBuffer::from_iter(levels.iter().map(|level| level == max_level));
+            return Ok(Some(nulls).filter(|nulls| nulls.null_count() > 0));
+        }
         let mut present = BooleanBufferBuilder::new(0);
         while present.len() < rows {
             let count = self.run_left.min(rows - present.len());
@@ -187,13 +209,18 @@ impl DefinitionLevels {
             rest.consume(length);
         } else {
             let [level @ (0 | 1)] = rest.array()? else {
-                return Err(corrupt("a definition level is too high for its column"));
+                return Err(level_too_high());
             };
             (self.run, self.run_left) = (Run::Rle(level == 1), header >> 1);
         }
         self.next_header = self.bytes.len() - rest.len();
         Ok(())
     }
+}
+
+#[cold]
+fn level_too_high() -> ScanError {
+    corrupt("a definition level is too high for its column")
 }
 
 #[cfg(test)]

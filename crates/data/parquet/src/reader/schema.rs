@@ -1,9 +1,10 @@
 //! Decodes a file's schema into its columns, with their Arrow types and their physical layout.
 
 use std::cell::RefCell;
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, Fields, TimeUnit};
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{ConvertedType, SortOrder, Type};
 use parquet::file::metadata::ParquetMetaDataReader;
@@ -21,7 +22,7 @@ const MAX_SCHEMA_DEPTH: usize = 64;
 /// A longer schema is not cached, because the cache is outside any scan's budget.
 const MAX_CACHED_SCHEMA_BYTES: usize = 16 << 10;
 
-/// A schema's top-level columns, and its number of leaves.
+/// A schema's columns, and its number of leaves.
 type DecodedSchema = (Arc<[FileColumn]>, usize);
 
 thread_local! {
@@ -30,7 +31,7 @@ thread_local! {
     static LAST_SCHEMA: RefCell<Option<(Vec<u8>, DecodedSchema)>> = const { RefCell::new(None) };
 }
 
-/// One of a file's top-level columns.
+/// A top-level column, or a field of a struct. A field's name is its path, joined by dots.
 pub struct FileColumn {
     pub name: String,
     pub logical: DataType,
@@ -45,7 +46,8 @@ pub(super) struct LeafColumn {
     pub physical: Type,
     /// The size of a value in bytes, for fixed-width types.
     pub width: Option<usize>,
-    pub is_optional: bool,
+    /// The definition level of a value that is not NULL. It is the number of optional fields on the column's path.
+    pub max_definition_level: u8,
     pub is_half_float: bool,
     /// Whether the format defines how its values compare, without which its bounds mean nothing.
     pub has_sort_order: bool,
@@ -87,15 +89,49 @@ pub(super) fn decode_schema_cached(encoded: Vec<u8>) -> Result<DecodedSchema> {
 fn decode_schema(encoded: &[u8]) -> Result<DecodedSchema> {
     let schema = ParquetMetaDataReader::decode_schema(encoded).map_err(corrupt)?;
     let fields = parquet_to_arrow_schema(&schema, None).map_err(corrupt)?.fields;
-    let flat = schema.columns().iter().enumerate();
-    let mut flat =
-        flat.filter(|(_, leaf)| leaf.path().parts().len() == 1 && leaf.max_rep_level() == 0).peekable();
-    let columns = fields.iter().map(|field| {
-        let leaf = flat.next_if(|(_, leaf)| leaf.name() == field.name() && !field.data_type().is_nested());
-        let logical = leaf.map_or(field.data_type().clone(), |(_, leaf)| {
-            logical_type(field.data_type(), leaf, schema.name())
-        });
-        let leaf = leaf.map(|(index, leaf)| LeafColumn {
+    let mut flattener = Flattener { root: schema.name(), leaves: HashMap::new(), columns: Vec::new() };
+    for (index, leaf) in schema.columns().iter().enumerate().filter(|(_, leaf)| leaf.max_rep_level() == 0) {
+        flattener.leaves.entry(leaf.path().parts()).or_insert((index, leaf));
+    }
+    flattener.add(&fields, &mut Vec::new(), &fields);
+    Ok((flattener.columns.into(), schema.num_columns()))
+}
+
+/// Lists a schema's columns, with the fields of each struct after the struct itself.
+struct Flattener<'a> {
+    root: &'a str,
+    /// The leaves that are in no list or map, by their paths.
+    leaves: HashMap<&'a [String], (usize, &'a ColumnDescriptor)>,
+    columns: Vec<FileColumn>,
+}
+
+impl Flattener<'_> {
+    fn add(&mut self, fields: &Fields, path: &mut Vec<String>, top_level: &Fields) {
+        for field in fields {
+            path.push(field.name().clone());
+            let name = path.join(".");
+            let data_type = field.data_type();
+            // A top-level column whose name has a dot hides a field with the same path.
+            if path.len() == 1 || top_level.find(&name).is_none() {
+                let leaf = self.leaves.get(&path[..]).filter(|_| !data_type.is_nested());
+                self.columns.push(FileColumn {
+                    name,
+                    logical: leaf
+                        .map_or(data_type.clone(), |(_, leaf)| logical_type(data_type, leaf, self.root)),
+                    leaf: leaf.map(|&(index, leaf)| LeafColumn::new(index, leaf, data_type)),
+                });
+            }
+            if let DataType::Struct(children) = data_type {
+                self.add(children, path, top_level);
+            }
+            path.pop();
+        }
+    }
+}
+
+impl LeafColumn {
+    fn new(index: usize, leaf: &ColumnDescriptor, data_type: &DataType) -> Self {
+        Self {
             index,
             physical: leaf.physical_type(),
             width: match leaf.physical_type() {
@@ -106,14 +142,16 @@ fn decode_schema(encoded: &[u8]) -> Result<DecodedSchema> {
                 Type::FIXED_LEN_BYTE_ARRAY => Some(leaf.type_length() as usize),
                 Type::BYTE_ARRAY => None,
             },
-            is_optional: leaf.max_def_level() > 0,
-            is_half_float: *field.data_type() == DataType::Float16,
+            max_definition_level: leaf.max_def_level() as u8,
+            is_half_float: *data_type == DataType::Float16,
             has_sort_order: leaf.physical_type() != Type::INT96 && leaf.sort_order() != SortOrder::UNDEFINED,
             rebase: None,
-        });
-        FileColumn { name: field.name().clone(), logical, leaf }
-    });
-    Ok((columns.collect(), schema.num_columns()))
+        }
+    }
+
+    pub fn is_optional(&self) -> bool {
+        self.max_definition_level > 0
+    }
 }
 
 fn logical_type(arrow: &DataType, leaf: &ColumnDescriptor, root: &str) -> DataType {

@@ -66,7 +66,7 @@ impl Statistics {
         let null = new_null_array(logical, 1);
         let (min_value, max_value) = match (&self.min_value, &self.max_value) {
             (Some(min_value), Some(max_value)) => (min_value, max_value),
-            (None, None) if leaf.is_optional && self.null_count == Some(rows as i64) => return Some(null),
+            (None, None) if leaf.is_optional() && self.null_count == Some(rows as i64) => return Some(null),
             _ => return None,
         };
         // Equal bounds that were truncated cannot enclose the longer value that they came from.
@@ -77,7 +77,7 @@ impl Statistics {
         // A cast that fails gives NULL, which is no bound.
         let bounds = cast(&bounds, logical).ok().filter(|bounds| bounds.null_count() == 0)?;
         let is_constant = min_value == max_value && !logical.is_floating();
-        match (leaf.is_optional && self.null_count != Some(0), is_constant) {
+        match (leaf.is_optional() && self.null_count != Some(0), is_constant) {
             (true, _) => concat(&[&bounds, &null]).ok(),
             (false, true) => Some(bounds.slice(0, 1)),
             (false, false) => Some(bounds),

@@ -78,7 +78,7 @@ fn sql_that_cannot_run_and_paths_that_do_not_exist() {
         &["INT[]", "not supported"],
     );
     fixture.check(EACH_KEY, "in/nowhere", INVALID, &["in/nowhere does not exist"]);
-    fixture.check(EACH_KEY, "in/*.csv", INVALID, &["no Parquet or CSV file matches", "in/*.csv"]);
+    fixture.check(EACH_KEY, "in/*.csv", INVALID, &["no Parquet, CSV or JSON file matches", "in/*.csv"]);
 }
 
 #[test]
@@ -132,8 +132,8 @@ fn files_whose_schemas_disagree() {
     let fixture = Fixture::start();
     fixture.write("b.parquet", "SELECT 'one' AS k, 'x' AS text, 1::DECIMAL(38) AS vast");
     fixture.check(EACH_KEY, "in", FAILED, &["disagree", "column \"k\"", "a.parquet", "b.parquet"]);
-    fixture.write("b.parquet", "SELECT 1::BIGINT AS k, 1::DECIMAL(38) AS vast");
-    fixture.check(EACH_KEY, "in", FAILED, &["disagree", "column \"text\"", "b.parquet"]);
+    fixture.write("b.parquet", "SELECT 1 AS other");
+    fixture.check(EACH_KEY, "in", FAILED, &["no column in common", "a.parquet", "b.parquet"]);
 }
 
 #[test]

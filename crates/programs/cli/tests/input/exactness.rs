@@ -20,8 +20,8 @@ rows = pa.table({'k': ['a', 'b'], 'n': [1, 2]})
 for folder in ['delta/_delta_log', 'delta/day=1', 'mixed']: os.makedirs(folder)
 open('delta/_delta_log/00000000000000000000.json', 'w').write('{}')
 pq.write_table(rows, 'delta/day=1/a.parquet')
-for name, options in [('json.csv', 'FORMAT json'), ('array.csv', 'FORMAT json, ARRAY true'), ('tabs.csv', "DELIMITER '\t'"),
-                      ('gzip.csv', 'COMPRESSION gzip'), ('bare.csv', 'HEADER false'), ('mixed/a.csv', 'FORMAT csv'),
+for name, options in [('json.csv', 'FORMAT json'), ('array.csv', 'FORMAT json, ARRAY true'), 
+                       ('bare.csv', 'HEADER false'), ('mixed/a.csv', 'FORMAT csv'),
                       ('mixed/b.txt', 'FORMAT csv')]:
     duckdb.sql(f"COPY rows TO '{name}' ({options})")
 pa.orc.write_table(rows, 'orc')
@@ -34,8 +34,6 @@ open('wide.csv', 'w', encoding='utf-16').write('k,n\na,1\n')
         ("delta/day=1", "is a Delta Lake table"),
         ("json.csv", "it is JSON"),
         ("array.csv", "it is JSON"),
-        ("tabs.csv", "separated by tabs"),
-        ("gzip.csv", "compressed with gzip"),
         ("bare.csv", "no header"),
         ("mixed", "b.txt is not Parquet"),
         ("orc", "it is ORC"),

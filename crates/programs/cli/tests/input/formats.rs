@@ -178,6 +178,56 @@ assert os.path.getsize('huge.csv') > 128 << 20
 }
 
 #[test]
+fn compressed_text_and_json_lines_give_the_answer_of_the_same_rows_in_parquet() {
+    let cluster = Cluster::start(2);
+    let script = r#"
+rows = duckdb.sql(f"SELECT flag, small, big, cents, word, day, moment FROM ({every_type(200000)})")
+rows.write_parquet('all.parquet')
+for name, options in [('a.csv.gz', 'COMPRESSION gzip'), ('a.tsv.zst', "COMPRESSION zstd, DELIMITER '\t'"),
+                      ('a.jsonl', 'FORMAT json'), ('a.json.gz', 'FORMAT json, COMPRESSION gzip'),
+                      ('bare.txt', "FORMAT csv, HEADER false, DELIMITER '|', NULL 'NA'")]:
+    duckdb.sql(f"COPY rows TO '{name}' ({options})")
+"#;
+    write(&cluster, "in", script);
+    let sql = "SELECT flag, word, count(small), sum(big), max(cents)::DECIMAL(9, 2), min(day), max(moment) FROM t \
+        GROUP BY 1, 2 ORDER BY 1, 2";
+    let run =
+        |flags: &[&str]| cluster.run(&[&["run", sql, "--format", "csv"], flags].concat()).succeeded().stdout;
+    let from_path =
+        |name: &str| run(&["--table", &format!("t={}", cluster.path(name)), "--split-size", "1MiB"]);
+    let expected = from_path("in/all.parquet");
+    let bare = "in/bare.txt#null=NA&columns=flag,small,big,cents:DECIMAL(9,2),word,day,moment";
+    for name in ["in/a.csv.gz", "in/a.tsv.zst", "in/a.jsonl", "in/a.json.gz", bare] {
+        assert_eq!(from_path(name), expected, "{name}");
+        cluster.run(&["table", "put", "t", &cluster.path(name)]).succeeded();
+        assert_eq!(run(&[]), expected, "{name}");
+    }
+    check_workers(&cluster);
+}
+
+#[test]
+fn a_schema_that_changes_between_files_gives_the_answer_of_union_by_name() {
+    let cluster = Cluster::start(2);
+    let script = r#"
+for name, columns in [('a', 'i::INT AS n, (i / 100)::DECIMAL(9, 2) AS price, i AS unused'),
+                      ('b', "'x' || i % 3 AS added, i << 33 AS n, (i / 8)::DECIMAL(20, 3) AS price, 'x' AS unused")]:
+    duckdb.sql(f"COPY (SELECT {columns} FROM range(300000) t(i)) TO '{name}.parquet'")
+"#;
+    write(&cluster, "in", script);
+    let sql = "SELECT coalesce(added, '-'), sum(n), sum(price) FROM t WHERE n > 250000 GROUP BY 1 ORDER BY 1";
+    let files = cluster.path("in/*.parquet");
+    let table = format!("t={files}");
+    let answer = cluster.run(&["run", sql, "--table", &table, "--format", "csv"]).succeeded().stdout;
+    let expected =
+        duckdb(&format!("CREATE VIEW t AS FROM read_parquet('{files}', union_by_name = true); {sql}"));
+    assert_eq!(Vec::from_iter(answer.lines().skip(1)), expected);
+    cluster
+        .run(&["run", "SELECT max(unused) FROM t", "--table", &table])
+        .ended_with(1, "a.parquet, but Utf8 in");
+    cluster.run(&["table", "put", "t", &files]).ended_with(1, "disagree");
+}
+
+#[test]
 fn strings_of_a_megabyte_are_keys_and_values() {
     let cluster = Cluster::start(2);
     let script = r#"

@@ -52,6 +52,7 @@ upload('in'); upload('csv')"#,
     let requests = Arc::new(Mutex::new(String::new()));
     let recorded = requests.clone();
     server.proxy.set(move |head| {
+        // The schema is merged from all footers. These files are so small that each read of one gets all of it.
         recorded.lock().extend(head.lines().next().filter(|line| line.starts_with("GET")));
         Fault::None
     });
@@ -62,7 +63,9 @@ upload('in'); upload('csv')"#,
     {
         assert!(text.contains(words), "{text}");
     }
-    assert!(requests.lock().contains("2027-01-02") && !requests.lock().contains("2027-01-01"));
+    let reads_of = |day| requests.lock().matches(day).count();
+    assert_eq!(reads_of("2027-01-01"), 3, "a pruned file is read only by the client, for its footer");
+    assert!(reads_of("2027-01-02") > 3);
 }
 
 #[test]

@@ -229,7 +229,7 @@ fn wrong_names_and_credentials_are_refused_and_no_secret_is_told() {
         text += &(outcome.stdout + &outcome.stderr + &fs::read_to_string(&report).unwrap());
     };
     check(&mut run("s3://pond/in"), 2, "NoSuchBucket");
-    check(&mut run("s3://lake/nowhere"), 2, "no Parquet or CSV file is at s3://lake/nowhere");
+    check(&mut run("s3://lake/nowhere"), 2, "no Parquet, CSV or JSON file is at s3://lake/nowhere");
     check(&mut run("s3://lake/in/../x"), 2, "is not like s3://bucket/key");
     check(&mut run("s3a://lake/in"), 2, "no other scheme");
     check(run("s3://lake/in").env("AWS_SECRET_ACCESS_KEY", "wrong"), 2, "SignatureDoesNotMatch");

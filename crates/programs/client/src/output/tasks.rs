@@ -71,7 +71,7 @@ impl ResultFiles {
         let metadata = spooled.as_file().metadata().map_err(failed)?;
         let modified_ns = metadata.mtime() * 1_000_000_000 + metadata.mtime_nsec();
         let location = FileLocation::Path { path: spooled.path().to_string_lossy().into(), modified_ns };
-        let file = InputFile { location, size: ByteCount(metadata.len()), split_offsets: Vec::new() };
+        let file = InputFile::new(location, ByteCount(metadata.len()));
         let files = vec![ResultFile { id: FileId(hasher.digest()), file, rows }];
         Ok((spooled, Self { schema, files }))
     }

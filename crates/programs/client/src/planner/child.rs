@@ -21,7 +21,7 @@ use tidewater_expr::PruningPredicate;
 use tidewater_planner::PlannedJob;
 use tidewater_sql::{PLANNING_STACK_BYTES, StatementPlan};
 use tidewater_sys::{DirectFile, child, process};
-use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, PartitionColumns, TaskError};
+use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, TaskError};
 
 use super::protocol::{
     BoundStatement, JobRequest, PlannerStep, StatementKind, ToChild, ToParent, encode_batch,
@@ -120,8 +120,7 @@ impl Session {
 
     fn open_table(&mut self, files: Vec<InputFile>, schema: &[u8]) -> Result<(), Failure> {
         let schema = decode_schema(schema)?;
-        let source =
-            InputTable { format: InputFormat::Parquet, files, schema, folders: PartitionColumns::default() };
+        let source = InputTable::new(InputFormat::Parquet, files, schema);
         self.input = Some((source, Arc::new(TableFiles(self.parent.clone()))));
         Ok(())
     }

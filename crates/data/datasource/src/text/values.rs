@@ -1,4 +1,4 @@
-//! Lossless parsers for CSV fields.
+//! Lossless parsers for the fields of text files.
 //!
 //! Each parser returns `None` unless its type preserves the value. Type inference and the scan use the
 //! same parsers, so a value is held to the same rule inside and outside the sampled rows. Arrow's parsers

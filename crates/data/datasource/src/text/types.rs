@@ -1,4 +1,4 @@
-//! The types of CSV columns: which one a column has, and how its fields are parsed.
+//! The types of the columns of text files: which one a column has, and how its fields are parsed.
 //!
 //! A column gets the first candidate type that preserves every sampled value, and is otherwise text.
 //! A column of numerals is never text, because it would then compare and sort wrongly with no error. If no
@@ -6,7 +6,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, ArrowPrimitiveType, BinaryArray, BooleanArray, PrimitiveArray, StringArray};
+use arrow::array::{
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, BinaryArray, BooleanArray, PrimitiveArray, StringArray,
+};
+use arrow::compute::cast;
 use arrow::datatypes::TimeUnit::{self, Microsecond, Nanosecond};
 use arrow::datatypes::{
     DECIMAL128_MAX_PRECISION, DataType, Date32Type, Decimal128Type, Float64Type, Int64Type,
@@ -14,6 +17,7 @@ use arrow::datatypes::{
 };
 
 use super::values::{self, MAX_DECIMAL_DIGITS, Numeral};
+use crate::merge::ColumnType;
 
 #[derive(Clone, Copy)]
 enum Candidate {
@@ -117,6 +121,15 @@ impl TypeEvidence {
         }
     }
 
+    /// Observes a JSON string. It may be a date or a time, but its quotes say that it is not a number or a boolean.
+    pub fn observe_string(&mut self, text: &[u8]) {
+        self.observe(if text.is_empty() { b" " } else { text });
+        for (ruled_out, candidate) in self.ruled_out.iter_mut().zip(CANDIDATES) {
+            use Candidate::{Date, Instant, Time, Timestamp};
+            *ruled_out |= !matches!(candidate, Time(_) | Date | Timestamp(_) | Instant(_));
+        }
+    }
+
     pub fn add(&mut self, other: &Self) {
         self.values += other.values;
         self.has_numerals |= other.has_numerals;
@@ -148,6 +161,41 @@ impl TypeEvidence {
     }
 }
 
+impl ColumnType for TypeEvidence {
+    fn merge(&mut self, other: &Self) -> Option<bool> {
+        self.add(other);
+        Some(false)
+    }
+
+    fn data_type(&self) -> DataType {
+        TypeEvidence::data_type(self)
+    }
+}
+
+/// Like [`parse`], for a type that was stated and not inferred. Numbers may then have leading zeros and a plus sign,
+/// and a FLOAT or a DOUBLE is the nearest one. Decimals and times are still never rounded.
+pub(crate) fn parse_stated(fields: BinaryArray, data_type: &DataType) -> Result<ArrayRef, usize> {
+    if *data_type == DataType::Binary {
+        return Ok(Arc::new(fields));
+    }
+    if !data_type.is_numeric() && *data_type != DataType::Boolean {
+        return parse(fields, data_type);
+    }
+    let text = parse(fields, &DataType::Utf8)?;
+    let text: StringArray = text.as_string::<i32>().iter().map(|field| field.map(str::trim_ascii)).collect();
+    let values = cast(&text, data_type).expect("text can be cast to numbers and booleans");
+    let is_rounded = |field: &str| match *data_type {
+        DataType::Decimal128(_, scale) => {
+            let digits = field.trim_start_matches(['+', '-']).trim_start_matches('0');
+            Numeral::parse(digits).is_some_and(|numeral| numeral.significant_scale() > scale as usize)
+        }
+        _ => false,
+    };
+    let is_invalid =
+        |row: &usize| text.is_valid(*row) && (values.is_null(*row) || is_rounded(text.value(*row)));
+    (0..text.len()).find(is_invalid).map_or(Ok(values), Err)
+}
+
 /// Whether some type preserves this field. Text does, unless the field is a numeral.
 pub(super) fn has_lossless_type(field: &[u8]) -> bool {
     let mut evidence = TypeEvidence::default();
@@ -156,7 +204,7 @@ pub(super) fn has_lossless_type(field: &[u8]) -> bool {
 }
 
 /// Parses a column's fields as its type. The error is the first row whose field does not parse.
-pub(crate) fn parse(fields: BinaryArray, data_type: &DataType) -> Result<ArrayRef, usize> {
+pub(super) fn parse(fields: BinaryArray, data_type: &DataType) -> Result<ArrayRef, usize> {
     fn each<'a, T>(
         text: &'a StringArray,
         parse: impl Fn(&str) -> Option<T> + 'a,

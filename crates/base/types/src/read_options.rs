@@ -1,0 +1,57 @@
+//! What a worker must know, besides the list of files, to read a table's columns from them.
+
+use serde::{Deserialize, Serialize};
+
+/// The default suits a cluster table, whose files all have exactly the table's columns.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadOptions {
+    /// Whether a file that has no column of exactly the wanted name may have it in another case.
+    pub ignores_case: bool,
+    /// Whether the table's types come from its metadata or from the user, and not from its files. Such a type also
+    /// decides whether a timestamp is an instant or a local time, whatever the file says.
+    pub has_declared_types: bool,
+    /// The columns of a text file whose types the user has stated. Their numbers may have leading zeros.
+    pub stated_columns: Vec<String>,
+    pub csv: CsvOptions,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CsvOptions {
+    pub delimiter: u8,
+    /// `None` if fields are never quoted.
+    pub quote: Option<u8>,
+    /// The character before a quote inside a quoted field, if that is not another quote.
+    pub escape: Option<u8>,
+    pub has_header: bool,
+    /// The field that means NULL.
+    pub null_value: String,
+    /// The table's columns. Without a header they are in the files' order, and a header must name at least one.
+    pub column_names: Vec<String>,
+}
+
+impl Default for CsvOptions {
+    fn default() -> Self {
+        Self {
+            delimiter: b',',
+            quote: Some(b'"'),
+            escape: None,
+            has_header: true,
+            null_value: String::new(),
+            column_names: Vec::new(),
+        }
+    }
+}
+
+impl ReadOptions {
+    /// Returns the position of the table's column `wanted` among a file's columns.
+    pub fn find_column<'a>(
+        &self,
+        mut names: impl Iterator<Item = &'a str> + Clone,
+        wanted: &str,
+    ) -> Option<usize> {
+        names.clone().position(|name| name == wanted).or_else(|| {
+            let wanted = self.ignores_case.then(|| wanted.to_lowercase())?;
+            names.position(|name| name.to_lowercase() == wanted)
+        })
+    }
+}

@@ -1,0 +1,128 @@
+//! An explicit list of files with their partition values, as a JSON document. Another engine, such as Spark, writes
+//! one to pass on the files that it has selected. `docs/input.md` describes the format.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs::File;
+use std::io::BufReader;
+use std::path::Path;
+
+use arrow::datatypes::Field;
+use serde::Deserialize;
+use serde_json::Value;
+use tidewater_s3::{S3Error, S3Url};
+use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
+
+use super::folder::unreadable;
+use super::{local, names};
+use crate::parallel::parallel_map_with;
+use crate::spec::parse_type;
+
+pub(super) struct ExplicitList {
+    pub format: InputFormat,
+    pub files: Vec<InputFile>,
+    pub columns: Option<Vec<Field>>,
+    pub partition_columns: Vec<Field>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Document {
+    format: Option<String>,
+    columns: Option<Vec<ColumnEntry>>,
+    #[serde(default)]
+    partition_columns: Vec<ColumnEntry>,
+    files: Vec<FileEntry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ColumnEntry {
+    name: String,
+    #[serde(rename = "type")]
+    type_name: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FileEntry {
+    path: String,
+    size: Option<u64>,
+    #[serde(default)]
+    partition_values: BTreeMap<String, Value>,
+}
+
+pub(super) fn read(path: &str) -> Result<ExplicitList, Failure> {
+    let invalid = |message: String| Failure::invalid(format!("the list of files {path}: {message}"));
+    let file = File::open(path).map_err(|error| unreadable(Path::new(path), &error))?;
+    let document: Document =
+        serde_json::from_reader(BufReader::new(file)).map_err(|error| invalid(error.to_string()))?;
+    let format = document.format.as_deref().map_or(Some(InputFormat::Parquet), names::parse_format);
+    let format = format.ok_or_else(|| invalid("its format must be parquet, csv or json".into()))?;
+    let fields = |columns: &[ColumnEntry]| {
+        let field = |column: &ColumnEntry| Ok(Field::new(&column.name, parse_type(&column.type_name)?, true));
+        columns.iter().map(field).collect::<Result<Vec<_>, _>>().map_err(invalid)
+    };
+    let partition_columns = fields(&document.partition_columns)?;
+    let mut paths = HashSet::new();
+    if let Some(repeated) = document.files.iter().find(|entry| !paths.insert(&entry.path)) {
+        return Err(invalid(format!("it has {} twice, whose rows would count twice", repeated.path)));
+    }
+    let file = |entry: &FileEntry, (): &mut ()| {
+        let partition_values = entry.partition_values(&partition_columns).map_err(invalid)?;
+        Ok::<_, Failure>(InputFile { partition_values, ..entry.locate(format)? })
+    };
+    let files = parallel_map_with(&document.files, || (), file)?;
+    let columns = document.columns.as_deref().map(fields).transpose()?;
+    Ok(ExplicitList { format, files, columns, partition_columns })
+}
+
+impl FileEntry {
+    fn partition_values(&self, columns: &[Field]) -> Result<Vec<(String, Option<String>)>, String> {
+        let value = |column: &Field| {
+            let text = match self.partition_values.get(column.name()) {
+                Some(Value::Null) => None,
+                Some(Value::String(text)) => Some(text.clone()),
+                Some(Value::Bool(truth)) => Some(truth.to_string()),
+                // Any other number may have been rounded by the parser.
+                Some(Value::Number(number)) if !number.is_f64() => Some(number.to_string()),
+                _ => {
+                    return Err(format!(
+                        "{} needs a string or null as its value of {}",
+                        self.path,
+                        column.name()
+                    ));
+                }
+            };
+            Ok((column.name().clone(), text))
+        };
+        if self.partition_values.len() > columns.len() {
+            return Err(format!("{} has a value for a column that is not in partition_columns", self.path));
+        }
+        columns.iter().map(value).collect()
+    }
+
+    /// An object whose size is listed costs no request, and its version is not checked.
+    fn locate(&self, format: InputFormat) -> Result<InputFile, Failure> {
+        let file = match (S3Url::parse(&self.path)?, self.size) {
+            (Some(url), Some(size)) => {
+                InputFile::new(FileLocation::unversioned(url.to_string()), ByteCount(size))
+            }
+            (Some(url), None) => {
+                let object = url.head().map_err(S3Error::into_client_failure)?;
+                let location = FileLocation::Object { url: url.to_string().into(), etag: object.etag.into() };
+                InputFile::new(location, ByteCount(object.size))
+            }
+            (None, _) => {
+                let path = Path::new(&self.path);
+                local::listed_file(path, &local::metadata(path)?, format)?.file
+            }
+        };
+        match self.size {
+            Some(size) if size != file.size.0 => Err(Failure::data(format!(
+                "{} has changed since it was listed: its size is not {size}",
+                self.path
+            ))),
+            _ => Ok(file),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! What the name of a file says about it: whether it is hidden, and which format it has.
+
+use glob::{MatchOptions, Pattern};
+use tidewater_parquet::MAGIC;
+use tidewater_types::{Failure, InputFile, InputFormat};
+
+/// In S3, an export writes this marker before its files, and [`SUCCESS_MARKER`] after them.
+pub const STARTED_MARKER: &str = "_STARTED";
+pub const SUCCESS_MARKER: &str = "_SUCCESS";
+
+const READABLE_COMPRESSION: [&str; 4] = ["gz", "gzip", "zst", "zstd"];
+const OTHER_COMPRESSION: [&str; 7] = ["bz2", "xz", "zip", "lz4", "deflate", "snappy", "br"];
+pub(super) const WILDCARDS: [char; 3] = ['*', '?', '['];
+pub(super) const SHELL_MATCH_OPTIONS: MatchOptions =
+    MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
+
+pub(super) struct ListedFile {
+    pub format: InputFormat,
+    pub file: InputFile,
+    /// The path as it was given or found, without the working folder.
+    pub path: String,
+}
+
+/// As in Spark, the folder of a column whose name starts with `_` is not hidden.
+pub(super) fn is_hidden(name: &str) -> bool {
+    name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
+}
+
+/// Whether a path has a hidden part that the pattern does not spell out, such as the `_temporary` in
+/// which Spark keeps the files of attempts that may never count.
+pub(super) fn is_hidden_by_wildcard(pattern: &str, path: &str) -> bool {
+    let spells = |name: &str| {
+        let matches = |part: &str| part == name || Pattern::new(part).is_ok_and(|part| part.matches(name));
+        pattern.split('/').any(|part| is_hidden(part) && matches(part))
+    };
+    path.split('/').any(|name| is_hidden(name) && !spells(name))
+}
+
+fn lowercase_name(path: &str) -> String {
+    path.rsplit('/').next().unwrap_or(path).to_lowercase()
+}
+
+/// Detects a file's format from its name, or else from its first bytes. `stated` is the user's word for all the
+/// files that are not documentation.
+pub(super) fn format_of(
+    path: &str,
+    size: u64,
+    stated: Option<InputFormat>,
+    start: impl FnOnce() -> Result<Vec<u8>, Failure>,
+) -> Result<Option<InputFormat>, Failure> {
+    let name = lowercase_name(path);
+    let (inner, suffix) = name.rsplit_once('.').unwrap_or((&name, ""));
+    let inner_format = format_by_suffix(inner).filter(|&format| format != InputFormat::Parquet);
+    if OTHER_COMPRESSION.contains(&suffix) && inner_format.is_some() {
+        return Err(Failure::invalid(format!(
+            "{path} is compressed, and only gzip and zstd are supported: decompress it first"
+        )));
+    }
+    let named = if READABLE_COMPRESSION.contains(&suffix) { inner_format } else { format_by_suffix(&name) };
+    Ok(match (stated, named) {
+        (_, Some(named)) => Some(stated.unwrap_or(named)),
+        (Some(stated), None) => check_skippable(path, size).is_err().then_some(stated),
+        (None, None) => (start()? == MAGIC).then_some(InputFormat::Parquet),
+    })
+}
+
+pub(super) fn format_by_suffix(path: &str) -> Option<InputFormat> {
+    match lowercase_name(path).rsplit_once('.')?.1 {
+        "parquet" | "parq" | "pq" => Some(InputFormat::Parquet),
+        "csv" | "tsv" => Some(InputFormat::Csv),
+        "json" | "jsonl" | "ndjson" => Some(InputFormat::Json),
+        _ => None,
+    }
+}
+
+pub(super) fn parse_format(name: &str) -> Option<InputFormat> {
+    format_by_suffix(&format!(".{name}"))
+}
+
+/// Succeeds if a file of no known format can be left out of a table without losing rows.
+pub(super) fn check_skippable(path: &str, size: u64) -> Result<(), Failure> {
+    let name = lowercase_name(path);
+    let stem = [".md", ".txt", ".rst"].iter().find_map(|suffix| name.strip_suffix(suffix)).unwrap_or(&name);
+    if size == 0 || matches!(stem, "readme" | "license" | "notice" | "changelog") {
+        return Ok(());
+    }
+    Err(Failure::invalid(format!(
+        "{path} is not Parquet and its name does not end in .csv or .json, and skipping it could lose rows. \
+         Give the format after the path, as in PATH#format=csv, or leave the file out with a glob such as *.parquet"
+    )))
+}

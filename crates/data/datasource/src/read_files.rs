@@ -1,0 +1,31 @@
+//! Reads a little of each of many files, in the client.
+
+use tidewater_fileio::{FileOpener, OpenFile, ReadPool, Result, ScanMemory};
+use tidewater_types::{Failure, InputFile};
+
+use crate::error::{into_client_failure, retry_local};
+use crate::parallel::parallel_map_with;
+
+/// Opens and reads the files concurrently. `judge` sees each file's outcome, and its first error ends the work.
+pub(crate) fn read_each<T, U: Send>(
+    files: &[InputFile],
+    open: &dyn FileOpener,
+    read: impl Fn(OpenFile, &ScanMemory) -> Result<T> + Sync,
+    judge: impl Fn(Result<T, Failure>) -> Result<U, Failure> + Sync,
+) -> Result<Vec<U>, Failure> {
+    let state = || (ReadPool::default(), ScanMemory::for_sampling());
+    parallel_map_with(files, state, |file, (pool, budget)| {
+        let attempt =
+            || read(OpenFile::new(file, open, pool)?, budget).map_err(|error| error.in_file(&file.name()));
+        judge(retry_local(attempt).map_err(into_client_failure))
+    })
+}
+
+/// Like [`read_each`], but stops at the first file that cannot be read.
+pub(crate) fn read_all<T: Send>(
+    files: &[InputFile],
+    open: &dyn FileOpener,
+    read: impl Fn(OpenFile, &ScanMemory) -> Result<T> + Sync,
+) -> Result<Vec<T>, Failure> {
+    read_each(files, open, read, |outcome| outcome)
+}

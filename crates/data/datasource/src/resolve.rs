@@ -1,0 +1,243 @@
+//! Resolves a path to a table: it lists the files, and merges or infers their schemas. This runs in the client.
+//!
+//! The schema never depends on the query. Reading a million footers would take longer than many queries, so a large
+//! table's schema comes from an even sample of its files, which includes the first and the last. Workers convert
+//! every file to that schema, or fail if they cannot do so exactly.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
+use tidewater_parquet::{FileColumn, Footer};
+use tidewater_types::{Failure, FailureKind, InputFile, InputFormat, ReadOptions};
+
+use crate::listing::{self, Listing};
+use crate::merge::{ColumnType, MergedColumn, SchemaMerger};
+use crate::open::PathOpener;
+use crate::read_files::read_each;
+use crate::spec::TableSpec;
+use crate::table::{DeferredChecks, InputTable};
+use crate::text::{self, TextInference};
+
+/// The most files that a schema is taken from, unless the option `schema_files` says otherwise.
+const MAX_SCHEMA_FILES: usize = 10_000;
+const MAX_SCHEMA_OBJECTS: usize = 512;
+/// The schemas of this many files are held at once.
+const FILES_PER_BATCH: usize = 256;
+/// The bytes that are read, over all files, to find the types of columns that are NULL in the first rows.
+const MAX_SEARCHED_BYTES: u64 = 64 << 20;
+
+/// Opens a file, a folder with everything below it, a glob, or `@` and a list of files, with any options.
+pub fn resolve_table(path: &str) -> Result<InputTable, Failure> {
+    open_files(TableSpec::parse(path)?, &PathOpener)
+}
+
+/// Like [`resolve_table`], but reads through `open`, and lets `plan` prune the table.
+pub fn resolve_table_with<T>(
+    path: &str,
+    open: &dyn FileOpener,
+    plan: impl Fn(&mut InputTable) -> Result<(T, SchemaRef), Failure>,
+) -> Result<(InputTable, T), Failure> {
+    let mut table = open_files(TableSpec::parse(path)?, open)?;
+    let (planned, _) = plan(&mut table)?;
+    Ok((table, planned))
+}
+
+/// Like [`resolve_table`], but reads through `open`.
+pub fn open_files(mut spec: TableSpec, open: &dyn FileOpener) -> Result<InputTable, Failure> {
+    let Listing { format, files, mut partition_fields, are_values_listed, declared } =
+        listing::list(&mut spec)?;
+    let sampled = sample_files(&files, &mut spec)?;
+    let mut stated = stated_types(&mut spec)?;
+    stated.extend(declared.iter().flatten().cloned());
+    let mut inferred = match (format, declared) {
+        (InputFormat::Parquet, declared) => {
+            spec.finish("Parquet files")?;
+            match declared {
+                Some(fields) => InferredSchema::declared(fields),
+                None => merge_footers(&sampled, !partition_fields.is_empty(), open)?,
+            }
+        }
+        (_, declared) => {
+            let inference = TextInference::new(format, &mut spec, &mut stated, declared, &sampled, open)?;
+            spec.finish(&format!("{format} files"))?;
+            infer_from_text(&inference, &sampled, &stated, open)?
+        }
+    };
+    inferred.checks.has_identical_files &= sampled.len() == files.len() && stated.is_empty();
+
+    // A file's own column hides a folder of its name, but a value in a list is meant to be used.
+    let has = |fields: &[Field], field: &Field| {
+        fields.iter().any(|it| it.name().eq_ignore_ascii_case(field.name()))
+    };
+    if are_values_listed {
+        inferred.fields.retain(|field| !has(&partition_fields, field));
+    } else {
+        partition_fields.retain(|field| !has(&inferred.fields, field));
+    }
+    crate::partition_columns::check_names(&partition_fields)?;
+    let partition_names = partition_fields.iter().map(|field| field.name().clone()).collect();
+    inferred.fields.extend(partition_fields);
+    inferred.apply_stated_types(stated, format, &spec)?;
+
+    let mut table = InputTable::new(format, files, Arc::new(Schema::new(inferred.fields)));
+    table.folders.names = partition_names;
+    table.folders.are_listed = are_values_listed;
+    table.options = inferred.options;
+    table.checks = Arc::new(inferred.checks);
+    Ok(table)
+}
+
+fn sample_files(files: &[InputFile], spec: &mut TableSpec) -> Result<Vec<InputFile>, Failure> {
+    let parse =
+        |value: &str| if value == "all" { Some(usize::MAX) } else { value.parse().ok().filter(|&n| n > 0) };
+    let limit = match spec.take_parsed("schema_files", "a number of files, or all", parse)? {
+        Some(limit) => limit,
+        None if files.iter().any(InputFile::is_object_store) => MAX_SCHEMA_OBJECTS,
+        None => MAX_SCHEMA_FILES,
+    };
+    let count = limit.min(files.len());
+    Ok((0..count).map(|index| files[index * (files.len() - 1) / (count - 1).max(1)].clone()).collect())
+}
+
+fn stated_types(spec: &mut TableSpec) -> Result<Vec<Field>, Failure> {
+    let field = |(name, data_type): (String, Option<DataType>)| match data_type {
+        Some(data_type) => Ok(Field::new(name, data_type, true)),
+        None => Err(format!("the option types must give \"{name}\" a type, as in {name}:BIGINT")),
+    };
+    let fields: Result<_, _> = spec.take_columns("types")?.into_iter().map(field).collect();
+    fields.map_err(|message| spec.invalid(message))
+}
+
+#[derive(Default)]
+struct InferredSchema {
+    fields: Vec<Field>,
+    options: ReadOptions,
+    checks: DeferredChecks,
+}
+
+impl InferredSchema {
+    fn declared(fields: Vec<Field>) -> Self {
+        let names: HashSet<String> = fields.iter().map(|field| field.name().to_lowercase()).collect();
+        let options = ReadOptions { ignores_case: names.len() == fields.len(), ..ReadOptions::default() };
+        Self { fields, options, ..Self::default() }
+    }
+
+    fn add<T: ColumnType>(&mut self, column: MergedColumn<T>) {
+        self.fields.push(Field::new(&column.name, column.column_type.data_type(), true));
+        self.checks.conflicts.extend(column.conflict.map(|failure| (column.name, failure)));
+    }
+
+    fn apply_stated_types(
+        &mut self,
+        stated: Vec<Field>,
+        format: InputFormat,
+        spec: &TableSpec,
+    ) -> Result<(), Failure> {
+        for field in stated {
+            let names = self.fields.iter().map(|field| field.name().as_str());
+            let name = match self.options.find_column(names, field.name()) {
+                Some(position) => {
+                    self.fields[position].set_data_type(field.data_type().clone());
+                    self.fields[position].name().clone()
+                }
+                // A key may first appear after the rows that were sampled.
+                None if format == InputFormat::Json => self.fields.push_mut(field).name().clone(),
+                None => {
+                    return Err(spec.invalid(format!("it has no column \"{}\" to give a type", field.name())));
+                }
+            };
+            self.checks.conflicts.retain(|(conflicting, _)| *conflicting != name);
+            self.checks.untyped_columns.retain(|untyped| *untyped != name);
+            self.options.has_declared_types = true;
+            if format != InputFormat::Parquet {
+                self.options.stated_columns.push(name);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// If the table `is_partitioned`, a damaged file fails only the queries that do not prune it.
+fn merge_footers(
+    files: &[InputFile],
+    is_partitioned: bool,
+    open: &dyn FileOpener,
+) -> Result<InferredSchema, Failure> {
+    let defer = |outcome| match outcome {
+        Err(failure @ Failure { kind: FailureKind::Data, .. }) if is_partitioned => Ok(Err(failure)),
+        outcome => outcome.map(Ok),
+    };
+    let mut inferred = InferredSchema::default();
+    let mut merger = SchemaMerger::new();
+    let mut previous = None;
+    let mut schema_changes = 0;
+    for batch in files.chunks(FILES_PER_BATCH) {
+        for (file, outcome) in batch.iter().zip(read_each(batch, open, footer_columns, defer)?) {
+            match outcome {
+                Ok(columns) if previous.as_ref() == Some(&columns) => {}
+                Ok(columns) => {
+                    merger.check_related(&file.name(), &columns)?;
+                    merger.add(&file.name(), &columns);
+                    schema_changes += usize::from(previous.replace(columns).is_some());
+                }
+                Err(failure) => inferred.checks.unreadable_files.push((file.clone(), failure)),
+            }
+        }
+    }
+    if let (None, Some((_, failure))) = (previous, inferred.checks.unreadable_files.first()) {
+        return Err(failure.clone());
+    }
+    let (columns, ignores_case) = merger.finish();
+    columns.into_iter().for_each(|column| inferred.add(column));
+    inferred.options.ignores_case = ignores_case;
+    inferred.checks.has_identical_files = schema_changes == 0;
+    Ok(inferred)
+}
+
+fn footer_columns(mut file: OpenFile, budget: &ScanMemory) -> Result<Vec<(String, DataType)>> {
+    let columns: Arc<[FileColumn]> = Footer::read(&mut file, budget)?.columns;
+    let mut names = HashSet::new();
+    if let Some(repeated) = columns.iter().find(|column| !names.insert(&column.name)) {
+        let message = format!("it has two columns named \"{}\": rename one of them", repeated.name);
+        return Err(ScanError::WrongFormat(message));
+    }
+    Ok(columns.iter().map(|column| (column.name.clone(), column.logical.clone())).collect())
+}
+
+fn infer_from_text(
+    inference: &TextInference,
+    files: &[InputFile],
+    stated: &[Field],
+    open: &dyn FileOpener,
+) -> Result<InferredSchema, Failure> {
+    let mut merger = SchemaMerger::new();
+    for batch in files.chunks(FILES_PER_BATCH) {
+        for (file, columns) in batch.iter().zip(inference.sample(batch, open)?) {
+            if inference.format == InputFormat::Csv {
+                merger.check_related(&file.name(), &columns)?;
+            }
+            merger.add(&file.name(), &columns);
+        }
+    }
+    let (mut columns, ignores_case) = merger.finish();
+    let options = ReadOptions { ignores_case, csv: inference.csv.clone(), ..ReadOptions::default() };
+    let mut inferred = InferredSchema { options, ..InferredSchema::default() };
+    if inference.format == InputFormat::Csv && inference.csv.has_header {
+        inferred.options.csv.column_names = columns.iter().map(|column| column.name.clone()).collect();
+    }
+
+    let is_stated = |name: &String| stated.iter().any(|field| field.name() == name);
+    let mut untyped =
+        Vec::from_iter(columns.iter_mut().filter(|it| it.column_type.is_empty() && !is_stated(&it.name)));
+    let names = Vec::from_iter(untyped.iter().map(|column| column.name.clone()));
+    let found =
+        text::find_values(files, inference.format, &inferred.options, &names, MAX_SEARCHED_BYTES, open)?;
+    for (column, evidence) in untyped.iter_mut().zip(found) {
+        column.column_type = evidence;
+        inferred.checks.untyped_columns.extend(evidence.is_empty().then(|| column.name.clone()));
+    }
+    columns.into_iter().for_each(|column| inferred.add(column));
+    Ok(inferred)
+}

@@ -1,0 +1,146 @@
+//! A table's path with its options, as in `scans.csv#delimiter=;&header=false`.
+//!
+//! The options are part of the path, like a URL's fragment, so that every command and every client that takes a path
+//! takes them too.
+
+use std::collections::BTreeMap;
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
+use percent_encoding::percent_decode_str;
+use tidewater_types::Failure;
+
+/// A `#` starts the options only if one of these follows it, so a file's name may contain the character.
+const OPTION_NAMES: [&str; 13] = [
+    "catalog",
+    "columns",
+    "delimiter",
+    "escape",
+    "format",
+    "header",
+    "null",
+    "quote",
+    "schema_files",
+    "snapshot",
+    "types",
+    "version",
+    "warehouse",
+];
+
+/// Whoever applies an option takes it out, and [`TableSpec::finish`] refuses those that are left.
+#[derive(Clone, Debug)]
+pub struct TableSpec {
+    pub path: String,
+    options: BTreeMap<String, String>,
+}
+
+impl TableSpec {
+    pub fn parse(text: &str) -> Result<Self, Failure> {
+        let starts_options = |&(at, _): &(usize, &str)| {
+            text[at + 1..].split_once('=').is_some_and(|(name, _)| OPTION_NAMES.contains(&name))
+        };
+        let Some((at, _)) = text.match_indices('#').find(starts_options) else {
+            return Ok(Self { path: text.into(), options: BTreeMap::new() });
+        };
+        let mut spec = Self { path: text[..at].into(), options: BTreeMap::new() };
+        for option in text[at + 1..].split('&') {
+            let Some((name, value)) = option.split_once('=').filter(|(name, _)| OPTION_NAMES.contains(name))
+            else {
+                return Err(spec.invalid(format!(
+                    "\"{option}\" is not an option. Write NAME=VALUE, where NAME is one of {}",
+                    OPTION_NAMES.join(", ")
+                )));
+            };
+            let value = percent_decode_str(value).decode_utf8_lossy().into_owned();
+            if spec.options.insert(name.into(), value).is_some() {
+                return Err(spec.invalid(format!("the option {name} is given twice")));
+            }
+        }
+        Ok(spec)
+    }
+
+    pub fn get(&self, name: &str) -> Option<&str> {
+        debug_assert!(OPTION_NAMES.contains(&name));
+        self.options.get(name).map(String::as_str)
+    }
+
+    pub fn take(&mut self, name: &str) -> Option<String> {
+        debug_assert!(OPTION_NAMES.contains(&name));
+        self.options.remove(name)
+    }
+
+    /// Takes an option and parses it. `expected` describes its valid values.
+    pub fn take_parsed<T>(
+        &mut self,
+        name: &str,
+        expected: &str,
+        parse: impl FnOnce(&str) -> Option<T>,
+    ) -> Result<Option<T>, Failure> {
+        let Some(value) = self.take(name) else { return Ok(None) };
+        parse(&value).map(Some).ok_or_else(|| self.invalid(format!("{name}={value} must be {expected}")))
+    }
+
+    /// Takes a list such as `zip:VARCHAR,price:DECIMAL(12,2),note`.
+    pub(crate) fn take_columns(&mut self, name: &str) -> Result<Vec<(String, Option<DataType>)>, Failure> {
+        let Some(list) = self.take(name) else { return Ok(Vec::new()) };
+        let mut depth = 0;
+        let separates = |character| {
+            depth += i32::from(character == '(') - i32::from(character == ')');
+            character == ',' && depth == 0
+        };
+        let column = |item: &str| match item.rsplit_once(':') {
+            Some((name, type_name)) => Ok((name.trim().into(), Some(parse_type(type_name)?))),
+            None => Ok((item.trim().into(), None)),
+        };
+        list.split(separates)
+            .map(column)
+            .collect::<Result<_, _>>()
+            .map_err(|error: String| self.invalid(error))
+    }
+
+    /// Refuses the options that nothing has taken. `kind` says what the table turned out to be.
+    pub fn finish(&self, kind: &str) -> Result<(), Failure> {
+        match self.options.keys().next() {
+            Some(name) => Err(self.invalid(format!("the option {name} does not apply to {kind}"))),
+            None => Ok(()),
+        }
+    }
+
+    pub fn invalid(&self, message: impl AsRef<str>) -> Failure {
+        Failure::invalid(format!("{}: {}", self.path, message.as_ref()))
+    }
+}
+
+/// Parses a type by its name in DuckDB's or Spark's SQL. TIMESTAMP has no time zone.
+pub(crate) fn parse_type(name: &str) -> Result<DataType, String> {
+    let normalized = name.to_uppercase().replace(' ', "");
+    Ok(match normalized.as_str() {
+        "BOOLEAN" | "BOOL" => DataType::Boolean,
+        "TINYINT" | "BYTE" => DataType::Int8,
+        "SMALLINT" | "SHORT" => DataType::Int16,
+        "INT" | "INTEGER" => DataType::Int32,
+        "BIGINT" | "LONG" => DataType::Int64,
+        "FLOAT" | "REAL" => DataType::Float32,
+        "DOUBLE" => DataType::Float64,
+        "VARCHAR" | "STRING" | "TEXT" => DataType::Utf8,
+        "BINARY" | "BLOB" => DataType::Binary,
+        "DATE" => DataType::Date32,
+        "TIME" => DataType::Time64(TimeUnit::Microsecond),
+        "TIMESTAMP" | "TIMESTAMP_NTZ" => DataType::Timestamp(TimeUnit::Microsecond, None),
+        "TIMESTAMP_NS" => DataType::Timestamp(TimeUnit::Nanosecond, None),
+        "TIMESTAMPTZ" | "TIMESTAMP_LTZ" => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+        other => parse_decimal_type(other).ok_or_else(|| {
+            format!(
+                "\"{name}\" is not a type such as BIGINT, DOUBLE, DECIMAL(12,2), VARCHAR, DATE or TIMESTAMP"
+            )
+        })?,
+    })
+}
+
+fn parse_decimal_type(name: &str) -> Option<DataType> {
+    let arguments = name.strip_prefix("DECIMAL(")?.strip_suffix(')')?;
+    let (precision, scale) = arguments.split_once(',').unwrap_or((arguments, "0"));
+    let precision =
+        precision.parse().ok().filter(|digits| (1..=DECIMAL128_MAX_PRECISION).contains(digits))?;
+    let scale = scale.parse::<u8>().ok().filter(|&scale| scale <= precision)?;
+    Some(DataType::Decimal128(precision, scale as i8))
+}

@@ -1,0 +1,106 @@
+//! Detects a CSV file's delimiter, and checks that its first line is a header.
+
+use std::ops::RangeInclusive;
+
+use tidewater_fileio::{Result, ScanError};
+
+use crate::text::types::TypeEvidence;
+
+const OTHER_DELIMITERS: [u8; 5] = [b'\t', b';', b'|', b'\x01', b'\x1F'];
+/// The numbers that a header may use as the names of columns for years.
+const YEARS: RangeInclusive<u32> = 1900..=2199;
+
+/// Returns the delimiter that explains a file's first lines at least as well as commas do, if there is one.
+pub(super) fn detect_delimiter(lines: &[Vec<u8>]) -> Result<Option<u8>> {
+    let Some((header, rows)) = lines.split_first() else { return Ok(None) };
+    if matches!(header[..], [b's', b'e', b'p', b'=', _]) {
+        return Err(ScanError::WrongFormat(
+            "its first line is Excel's sep=, and not a header: remove it".into(),
+        ));
+    }
+    Ok(OTHER_DELIMITERS.into_iter().find(|&delimiter| is_delimited_by(delimiter, header, rows)))
+}
+
+/// Refuses a file that seems to have another delimiter than the one detected for the table.
+pub(super) fn check_delimiter(lines: &[Vec<u8>], delimiter: u8) -> Result<()> {
+    let has_delimiter = lines.first().is_some_and(|header| count_unquoted(header, delimiter) > 0);
+    match detect_delimiter(lines)? {
+        Some(found) if found != delimiter && (delimiter == b',' || !has_delimiter) => {
+            Err(ScanError::WrongFormat(format!(
+                "its fields seem to be separated by {:?}, and the table's by {:?}. If they are not, state the \
+                 delimiter after the path, as in PATH#delimiter=,",
+                char::from(found),
+                char::from(delimiter)
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn count_unquoted(line: &[u8], delimiter: u8) -> usize {
+    let unquoted_parts = line.split(|byte| *byte == b'"').step_by(2);
+    unquoted_parts.flatten().filter(|byte| **byte == delimiter).count()
+}
+
+/// Whether this delimiter explains the lines at least as well as commas do.
+fn is_delimited_by(delimiter: u8, header: &[u8], rows: &[Vec<u8>]) -> bool {
+    let in_header = count_unquoted(header, delimiter);
+    let mut in_rows = rows.iter().map(|row| count_unquoted(row, delimiter));
+    match count_unquoted(header, b',') {
+        _ if in_header == 0 => false,
+        0 => rows.is_empty() || in_rows.any(|count| count > 0),
+        commas => in_header >= commas && !rows.is_empty() && in_rows.all(|count| count == in_header),
+    }
+}
+
+/// Refuses a file whose first line looks like a row, which would otherwise be lost as the header.
+///
+/// A first field that has its column's type suggests a row. Text above typed values proves a header. Columns of text
+/// show nothing, so a file that has only those is always taken to have a header.
+pub(super) fn check_header(
+    first_line: &[Vec<u8>],
+    second_line: &[Vec<u8>],
+    rows: &[TypeEvidence],
+    null_value: &str,
+) -> Result<()> {
+    assert_eq!(first_line.len(), rows.len(), "both describe the same columns");
+    let mut like_values = Vec::new();
+    for (column, (name, rest)) in first_line.iter().zip(rows).enumerate() {
+        let mut first = TypeEvidence::default();
+        first.observe(if name == null_value.as_bytes() { b"" } else { name });
+        let mut whole_column = *rest;
+        whole_column.add(&first);
+        if rest.is_typed() && !whole_column.is_typed() {
+            return Ok(());
+        }
+        like_values.extend((first.is_typed() && whole_column.is_typed()).then_some(column));
+    }
+    if like_values.is_empty()
+        || is_pandas_header(first_line)
+        || names_years(&like_values, first_line, second_line)
+    {
+        return Ok(());
+    }
+    Err(ScanError::WrongFormat(
+        "it seems to have no header, because its first line has the same types as the rows. Say whether it has one \
+         after the path, as in PATH#header=false or PATH#header=true"
+            .into(),
+    ))
+}
+
+/// Whether the line is `,0,1`, which pandas writes for an index and columns that have no names.
+fn is_pandas_header(line: &[Vec<u8>]) -> bool {
+    let is_position = |(position, name): (usize, &Vec<u8>)| *name == position.to_string().as_bytes();
+    line.split_first()
+        .is_some_and(|(index, names)| index.is_empty() && names.iter().enumerate().all(is_position))
+}
+
+/// Whether these columns are named by ascending years, as in `depot,2026,2027`, above values that are not all years.
+fn names_years(columns: &[usize], first_line: &[Vec<u8>], second_line: &[Vec<u8>]) -> bool {
+    let years = |line: &[Vec<u8>]| -> Option<Vec<u32>> {
+        let year = |name: &Vec<u8>| str::from_utf8(name.trim_ascii()).ok()?.parse().ok();
+        columns.iter().map(|&column| year(line.get(column)?).filter(|year| YEARS.contains(year))).collect()
+    };
+    let is_series = |years: Vec<u32>| years.len() > 1 && years.is_sorted_by(|earlier, later| earlier < later);
+    years(first_line).is_some_and(is_series) && years(second_line).is_none()
+}

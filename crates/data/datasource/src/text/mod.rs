@@ -1,0 +1,142 @@
+//! Text formats: CSV and JSON lines, plain or compressed.
+//!
+//! Both split a row into fields of text, and share everything after that. Types are inferred in the client from the
+//! first rows of the files. A later value that does not fit its column's type fails the job: it is never made NULL or
+//! rounded.
+
+mod csv;
+mod infer;
+mod json;
+mod rows;
+mod sniff;
+mod stream;
+mod types;
+mod values;
+
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, BinaryArray, BinaryBuilder};
+use arrow::datatypes::{DataType, Field, SchemaRef};
+use tidewater_fileio::{
+    BATCH_ROWS, DecodedColumns, OpenFile, Result, RowFilter, ScanError, ScanMemory, ScanOutput, ScanStats,
+    SliceReader,
+};
+use tidewater_types::{CsvOptions, InputFormat, ReadOptions};
+
+use self::infer::open_rows;
+pub(crate) use self::infer::{TextInference, find_values};
+use self::rows::TextRows;
+use self::stream::TextStream;
+pub(crate) use self::types::{TypeEvidence, parse_stated};
+
+/// Returns the offsets of rows that are about `spacing` bytes apart. A compressed file has none.
+pub(crate) fn find_split_points(
+    file: &OpenFile,
+    format: InputFormat,
+    csv: &CsvOptions,
+    spacing: u64,
+    budget: &ScanMemory,
+) -> Result<Vec<u64>> {
+    if TextStream::open_start(file, budget)?.is_compressed() {
+        return Ok(Vec::new());
+    }
+    match format {
+        InputFormat::Json => json::find_split_points(file, spacing, budget),
+        _ => csv::find_split_points(file, csv, spacing, budget),
+    }
+}
+
+pub(crate) struct TextSlice {
+    rows: Box<dyn TextRows>,
+    wanted: SchemaRef,
+    /// For each wanted column, whether the user has stated its type.
+    is_stated: Vec<bool>,
+    /// For each wanted column, whether an empty field is NULL even if that is not the file's marker for NULL.
+    is_empty_null: Vec<bool>,
+    batch_bytes: usize,
+    start: u64,
+    rows_read: u64,
+}
+
+impl TextSlice {
+    pub fn open(
+        file: &OpenFile,
+        slice: &Range<u64>,
+        wanted: &SchemaRef,
+        format: InputFormat,
+        options: &ReadOptions,
+        budget: &ScanMemory,
+    ) -> Result<Self> {
+        let names = Vec::from_iter(wanted.fields().iter().map(|field| field.name().clone()));
+        let is_empty_null =
+            |field: &Field| format == InputFormat::Csv && *field.data_type() != DataType::Utf8;
+        Ok(Self {
+            rows: open_rows(file, slice.clone(), &names, format, options, budget)?,
+            wanted: wanted.clone(),
+            is_stated: names.iter().map(|name| options.stated_columns.contains(name)).collect(),
+            is_empty_null: wanted.fields().iter().map(|field| is_empty_null(field)).collect(),
+            batch_bytes: budget.batch / 3,
+            start: slice.start,
+            rows_read: 0,
+        })
+    }
+
+    fn parse(&self, column: usize, text: BinaryArray, row_starts: &[u64]) -> Result<ArrayRef> {
+        const MAX_QUOTED_BYTES: usize = 80;
+        let field = self.wanted.field(column);
+        let data_type = field.data_type();
+        let parse = if self.is_stated[column] { parse_stated } else { types::parse };
+        parse(text.clone(), data_type).map_err(|row| {
+            let value = text.value(row);
+            let quoted = String::from_utf8_lossy(&value[..value.len().min(MAX_QUOTED_BYTES)]);
+            let problem = match data_type {
+                DataType::Utf8 => "is not text in UTF-8".into(),
+                _ if self.is_stated[column] => format!("is not a value of the stated type, {data_type}"),
+                _ if !types::has_lossless_type(value) => format!(
+                    "is a number that neither DOUBLE nor a DECIMAL of 38 digits holds exactly. State the column's \
+                     type, as in PATH#types={}:VARCHAR",
+                    field.name()
+                ),
+                _ => format!(
+                    "is not a value of type {data_type}, which the first rows gave the column, or would change if \
+                     it were read as one. Correct it, or state a type that holds it, as in PATH#types={}:VARCHAR",
+                    field.name()
+                ),
+            };
+            let error = ScanError::InvalidData(format!("{quoted:?} {problem}")).in_column(field.name());
+            self.rows.stream().with_line_number(row_starts[row], error)
+        })
+    }
+}
+
+impl SliceReader for TextSlice {
+    fn next(&mut self, _: Option<RowFilter>) -> Result<Option<ScanOutput<DecodedColumns>>> {
+        let mut texts = Vec::from_iter(self.is_stated.iter().map(|_| BinaryBuilder::with_capacity(0, 0)));
+        let mut row_starts = Vec::new();
+        let mut bytes = 0;
+        while row_starts.len() < BATCH_ROWS && bytes < self.batch_bytes && self.rows.advance()? {
+            row_starts.push(self.rows.row_start());
+            for (column, text) in texts.iter_mut().enumerate() {
+                let field =
+                    self.rows.field(column).filter(|it| !(it.is_empty() && self.is_empty_null[column]));
+                text.append_option(field);
+                bytes += field.map_or(0, <[u8]>::len) + size_of::<i64>();
+            }
+        }
+        if row_starts.is_empty() {
+            return Ok(None);
+        }
+        self.rows_read += row_starts.len() as u64;
+        let arrays =
+            texts.iter_mut().enumerate().map(|(column, text)| self.parse(column, text.finish(), &row_starts));
+        Ok(Some(ScanOutput::Rows(DecodedColumns {
+            rows: row_starts.len(),
+            arrays: arrays.collect::<Result<_>>()?,
+        })))
+    }
+
+    fn stats(&self) -> ScanStats {
+        let file_bytes = self.rows.stream().file_position() - self.start;
+        ScanStats { file_bytes, rows: self.rows_read, wanted_bytes: file_bytes, ..ScanStats::default() }
+    }
+}

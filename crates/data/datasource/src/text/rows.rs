@@ -1,0 +1,31 @@
+//! The interface that CSV and JSON lines share.
+
+use tidewater_fileio::Result;
+
+use super::stream::TextStream;
+use super::types::TypeEvidence;
+
+/// Reads some columns of a text file, one row at a time.
+pub(super) trait TextRows: Send {
+    /// Moves to the next row, if there is one. An error names its line.
+    fn advance(&mut self) -> Result<bool>;
+
+    /// The current row's value in one of the columns that were asked for, or `None` for NULL.
+    fn field(&self, column: usize) -> Option<&[u8]>;
+
+    /// Adds the current row's value in a column to what is known of its type.
+    fn observe(&self, column: usize, evidence: &mut TypeEvidence);
+
+    /// The offset at which the current row starts.
+    fn row_start(&self) -> u64;
+
+    fn stream(&self) -> &TextStream;
+}
+
+/// A line that is too long ends a sample. Only the workers, which may have more memory, can fail the job for it.
+pub(super) fn unless_too_large(advanced: Result<bool>) -> Result<bool> {
+    match advanced {
+        Err(error) if error.is_too_large() => Ok(false),
+        outcome => outcome,
+    }
+}

@@ -1,0 +1,124 @@
+//! Matches the table's columns to a file's, and selects the row groups that can match the filter.
+
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, new_null_array};
+use arrow::datatypes::{DataType, Field, Schema};
+use parquet::basic::Type;
+use tidewater_fileio::{OpenFile, Result, ScanError, ScanMemory};
+use tidewater_types::ReadOptions;
+
+use super::footer::{Footer, RowGroupSelection};
+use super::schema::{FileColumn, LeafColumn};
+use super::statistics::Statistics;
+use crate::types::stored_type;
+use crate::widening::{common_type, convert};
+
+/// Like [`PruningFn`](tidewater_fileio::PruningFn), for the columns that are read from the file.
+pub(super) type FilePruningFn<'a> = &'a dyn Fn(Vec<Option<ArrayRef>>) -> bool;
+
+/// A wanted column that the file has.
+#[derive(Clone)]
+pub(super) struct ProjectedColumn {
+    pub leaf: LeafColumn,
+    /// The logical type that the file's values are decoded to.
+    pub decoded: DataType,
+    /// The table's type, if the decoded values must be converted to it.
+    pub converted: Option<DataType>,
+}
+
+/// Finds each wanted column in the file, and selects the column chunks to read.
+pub(super) fn project(
+    file: &mut OpenFile,
+    slice: &Range<u64>,
+    wanted: &Schema,
+    options: &ReadOptions,
+    pruning: Option<FilePruningFn>,
+    budget: &ScanMemory,
+) -> Result<(Vec<Option<ProjectedColumn>>, RowGroupSelection)> {
+    let footer = Footer::read(file, budget)?;
+    let find = |field: &Field| {
+        ProjectedColumn::find(&footer.columns, field, options).map_err(|error| error.in_column(field.name()))
+    };
+    let mut columns = wanted.fields().iter().map(|field| find(field)).collect::<Result<Vec<_>>>()?;
+    let leaves: Vec<LeafColumn> = columns.iter().flatten().map(|column| column.leaf).collect();
+    let select = |footer: Footer, columns: &[Option<ProjectedColumn>], unreliable_leaves: &[usize]| {
+        let may_match = |statistics: &[Statistics], rows: u64| {
+            let bounds = columns.iter().zip(wanted.fields()).map(|(column, field)| match column {
+                Some(column) if unreliable_leaves.contains(&column.leaf.index) => None,
+                Some(column) => column.bounds(&statistics[column.leaf.index], rows),
+                None => Some(new_null_array(field.data_type(), 1)),
+            });
+            pruning.is_none_or(|pruning| pruning(bounds.collect()))
+        };
+        footer.select_row_groups(&leaves, slice, pruning.and(Some(&may_match)), budget)
+    };
+    let mut selection = select(footer, &columns, &[])?;
+    for column in columns.iter_mut().flatten() {
+        column.leaf.rebase = selection.calendar.rebase_for(column.leaf.physical, &column.decoded);
+    }
+    let is_rebased = columns.iter().flatten().any(|column| column.leaf.rebase.is_some());
+    // The writer's name comes last in the footer, so only now is it known whether the statistics are reliable.
+    if selection.pruned_row_groups > 0 && (is_rebased || !selection.unreliable_leaves.is_empty()) {
+        selection = select(Footer::read(file, budget)?, &columns, &selection.unreliable_leaves)?;
+    }
+    Ok((columns, selection))
+}
+
+impl ProjectedColumn {
+    /// Returns `None` if the column is NULL in the whole file.
+    fn find(columns: &[FileColumn], wanted: &Field, options: &ReadOptions) -> Result<Option<Self>> {
+        let table_type = wanted.data_type();
+        if table_type.is_nested() {
+            return Err(ScanError::Unsupported(format!("the nested type {table_type}")));
+        }
+        let Some(column) = find_file_column(columns, wanted.name(), options)? else { return Ok(None) };
+        let conflict = || {
+            ScanError::InvalidData(format!(
+                "the files' schemas disagree: it is {} here, but {table_type} in the table",
+                column.logical
+            ))
+        };
+        let leaf = column.leaf.ok_or_else(conflict)?;
+        let needs_conversion = match (&column.logical, &stored_type(table_type)) {
+            (DataType::Null, _) => return Ok(None),
+            (found, stored) if found == stored => false,
+            // A table's schema can express types that Parquet's schema cannot.
+            (DataType::Int64, DataType::Duration(_)) => false,
+            (DataType::Timestamp(found, Some(_)), DataType::Timestamp(stored, Some(_))) => found != stored,
+            // INT96 does not say whether it is an instant.
+            (DataType::Timestamp(..), DataType::Timestamp(..))
+                if options.has_declared_types || leaf.physical == Type::INT96 =>
+            {
+                true
+            }
+            // Old writers do not annotate strings.
+            (DataType::Binary, DataType::Utf8) if options.has_declared_types => true,
+            (found, _) if !table_type.is_null() && common_type(found, table_type).is_some() => true,
+            _ => return Err(conflict()),
+        };
+        Ok(Some(match needs_conversion {
+            true => Self { leaf, decoded: column.logical.clone(), converted: Some(table_type.clone()) },
+            false => Self { leaf, decoded: table_type.clone(), converted: None },
+        }))
+    }
+
+    /// Returns a column chunk's bounds in the table's type.
+    fn bounds(&self, statistics: &Statistics, rows: u64) -> Option<ArrayRef> {
+        let bounds = statistics.bounds_array(&self.leaf, &self.decoded, rows);
+        let bounds = bounds.filter(|bounds| self.leaf.rebase.is_none_or(|rebase| rebase.keeps(bounds)))?;
+        match &self.converted {
+            Some(data_type) => convert(&bounds, data_type).ok(),
+            None => Some(bounds),
+        }
+    }
+}
+
+fn find_file_column<'a>(
+    columns: &'a [FileColumn],
+    name: &str,
+    options: &ReadOptions,
+) -> Result<Option<&'a FileColumn>> {
+    let names = columns.iter().map(|column| column.name.as_str());
+    Ok(options.find_column(names, name).map(|position| &columns[position]))
+}
