@@ -35,7 +35,7 @@ mod string_conditions;
 pub mod types;
 mod validate;
 
-pub use evaluate::{EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator};
+pub use evaluate::{EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator, ScalarEvaluator};
 pub use footprint::ExpressionFootprint;
 pub use job_query::{
     Dimension, JobQuery, Join, JoinKind, MAX_AGGREGATIONS, MAX_DIMENSIONS, MAX_OPERATORS, Pipeline,

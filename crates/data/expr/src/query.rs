@@ -112,11 +112,6 @@ impl AggregateQuery {
         rows.chain(groups)
     }
 
-    /// Whether WHERE is the constant false. Tools send such queries to learn a table's columns.
-    pub fn has_false_filter(&self) -> bool {
-        self.filter.as_ref().is_some_and(|filter| filter.scalar.is_false())
-    }
-
     /// The limit and the offset are each at most `i64::MAX`, so their sum cannot overflow.
     pub fn limit(&self) -> Option<u64> {
         self.limit

@@ -38,8 +38,16 @@ pub enum Operation {
 }
 
 impl ScalarExpr {
-    pub fn is_false(&self) -> bool {
-        matches!(self, Self::Literal(literal) if matches!(literal.value(), Ok(ScalarValue::Boolean(Some(false)))))
+    /// Renumbers the columns that this reads. Returns `None` if one of them has no new position.
+    pub fn map_columns(&self, position_of: &impl Fn(usize) -> Option<usize>) -> Option<Self> {
+        Some(match self {
+            Self::Column(position) => Self::Column(position_of(*position)?),
+            Self::Literal(_) => self.clone(),
+            Self::Apply(operation, operands) => {
+                let operands = operands.iter().map(|operand| operand.map_columns(position_of));
+                Self::Apply(operation.clone(), operands.collect::<Option<_>>()?)
+            }
+        })
     }
 
     /// Marks the columns that this reads.

@@ -12,7 +12,7 @@ use tidewater_types::{Failure, FileLocation, FileSlice, InputFile, InputFormat, 
 use crate::error::to_failure;
 use crate::lease::Lease;
 use crate::upload::READER_MEMORY_PER_COLUMN;
-use crate::{Client, Planner, Result, no_table, unexpected_reply};
+use crate::{Client, Result, no_table, unexpected_reply};
 
 const READER_MEMORY: usize = 64 << 20;
 
@@ -72,11 +72,6 @@ impl TableSnapshot {
     /// Returns the rows in order. The iterator blocks, so do not drive it on the runtime's own threads.
     pub fn batches(&self) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
         read(self.source(), None, self.client.file_opener()).map(|batch| Ok(batch?))
-    }
-
-    /// Makes the snapshot the input of the planner's query.
-    pub(crate) async fn open_in(&self, planner: &Planner) -> Result<()> {
-        planner.open_table(self.source(), self.client.file_opener()).await
     }
 
     pub(crate) fn source(&self) -> InputTable {

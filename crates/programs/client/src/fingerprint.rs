@@ -12,8 +12,7 @@ use tidewater_s3::S3Url;
 use tidewater_types::{InputFile, JobId};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::table_names::{find, find_path};
-use crate::{CheckedQuery, Client, JobOptions, Planner, Result, run_blocking, unexpected_reply};
+use crate::{Client, JobOptions, Result, unexpected_reply};
 
 const WILDCARDS: [char; 3] = ['*', '?', '['];
 
@@ -26,36 +25,11 @@ impl Client {
             _ => Err(unexpected_reply()),
         }
     }
-
-    /// Fingerprints a request that could not be planned. The request may still be a retry, because its input
-    /// may have been removed, or replaced by the job's own result.
-    pub async fn fingerprint_unplanned(
-        &self,
-        sql: &str,
-        paths: &[(String, String)],
-        options: &JobOptions,
-        planner: Planner,
-    ) -> Result<RequestFingerprint> {
-        let Ok(table) = planner.table_name(sql).await else {
-            return Ok(fingerprint(sql, None, InputFingerprint::Unreadable, options));
-        };
-        let path = find_path(paths, &table)?.map(String::from);
-        let input = match path.clone() {
-            None => find(&self.tables().await?, &table, |summary| &summary.name)?
-                .map_or(InputFingerprint::Absent, |summary| InputFingerprint::Table(summary.version)),
-            Some(path) => match CheckedQuery::check(sql.into(), paths.to_vec(), planner).await {
-                Ok(query) => query.files().expect("its table is given by a path"),
-                Err(_) if run_blocking(move || Ok(is_known_empty(&path))).await? => InputFingerprint::Absent,
-                Err(_) => InputFingerprint::Unreadable,
-            },
-        };
-        Ok(fingerprint(sql, path.as_deref(), input, options))
-    }
 }
 
 pub(crate) fn fingerprint(
     sql: &str,
-    path: Option<&str>,
+    paths: &[&str],
     input: InputFingerprint,
     options: &JobOptions,
 ) -> RequestFingerprint {
@@ -67,9 +41,29 @@ pub(crate) fn fingerprint(
         sql: digest(sql.trim().as_bytes()),
         destination: digest(&postcard::to_stdvec(&options.destination).expect("plain data")),
         options: digest(&postcard::to_stdvec(&overrides).expect("plain data")),
-        path: path.map_or(0, |path| digest(normalized(path).as_os_str().as_encoded_bytes())),
+        path: paths.iter().fold(0, |all: u32, path| {
+            all.rotate_left(1) ^ digest(normalized(path).as_os_str().as_encoded_bytes())
+        }),
         input,
     }
+}
+
+/// Combines the fingerprints of a statement's tables. One that is absent or unreadable decides for all.
+pub(crate) fn combine_inputs(inputs: impl Iterator<Item = InputFingerprint>) -> InputFingerprint {
+    use InputFingerprint::*;
+    let digests = |input| match input {
+        Files { listed, read } => [listed, read],
+        other => [xxh3_64(&postcard::to_stdvec(&other).expect("plain data")); 2],
+    };
+    let combined = inputs.reduce(|one, other| match (one, other) {
+        (Unreadable, _) | (_, Unreadable) => Unreadable,
+        (Absent, _) | (_, Absent) => Absent,
+        _ => {
+            let [listed, read] = [0, 1].map(|at| digests(one)[at].rotate_left(1) ^ digests(other)[at]);
+            Files { listed, read }
+        }
+    });
+    combined.unwrap_or(Absent)
 }
 
 /// Returns two digests for the marker of an export. Attempts of one request agree on at least one of them, by
@@ -104,7 +98,7 @@ fn normalized(path: &str) -> PathBuf {
 
 /// Returns whether a path certainly has no files. For a glob, the folder before its first wildcard must be
 /// empty. This blocks.
-fn is_known_empty(path: &str) -> bool {
+pub(crate) fn is_known_empty(path: &str) -> bool {
     let folder = match path.find(WILDCARDS) {
         Some(wildcard) => path[..wildcard].rsplit_once('/').map_or(".", |(folder, _)| folder),
         None => path,

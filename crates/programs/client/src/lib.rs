@@ -20,6 +20,7 @@ mod lease;
 mod output;
 mod planner;
 mod query;
+mod statement;
 mod table;
 mod table_files;
 mod table_names;
@@ -37,16 +38,16 @@ use tokio::runtime::Handle;
 pub use error::{Error, Result};
 pub use fetch::TableSnapshot;
 pub use output::{ExportSummary, OutputLocation, OutputOptions};
-pub use planner::{PLANNER_ARGUMENT, Planner, PlannerLimits, StatementKind, planner_main};
-pub use query::{CheckedQuery, JobIdentity, JobOptions, PreparedJob, unix_ms};
-pub use table::TableHandle;
+pub use planner::{Explanation, PLANNER_ARGUMENT, Planner, PlannerLimits, planner_main};
+pub use query::{JobIdentity, JobOptions, PreparedJob, unix_ms};
+pub use statement::{CheckedQuery, LocalResult, PlanningTarget, QueryEnvironment, QueryStep};
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
     ClusterStatus, InputFingerprint, JobSummary, ReadTarget, RequestFingerprint, TableSummary, WorkerState,
     WorkerStatus,
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides};
-pub use tidewater_sql::ExplainMode;
+pub use tidewater_sql::{ExplainMode, StatementKind};
 
 use crate::leader::LeaderClient;
 use crate::table_files::ClusterFileOpener;

@@ -1,65 +1,35 @@
-//! An open external table or cluster table, for reading its schema or selecting its rows without a job.
+//! Finds the table that a name in SQL refers to.
 
 use arrow::datatypes::SchemaRef;
-use tidewater_datasource::AllowedPaths;
-use tidewater_types::ByteCount;
+use tidewater_control::protocol::ReadTarget;
 
-use crate::table_names::find_path;
-use crate::{Client, Planner, Result, TableSnapshot};
-
-pub enum TableHandle {
-    /// The planner process that opened the table holds its list of files.
-    External {
-        schema: SchemaRef,
-        size: ByteCount,
-    },
-    Stored(Box<TableSnapshot>),
-}
+use crate::table_names::{find, find_path};
+use crate::{Client, Planner, QueryEnvironment, Result, TableSnapshot};
 
 impl Client {
-    /// Opens the table that SQL means by this name. `paths` is as in [`crate::CheckedQuery::check`].
-    pub async fn table(
+    /// Returns the columns of a table of either kind.
+    pub async fn table_schema(
         &self,
         name: &str,
-        paths: &[(String, String)],
-        allowed: &AllowedPaths,
+        environment: &QueryEnvironment,
         planner: &Planner,
-    ) -> Result<TableHandle> {
-        let Some(path) = find_path(paths, name)? else {
-            return Ok(TableHandle::Stored(self.open_for_sql(name).await?.into()));
-        };
-        let (schema, size) = planner.open_path(path, allowed).await?;
-        Ok(TableHandle::External { schema, size })
-    }
-}
-
-impl Planner {
-    /// Starts the selection that was described, over the table that it names. [`Planner::next_rows`] then
-    /// returns its rows.
-    pub async fn select(&self, table: Option<&TableHandle>) -> Result<()> {
-        let size = match table {
-            None => ByteCount(0),
-            Some(TableHandle::External { size, .. }) => *size,
-            Some(TableHandle::Stored(snapshot)) => {
-                snapshot.open_in(self).await?;
-                ByteCount(snapshot.manifest().files.iter().map(|file| file.size.0).sum())
-            }
-        };
-        self.start_selection(size).await
-    }
-}
-
-impl TableHandle {
-    pub fn schema(&self) -> SchemaRef {
-        match self {
-            Self::External { schema, .. } => schema.clone(),
-            Self::Stored(snapshot) => snapshot.schema(),
+    ) -> Result<SchemaRef> {
+        if let Some(path) = find_path(&environment.paths, name)? {
+            return planner.describe_path(path, &environment.allowed).await;
         }
+        let snapshot = self.open_for_sql(name).await?;
+        let schema = snapshot.schema();
+        snapshot.close().await;
+        Ok(schema)
     }
 
-    pub async fn close(self) {
-        if let Self::Stored(snapshot) = self {
-            snapshot.close().await;
+    /// Opens the cluster table with this exact name, or else the only one that has it in another case.
+    pub(crate) async fn open_for_sql(&self, table: &str) -> Result<TableSnapshot> {
+        if let Some(snapshot) = self.try_open(ReadTarget::Table(table.into())).await? {
+            return Ok(snapshot);
         }
+        let tables = self.tables().await?;
+        let name = find(&tables, table, |summary| &summary.name)?.map_or(table, |summary| &summary.name);
+        self.open(ReadTarget::Table(name.into())).await
     }
 }

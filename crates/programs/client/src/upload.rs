@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_control::protocol::{ClientReply, ClientRequest, UploadRequest};
@@ -132,6 +133,31 @@ impl Client {
                 Err(error)
             }
         }
+    }
+}
+
+impl Client {
+    /// Stores rows as a table, as [`Client::put`] stores files. They pass through the temporary folder.
+    pub async fn put_rows(
+        &self,
+        name: &str,
+        replicas: u8,
+        schema: SchemaRef,
+        batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
+    ) -> Result<(TableManifest, Option<QuorumRisk>)> {
+        let folder = tempfile::tempdir().map_err(|error| Error::local(&temp_dir(), error))?;
+        let path = folder.path().join("rows.parquet");
+        let text = path.to_string_lossy().into_owned();
+        run_blocking(move || {
+            let file = File::create(&path).map_err(|error| Error::local(&path, error))?;
+            let mut writer = ResultWriter::new(file, schema, READER_OR_WRITER_MEMORY)?;
+            for batch in batches {
+                writer.write(&batch?)?;
+            }
+            Ok(writer.finish().map(drop)?)
+        })
+        .await?;
+        self.put(name, &text, replicas, |_, _| {}).await
     }
 }
 

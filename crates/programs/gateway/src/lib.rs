@@ -12,8 +12,7 @@ mod web;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tidewater_client::{Client, PlannerLimits};
-use tidewater_datasource::AllowedPaths;
+use tidewater_client::{Client, PlannerLimits, QueryEnvironment};
 use tidewater_types::JobReport;
 
 pub use listen::GatewayListener;
@@ -22,10 +21,8 @@ pub use token::BearerToken;
 pub struct Gateway {
     pub client: Client,
     pub token: BearerToken,
-    /// External tables, by name and path. They hide any cluster table of the same name.
-    pub tables: Vec<(String, String)>,
-    /// The locations in which those tables' files are allowed to be.
-    pub allowed: AllowedPaths,
+    /// The external tables, and where their files may be.
+    pub environment: QueryEnvironment,
     /// The limit on concurrent Flight SQL queries. A query counts from planning until its last row is read.
     pub max_queries: u16,
     /// The limits of the child process that plans each query and runs its local part.

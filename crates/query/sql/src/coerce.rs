@@ -4,9 +4,9 @@ use arrow::datatypes::{DataType, TimeUnit};
 use datafusion_common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion_expr::Operator;
 
-use crate::rules::{self, Digits};
+use crate::rules::{self, Digits, Parameter};
 use crate::typed::{DURATION, TypedExpr, instant};
-use tidewater_expr::kernels;
+use tidewater_expr::kernels::{self, Kernel};
 use tidewater_expr::{Operation, SerializedType};
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
@@ -65,8 +65,21 @@ pub fn as_duration(value: TypedExpr) -> Result<TypedExpr> {
     match value.storage {
         DataType::Interval(_) if has_fixed_length(&value) => value.through(kernels::INTERVAL_LENGTH),
         _ if value.is_days() => {
-            let per_day = TypedExpr::constant(MICROSECONDS_PER_DAY)?;
-            duration_of(crate::operators::binary(value.days_as_number(), Operator::Multiply, per_day)?)
+            let storage = value.storage.clone();
+            let per_day = |to: &DataType| TypedExpr::constant(MICROSECONDS_PER_DAY)?.cast(to);
+            duration_of(match storage {
+                DataType::Decimal128(..) => {
+                    let whole = DataType::Decimal128(38, 0);
+                    TypedExpr::call(
+                        kernels::DECIMAL_MULTIPLY.name(),
+                        vec![value, per_day(&whole)?, TypedExpr::null(&whole)?],
+                    )?
+                }
+                _ => {
+                    let wide = if storage.is_floating() { DataType::Float64 } else { DataType::Int64 };
+                    value.cast(&wide)?.binary(Operator::Multiply, per_day(&wide)?)?
+                }
+            })
         }
         _ => Ok(value),
     }
@@ -192,4 +205,22 @@ pub fn at_least_microseconds(time: TypedExpr) -> Result<TypedExpr> {
     let nominal = fine(&time.nominal);
     let storage = fine(&time.storage);
     Ok(time.cast(&storage)?.with_nominal(nominal))
+}
+
+/// Gives an argument its implicit cast.
+pub fn argument(value: TypedExpr, parameter: Parameter) -> Result<TypedExpr> {
+    match parameter.target(&value.storage) {
+        Some(to) => cast(value, &to, OnFailure::Error),
+        None if parameter == Parameter::Time => as_duration(value),
+        None => Ok(value),
+    }
+}
+
+/// Applies a kernel to an operand if that is a string. A bad constant is refused before anything runs.
+pub fn rewrite_text(kernel: Kernel, operand: TypedExpr) -> Result<TypedExpr> {
+    match operand.value() {
+        _ if !operand.storage.is_string() => Ok(operand),
+        Some(value) => TypedExpr::constant(kernel.of_constants(&[value])?),
+        None => operand.through(kernel),
+    }
 }

@@ -1,29 +1,34 @@
-//! The catalog of functions, aggregates and type names that DataFusion's SQL planner consults.
+//! The catalog of tables, functions, aggregates and type names that DataFusion's SQL planner consults.
 
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
+use datafusion::functions_window::all_default_window_functions;
 use datafusion_common::config::ConfigOptions;
-use datafusion_common::{DFSchema, Result, TableReference, internal_err, not_impl_err};
+use datafusion_common::{DFSchema, Result, TableReference, internal_err, not_impl_err, plan_datafusion_err};
 use datafusion_expr::function::AccumulatorArgs;
 use datafusion_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
 use datafusion_expr::simplify::SimplifyContext;
 use datafusion_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, HigherOrderUDF, ScalarUDF, Signature, TableSource,
-    Volatility, WindowUDF, create_udf,
+    Accumulator, AggregateUDF, AggregateUDFImpl, HigherOrderUDF, LogicalPlan, LogicalTableSource, ScalarUDF,
+    Signature, TableSource, Volatility, WindowUDF, create_udf,
 };
 use datafusion_functions::core::planner::CoreFunctionPlanner;
 use datafusion_functions::datetime::planner::DatetimeFunctionPlanner;
 use datafusion_functions::unicode::planner::UnicodeFunctionPlanner;
-use datafusion_sql::planner::{ParserOptions, PlannerContext, SqlToRel};
+use datafusion_sql::planner::{NullOrdering, ParserOptions, PlannerContext, SqlToRel};
 use datafusion_sql::sqlparser::ast;
 use tidewater_aggregate::AggregateFunctionRef;
 
 use tidewater_expr::functions;
-use tidewater_expr::types;
+
+use crate::deferred::DeferredFunctions;
+use crate::names::with_id;
+use crate::statement::TableInfo;
 
 /// GROUPING is written like an aggregate, but needs no function of the engine's.
-const GROUPING: &str = "grouping";
+pub const GROUPING: &str = "grouping";
 
 /// Names from other dialects for functions that are here.
 const SYNONYMS: [(&str, &str); 4] =
@@ -44,7 +49,15 @@ fn is_callable(function: &AggregateFunctionRef) -> bool {
     *function != AggregateFunctionRef::COUNT_ROWS
 }
 
+pub fn is_aggregate_name(name: &str) -> bool {
+    AggregateFunctionRef::named(name).is_some_and(|it| is_callable(&it)) || canonical_name(name) == GROUPING
+}
+
+/// What the planning of one statement shares.
 pub struct Context {
+    tables: Vec<TableInfo>,
+    deferred: RefCell<DeferredFunctions>,
+    next_id: Cell<usize>,
     options: ConfigOptions,
     functions: Vec<Arc<ScalarUDF>>,
     planners: [Arc<dyn ExprPlanner>; 3],
@@ -53,13 +66,16 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new() -> Self {
+    pub fn new(tables: Vec<TableInfo>) -> Self {
         let options = ConfigOptions::default();
         let unary_operators = UNARY_OPERATORS.map(|name| {
             let body = Arc::new(move |_: &[_]| internal_err!("DataFusion does not compute {name}"));
             Arc::new(create_udf(name, Vec::new(), DataType::Null, Volatility::Immutable, body))
         });
         Self {
+            tables,
+            deferred: RefCell::default(),
+            next_id: Cell::new(0),
             functions: functions::all(&options).into_iter().chain(unary_operators).collect(),
             options,
             planners: [
@@ -71,19 +87,56 @@ impl Context {
         }
     }
 
-    pub fn plan(&self, expr: ast::Expr, schema: &DFSchema) -> Result<Expr> {
+    pub fn tables(&self) -> &[TableInfo] {
+        &self.tables
+    }
+
+    pub fn table_position(&self, name: &str) -> Result<usize> {
+        let position = self.tables.iter().position(|table| table.name == name);
+        position.ok_or_else(|| plan_datafusion_err!("there is no table \"{name}\""))
+    }
+
+    pub fn table(&self, name: &str) -> Result<&TableInfo> {
+        Ok(&self.tables[self.table_position(name)?])
+    }
+
+    /// Returns a name that no other relation or select item of this statement has.
+    pub fn new_id(&self, name: &str) -> String {
+        with_id(name, self.next_id.replace(self.next_id.get() + 1))
+    }
+
+    /// Plans an operation over so many placeholder columns, and returns the name of its deferred function.
+    pub fn defer(&self, operation: ast::Expr, operands: usize) -> Result<String> {
+        let placeholders =
+            (0..operands).map(|position| Field::new(position.to_string(), DataType::Null, true));
+        let schema = DFSchema::try_from(Schema::new(Vec::from_iter(placeholders)))?;
+        let template = self.planner().sql_to_expr(operation, &schema, &mut PlannerContext::new())?;
+        Ok(self.deferred.borrow_mut().intern(template.unalias_nested().data).into())
+    }
+
+    pub fn is_deferred(&self, function: &str) -> bool {
+        self.deferred.borrow().get(function).is_some()
+    }
+
+    /// Plans a query that has been bound.
+    pub fn plan_query(&self, query: ast::Query) -> Result<LogicalPlan> {
+        self.planner().sql_statement_to_plan(ast::Statement::Query(query.into()))
+    }
+
+    fn planner(&self) -> SqlToRel<'_, Self> {
         let options = ParserOptions {
             parse_float_as_decimal: true,
             map_string_types_to_utf8view: false,
+            default_null_ordering: NullOrdering::NullsLast,
             ..ParserOptions::new()
         };
-        SqlToRel::new_with_options(self, options).sql_to_expr(expr, schema, &mut PlannerContext::new())
+        SqlToRel::new_with_options(self, options)
     }
 }
 
 impl ContextProvider for Context {
-    fn get_table_source(&self, _: TableReference) -> Result<Arc<dyn TableSource>> {
-        not_impl_err!("subqueries in expressions")
+    fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        Ok(Arc::new(LogicalTableSource::new(self.table(name.table())?.schema.clone())))
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
@@ -99,7 +152,7 @@ impl ContextProvider for Context {
         let has_name = |function: &&Arc<ScalarUDF>| {
             function.name() == name || function.aliases().iter().any(|alias| alias == name)
         };
-        self.functions.iter().find(has_name).cloned()
+        self.deferred.borrow().get(name).or_else(|| self.functions.iter().find(has_name).cloned())
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
@@ -108,15 +161,15 @@ impl ContextProvider for Context {
             .map(AggregateFunctionRef::name)
             .or((canonical_name(name) == GROUPING).then_some(GROUPING))?;
         let signature = Signature::variadic_any(Volatility::Immutable);
-        Some(Arc::new(DeclaredAggregate { name, function, signature }.into()))
+        Some(Arc::new(DeclaredAggregate { name, signature }.into()))
     }
 
     fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {
         None
     }
 
-    fn get_window_meta(&self, _: &str) -> Option<Arc<WindowUDF>> {
-        None
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        all_default_window_functions().into_iter().find(|function| function.name() == name)
     }
 
     fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
@@ -145,15 +198,14 @@ impl ContextProvider for Context {
     }
 
     fn udwf_names(&self) -> Vec<String> {
-        Vec::new()
+        all_default_window_functions().iter().map(|function| function.name().into()).collect()
     }
 }
 
-/// An aggregate's name and type. The engine computes it.
+/// The name of an aggregate. Like a deferred expression, it gets its type later.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct DeclaredAggregate {
     name: &'static str,
-    function: Option<AggregateFunctionRef>,
     signature: Signature,
 }
 
@@ -166,8 +218,8 @@ impl AggregateUDFImpl for DeclaredAggregate {
         &self.signature
     }
 
-    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
-        self.function.map_or(Ok(DataType::Int64), |function| types::result_of(function, arguments))
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Null)
     }
 
     fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
@@ -196,14 +248,14 @@ impl TypePlanner for TypeNames {
             ast::DataType::Decimal(ast::ExactNumberInfo::None)
             | ast::DataType::Numeric(ast::ExactNumberInfo::None) => DataType::Decimal128(10, 0),
             ast::DataType::TimestampNtz(None) => {
-                return Ok(Some(Arc::new(Field::new(WITHOUT_ZONE, crate::typed::TIMESTAMP, true))));
+                return Ok(Some(Arc::new(Field::new(WITHOUT_ZONE, crate::rules::TIMESTAMP, true))));
             }
             ast::DataType::Custom(name, modifiers) if modifiers.is_empty() => {
                 match name.to_string().to_lowercase().as_str() {
                     "byte" => DataType::Int8,
                     "short" => DataType::Int16,
                     "long" => DataType::Int64,
-                    "timestamp_ltz" => crate::typed::TIMESTAMP,
+                    "timestamp_ltz" => crate::rules::TIMESTAMP,
                     _ => return Ok(None),
                 }
             }

@@ -14,10 +14,10 @@ use datafusion_common::{Result, ScalarValue, plan_err};
 use datafusion_expr::type_coercion::functions::fields_with_udf;
 use datafusion_expr::{Operator, ScalarUDF};
 
-use crate::coerce::{self, OnFailure};
+use crate::coerce::{self, OnFailure, argument, rewrite_text};
 use crate::operators::{self, binary};
-use crate::rules::{self, Digits, Parameter};
-use crate::typed::{TIMESTAMP, TypedExpr, instant};
+use crate::rules::{self, Digits, Parameter, TIMESTAMP};
+use crate::typed::{TypedExpr, instant};
 use tidewater_expr::Operation;
 use tidewater_expr::kernels::{self, Kernel};
 
@@ -67,15 +67,6 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
             coerce::cast(time.clone(), &TIMESTAMP, OnFailure::Error)
         }
         _ => call_with_corrections(function, args),
-    }
-}
-
-/// Gives an argument its implicit cast.
-pub fn argument(value: TypedExpr, parameter: Parameter) -> Result<TypedExpr> {
-    match parameter.target(&value.storage) {
-        Some(to) => coerce::cast(value, &to, OnFailure::Error),
-        None if parameter == Parameter::Time => coerce::as_duration(value),
-        None => Ok(value),
     }
 }
 
@@ -318,15 +309,6 @@ fn substring_start(text: &TypedExpr, start: &TypedExpr) -> Result<TypedExpr> {
         start.clone(),
     ];
     TypedExpr::apply(Operation::Case, operands)
-}
-
-/// Applies a kernel to an operand if that is a string. A bad constant is refused before anything runs.
-pub fn rewrite_text(kernel: Kernel, operand: TypedExpr) -> Result<TypedExpr> {
-    match operand.value() {
-        _ if !operand.storage.is_string() => Ok(operand),
-        Some(value) => TypedExpr::constant(kernel.of_constants(&[value])?),
-        None => operand.through(kernel),
-    }
 }
 
 /// Returns `None` for `epoch`, which DataFusion handles itself. `EXTRACT('hour' FROM x)` leaves the quotes in

@@ -1,106 +1,80 @@
-//! Turns SQL text into an [`AggregateQuery`](tidewater_expr::AggregateQuery). This runs in the client only.
+//! The SQL front end. It runs only in the client, and turns a statement into jobs for the workers and a plan that
+//! DataFusion runs over their results. `docs/sql.md` describes the dialect.
 //!
-//! DataFusion parses the statement, and plans each scalar expression. The clauses are put
-//! together here, since a query has only one shape:
+//! 1. `parse` finds out what the statement does and which tables it reads, so that the caller can open them.
+//! 2. `bind` resolves the names in the syntax tree, and hides its scalar expressions (`deferred`).
+//! 3. DataFusion's SQL planner builds a logical plan from that tree. The plan has no real types yet.
+//! 4. `pushdown` turns each subplan that the workers can run into a job, and `local` rebuilds what lies above.
+//! 5. For both, `lower` gives each scalar expression Spark's types and semantics. `rules` has the tables of types,
+//!    `coerce` the casts, `operators` the operators and `dialect` the functions.
 //!
-//! 1. `syntax` finds the chain of SELECTs down to the table, and refuses all else.
-//! 2. `scope` resolves names, and folds the inner SELECTs into expressions over the table.
-//! 3. `select` reads the outermost SELECT's clauses.
-//! 4. `aggregation` cuts each expression where grouping happens.
-//! 5. `lower` turns the expressions on both sides into plain data, with Spark's types and meanings. `rules`
-//!    has the tables of types, `coerce` the casts, `operators` the operators and `dialect` the functions.
+//! [`QueryPlan`] drives these steps.
 
 mod aggregation;
+mod bind;
 mod coerce;
 mod context;
+mod deferred;
 mod dialect;
+mod local;
 mod lower;
+mod names;
 mod operators;
 mod parameters;
+mod parse;
 mod precedence;
+mod pushdown;
+mod query_plan;
 mod rules;
-mod scope;
-mod select;
-mod selection;
 mod statement;
-mod syntax;
 mod typed;
 
 use std::panic::resume_unwind;
 use std::thread;
 
 use arrow::datatypes::Schema;
-use datafusion_common::{Result, not_impl_err, plan_datafusion_err};
-use tidewater_types::Failure;
+use tidewater_expr::AggregateQuery;
+use tidewater_types::{ByteCount, Failure};
 
+pub use self::local::{Batches, InputId, LocalInputs, LocalPlan, LocalRows};
 pub use self::parameters::Placeholders;
-pub use self::selection::Selection;
-pub use self::statement::{ExplainMode, JobStatement};
-pub use self::syntax::{CATALOG, SCHEMA};
-use tidewater_expr::compile::root_cause;
+pub use self::parse::{CATALOG, SCHEMA};
+pub use self::pushdown::WorkerQuery;
+pub use self::query_plan::{QueryPhase, QueryPlan};
+pub use self::statement::{ExplainMode, PlanningCatalog, StatementKind, StatementSummary, TableInfo};
 
 /// The stack is large enough to copy and drop the deepest tree that the longest query can produce.
 pub const PLANNING_STACK_BYTES: usize = 256 << 20;
-const NO_TABLE: &str = "the query names no table: add FROM";
-const NO_AGGREGATE: &str = "a query that does not aggregate; add GROUP BY, an aggregate or DISTINCT";
 
-/// What it takes to answer a statement.
-pub enum StatementPlan {
-    Job(JobStatement),
-    Selection(Selection),
+/// Parses a statement. The calling thread needs a stack of [`PLANNING_STACK_BYTES`].
+pub fn summarize(sql: &str) -> Result<StatementSummary, Failure> {
+    parse::parse(sql).map(|parsed| parsed.summary).map_err(|error| query_plan::planning_failure(&error))
 }
 
-/// The one table that a statement reads, spelled as it is there.
-pub fn table_name(sql: &str) -> Result<String, Failure> {
-    any_table_name(sql)?.ok_or_else(|| Failure::invalid(NO_TABLE))
+/// A statement that is exactly one job.
+pub struct JobStatement {
+    pub explain: ExplainMode,
+    pub query: AggregateQuery,
 }
 
-/// As [`table_name`], for a statement that may have no FROM.
-pub fn any_table_name(sql: &str) -> Result<Option<String>, Failure> {
-    with_planning_stack(|| Ok(syntax::parse(sql)?.table))
-}
-
-/// Plans a job's statement over a table with this schema.
+/// Plans a statement that is exactly one job, over tables that all have this schema. It works on any thread.
 pub fn plan(sql: &str, schema: &Schema) -> Result<JobStatement, Failure> {
-    with_planning_stack(|| match read(sql, schema)? {
-        StatementPlan::Job(statement) => Ok(statement),
-        StatementPlan::Selection(_) => not_impl_err!("{NO_AGGREGATE}"),
-    })
-}
-
-/// As [`plan`], for a statement that may only pick rows.
-pub fn plan_statement(sql: &str, schema: &Schema) -> Result<StatementPlan, Failure> {
-    with_planning_stack(|| read(sql, schema))
-}
-
-fn read(sql: &str, schema: &Schema) -> Result<StatementPlan> {
-    let syntax = syntax::parse(sql)?;
-    let context = context::Context::new();
-    let mut scope = scope::Scope::of_table(&context, schema)?;
-    for inner in &syntax.inner {
-        scope = scope.through(inner)?;
-    }
-    let scope = scope.entered_by(&syntax.outer)?;
-    let clauses = select::Clauses::read(&scope, &syntax)?;
-    match (clauses.aggregates, syntax.explain) {
-        (true, _) if syntax.table.is_none() => Err(plan_datafusion_err!("{NO_TABLE}")),
-        (true, explain) => {
-            Ok(StatementPlan::Job(JobStatement { explain, query: aggregation::split(&scope, clauses)? }))
+    let plan_job = || {
+        let StatementSummary { explain, tables, .. } = summarize(sql)?;
+        let table = |name| TableInfo { name, schema: schema.clone().into(), size: ByteCount(0) };
+        let catalog =
+            PlanningCatalog { tables: tables.into_iter().map(table).collect(), ..PlanningCatalog::default() };
+        match QueryPlan::new(sql, catalog)?.phases() {
+            [QueryPhase { jobs, local: None, .. }] => {
+                Ok(JobStatement { explain, query: jobs[0].query.clone() })
+            }
+            _ => Err(Failure::invalid("the workers cannot run all of this statement as one job")),
         }
-        (false, _) if !clauses.order.is_empty() => not_impl_err!("ORDER BY in {NO_AGGREGATE}"),
-        (false, ExplainMode::No) => {
-            Ok(StatementPlan::Selection(Selection(aggregation::split(&scope, clauses)?)))
-        }
-        (false, _) => not_impl_err!("EXPLAIN of {NO_AGGREGATE}"),
-    }
-}
-
-fn with_planning_stack<T: Send>(planning: impl FnOnce() -> Result<T> + Send) -> Result<T, Failure> {
+    };
     thread::scope(|scope| {
-        let planner = thread::Builder::new().stack_size(PLANNING_STACK_BYTES).spawn_scoped(scope, planning);
+        let planner = thread::Builder::new().stack_size(PLANNING_STACK_BYTES).spawn_scoped(scope, plan_job);
         let planner =
             planner.map_err(|error| Failure::internal(format!("cannot start the planner: {error}")))?;
-        let planned = planner.join().unwrap_or_else(|panic| resume_unwind(panic));
-        planned.map_err(|error| Failure::invalid(root_cause(&error)))
+        planner.join().unwrap_or_else(|panic| resume_unwind(panic))
     })
 }

@@ -5,10 +5,12 @@
 //! which rows fail and what NaN does, and a query's few expressions gain little from it.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, TimeUnit};
-use datafusion_common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion_common::metadata::FieldMetadata;
+use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion_common::{Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_expr::expr::{Between, BinaryExpr, Case, InList, Like, ScalarFunction};
 use datafusion_expr::simplify::ExprSimplifyResult;
@@ -17,15 +19,16 @@ use datafusion_expr::{Expr, Operator, Volatility};
 use crate::coerce::{self, OnFailure};
 use crate::context::{Context, WITHOUT_ZONE};
 use crate::dialect;
+use crate::names::display_name;
 use crate::operators::{binary, negative};
-use crate::scope::column;
-use crate::syntax::MAX_EXPRESSION_DEPTH;
+use crate::parse::MAX_EXPRESSION_DEPTH;
 use crate::typed::{MAX_NODES, TypedExpr, instant};
 use tidewater_expr::compile::root_cause;
 use tidewater_expr::types;
 use tidewater_expr::{ColumnDef, NamedExpr};
 use tidewater_expr::{Operation, SerializedType};
 
+const NOMINAL_TYPE_KEY: &str = "nominal_type";
 /// Functions that read the query's clock.
 const CLOCKS: [&str; 3] = ["now", "current_date", "current_time"];
 
@@ -49,9 +52,13 @@ impl<'a> ExprLowerer<'a> {
         Self { nominal, ..self }
     }
 
+    pub fn typed(&self, expr: &Expr) -> Result<TypedExpr> {
+        self.lower(expr).map_err(|error| within(&display_name(expr), &error))
+    }
+
     /// Returns the storage type of an expression.
     pub fn type_of(&self, expr: &Expr) -> Result<DataType> {
-        self.lower(expr).map(|value| value.storage).map_err(|error| within(&display_name(expr), &error))
+        Ok(self.typed(expr)?.storage)
     }
 
     /// Lowers a key or an argument to a type that the engine supports, and also returns its nominal type.
@@ -63,8 +70,9 @@ impl<'a> ExprLowerer<'a> {
         )
     }
 
-    pub fn result(&self, expr: &Expr, name: String) -> Result<NamedExpr> {
-        Ok(self.expression(expr, name, coerce::as_duration)?.0)
+    /// Like [`Self::value`], but for a column that the user sees.
+    pub fn result(&self, expr: &Expr, name: String) -> Result<(NamedExpr, DataType)> {
+        self.expression(expr, name, coerce::as_duration)
     }
 
     pub fn sort_key(&self, expr: &Expr) -> Result<NamedExpr> {
@@ -83,14 +91,7 @@ impl<'a> ExprLowerer<'a> {
     ) -> Result<(NamedExpr, DataType)> {
         let value = self.lower(expr).and_then(finish).map_err(|error| within(&name, &error))?;
         count_nodes(&self.lowered_nodes, value.nodes)?;
-        let Some(storage) = types::logical(&value.storage) else {
-            let found = value.storage;
-            return not_impl_err!(
-                "{name} is of type {found}, which cannot be grouped, aggregated or returned"
-            );
-        };
-        let nominal = if storage == value.storage { value.nominal.clone() } else { storage.clone() };
-        let scalar = value.cast(&storage)?.scalar;
+        let TypedExpr { scalar, storage, nominal, .. } = to_supported_type(value, &name)?;
         Ok((NamedExpr { column: ColumnDef { name, data_type: SerializedType(storage) }, scalar }, nominal))
     }
 
@@ -102,6 +103,11 @@ impl<'a> ExprLowerer<'a> {
         };
         match expr {
             Expr::Column(column) => self.column(&column.name),
+            Expr::Literal(value, Some(metadata))
+                if let Some(nominal) = metadata.inner().get(NOMINAL_TYPE_KEY) =>
+            {
+                Ok(TypedExpr::constant(value.clone())?.with_nominal(nominal.parse()?))
+            }
             Expr::Literal(value, _) if !value.data_type().is_nested() => literal(value),
             Expr::Alias(alias) => self.lower(&alias.expr),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
@@ -204,6 +210,24 @@ impl<'a> ExprLowerer<'a> {
     }
 }
 
+/// Casts a value to the type in which the engine stores values of its kind.
+pub fn to_supported_type(value: TypedExpr, name: &str) -> Result<TypedExpr> {
+    match types::logical(&value.storage) {
+        Some(storage) if storage == value.storage => Ok(value),
+        Some(storage) => value.cast(&storage),
+        None => not_impl_err!(
+            "{name} is of type {}, which cannot be grouped, aggregated or returned",
+            value.storage
+        ),
+    }
+}
+
+/// Returns a constant that was computed, and so has a nominal type of its own.
+pub fn typed_literal(value: ScalarValue, nominal: &DataType) -> Expr {
+    let metadata = BTreeMap::from([(NOMINAL_TYPE_KEY.to_owned(), nominal.to_string())]);
+    Expr::Literal(value, Some(FieldMetadata::from(metadata)))
+}
+
 fn count_nodes(count: &Cell<usize>, more: usize) -> Result<()> {
     count.set(count.get() + more);
     if count.get() > MAX_NODES { plan_err!("the query's expressions are too large") } else { Ok(()) }
@@ -242,22 +266,6 @@ pub fn constant_integer(expr: &Expr, context: &Context) -> Result<Option<i64>> {
         Some(ScalarValue::Int64(number)) => Ok(number),
         _ => plan_err!("{} is not a whole number", display_name(expr)),
     }
-}
-
-/// Formats an expression roughly as it was written. DataFusion would show each literal with its type.
-pub fn display_name(expr: &Expr) -> String {
-    let plain = expr.clone().transform_up(|expr| {
-        Ok(match &expr {
-            Expr::Literal(ScalarValue::Utf8(Some(text)), _) => {
-                Transformed::yes(column(&format!("'{}'", text.replace('\n', "\\n"))))
-            }
-            // DataFusion names a call after the synonym that it was written with.
-            Expr::Alias(alias) => Transformed::yes(*alias.expr.clone()),
-            Expr::Literal(..) => Transformed::yes(column(&expr.human_display().to_string())),
-            _ => Transformed::no(expr),
-        })
-    });
-    plain.as_ref().map_or(expr, |plain| &plain.data).to_string()
 }
 
 pub fn check_size(expr: Expr) -> Result<Expr> {

@@ -5,10 +5,11 @@ use datafusion_common::{Result, ScalarValue, plan_err};
 use datafusion_expr::Operator::{self, *};
 use datafusion_expr::type_coercion::binary::BinaryTypeCoercer;
 
-use crate::coerce::{self, OnFailure, has_fixed_length, is_length_of_time, narrow_literal, unify_pair};
-use crate::dialect::{argument, rewrite_text};
-use crate::rules::{self, Digits, Parameter};
-use crate::typed::{DURATION, TIMESTAMP, TypedExpr};
+use crate::coerce::{
+    self, OnFailure, argument, has_fixed_length, is_length_of_time, narrow_literal, rewrite_text, unify_pair,
+};
+use crate::rules::{self, Digits, Parameter, TIMESTAMP};
+use crate::typed::{DURATION, TypedExpr};
 use tidewater_expr::kernels;
 
 pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {

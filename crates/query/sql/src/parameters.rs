@@ -12,7 +12,7 @@ use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::tokenizer::{Token, Tokenizer};
 use tidewater_types::Failure;
 
-use crate::syntax::MAX_SQL_BYTES;
+use crate::parse::MAX_SQL_BYTES;
 
 /// PostgreSQL has the same limit.
 const MAX_PARAMETERS: usize = 65_535;

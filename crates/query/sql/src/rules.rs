@@ -7,6 +7,7 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, TimeUnit};
 use datafusion_expr::Operator;
 use datafusion_expr::type_coercion::binary::comparison_coercion;
 
+pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 const MAX_PRECISION: i32 = DECIMAL128_MAX_PRECISION as i32;
 /// A result with too many digits loses decimal places, but keeps at least this many.
 const MIN_REDUCED_SCALE: i32 = 6;
@@ -139,7 +140,7 @@ impl Parameter {
             Self::Integer if is_open || argument.is_numeric() => Some(Int64),
             Self::Double if is_open || argument.is_numeric() => Some(Float64),
             Self::Number if is_open => Some(Float64),
-            Self::Time if is_open => Some(crate::typed::TIMESTAMP),
+            Self::Time if is_open => Some(TIMESTAMP),
             _ => None,
         }
     }

@@ -1,12 +1,16 @@
-//! A planned statement.
+//! What a statement does, and the tables that it is planned against.
 
+use arrow::datatypes::SchemaRef;
 use serde::{Deserialize, Serialize};
-use tidewater_expr::AggregateQuery;
+use tidewater_types::ByteCount;
 
+/// What can be known about a statement without looking at any table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct JobStatement {
+pub struct StatementSummary {
     pub explain: ExplainMode,
-    pub query: AggregateQuery,
+    pub kind: StatementKind,
+    /// The tables that it reads, each once and spelled as in the statement.
+    pub tables: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,4 +20,29 @@ pub enum ExplainMode {
     Plan,
     /// Run the query, and show the plan with what was measured.
     Analyze,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StatementKind {
+    Query,
+    /// Lists the columns of a table or a query.
+    Describe,
+    ShowTables,
+}
+
+/// What a statement is planned against.
+#[derive(Clone, Debug, Default)]
+pub struct PlanningCatalog {
+    /// One entry for each of [`StatementSummary::tables`], in that order.
+    pub tables: Vec<TableInfo>,
+    /// The names that SHOW TABLES lists.
+    pub listing: Vec<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct TableInfo {
+    pub name: String,
+    pub schema: SchemaRef,
+    /// The size of its files.
+    pub size: ByteCount,
 }

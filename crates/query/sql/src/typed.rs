@@ -26,7 +26,6 @@ pub fn instant(unit: TimeUnit) -> DataType {
     DataType::Timestamp(unit, Some("UTC".into()))
 }
 
-pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 pub const DURATION: DataType = DataType::Duration(TimeUnit::Microsecond);
 
 #[derive(Clone)]

@@ -7,7 +7,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int32Type};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use tidewater_expr::{AggregateQuery, EvaluatedRows, GroupEvaluator, RowEvaluator};
-use tidewater_sql::{ExplainMode, table_name};
+use tidewater_sql::{ExplainMode, summarize};
 use tidewater_types::{Failure, FailureKind};
 
 fn table() -> RecordBatch {
@@ -232,19 +232,12 @@ fn refusals_explain_the_reason() {
         &[
             ("SELEKT 1", "syntax error"),
             ("", "one statement"),
-            ("DROP TABLE t", "other than SELECT"),
-            ("SELECT count(*)", "no table"),
-            ("SELECT count(*) FROM t JOIN t s ON t.i = s.i", "joins"),
-            ("SELECT count(*) FROM t, t s", "joins"),
-            ("SELECT rank() OVER (ORDER BY i) FROM t GROUP BY i", "window"),
-            ("SELECT i FROM t", "does not aggregate"),
+            ("DELETE FROM t", "DELETE FROM"),
+            ("SELECT count(i)", "no FROM"),
             ("SELECT sum(nope) FROM t", "unknown column \"nope\""),
             ("SELECT i, count(*) FROM t", "\"i\" must be in GROUP BY"),
-            ("SELECT DISTINCT i FROM t ORDER BY low", "\"low\" must be in GROUP BY"),
+            ("SELECT DISTINCT i FROM t ORDER BY low", "must appear in select list"),
             ("SELECT sum(count(*)) FROM t", "inside another aggregate"),
-            ("SELECT max(n) FROM (SELECT count(*) AS n FROM t GROUP BY i)", "subquery"),
-            ("SELECT DISTINCT count(*) FROM t GROUP BY i", "aggregates twice"),
-            ("SELECT count(*) FROM t WHERE i IN (SELECT i FROM t)", "subqueries"),
             ("SELECT count(*) FROM t WHERE sum(i) > 0", "inside WHERE"),
             ("SELECT count(*) FROM t WHERE i", "true or false"),
             ("SELECT count(*) FROM t WHERE random() < 0.5", "volatile"),
@@ -256,7 +249,6 @@ fn refusals_explain_the_reason() {
             ("SELECT count(*) FROM t GROUP BY 2", "not a position"),
             ("SELECT count(*) FROM t GROUP BY CUBE (i, i, i, i, i, i, i, i, i, i, i, i, i)", "4096"),
             ("SELECT count(*) FROM t LIMIT -1", "LIMIT"),
-            ("SELECT count(*) FROM t UNION SELECT count(*) FROM t", "UNION"),
             (&deep, "deep"),
             (&from_the_end, "too large"),
             (&vast, "too large"),
@@ -299,7 +291,7 @@ fn a_filter_keeps_its_argument_from_the_rows_that_it_drops() {
     let found = rows("SELECT sum(14 // i) FILTER (WHERE i <> 0), count(*) FILTER (WHERE b) FROM t").unwrap();
     assert_eq!([show(&found.arguments[0]), show(&found.arguments[1])], ["NULL 2 NULL", "1 NULL NULL"]);
     let nested = "WITH s AS (SELECT 14 // i AS q FROM t WHERE i <> 0) SELECT sum(q) FROM s WHERE q > 1";
-    assert_eq!(table_name(nested).unwrap(), "t");
+    assert_eq!(summarize(nested).unwrap().tables, ["t"]);
     assert_eq!(show(&rows(nested).unwrap().arguments[0]), "2");
     assert_eq!(rows("SELECT count(*) FROM t WHERE low > 0").unwrap().count, 2);
 }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tidewater_client::{
-    CheckedQuery, Client, JobIdentity, JobOptions, PlanOverrides, Planner, PlannerLimits,
+    CheckedQuery, Client, JobIdentity, JobOptions, PlanOverrides, Planner, PlannerLimits, QueryEnvironment,
+    QueryStep,
 };
 use tidewater_datagen::{DatasetSpec, ROLLUP};
 use tidewater_types::OutputDestination;
@@ -69,13 +70,14 @@ async fn run_query(
 ) -> Result<JobMonitor> {
     let destination = OutputDestination { table: save.map(String::from), replicas: 3 };
     let options = JobOptions { destination, overrides: PlanOverrides::default() };
-    let prepared = interrupts
-        .guard(async {
-            client
-                .prepare(CheckedQuery::check(sql, tables, Planner::new(PLANNER_LIMITS)).await?, options)
-                .await
-        })
-        .await?;
+    let planning = async {
+        let environment = QueryEnvironment::unrestricted(tables);
+        let mut query = CheckedQuery::check(sql, environment, Planner::new(PLANNER_LIMITS)).await?;
+        client.advance(&mut query, &options).await
+    };
+    let QueryStep::FinalJob(prepared) = interrupts.guard(planning).await? else {
+        unreachable!("each of the demo's queries is one job");
+    };
     let name = JobIdentity::new(None);
     let format = save.is_none().then_some(Format::Table);
     let mut monitor = JobMonitor::new(name.id, DeliveryArgs { format, ..DeliveryArgs::default() }).await?;

@@ -15,6 +15,8 @@ pub mod table;
 use std::io::{self, BufWriter};
 use std::path::Path;
 
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use tidewater_client::{Client, OutputLocation, TableSnapshot};
 use tidewater_types::{ByteCount, QuorumRisk};
 
@@ -90,8 +92,16 @@ async fn export(snapshot: &TableSnapshot, output: &OutputLocation) -> Result<()>
     Ok(())
 }
 
-async fn print_rows(snapshot: &TableSnapshot, format: Format, mut max_rows: usize) -> Result<()> {
-    let (schema, mut batches) = (snapshot.schema(), snapshot.batches());
+async fn print_rows(snapshot: &TableSnapshot, format: Format, max_rows: usize) -> Result<()> {
+    print_batches(snapshot.schema(), snapshot.batches(), format, max_rows).await
+}
+
+async fn print_batches(
+    schema: SchemaRef,
+    mut batches: impl Iterator<Item = tidewater_client::Result<RecordBatch>> + Send + 'static,
+    format: Format,
+    mut max_rows: usize,
+) -> Result<()> {
     let printing = tokio::task::spawn_blocking(move || {
         let mut printer = RowPrinter::start(BufWriter::new(io::stdout()), format, schema, screen_width())?;
         while max_rows > 0

@@ -3,13 +3,17 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use tidewater_client::{Client, OutputLocation, ReadTarget, RequestFingerprint};
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState};
 use tokio::time::timeout;
 
-use super::{export, print_rows, warn_of_quorum_risk};
+use super::{export, print_batches, print_rows, warn_of_quorum_risk};
 use crate::args::DeliveryArgs;
 use crate::args::deadline::Deadline;
 use crate::error::{Error, Result, invalid_path};
@@ -28,13 +32,25 @@ pub struct JobMonitor {
     report: JobReport,
     /// Whether the job saves a table that is not yet confirmed to survive the loss of a machine.
     has_unconfirmed_save: bool,
+    /// It is false if the statement ends in the client, so that no job has this id.
+    has_final_job: bool,
+    /// The report of the last job that ran before the statement's last step.
+    intermediate_report: Option<JobReport>,
 }
 
 impl JobMonitor {
     /// Checks, before anything runs, that the result and the report can be written.
     pub async fn new(id: JobId, delivery: DeliveryArgs) -> Result<Self> {
         let report = JobReport { id: id.to_string(), ..JobReport::default() };
-        let mut monitor = Self { id, delivery, output: None, report, has_unconfirmed_save: false };
+        let mut monitor = Self {
+            id,
+            delivery,
+            output: None,
+            report,
+            has_unconfirmed_save: false,
+            has_final_job: true,
+            intermediate_report: None,
+        };
         // This also replaces an earlier job's report, which must not be mistaken for this job's.
         monitor.write_report()?;
         if let Some(options) = monitor.delivery.output_options() {
@@ -71,6 +87,24 @@ impl JobMonitor {
     /// Records that the job saves a table, which [`Self::deliver`] must then confirm.
     pub fn expect_save(&mut self) {
         self.has_unconfirmed_save = true;
+    }
+
+    pub fn expect_no_final_job(&mut self) {
+        self.has_final_job = false;
+    }
+
+    pub fn record_intermediate_job(&mut self, report: &JobReport) {
+        self.intermediate_report = Some(report.clone());
+    }
+
+    /// Completes a statement that ends in the client. Its report is that of its last job, with its own rows.
+    pub fn succeed_locally(&mut self, rows: Option<u64>) {
+        if let Some(report) = self.intermediate_report.take() {
+            self.report = report;
+        }
+        self.report.state = JobState::Succeeded;
+        self.report.progress = 1.0;
+        self.report.output.rows = rows.unwrap_or(self.report.output.rows);
     }
 
     pub fn print_unless_exported(&mut self, format: Format) {
@@ -125,9 +159,43 @@ impl JobMonitor {
             warn_of_quorum_risk(client.confirm_save().await?);
             self.has_unconfirmed_save = false;
         }
+        self.deliver_stored(client, ReadTarget::Result(self.id)).await
+    }
+
+    /// Exports and prints a table that the statement has saved, as far as each was asked for.
+    pub async fn deliver_table(&self, client: &Client, table: &str) -> Result<()> {
+        self.deliver_stored(client, ReadTarget::Table(table.into())).await
+    }
+
+    /// Exports and prints rows that are computed in the client.
+    pub async fn deliver_rows(
+        &mut self,
+        schema: SchemaRef,
+        batches: impl Iterator<Item = tidewater_client::Result<RecordBatch>> + Send + 'static,
+    ) -> Result<()> {
+        let rows = Arc::new(AtomicU64::new(0));
+        let counter = rows.clone();
+        let batches = batches.inspect(move |batch| {
+            counter.fetch_add(batch.as_ref().map_or(0, |batch| batch.num_rows() as u64), Ordering::Relaxed);
+        });
+        match (&self.output, self.delivery.format) {
+            (Some(_), Some(_)) => {
+                let message = "a query that ends in the client cannot have both --output and --format";
+                return Err(Failure::invalid(message).into());
+            }
+            (Some(output), None) => output.write_batches(schema, batches).await?,
+            (None, format) => {
+                print_batches(schema, batches, format.unwrap_or(Format::Table), usize::MAX).await?
+            }
+        }
+        self.succeed_locally(Some(rows.load(Ordering::Relaxed)));
+        Ok(())
+    }
+
+    async fn deliver_stored(&self, client: &Client, target: ReadTarget) -> Result<()> {
         let output = self.output.as_ref().filter(|output| !output.is_complete());
         if output.is_some() || self.delivery.format.is_some() {
-            let snapshot = client.open(ReadTarget::Result(self.id)).await?;
+            let snapshot = client.open(target).await?;
             if let Some(output) = output {
                 export(&snapshot, output).await?;
             }
@@ -149,7 +217,13 @@ impl JobMonitor {
 
     fn record_failure(&mut self, error: Error) -> Error {
         let id = self.id;
+        if self.report.state == JobState::Queued
+            && let Some(report) = self.intermediate_report.take()
+        {
+            self.report = JobReport { state: JobState::Queued, ..report };
+        }
         let error = match error {
+            Error::Unknown(cause) if !self.has_final_job => Error::Unknown(cause),
             Error::Unknown(cause)
                 if self.report.state == JobState::Succeeded && self.has_unconfirmed_save =>
             {

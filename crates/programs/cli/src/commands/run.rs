@@ -1,14 +1,14 @@
 //! `tidewater run`, which checks a query, plans it, submits it, follows the job and fetches the result.
 
 use tidewater_client::{
-    CheckedQuery, Client, CostEstimate, ExplainMode, InputFingerprint, JobIdentity, JobOptions,
-    PlanOverrides, Planner, PreparedJob, check_table_names,
+    CheckedQuery, Client, ExplainMode, Explanation, InputFingerprint, JobIdentity, JobOptions, LocalResult,
+    PlanOverrides, Planner, PlanningTarget, PreparedJob, QueryEnvironment, QueryStep, check_table_names,
 };
-use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination};
+use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, OutputDestination};
 
 use super::monitor::JobMonitor;
-use super::{ClusterLocation, warn_of_single_replica};
-use crate::args::{PlanOverrideArgs, RunArgs};
+use super::{ClusterLocation, warn_of_quorum_risk, warn_of_single_replica};
+use crate::args::{DeliveryArgs, PlanOverrideArgs, RunArgs};
 use crate::error::{Error, Result, invalid_path};
 use crate::interrupt::Interrupts;
 use crate::local::{TemporaryCluster, hypothetical_members, size_for_one_query};
@@ -18,6 +18,8 @@ use crate::terminal::rows::Format;
 use crate::terminal::{count, note, print, screen_width, wrap};
 
 const PLANNING: &str = "Planning";
+/// One process takes long enough to read this much that the user should know that no worker helps.
+const LARGE_LOCAL_SCAN: ByteCount = ByteCount::mib(10 << 10);
 
 pub async fn run(mut args: RunArgs) -> Result<()> {
     let interrupts = Interrupts::listen()?;
@@ -39,35 +41,203 @@ struct QueryRun {
 
 impl QueryRun {
     async fn run(&mut self, interrupts: &Interrupts) -> Result<()> {
-        let Some((client, prepared)) = interrupts.guard(self.prepare()).await? else { return Ok(()) };
-        let (request_id, due) = (self.args.request_id.clone(), self.monitor.deadline().map(Into::into));
-        let prepared = prepared.map(|prepared| prepared.with_label(request_id, due));
-        let explained = prepared.as_ref().filter(|prepared| prepared.explain != ExplainMode::No);
-        if let Some(prepared) = &prepared {
-            self.monitor.check_schema(&*prepared.result_schema()?)?;
+        check_table_names(&self.args.tables)?;
+        let sql = match &self.args.file {
+            Some(path) => std::fs::read_to_string(path).map_err(invalid_path(path))?,
+            None => self.args.sql.clone().unwrap_or_default(),
+        };
+        let checking = CheckedQuery::check(sql.clone(), self.environment(), self.planner());
+        let query = interrupts
+            .guard(async { Ok::<_, Error>(with_spinner("Looking at the input", checking).await) })
+            .await?;
+        // Invalid SQL is refused without a cluster, but a retry may come when its input has gone.
+        let query = if self.name.repeatable && self.args.cluster.is_some() { query } else { Ok(query?) };
+        let Some(cluster) = &self.args.cluster else {
+            return self.run_without_cluster(query?, interrupts).await;
+        };
+        let client = ClusterLocation::of(cluster)?.connect(
+            self.args.pin,
+            &self.args.keys,
+            self.args.leader_timeout,
+        )?;
+        let binding = async {
+            let mut query = query?;
+            query.bind(Some(&client)).await.map(|()| query)
+        };
+        match interrupts.guard(with_spinner(PLANNING, binding)).await {
+            Ok(query) => self.run_query(&client, query, interrupts).await,
+            Err(Error::Failed(cause)) if self.name.repeatable && cause.kind != FailureKind::Cancelled => {
+                interrupts.guard(self.recognize_unplanned(&client, &sql, cause)).await?;
+                self.run_final_job(&client, None, false, interrupts).await
+            }
+            Err(error) => Err(error),
         }
-        let analyzing = explained.is_some();
-        if let Some(prepared) = explained {
-            self.explain(prepared.explanation(), prepared.estimate(), prepared.explain)?;
-            if prepared.explain == ExplainMode::Plan {
+    }
+
+    /// Starts a temporary cluster, unless the statement runs no job.
+    async fn run_without_cluster(&mut self, mut query: CheckedQuery, interrupts: &Interrupts) -> Result<()> {
+        if let Some(table) = query.cluster_table() {
+            let advice = format!("give --table {table}=PATH, or --cluster for a cluster's tables");
+            return Err(Failure::invalid(format!("there is no table \"{table}\": {advice}")).into());
+        }
+        interrupts.guard(query.bind(None)).await?;
+        let size = size_for_one_query(self.args.size);
+        let options = self.options();
+        if query.explain_mode() == ExplainMode::Plan {
+            let speeds =
+                IoLimits { link_bytes_per_s: size.network_rate.map(|rate| rate.0), ..IoLimits::default() };
+            let target = PlanningTarget { workers: hypothetical_members(size), speeds, is_encrypted: false };
+            let explanation =
+                interrupts.guard(with_spinner(PLANNING, query.explain(target, &options))).await?;
+            return self.print_explanation(&explanation, ExplainMode::Plan);
+        }
+        if !query.has_jobs() && query.explain_mode() == ExplainMode::No {
+            self.check_delivery(&query)?;
+            let rows = interrupts.guard(query.start_without_cluster(&options)).await?;
+            return interrupts.guard(self.deliver_rows(None, rows)).await;
+        }
+        let cluster = interrupts.guard(self.temporary.insert(TemporaryCluster::new()?).start(size)).await?;
+        let client = Client::new(cluster.addresses(), self.args.leader_timeout.leader_timeout, None);
+        self.run_query(&client, query, interrupts).await
+    }
+
+    async fn run_query(
+        &mut self,
+        client: &Client,
+        mut query: CheckedQuery,
+        interrupts: &Interrupts,
+    ) -> Result<()> {
+        let outcome = self.run_steps(client, &mut query, interrupts).await;
+        query.close().await;
+        outcome
+    }
+
+    async fn run_steps(
+        &mut self,
+        client: &Client,
+        query: &mut CheckedQuery,
+        interrupts: &Interrupts,
+    ) -> Result<()> {
+        let options = self.options();
+        let explain = query.explain_mode();
+        if explain != ExplainMode::No {
+            let explanation =
+                interrupts.guard(with_spinner(PLANNING, client.explain(query, &options))).await?;
+            self.print_explanation(&explanation, explain)?;
+            if explain == ExplainMode::Plan {
                 return Ok(());
             }
         }
+        let is_analyzing = explain == ExplainMode::Analyze;
+        self.check_delivery(query)?;
+        if self.name.repeatable {
+            let fingerprint = query.fingerprint(&options);
+            self.is_retry = interrupts.guard(client.recognize(self.name.id, fingerprint)).await?;
+            self.monitor.bind_to_request(fingerprint, !self.is_retry)?;
+        }
+        while !self.is_retry {
+            match interrupts.guard(with_spinner(PLANNING, client.advance(query, &options))).await? {
+                QueryStep::IntermediateJob(job) => {
+                    self.run_intermediate_job(client, query, job, interrupts).await?
+                }
+                QueryStep::FinalJob(job) => {
+                    return self.run_final_job(client, Some(job), is_analyzing, interrupts).await;
+                }
+                QueryStep::Rows(rows) if is_analyzing => {
+                    print(format!("\n{}", interrupts.guard(rows.analyze()).await?))?;
+                    self.monitor.succeed_locally(None);
+                    return Ok(());
+                }
+                QueryStep::Rows(rows) => {
+                    return interrupts.guard(self.deliver_rows(Some(client), rows)).await;
+                }
+            }
+        }
+        self.run_final_job(client, None, is_analyzing, interrupts).await
+    }
+
+    fn check_delivery(&mut self, query: &CheckedQuery) -> Result<()> {
+        self.monitor.check_schema(&*query.result_schema()?)?;
+        if !query.ends_with_job() {
+            self.monitor.expect_no_final_job();
+        }
+        if self.args.detach && !query.ends_with_job() {
+            let message = "--detach needs a query that the workers can finish, but the end of this one runs in the \
+                           client. EXPLAIN shows what runs where";
+            return Err(Failure::invalid(message).into());
+        }
+        if query.local_scan_size() > LARGE_LOCAL_SCAN {
+            note(format!(
+                "warning: the client may read up to {} without help from the workers. EXPLAIN shows what runs where.",
+                query.local_scan_size()
+            ));
+        }
+        Ok(())
+    }
+
+    async fn run_intermediate_job(
+        &mut self,
+        client: &Client,
+        query: &mut CheckedQuery,
+        job: PreparedJob,
+        interrupts: &Interrupts,
+    ) -> Result<()> {
+        let name = JobIdentity::new(None);
+        let delivery = DeliveryArgs { deadline: self.monitor.deadline(), ..DeliveryArgs::default() };
+        let mut monitor = JobMonitor::new(name.id, delivery).await?;
+        let outcome = run_job(client, name, Some(self.labelled(job)), &mut monitor, interrupts).await;
+        self.monitor.record_intermediate_job(monitor.report());
+        outcome?;
+        match query.explain_mode() {
+            ExplainMode::No => note(summary(monitor.report())),
+            _ => print(format!("\n{}", describe(monitor.report())))?,
+        }
+        interrupts.guard(client.add_result(query, name.id)).await
+    }
+
+    fn labelled(&self, job: PreparedJob) -> PreparedJob {
+        job.with_label(self.args.request_id.clone(), self.monitor.deadline().map(Into::into))
+    }
+
+    /// Saves, exports and prints the rows of a statement that ends in the client.
+    async fn deliver_rows(&mut self, client: Option<&Client>, rows: LocalResult) -> Result<()> {
+        let Some((table, client)) = self.args.save.as_ref().zip(client) else {
+            self.monitor.print_unless_exported(Format::Table);
+            return self.monitor.deliver_rows(rows.schema.clone(), rows.batches()).await;
+        };
+        let (manifest, risk) =
+            client.put_rows(table, self.args.replicas.replicas, rows.schema.clone(), rows.batches()).await?;
+        warn_of_quorum_risk(risk);
+        note(format!("Saved as {table}, with {}.", count(manifest.rows(), "row")));
+        self.monitor.deliver_table(client, table).await?;
+        self.monitor.succeed_locally(Some(manifest.rows()));
+        Ok(())
+    }
+
+    /// `prepared` is `None` if the cluster has accepted this request before.
+    async fn run_final_job(
+        &mut self,
+        client: &Client,
+        prepared: Option<PreparedJob>,
+        is_analyzing: bool,
+        interrupts: &Interrupts,
+    ) -> Result<()> {
+        let prepared = prepared.map(|job| self.labelled(job));
         if self.is_retry {
             note(format!("This request was accepted before, as job {}, so nothing new runs.", self.name.id));
         }
         if self.args.detach {
-            until_second_interrupt(submit(&client, self.name, prepared), interrupts).await?;
+            until_second_interrupt(submit(client, self.name, prepared), interrupts).await?;
             return Ok(print(self.name.id)?);
         }
-        if !analyzing && self.args.save.is_none() {
+        if !is_analyzing && self.args.save.is_none() {
             self.monitor.print_unless_exported(Format::Table);
         }
         if self.args.save.is_some() {
             self.monitor.expect_save();
         }
-        run_job(&client, self.name, prepared, &mut self.monitor, interrupts).await?;
-        if analyzing {
+        run_job(client, self.name, prepared, &mut self.monitor, interrupts).await?;
+        if is_analyzing {
             print(format!("\n{}", describe(self.monitor.report())))?;
         } else {
             note(summary(self.monitor.report()));
@@ -89,45 +259,10 @@ impl QueryRun {
         Ok(())
     }
 
-    /// Plans the job. The plan is `None` if the job already exists and cannot be planned again. The whole
-    /// result is `None` if the query was an EXPLAIN that has been answered without a cluster.
-    async fn prepare(&mut self) -> Result<Option<(Client, Option<PreparedJob>)>> {
-        check_table_names(&self.args.tables)?;
-        let sql = match &self.args.file {
-            Some(path) => std::fs::read_to_string(path).map_err(invalid_path(path))?,
-            None => self.args.sql.clone().unwrap_or_default(),
-        };
-        let checking = CheckedQuery::check(sql.clone(), self.args.tables.clone(), self.planner());
-        let query = with_spinner("Looking at the input", checking).await;
-        let Some(cluster) = &self.args.cluster else { return self.prepare_without_cluster(query?).await };
-        // Bad SQL is refused without a cluster. With a request id the error waits, because a retry is valid
-        // even after its input has been deleted.
-        let query = if self.name.repeatable { query } else { Ok(query?) };
-        let client = ClusterLocation::of(cluster)?.connect(
-            self.args.pin,
-            &self.args.keys,
-            self.args.leader_timeout,
-        )?;
-        match with_spinner(PLANNING, async { client.prepare(query?, self.options()).await }).await {
-            Ok(prepared) => {
-                if self.name.repeatable && prepared.explain != ExplainMode::Plan {
-                    self.is_retry = client.recognize(self.name.id, prepared.fingerprint).await?;
-                    self.monitor.bind_to_request(prepared.fingerprint, !self.is_retry)?;
-                }
-                Ok(Some((client, Some(prepared))))
-            }
-            Err(tidewater_client::Error::Failed(cause)) if self.name.repeatable => {
-                self.recognize_unplanned(&client, &sql, cause).await?;
-                Ok(Some((client, None)))
-            }
-            Err(error) => Err(error.into()),
-        }
-    }
-
     /// Succeeds if a request whose planning failed with `cause` is a retry of one that was accepted.
     async fn recognize_unplanned(&mut self, client: &Client, sql: &str, cause: Failure) -> Result<()> {
         let fingerprint =
-            client.fingerprint_unplanned(sql, &self.args.tables, &self.options(), self.planner()).await?;
+            client.fingerprint_unplanned(sql, self.environment(), &self.options(), self.planner()).await?;
         let is_unreadable = fingerprint.input == InputFingerprint::Unreadable;
         match client.recognize(self.name.id, fingerprint).await {
             Ok(true) => self.is_retry = true,
@@ -144,39 +279,21 @@ impl QueryRun {
         self.monitor.bind_to_request(fingerprint, false)
     }
 
-    async fn prepare_without_cluster(
-        &mut self,
-        query: CheckedQuery,
-    ) -> Result<Option<(Client, Option<PreparedJob>)>> {
-        if let Some(table) = query.cluster_table() {
-            let advice = format!("give --table {table}=PATH, or --cluster for a cluster's tables");
-            return Err(Failure::invalid(format!("there is no table \"{table}\": {advice}")).into());
-        }
-        let size = size_for_one_query(self.args.size);
-        if query.needs_no_cluster() {
-            let link_bytes_per_s = size.network_rate.map(|rate| rate.0);
-            let speeds = IoLimits { link_bytes_per_s, ..IoLimits::default() };
-            let planning = query.plan_for(hypothetical_members(size), speeds, self.options());
-            let planned = with_spinner(PLANNING, planning).await?;
-            self.explain(&planned.explanation, planned.estimate, ExplainMode::Plan)?;
-            return Ok(None);
-        }
-        let cluster = self.temporary.insert(TemporaryCluster::new()?).start(size).await?;
-        let client = Client::new(cluster.addresses(), self.args.leader_timeout.leader_timeout, None);
-        let prepared = with_spinner(PLANNING, client.prepare(query, self.options())).await?;
-        if self.name.repeatable {
-            self.monitor.bind_to_request(prepared.fingerprint, true)?;
-        }
-        Ok(Some((client, Some(prepared))))
-    }
-
-    fn explain(&self, text: &str, estimate: CostEstimate, kind: ExplainMode) -> Result<()> {
+    fn print_explanation(
+        &self,
+        Explanation { text, estimate }: &Explanation,
+        kind: ExplainMode,
+    ) -> Result<()> {
         match self.monitor.format() {
             Some(Format::Json) if kind == ExplainMode::Plan => {
                 Ok(print(serde_json::json!({ "estimate": estimate, "plan": text }))?)
             }
             _ => Ok(print(wrap(text.trim_end(), screen_width(), 2))?),
         }
+    }
+
+    fn environment(&self) -> QueryEnvironment {
+        QueryEnvironment::unrestricted(self.args.tables.clone())
     }
 
     fn planner(&self) -> Planner {

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::net::SocketAddr;
 
+use tidewater_client::QueryEnvironment;
 use tidewater_client::check_table_names;
 use tidewater_gateway::{BearerToken, Gateway, GatewayListener};
 use tidewater_rpc::credentials::{self, GATEWAY_FILE, TOKEN_FILE};
@@ -43,8 +44,7 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
     let gateway = Gateway {
         client: client.clone(),
         token,
-        tables: args.tables,
-        allowed,
+        environment: QueryEnvironment { paths: args.tables, allowed },
         max_queries: args.max_queries,
         planner_limits: args.planning.limits(crate::args::PlanningArgs::GATEWAY_MEMORY),
         describe,

@@ -27,6 +27,12 @@ fn every_scalar_function_agrees_with_spark_or_duckdb_or_is_refused() {
 }
 
 #[test]
+fn windows_joins_unions_and_subqueries_agree_with_duckdb() {
+    let cluster = common::Cluster::start(2);
+    common::Running::start(&mut cluster.python("differential", "import statements")).wait().succeeded();
+}
+
+#[test]
 fn division_and_our_other_own_scalars_agree_with_duckdb() {
     check_chosen_seeds("run.py", "60", &["DialectGenerator"]);
 }

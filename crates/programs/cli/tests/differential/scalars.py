@@ -108,22 +108,22 @@ def main():
     with ThreadPoolExecutor(2) as pool:
         outcomes = dict(zip(expressions, pool.map(run, expressions)))
 
-    mismatchs = [f"{name} has no case" for name in untested_functions(expressions)]
+    mismatches = [f"{name} has no case" for name in untested_functions(expressions)]
     for case, engine, equivalent in comparisons:
         ours = outcomes[case]
         try:
             theirs = values(engines[engine](select(equivalent).replace("DISTINCT id,", "id,")))
         except Exception as error:
-            mismatchs.append(f"{equivalent}\n  {engine} failed: {str(error)[:200]}")
+            mismatches.append(f"{equivalent}\n  {engine} failed: {str(error)[:200]}")
             continue
         if not isinstance(ours, list) or len(ours) != len(theirs) or not all(map(is_same, ours, theirs)):
-            mismatchs.append(f"{case}\n  Tidewater: {ours}\n  {engine}: {theirs}")
+            mismatches.append(f"{case}\n  Tidewater: {ours}\n  {engine}: {theirs}")
     for case, words in cases.REFUSED.items():
         outcome = outcomes[case]
         if isinstance(outcome, list) or outcome[0] != 2 or words not in outcome[1]:
-            mismatchs.append(f"{case} must be refused with '{words}'\n  Tidewater: {outcome}")
-    print("\n".join(mismatchs + [f"{len(expressions)} expressions, {len(mismatchs)} mismatchs"]))
-    return bool(mismatchs)
+            mismatches.append(f"{case} must be refused with '{words}'\n  Tidewater: {outcome}")
+    print("\n".join(mismatches + [f"{len(expressions)} expressions, {len(mismatches)} mismatches"]))
+    return bool(mismatches)
 
 
 sys.exit(main())

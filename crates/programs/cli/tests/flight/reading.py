@@ -60,6 +60,9 @@ def frames():
 
         agrees(connection, TOTALS.replace("trips", "outside"))
         assert_equal(agrees(connection, TOTALS.replace("ROLLUP", "").replace("trips", "trips WHERE id < 0")).schema, wanted.schema)
+        ranked = """SELECT city, rank() OVER (ORDER BY sum(fare)) AS place FROM trips
+            WHERE day = (SELECT max(day) FROM outside) GROUP BY city ORDER BY city"""
+        agrees(connection, ranked)
         parameters(connection)
 
         plan = lambda words: "\n".join(line for (line,) in rows(connection, f"{words} {TOTALS}"))
@@ -116,6 +119,9 @@ def tables():
             agrees(connection, f"SELECT * FROM {table}")
             assert_equal(agrees(connection, f"SELECT * FROM {table} WHERE 1 = 0").schema, columns)
             agrees(connection, f"SELECT city, id * 2 AS twice, city AS again FROM {table} WHERE paid LIMIT 5000 OFFSET 3000")
+        agrees(connection, "SELECT id FROM trips ORDER BY km DESC LIMIT 3")
+        assert_equal(rows(connection, "SHOW TABLES"), [("outside",), ("trips",)])
+        assert_equal(rows(connection, "DESCRIBE public.trips")[:2], [("id", "BIGINT"), ("city", "STRING")])
     assert_equal(ask("job", "list"), [])
 
 
@@ -142,8 +148,7 @@ def refusals():
             ("SELECT count(*) FROM nowhere", 'no table "nowhere"'),
             ("SELECT count(*) FROM 'outside/0.parquet'", "no table"),
             ("SELECT count(*) FROM other.trips", "tidewater.public"),
-            ("SELECT * FROM trips ORDER BY id", "DISTINCT"),
-            ("DROP TABLE trips", "other than SELECT"),
+            ("DELETE FROM trips", "DELETE FROM"),
             ("SELECT ?", "parameters"),
             (f"SELECT {'é' * 20000} FROM trips", "unknown column"),
         ]:

@@ -68,8 +68,8 @@ const EACH_KEY: &str = "SELECT k, max(text) FROM t GROUP BY k";
 #[test]
 fn sql_that_cannot_run_and_paths_that_do_not_exist() {
     let fixture = Fixture::start();
-    fixture.check("SELECT count(*) FROM t JOIN t AS u USING (k)", "in", INVALID, &["oin", "not supported"]);
-    fixture.check("SELECT sum(k) OVER () FROM t", "in", INVALID, &["indow", "not supported"]);
+    fixture.check("SELECT count(*) FROM t JOIN t AS u USING (nope)", "in", INVALID, &["USING column"]);
+    fixture.check("SELECT k FROM t EXCEPT ALL SELECT 1", "in", INVALID, &["EXCEPT ALL", "not supported"]);
     fixture.check("SELECT sum(weight) FROM t", "in", INVALID, &["weight"]);
     fixture.check(
         "SELECT count(*) FROM t WHERE CAST(k AS INT[]) IS NULL",

@@ -1,35 +1,38 @@
 //! Runs a query's client-side work in a child process, with limits on its memory and its time.
 //!
-//! Planning evaluates the user's expressions: it folds constants, prunes partitions and filters a sample. A
-//! query that only selects rows does so too, and needs no job. One call of a function may run for hours,
+//! Planning evaluates the user's expressions: it folds constants, prunes partitions and filters a sample. So
+//! does the part of a query that DataFusion runs above the jobs. One call of a function may run for hours,
 //! allocate without bound or abort, and a thread cannot be killed. A [`Planner`] therefore sends each step to
 //! a child process, and dropping the step's future kills that process.
 //!
 //! The child keeps the query's expressions and its list of files between steps, so the parent never holds
 //! them. It reads local files and S3 itself. It has no connection to the cluster, so it asks its parent for
-//! the bytes of cluster tables. The module `child` is its side, and `process` is the parent's.
+//! the bytes of cluster tables. The module `child` is its side, `session` holds its statement, and `process` is the parent's.
 
 mod child;
 mod process;
 mod protocol;
+mod session;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use tidewater_datasource::{AllowedPaths, FileOpener, InputTable, decode_schema, encode_schema};
-use tidewater_planner::PlannedJob;
+use tidewater_datasource::{AllowedPaths, FileOpener, decode_schema};
+use tidewater_sql::StatementSummary;
 use tidewater_types::{ByteCount, Failure, FailureKind};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 pub use self::child::main as planner_main;
 use self::process::PlannerProcess;
-pub use self::protocol::StatementKind;
-pub(crate) use self::protocol::{BoundStatement, JobRequest};
+pub use self::protocol::Explanation;
+pub(crate) use self::protocol::{
+    BindRequest, BoundStatement, JobRequest, PlannerProgress, StoredTable, TableSource,
+};
 use self::protocol::{PlannerStep, decode_batch};
 use crate::Result;
 
@@ -37,8 +40,8 @@ use crate::Result;
 pub const PLANNER_ARGUMENT: &str = "planner";
 /// Planning reads large CSV files completely, so its timeout grows by one second for each of these.
 const CSV_BYTES_PER_SECOND: u64 = 10 << 20;
-/// The timeout of a query that only selects rows grows in the same way with the size of its table.
-const SELECTED_BYTES_PER_SECOND: u64 = 1 << 20;
+/// The timeout grows in the same way with the size of the tables and results that DataFusion reads.
+const LOCAL_BYTES_PER_SECOND: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PlannerLimits {
@@ -70,74 +73,47 @@ impl Planner {
         Self { limits, state: Arc::new(Mutex::new(state)) }
     }
 
-    /// See [`tidewater_sql::any_table_name`].
-    pub async fn any_table_name(&self, sql: &str) -> Result<Option<String>> {
-        self.run(PlannerStep::AnyTableName { sql: sql.into() }).await
+    pub(crate) async fn summarize(&self, sql: &str) -> Result<StatementSummary> {
+        self.run(PlannerStep::Summarize { sql: sql.into() }).await
     }
 
-    pub(crate) async fn table_name(&self, sql: &str) -> Result<String> {
-        self.run(PlannerStep::TableName { sql: sql.into() }).await
+    /// Returns the columns of the table at a path.
+    pub(crate) async fn describe_path(&self, path: &str, allowed: &AllowedPaths) -> Result<SchemaRef> {
+        let schema: Bytes =
+            self.run(PlannerStep::DescribePath { path: path.into(), allowed: allowed.clone() }).await?;
+        Ok(decode_schema(&schema)?)
     }
 
-    /// Lists the files at a path and makes them the input. Returns their schema and their total size.
-    pub(crate) async fn open_path(
-        &self,
-        path: &str,
-        allowed: &AllowedPaths,
-    ) -> Result<(SchemaRef, ByteCount)> {
-        let step = PlannerStep::OpenPath { path: path.into(), allowed: allowed.clone() };
-        let (schema, size): (Bytes, _) = self.run(step).await?;
-        Ok((decode_schema(&schema)?, size))
+    pub(crate) async fn read_stored_files_with(&self, opener: Arc<dyn FileOpener>) {
+        self.state.lock().await.table_files = Some(opener);
     }
 
-    /// Makes a cluster table the input.
-    pub(crate) async fn open_table(&self, source: InputTable, files: Arc<dyn FileOpener>) -> Result<()> {
-        self.state.lock().await.table_files = Some(files);
-        self.run(PlannerStep::OpenTable { files: source.files, schema: encode_schema(&source.schema) }).await
+    /// Opens a statement's tables and plans it. The steps below work on that statement.
+    pub(crate) async fn bind(&self, request: BindRequest) -> Result<BoundStatement> {
+        let bound: BoundStatement = self.run(PlannerStep::Bind(request)).await?;
+        self.extend_timeout_for(bound.csv_size, CSV_BYTES_PER_SECOND).await;
+        self.extend_timeout_for(bound.local_scan_size, LOCAL_BYTES_PER_SECOND).await;
+        Ok(bound)
     }
 
-    /// Checks a statement of any kind against a table's schema, and returns its kind and its result's schema.
-    pub async fn describe(&self, sql: &str, table: &Schema) -> Result<(StatementKind, SchemaRef)> {
-        let step = PlannerStep::Describe { sql: sql.into(), schema: encode_schema(table) };
-        let (kind, schema): (_, Bytes) = self.run(step).await?;
-        Ok((kind, decode_schema(&schema)?))
+    pub(crate) async fn explain(&self, request: JobRequest) -> Result<Explanation> {
+        self.run(PlannerStep::Explain(request.into())).await
     }
 
-    /// Starts the [`StatementKind::Selection`] that was described, over the input of this size.
-    pub(crate) async fn start_selection(&self, input: ByteCount) -> Result<()> {
-        self.extend_timeout_for(input, SELECTED_BYTES_PER_SECOND).await;
-        self.run(PlannerStep::StartSelection).await
+    pub(crate) async fn advance(&self, request: JobRequest) -> Result<PlannerProgress> {
+        self.run(PlannerStep::Advance(request.into())).await
     }
 
-    /// Returns the selection's next batch, or `None` after the last.
-    pub async fn next_rows(&self) -> Result<Option<RecordBatch>> {
+    pub(crate) async fn add_result(&self, result: StoredTable) -> Result<()> {
+        let size = ByteCount(result.files.iter().map(|file| file.size.0).sum());
+        self.extend_timeout_for(size, LOCAL_BYTES_PER_SECOND).await;
+        self.run(PlannerStep::AddResult(result)).await
+    }
+
+    /// Returns the next batch of the statement's rows, or `None` after the last.
+    pub(crate) async fn next_rows(&self) -> Result<Option<RecordBatch>> {
         let rows: Option<Bytes> = self.run(PlannerStep::NextRows).await?;
         Ok(rows.map(|rows| decode_batch(&rows)).transpose()?)
-    }
-
-    /// Checks a job's statement against the input that was opened.
-    pub(crate) async fn bind(&self, sql: &str) -> Result<tidewater_sql::ExplainMode> {
-        self.run(PlannerStep::Bind { sql: sql.into() }).await
-    }
-
-    /// Combines [`Planner::open_path`] and [`Planner::bind`], and prunes the files that the statement rules
-    /// out.
-    pub(crate) async fn bind_path(
-        &self,
-        sql: &str,
-        path: &str,
-        allowed: &AllowedPaths,
-    ) -> Result<BoundStatement> {
-        let binding: BoundStatement = self
-            .run(PlannerStep::BindPath { sql: sql.into(), path: path.into(), allowed: allowed.clone() })
-            .await?;
-        self.extend_timeout_for(binding.csv_size, CSV_BYTES_PER_SECOND).await;
-        Ok(binding)
-    }
-
-    /// Samples the input, and plans the job for the statement that was bound.
-    pub(crate) async fn plan_job(&self, request: JobRequest) -> Result<PlannedJob> {
-        self.run(PlannerStep::PlanJob(Box::new(request))).await
     }
 
     async fn extend_timeout_for(&self, input: ByteCount, bytes_per_second: u64) {
@@ -162,9 +138,9 @@ impl Planner {
 
     fn timed_out(&self, work: &str) -> Failure {
         let message = format!(
-            "{work} timed out after {:?}, and no job was submitted. Planning lists the input, and evaluates the \
-             query's expressions on constants and on a sample, or on all rows if it does not aggregate: simplify \
-             them, or raise --planning-timeout",
+            "{work} timed out after {:?}. Outside the workers, a query lists its input, evaluates its expressions on \
+             constants and on a sample, and runs whatever is not an aggregation: simplify those, or raise \
+             --planning-timeout",
             self.limits.timeout
         );
         Failure::new(FailureKind::Refused, message)

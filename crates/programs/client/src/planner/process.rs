@@ -86,8 +86,8 @@ impl PlannerProcess {
         let cause = match self.stderr.explain(&error, status) {
             ChildFailure::OutOfMemory => {
                 let message = format!(
-                    "the query needs more than {} of memory outside the workers, and no job was submitted. That \
-                     holds its constants, its list of files and a sample of its rows: make those smaller, or raise \
+                    "the query needs more than {} of memory outside the workers. That holds its constants, its list of \
+                     files, a sample of its rows, and its joins, windows and sorts: make those smaller, or raise \
                      --planning-memory",
                     self.memory
                 );
@@ -96,7 +96,7 @@ impl PlannerProcess {
             ChildFailure::Killed => format!("it was killed ({error})"),
             ChildFailure::Crashed(cause) => cause,
         };
-        Failure::internal(format!("the planner crashed, and no job was submitted: {cause}"))
+        Failure::internal(format!("the planner crashed: {cause}"))
     }
 }
 

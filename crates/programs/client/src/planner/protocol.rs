@@ -9,8 +9,7 @@ use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::AllowedPaths;
-use tidewater_planner::PlanOverrides;
-use tidewater_sql::ExplainMode;
+use tidewater_planner::{CostEstimate, PlanOverrides, PlannedJob};
 use tidewater_types::{ByteCount, Failure, InputFile, IoLimits, Member, OutputDestination, TaskError};
 
 use crate::InputFingerprint;
@@ -36,45 +35,79 @@ pub enum ToParent {
     Finished(Bytes),
 }
 
-/// One call to the planner. The method of [`super::Planner`] with the same name sends it.
+/// Each step is sent by the method of [`super::Planner`] that has its name.
 #[derive(Serialize, Deserialize)]
 pub enum PlannerStep {
-    TableName { sql: String },
-    AnyTableName { sql: String },
-    OpenPath { path: String, allowed: AllowedPaths },
-    OpenTable { files: Vec<InputFile>, schema: Bytes },
-    Describe { sql: String, schema: Bytes },
-    StartSelection,
+    Summarize { sql: String },
+    DescribePath { path: String, allowed: AllowedPaths },
+    Bind(BindRequest),
+    Explain(Box<JobRequest>),
+    Advance(Box<JobRequest>),
+    AddResult(StoredTable),
     NextRows,
-    Bind { sql: String },
-    BindPath { sql: String, path: String, allowed: AllowedPaths },
-    PlanJob(Box<JobRequest>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum StatementKind {
-    Job(ExplainMode),
-    /// The statement only selects rows, so the planner process answers it without a job.
-    Selection,
+#[derive(Serialize, Deserialize)]
+pub struct BindRequest {
+    pub sql: String,
+    /// The tables of the statement's summary, by name and in that order.
+    pub tables: Vec<(String, TableSource)>,
+    pub allowed: AllowedPaths,
+    /// The names that SHOW TABLES lists.
+    pub listing: Vec<String>,
 }
 
-/// What the parent learns about a statement that reads external files.
+#[derive(Serialize, Deserialize)]
+pub enum TableSource {
+    Path(String),
+    Stored(StoredTable),
+}
+
+/// A cluster table or a job's result, whose bytes the child gets from its parent.
+#[derive(Serialize, Deserialize)]
+pub struct StoredTable {
+    pub files: Vec<InputFile>,
+    pub schema: Bytes,
+}
+
+/// What the parent learns about a statement once it has been planned.
 #[derive(Serialize, Deserialize)]
 pub struct BoundStatement {
-    pub explain: ExplainMode,
-    pub state: InputFingerprint,
+    pub result_schema: Bytes,
+    /// One for each table. Those of cluster tables are not used.
+    pub fingerprints: Vec<InputFingerprint>,
+    pub jobs: usize,
+    pub ends_with_job: bool,
+    /// The size of the CSV files that the jobs read.
     pub csv_size: ByteCount,
+    /// The size of the tables that the child reads itself.
+    pub local_scan_size: ByteCount,
 }
 
-/// The arguments of [`tidewater_planner::plan`], without the query and its input.
+/// The parts of a [`tidewater_planner::PlanRequest`] that the child does not have.
 #[derive(Serialize, Deserialize)]
 pub struct JobRequest {
-    pub sql: String,
     pub workers: Vec<Member>,
     pub speeds: IoLimits,
     pub is_encrypted: bool,
     pub destination: OutputDestination,
     pub overrides: PlanOverrides,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Explanation {
+    /// Says what runs where, with the reason for each choice in each job.
+    pub text: String,
+    /// The total of all jobs.
+    pub estimate: CostEstimate,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum PlannerProgress {
+    /// The statement needs this job next. `tables` are its inputs, as positions in [`BindRequest::tables`].
+    Job { planned: Box<PlannedJob>, tables: Vec<usize>, is_final: bool },
+    /// The statement's rows can now be read.
+    Rows { schema: Bytes },
 }
 
 pub fn encode_batch(batch: &RecordBatch) -> Result<Bytes, Failure> {

@@ -56,7 +56,8 @@ pub async fn answer(gateway: &Gateway, command: Command) -> Result<RecordBatch, 
 /// The tables whose names match, with their columns if those were asked for.
 async fn tables(gateway: &Gateway, request: &CommandGetTables) -> Result<Vec<(String, SchemaRef)>, Status> {
     let stored = gateway.client.tables().await.map_err(status)?.into_iter().map(|table| table.name);
-    let names: BTreeSet<_> = stored.chain(gateway.tables.iter().map(|(name, _)| name.clone())).collect();
+    let names: BTreeSet<_> =
+        stored.chain(gateway.environment.paths.iter().map(|(name, _)| name.clone())).collect();
     let mut tables = Vec::new();
     for name in names {
         let mut entry = (name, Arc::new(Schema::empty()));
@@ -66,11 +67,8 @@ async fn tables(gateway: &Gateway, request: &CommandGetTables) -> Result<Vec<(St
             && list(request.clone(), std::slice::from_ref(&entry)).map_err(internal)?.num_rows() > 0
         {
             let planner = Planner::new(gateway.planner_limits);
-            match gateway.client.table(&entry.0, &gateway.tables, &gateway.allowed, &planner).await {
-                Ok(table) => {
-                    entry.1 = table.schema();
-                    table.close().await;
-                }
+            match gateway.client.table_schema(&entry.0, &gateway.environment, &planner).await {
+                Ok(schema) => entry.1 = schema,
                 // A table that was just dropped, or whose files are missing, must not hide the others.
                 Err(Error::Failed(failure)) => {
                     tracing::warn!(table = entry.0, %failure, "left out of the list of tables");

@@ -1,15 +1,15 @@
 //! Executes a statement until its rows are ready to be read.
 //!
-//! An aggregation is a job, and its rows are its result's files. A query that only picks rows is
-//! answered by its planner process, as the table streams by. So the gateway itself evaluates no expression.
+//! Each aggregation is a job. The statement's rows are either the files of its last job's result, or come from
+//! its planner process. So the gateway itself evaluates no expression.
 
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use tidewater_client::{
-    CheckedQuery, Client, Error, ExplainMode, JobIdentity, JobOptions, Planner, PreparedJob, ReadTarget,
-    Result, StatementKind, TableHandle, TableSnapshot,
+    CheckedQuery, Client, Error, ExplainMode, JobIdentity, JobOptions, LocalResult, Planner, PreparedJob,
+    QueryStep, ReadTarget, Result, TableSnapshot,
 };
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination};
 use tokio::runtime::Handle;
@@ -17,98 +17,93 @@ use tokio::runtime::Handle;
 use crate::Gateway;
 
 /// With three replicas, a download survives the loss of any two workers.
-const RESULT_COPIES: u8 = 3;
-
-/// A statement that has been checked against its table.
-pub struct CheckedStatement {
-    sql: String,
-    kind: StatementKind,
-    result: SchemaRef,
-    table: Option<TableHandle>,
-    planner: Planner,
-}
+const RESULT_REPLICAS: u8 = 3;
 
 pub enum QueryResult {
-    Result(Box<TableSnapshot>),
-    Selected {
-        planner: Planner,
-        schema: SchemaRef,
-        table: Option<TableHandle>,
-    },
-    /// What EXPLAIN says.
+    Stored(Box<TableSnapshot>),
+    /// The statement keeps the inputs of the rows open.
+    Local(LocalResult, Box<CheckedQuery>),
+    /// The text of EXPLAIN.
     Text(String),
 }
 
-/// Tracks a query's job, so that the job can be cancelled or released when the query ends.
+/// Tracks a query's current job, so that the job can be cancelled or released when the query ends.
 pub struct JobGuard {
     name: JobIdentity,
     /// The last known state. It is `None` until the job may have been accepted.
     state: Option<JobState>,
 }
 
-impl CheckedStatement {
-    /// Dropping the future stops the planning.
-    pub async fn new(gateway: &Gateway, sql: String) -> Result<Self> {
-        let planner = Planner::new(gateway.planner_limits);
-        let table = match planner.any_table_name(&sql).await? {
-            Some(name) => {
-                Some(gateway.client.table(&name, &gateway.tables, &gateway.allowed, &planner).await?)
-            }
-            None => None,
-        };
-        let schema = table.as_ref().map_or_else(|| Schema::empty().into(), TableHandle::schema);
-        let (kind, result) = planner.describe(&sql, &schema).await?;
-        Ok(Self { sql, kind, result, table, planner })
-    }
+/// Plans a statement against its tables. Dropping the future stops the planning.
+async fn bind(gateway: &Gateway, sql: String) -> Result<CheckedQuery> {
+    let mut query =
+        CheckedQuery::check(sql, gateway.environment.clone(), Planner::new(gateway.planner_limits)).await?;
+    query.bind(Some(&gateway.client)).await?;
+    Ok(query)
+}
 
-    /// Gives the result's columns, and runs nothing.
-    pub async fn describe(self) -> SchemaRef {
-        close(self.table).await;
-        match self.kind {
-            StatementKind::Selection | StatementKind::Job(ExplainMode::No) => self.result,
-            StatementKind::Job(_) => text_schema(),
-        }
-    }
+/// Returns the columns of a statement's result, and runs nothing.
+pub async fn describe(gateway: &Gateway, sql: String) -> Result<SchemaRef> {
+    let query = bind(gateway, sql).await?;
+    let schema =
+        if query.explain_mode() == ExplainMode::No { query.result_schema() } else { Ok(text_schema()) };
+    query.close().await;
+    schema
+}
 
-    /// Returns early when `abandoned` completes, except during the submission. If that were dropped half way,
-    /// the cancellation could overtake it.
-    pub async fn execute(
-        self,
-        gateway: &Gateway,
-        job: &mut JobGuard,
-        abandoned: impl Future<Output = ()>,
-    ) -> Result<QueryResult> {
-        if self.kind == StatementKind::Selection {
-            return Ok(QueryResult::Selected {
-                planner: self.planner,
-                schema: self.result,
-                table: self.table,
-            });
-        }
-        close(self.table).await;
-        let (client, mut abandoned) = (&gateway.client, std::pin::pin!(abandoned));
-        let prepared = cancellable(&mut abandoned, prepare(gateway, self.sql, self.planner)).await?;
-        let (explain, explanation) = (prepared.explain, prepared.explanation().to_string());
-        if explain == ExplainMode::Plan {
-            return Ok(QueryResult::Text(explanation));
-        }
+/// Returns early when `abandoned` completes, except during a submission. If that were dropped half way, the
+/// cancellation could overtake it.
+pub async fn execute(
+    gateway: &Gateway,
+    sql: String,
+    job: &mut JobGuard,
+    abandoned: impl Future<Output = ()>,
+) -> Result<QueryResult> {
+    let client = &gateway.client;
+    let mut abandoned = std::pin::pin!(abandoned);
+    let mut query = cancellable(&mut abandoned, bind(gateway, sql)).await?;
+    let destination = OutputDestination { table: None, replicas: RESULT_REPLICAS };
+    let options = JobOptions { destination, overrides: Default::default() };
+    let explain = query.explain_mode();
+    let mut text = Vec::new();
+    if explain != ExplainMode::No {
+        text.push(cancellable(&mut abandoned, client.explain(&query, &options)).await?.text);
+    }
+    if explain == ExplainMode::Plan {
+        query.close().await;
+        return Ok(QueryResult::Text(text.concat()));
+    }
+    loop {
+        let (prepared, is_final) =
+            match cancellable(&mut abandoned, client.advance(&mut query, &options)).await? {
+                QueryStep::IntermediateJob(prepared) => (prepared, false),
+                QueryStep::FinalJob(prepared) => (prepared, true),
+                QueryStep::Rows(rows) if explain == ExplainMode::No => {
+                    return Ok(QueryResult::Local(rows, query.into()));
+                }
+                QueryStep::Rows(rows) => {
+                    text.push(cancellable(&mut abandoned, rows.analyze()).await?);
+                    break;
+                }
+            };
         cancellable(&mut abandoned, async { Ok(()) }).await?;
         job.submit(client, prepared).await?;
         let report = cancellable(&mut abandoned, job.follow(client)).await?;
-        Ok(match explain {
-            ExplainMode::No => {
-                QueryResult::Result(client.open(ReadTarget::Result(job.name.id)).await?.into())
+        match explain {
+            ExplainMode::No if is_final => {
+                return Ok(QueryResult::Stored(client.open(ReadTarget::Result(job.name.id)).await?.into()));
             }
-            _ => QueryResult::Text(format!("{explanation}\n{}", (gateway.describe)(&report))),
-        })
+            ExplainMode::No => {}
+            _ => text.push((gateway.describe)(&report)),
+        }
+        if is_final {
+            break;
+        }
+        client.add_result(&mut query, job.name.id).await?;
+        *job = JobGuard::new();
     }
-}
-
-async fn prepare(gateway: &Gateway, sql: String, planner: Planner) -> Result<PreparedJob> {
-    let destination = OutputDestination { table: None, replicas: RESULT_COPIES };
-    let query =
-        CheckedQuery::check_within(sql, gateway.tables.clone(), gateway.allowed.clone(), planner).await?;
-    gateway.client.prepare(query, JobOptions { destination, overrides: Default::default() }).await
+    query.close().await;
+    Ok(QueryResult::Text(text.join("\n")))
 }
 
 pub async fn cancellable<T>(
@@ -124,12 +119,6 @@ pub async fn cancellable<T>(
 
 pub fn client_gone() -> Error {
     Failure::new(FailureKind::Cancelled, "the client has cancelled, or gone away").into()
-}
-
-async fn close(table: Option<TableHandle>) {
-    if let Some(table) = table {
-        table.close().await;
-    }
 }
 
 impl JobGuard {
@@ -189,18 +178,18 @@ impl JobGuard {
 impl QueryResult {
     pub fn schema(&self) -> SchemaRef {
         match self {
-            Self::Result(snapshot) => snapshot.schema(),
-            Self::Selected { schema, .. } => schema.clone(),
+            Self::Stored(snapshot) => snapshot.schema(),
+            Self::Local(rows, _) => rows.schema.clone(),
             Self::Text(_) => text_schema(),
         }
     }
 
     /// Where that is known beforehand.
     pub fn rows(&self) -> Option<u64> {
-        if let Self::Result(snapshot) = self { Some(snapshot.manifest().rows()) } else { None }
+        if let Self::Stored(snapshot) = self { Some(snapshot.manifest().rows()) } else { None }
     }
 
-    /// Blocks while it reads, and holds one batch at a time. A selection stops at once when `abandoned` ends.
+    /// Blocks while it reads, and holds one batch at a time. A local plan stops at once when `abandoned` ends.
     pub fn read(
         &self,
         abandoned: impl Future<Output = ()>,
@@ -209,12 +198,12 @@ impl QueryResult {
         let schema_mismatch =
             |error: arrow::error::ArrowError| Error::from(Failure::internal(error.to_string()));
         match self {
-            Self::Result(snapshot) => snapshot.batches().try_for_each(|batch| emit(batch?)),
-            Self::Selected { planner, table, .. } => {
+            Self::Stored(snapshot) => snapshot.batches().try_for_each(|batch| emit(batch?)),
+            Self::Local(rows, _) => {
                 let mut abandoned = std::pin::pin!(abandoned);
-                let runtime = Handle::current();
-                runtime.block_on(cancellable(&mut abandoned, planner.select(table.as_ref())))?;
-                while let Some(batch) = runtime.block_on(cancellable(&mut abandoned, planner.next_rows()))? {
+                while let Some(batch) =
+                    Handle::current().block_on(cancellable(&mut abandoned, rows.next()))?
+                {
                     emit(batch)?;
                 }
                 Ok(())
@@ -228,8 +217,8 @@ impl QueryResult {
 
     pub async fn close(self) {
         match self {
-            Self::Result(snapshot) => snapshot.close().await,
-            Self::Selected { table, .. } => close(table).await,
+            Self::Stored(snapshot) => snapshot.close().await,
+            Self::Local(_, query) => query.close().await,
             Self::Text(_) => {}
         }
     }

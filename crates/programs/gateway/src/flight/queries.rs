@@ -23,7 +23,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
-use super::execution::{CheckedStatement, JobGuard, QueryResult, cancellable, client_gone};
+use super::execution::{self, JobGuard, QueryResult, client_gone};
 use super::status::{internal, status};
 use crate::Gateway;
 
@@ -85,7 +85,7 @@ impl QueryRegistry {
 
     pub async fn describe(&self, sql: String) -> Result<SchemaRef, Status> {
         let _permit = self.admit().await?;
-        Ok(CheckedStatement::new(&self.gateway, sql).await.map_err(status)?.describe().await)
+        execution::describe(&self.gateway, sql).await.map_err(status)
     }
 
     /// Runs a query until its rows are ready. Dropping the future cancels the query.
@@ -133,11 +133,7 @@ impl QueryRegistry {
 
     async fn execute(&self, sql: String, mut caller: oneshot::Sender<Result<ReadyResult>>) -> JobGuard {
         let mut job = JobGuard::new();
-        let answering = async {
-            let checked = cancellable(caller.closed(), CheckedStatement::new(&self.gateway, sql)).await?;
-            checked.execute(&self.gateway, &mut job, caller.closed()).await
-        };
-        let outcome = match answering.await {
+        let outcome = match execution::execute(&self.gateway, sql, &mut job, caller.closed()).await {
             Ok(answer) => self.offer(answer, caller).await,
             Err(error) => {
                 let _ = caller.send(Err(error.clone()));

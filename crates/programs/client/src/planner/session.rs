@@ -1,0 +1,271 @@
+//! One statement's state in the planner process: its tables, its plan, and how far it has run.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use tidewater_datasource::{
+    AllowedPaths, FileOpener, InputTable, PathOpener, TableSpec, decode_schema, encode_schema, open_files,
+};
+use tidewater_expr::{JobQuery, PruningPredicate};
+use tidewater_planner::{CostEstimate, PlanRequest, PlannedJob};
+use tidewater_sql::{
+    Batches, InputId, LocalInputs, LocalRows, PlanningCatalog, QueryPhase, QueryPlan, TableInfo, WorkerQuery,
+};
+use tidewater_types::{ByteCount, Failure, InputFormat, OutputDestination};
+
+use super::protocol::{
+    BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
+    encode_batch,
+};
+use crate::InputFingerprint;
+use crate::fingerprint::digest_files;
+
+/// DataFusion's operators may reserve this share of the process's memory. The rest is for the scans, and for what
+/// DataFusion does not count.
+const OPERATOR_MEMORY_DIVISOR: u64 = 2;
+
+/// A table, and what reads its files.
+#[derive(Clone)]
+struct Input {
+    table: InputTable,
+    opener: Arc<dyn FileOpener>,
+}
+
+/// What the local plan of a phase reads.
+#[derive(Clone)]
+struct PhaseInputs {
+    tables: Arc<[Input]>,
+    /// The results of the phase's jobs so far.
+    results: Vec<Input>,
+}
+
+pub struct Session {
+    sql: String,
+    plan: QueryPlan,
+    inputs: PhaseInputs,
+    stored_files: Arc<dyn FileOpener>,
+    /// The jobs of the current phase that EXPLAIN has planned already, by position.
+    planned: HashMap<usize, PlannedJob>,
+    rows: Option<LocalRows>,
+}
+
+impl Session {
+    /// Opens a statement's tables and plans it. `stored_files` reads the files of cluster tables.
+    pub fn bind(
+        request: BindRequest,
+        stored_files: Arc<dyn FileOpener>,
+    ) -> Result<(Self, BoundStatement), Failure> {
+        let BindRequest { sql, tables, allowed, listing } = request;
+        let mut inputs = Vec::new();
+        let mut catalog = PlanningCatalog { tables: Vec::new(), listing };
+        for (name, source) in tables {
+            let input = match source {
+                TableSource::Path(path) => open_path(&path, allowed.clone())?,
+                TableSource::Stored(table) => open_stored(&table, &stored_files)?,
+            };
+            catalog.tables.push(TableInfo {
+                name,
+                schema: input.table.schema.clone(),
+                size: input.table.size(),
+            });
+            inputs.push(input);
+        }
+        let plan = QueryPlan::new(&sql, catalog)?;
+        let inputs = PhaseInputs { tables: inputs.into(), results: Vec::new() };
+        let session = Self { sql, plan, inputs, stored_files, planned: HashMap::new(), rows: None };
+        let bound = session.describe()?;
+        Ok((session, bound))
+    }
+
+    fn describe(&self) -> Result<BoundStatement, Failure> {
+        let phases = self.plan.phases();
+        let local_plans = || phases.iter().filter_map(|phase| phase.local.as_ref());
+        // A plan that DataFusion cannot run is refused now, before any job has run.
+        local_plans().try_for_each(|local| local.explain(Arc::new(self.inputs.clone())).map(drop))?;
+        let table = |&position: &usize| &self.inputs.tables[position].table;
+        let read_by_jobs = phases.iter().flat_map(|phase| &phase.jobs).flat_map(|job| &job.tables).map(table);
+        Ok(BoundStatement {
+            result_schema: encode_schema(&self.plan.result_schema()),
+            fingerprints: (0..self.inputs.tables.len()).map(|table| self.fingerprint(table)).collect(),
+            jobs: phases.iter().map(|phase| phase.jobs.len()).sum(),
+            ends_with_job: phases.last().is_some_and(|phase| phase.local.is_none()),
+            csv_size: total_size(read_by_jobs.filter(|table| table.format == InputFormat::Csv)),
+            local_scan_size: total_size(local_plans().flat_map(|local| &local.tables).map(table)),
+        })
+    }
+
+    /// If a table is read only once, and by a job, the files that the job's filter rules out do not count as read.
+    fn fingerprint(&self, position: usize) -> InputFingerprint {
+        let mut table = self.inputs.tables[position].table.clone();
+        if table.files.is_empty() {
+            return InputFingerprint::Absent;
+        }
+        let listed = digest_files(&table.files);
+        if let [QueryPhase { jobs, local, .. }] = self.plan.phases()
+            && let [job] = &jobs[..]
+            && job.tables == [position]
+            && local.as_ref().is_none_or(|local| !local.tables.contains(&position))
+        {
+            prune(&mut table, job);
+        }
+        InputFingerprint::Files { listed, read: digest_files(&table.files) }
+    }
+
+    /// Plans every job, and says what runs where.
+    pub fn explain(&mut self, request: &JobRequest) -> Result<Explanation, Failure> {
+        let phases = self.plan.phases();
+        let is_one_job = matches!(phases, [QueryPhase { local: None, .. }]);
+        let mut sections = Vec::new();
+        let mut estimate = CostEstimate::default();
+        for (index, phase) in phases.iter().enumerate() {
+            match index + 1 {
+                number if number < phases.len() => sections.push(format!("To compute subquery {number}:")),
+                number if number > 1 => {
+                    sections.push("Then, planned again with each subquery's value in place of NULL:".into())
+                }
+                _ => {}
+            }
+            for (position, job) in phase.jobs.iter().enumerate() {
+                let planned = self.plan_job(job, phase.local.is_none(), request)?;
+                let heading = if is_one_job {
+                    String::new()
+                } else {
+                    format!("Job {}, on the workers:\n", position + 1)
+                };
+                sections.push(heading + planned.explanation.trim_end());
+                estimate.seconds += planned.estimate.seconds;
+                estimate.network_bytes += planned.estimate.network_bytes;
+                estimate.spilled_bytes += planned.estimate.spilled_bytes;
+                if index == 0 {
+                    self.planned.insert(position, planned);
+                }
+            }
+            if let Some(local) = &phase.local {
+                let operators = local.explain(Arc::new(self.inputs.clone()))?;
+                sections.push(format!("In the client, by DataFusion:\n{}", operators.trim_end()));
+            }
+        }
+        Ok(Explanation { text: sections.join("\n\n") + "\n", estimate })
+    }
+
+    /// Runs the statement until it needs a job, or until its rows can be read.
+    pub fn advance(&mut self, request: &JobRequest, memory: ByteCount) -> Result<PlannerProgress, Failure> {
+        loop {
+            let phase = &self.plan.phases()[0];
+            let position = self.inputs.results.len();
+            if let Some(job) = phase.jobs.get(position) {
+                let is_final = phase.local.is_none();
+                let planned = self
+                    .planned
+                    .remove(&position)
+                    .map_or_else(|| self.plan_job(job, is_final, request), Ok)?;
+                return Ok(PlannerProgress::Job {
+                    planned: planned.into(),
+                    tables: job.tables.clone(),
+                    is_final,
+                });
+            }
+            let local = phase.local.as_ref().ok_or_else(out_of_order)?;
+            let rows = local
+                .execute(Arc::new(self.inputs.clone()), ByteCount(memory.0 / OPERATOR_MEMORY_DIVISOR))?;
+            if self.plan.phases().len() == 1 {
+                self.rows = Some(rows);
+                return Ok(PlannerProgress::Rows { schema: encode_schema(&local.schema()) });
+            }
+            self.plan.complete_subquery(rows)?;
+            self.inputs.results.clear();
+        }
+    }
+
+    /// Takes the result of the job that [`Self::advance`] returned last.
+    pub fn add_result(&mut self, result: &StoredTable) -> Result<(), Failure> {
+        self.inputs.results.push(open_stored(result, &self.stored_files)?);
+        Ok(())
+    }
+
+    pub fn next_rows(&mut self) -> Result<Option<Bytes>, Failure> {
+        let rows = self.rows.as_mut().ok_or_else(out_of_order)?;
+        let batch = rows.find(|batch| !batch.as_ref().is_ok_and(|batch| batch.num_rows() == 0));
+        batch.map(|batch| encode_batch(&batch?)).transpose()
+    }
+
+    fn plan_job(
+        &self,
+        job: &WorkerQuery,
+        is_final: bool,
+        request: &JobRequest,
+    ) -> Result<PlannedJob, Failure> {
+        let Input { mut table, opener } = self.inputs.tables[job.tables[0]].clone();
+        prune(&mut table, job);
+        let intermediate = || OutputDestination { table: None, ..request.destination.clone() };
+        tidewater_planner::plan(PlanRequest {
+            sql: &self.sql,
+            query: JobQuery::over_table(job.tables[0], job.query.clone()),
+            tables: &[table],
+            open: opener,
+            workers: &request.workers,
+            speeds: request.speeds,
+            is_encrypted: request.is_encrypted,
+            destination: if is_final { request.destination.clone() } else { intermediate() },
+            overrides: request.overrides,
+        })
+    }
+}
+
+impl PhaseInputs {
+    fn get(&self, input: InputId) -> Option<&Input> {
+        match input {
+            InputId::Table(position) => self.tables.get(position),
+            InputId::JobResult(position) => self.results.get(position),
+        }
+    }
+}
+
+impl LocalInputs for PhaseInputs {
+    fn size(&self, input: InputId) -> Option<ByteCount> {
+        self.get(input).map(|input| input.table.size())
+    }
+
+    fn scan(&self, input: InputId, columns: SchemaRef, pruning: Option<PruningPredicate>) -> Batches {
+        let Input { mut table, opener } = self.get(input).expect("a phase runs after its jobs").clone();
+        if let Some(pruning) = &pruning {
+            table.prune(&columns, &|bounds| pruning.may_match(bounds));
+        }
+        if let Err(failure) = table.check_columns(&columns, &*opener) {
+            return Box::new(std::iter::once(Err(failure)));
+        }
+        Box::new(crate::fetch::read(InputTable { schema: columns, ..table }, pruning, opener))
+    }
+}
+
+/// Returns the columns of the table at a path.
+pub fn describe_path(path: &str, allowed: AllowedPaths) -> Result<Bytes, Failure> {
+    Ok(encode_schema(&open_path(path, allowed)?.table.schema))
+}
+
+fn open_path(path: &str, allowed: AllowedPaths) -> Result<Input, Failure> {
+    let opener = allowed.wrap(Arc::new(PathOpener));
+    let table = open_files(TableSpec::parse(path)?, &*opener)?;
+    Ok(Input { table, opener })
+}
+
+fn open_stored(stored: &StoredTable, opener: &Arc<dyn FileOpener>) -> Result<Input, Failure> {
+    let table = InputTable::new(InputFormat::Parquet, stored.files.clone(), decode_schema(&stored.schema)?);
+    Ok(Input { table, opener: opener.clone() })
+}
+
+fn prune(table: &mut InputTable, job: &WorkerQuery) {
+    if let Some(pruning) = PruningPredicate::new(&job.query) {
+        table.prune(&job.query.columns(), &|bounds| pruning.may_match(bounds));
+    }
+}
+
+fn total_size<'a>(tables: impl Iterator<Item = &'a InputTable>) -> ByteCount {
+    ByteCount(tables.map(|table| table.size().0).sum())
+}
+
+pub fn out_of_order() -> Failure {
+    Failure::internal("the planner was given a step without those that come before it")
+}

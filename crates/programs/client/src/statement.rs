@@ -1,0 +1,375 @@
+//! Takes a SQL statement through its steps.
+//!
+//! A [`CheckedQuery`] is parsed first, and is then *bound*: its tables are opened, and it is planned against their
+//! columns. From then on, [`Client::advance`] returns one [`QueryStep`] after another. The caller runs each job,
+//! because it knows how to show progress and when to cancel. A statement ends either with a job whose result is
+//! its own, or with rows that DataFusion computes in the planner process.
+//!
+//! Each cluster table is opened once, so all of a statement's jobs see the same version of it.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use tidewater_control::protocol::{
+    CatalogVersion, InputFingerprint, ReadTarget, RequestFingerprint, WorkerState,
+};
+use tidewater_datasource::{AllowedPaths, decode_schema, encode_schema};
+use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
+use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, JobId, Member};
+use tokio::runtime::Handle;
+
+use crate::fingerprint::{combine_inputs, fingerprint, is_known_empty};
+use crate::planner::{
+    BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
+};
+use crate::query::{JobOptions, PreparedJob};
+use crate::table_names::{find, find_path};
+use crate::{Client, Planner, Result, TableSnapshot, run_blocking};
+
+/// What a statement may refer to, apart from the cluster's tables.
+#[derive(Clone)]
+pub struct QueryEnvironment {
+    /// Tables by name and path. They hide any cluster table of the same name.
+    pub paths: Vec<(String, String)>,
+    /// Where those tables' files may be.
+    pub allowed: AllowedPaths,
+}
+
+impl QueryEnvironment {
+    /// For a user who may read whatever this process can.
+    pub fn unrestricted(paths: Vec<(String, String)>) -> Self {
+        Self { paths, allowed: AllowedPaths::unrestricted() }
+    }
+}
+
+/// A statement that has been checked as far as it can be without a cluster.
+pub struct CheckedQuery {
+    sql: String,
+    environment: QueryEnvironment,
+    summary: StatementSummary,
+    /// One entry for each of the summary's tables.
+    tables: Vec<QueryTable>,
+    bound: Option<BoundStatement>,
+    /// The results of the jobs that have run.
+    results: Vec<TableSnapshot>,
+    planner: Planner,
+}
+
+enum QueryTable {
+    Path(String),
+    /// It is `None` until the statement is bound.
+    Cluster(Option<Box<TableSnapshot>>),
+}
+
+pub enum QueryStep {
+    /// The caller runs this job, and passes its id to [`Client::add_result`].
+    IntermediateJob(PreparedJob),
+    /// The result of this job is the statement's.
+    FinalJob(PreparedJob),
+    Rows(LocalResult),
+}
+
+/// The rows that the planner process computes, as they are read.
+pub struct LocalResult {
+    pub schema: SchemaRef,
+    planner: Planner,
+}
+
+impl LocalResult {
+    pub async fn next(&self) -> Result<Option<RecordBatch>> {
+        self.planner.next_rows().await
+    }
+
+    /// Computes the rows and discards them. Returns the line that EXPLAIN ANALYZE prints for them.
+    pub async fn analyze(&self) -> Result<String> {
+        let started = std::time::Instant::now();
+        let mut rows = 0;
+        while let Some(batch) = self.next().await? {
+            rows += batch.num_rows();
+        }
+        Ok(format!("Rows from the client's part: {rows}, in {:.2} s", started.elapsed().as_secs_f64()))
+    }
+
+    /// The iterator blocks, so it must be driven outside the runtime's own threads.
+    pub fn batches(self) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
+        let runtime = Handle::current();
+        std::iter::from_fn(move || runtime.block_on(self.next()).transpose())
+    }
+}
+
+/// The workers that a statement is planned for.
+#[derive(Default)]
+pub struct PlanningTarget {
+    pub workers: Vec<Member>,
+    pub speeds: IoLimits,
+    pub is_encrypted: bool,
+}
+
+impl CheckedQuery {
+    /// Parses a statement, and binds it if that needs no cluster.
+    pub async fn check(sql: String, environment: QueryEnvironment, planner: Planner) -> Result<Self> {
+        let mut query = Self::parse(sql, environment, planner).await?;
+        if query.cluster_table().is_none()
+            && matches!(query.kind(), StatementKind::Query | StatementKind::Describe)
+        {
+            query.bind_to(Vec::new()).await?;
+        }
+        Ok(query)
+    }
+
+    async fn parse(sql: String, environment: QueryEnvironment, planner: Planner) -> Result<Self> {
+        let summary = planner.summarize(&sql).await?;
+        let table = |name: &String| {
+            Ok(find_path(&environment.paths, name)?
+                .map_or(QueryTable::Cluster(None), |path| QueryTable::Path(path.into())))
+        };
+        let tables = summary.tables.iter().map(table).collect::<Result<_>>()?;
+        Ok(Self { sql, environment, summary, tables, bound: None, results: Vec::new(), planner })
+    }
+
+    pub fn kind(&self) -> &StatementKind {
+        &self.summary.kind
+    }
+
+    pub fn explain_mode(&self) -> ExplainMode {
+        self.summary.explain
+    }
+
+    /// The first table that it reads and that was not given by a path.
+    pub fn cluster_table(&self) -> Option<&str> {
+        self.sources().find(|(_, path)| path.is_none()).map(|(name, _)| name)
+    }
+
+    /// The name of each table that it reads, with its path if it has one.
+    fn sources(&self) -> impl Iterator<Item = (&str, Option<&str>)> {
+        self.summary.tables.iter().zip(&self.tables).map(|(name, table)| match table {
+            QueryTable::Path(path) => (name.as_str(), Some(path.as_str())),
+            QueryTable::Cluster(_) => (name.as_str(), None),
+        })
+    }
+
+    /// Opens the statement's cluster tables and plans it, unless that has been done.
+    pub async fn bind(&mut self, client: Option<&Client>) -> Result<()> {
+        if self.bound.is_some() {
+            return Ok(());
+        }
+        let mut listing = Vec::from_iter(self.environment.paths.iter().map(|(name, _)| name.clone()));
+        if let Some(client) = client {
+            self.planner.read_stored_files_with(client.file_opener()).await;
+            if self.summary.kind == StatementKind::ShowTables {
+                listing.extend(client.tables().await?.into_iter().map(|table| table.name));
+            }
+        }
+        for (name, table) in self.summary.tables.iter().zip(&mut self.tables) {
+            if let QueryTable::Cluster(snapshot) = table {
+                *snapshot =
+                    Some(client.ok_or_else(|| crate::no_table(name))?.open_for_sql(name).await?.into());
+            }
+        }
+        listing.sort();
+        listing.dedup();
+        self.bind_to(listing).await
+    }
+
+    async fn bind_to(&mut self, listing: Vec<String>) -> Result<()> {
+        let source = |table: &QueryTable| match table {
+            QueryTable::Path(path) => TableSource::Path(path.clone()),
+            QueryTable::Cluster(snapshot) => {
+                TableSource::Stored(snapshot.as_deref().expect("it was opened").into())
+            }
+        };
+        let tables = self.summary.tables.iter().cloned().zip(self.tables.iter().map(source)).collect();
+        let request =
+            BindRequest { sql: self.sql.clone(), tables, allowed: self.environment.allowed.clone(), listing };
+        self.bound = Some(self.planner.bind(request).await?);
+        Ok(())
+    }
+
+    fn bound(&self) -> &BoundStatement {
+        self.bound.as_ref().expect("the statement has been bound")
+    }
+
+    /// Like the methods below, this needs the statement to be bound.
+    pub fn result_schema(&self) -> Result<SchemaRef> {
+        Ok(decode_schema(&self.bound().result_schema)?)
+    }
+
+    pub fn has_jobs(&self) -> bool {
+        self.bound().jobs > 0
+    }
+
+    /// Whether its last step is a job, rather than rows from the planner process.
+    pub fn ends_with_job(&self) -> bool {
+        self.bound().ends_with_job
+    }
+
+    /// The size of the tables that the planner process reads itself, before any pruning.
+    pub fn local_scan_size(&self) -> ByteCount {
+        self.bound().local_scan_size
+    }
+
+    fn input_fingerprint(&self) -> InputFingerprint {
+        combine_inputs(self.tables.iter().zip(&self.bound().fingerprints).map(|(table, &files)| {
+            table.snapshot().map_or(files, |snapshot| InputFingerprint::Table(snapshot.version))
+        }))
+    }
+
+    pub fn fingerprint(&self, options: &JobOptions) -> RequestFingerprint {
+        let paths = Vec::from_iter(self.sources().filter_map(|(_, path)| path));
+        fingerprint(&self.sql, &paths, self.input_fingerprint(), options)
+    }
+
+    /// Plans every job for workers that need not exist, and says what runs where.
+    pub async fn explain(&self, target: PlanningTarget, options: &JobOptions) -> Result<Explanation> {
+        self.guard(self.planner.explain(self.request(target, options)?)).await
+    }
+
+    /// Starts a statement that has no jobs.
+    pub async fn start_without_cluster(&self, options: &JobOptions) -> Result<LocalResult> {
+        match self.planner.advance(self.request(PlanningTarget::default(), options)?).await? {
+            PlannerProgress::Rows { schema } => self.local_result(&schema),
+            PlannerProgress::Job { .. } => Err(Failure::internal("the statement needs a cluster").into()),
+        }
+    }
+
+    /// Releases the tables and the intermediate results. Otherwise they stay until their leases expire.
+    pub async fn close(mut self) {
+        futures::future::join_all(self.take_snapshots().into_iter().map(TableSnapshot::close)).await;
+    }
+
+    fn take_snapshots(&mut self) -> Vec<TableSnapshot> {
+        let tables = self.tables.iter_mut().filter_map(|table| match table {
+            QueryTable::Cluster(snapshot) => snapshot.take().map(|snapshot| *snapshot),
+            QueryTable::Path(_) => None,
+        });
+        tables.chain(self.results.drain(..)).collect()
+    }
+
+    fn local_result(&self, schema: &[u8]) -> Result<LocalResult> {
+        Ok(LocalResult { schema: decode_schema(schema)?, planner: self.planner.clone() })
+    }
+
+    fn request(&self, target: PlanningTarget, options: &JobOptions) -> Result<JobRequest> {
+        if options.overrides.input_size.is_some() && self.summary.explain != ExplainMode::Plan {
+            return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
+        }
+        let PlanningTarget { workers, speeds, is_encrypted } = target;
+        let JobOptions { destination, overrides } = options.clone();
+        Ok(JobRequest { workers, speeds, is_encrypted, destination, overrides })
+    }
+
+    /// Gives up on work that reads from the cluster once no majority answers.
+    async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        match self.tables.iter().filter_map(QueryTable::snapshot).chain(&self.results).next() {
+            Some(snapshot) => snapshot.lease.guard(work).await,
+            None => work.await,
+        }
+    }
+}
+
+impl QueryTable {
+    fn snapshot(&self) -> Option<&TableSnapshot> {
+        if let Self::Cluster(snapshot) = self { snapshot.as_deref() } else { None }
+    }
+}
+
+impl Client {
+    /// Describes the workers that are up now.
+    async fn planning_target(&self) -> Result<(PlanningTarget, CatalogVersion)> {
+        let cluster = self.cluster().await?;
+        // To a leader that was only just elected, healthy workers still appear to be joining.
+        let usable = cluster.workers.into_iter().filter(|w| w.state != WorkerState::Down && !w.draining);
+        let (slow, fast): (Vec<_>, Vec<_>) = usable.partition(|worker| worker.slowness.is_some());
+        // Slow workers get no tasks while there are others, so the plan has no part for them.
+        let mut usable = if fast.is_empty() { slow } else { fast };
+        usable.sort_by_key(|worker| worker.member.id != cluster.leader);
+        let speeds = IoLimits::median(&usable.iter().map(|worker| worker.speeds).collect::<Vec<_>>());
+        let workers: Vec<_> = usable.into_iter().map(|worker| worker.member).collect();
+        if workers.is_empty() {
+            return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
+        }
+        let is_encrypted = self.leader.dialer.credentials().is_some();
+        Ok((PlanningTarget { workers, speeds, is_encrypted }, cluster.as_of))
+    }
+
+    /// Like [`CheckedQuery::explain`], for the workers that are up now.
+    pub async fn explain(&self, query: &CheckedQuery, options: &JobOptions) -> Result<Explanation> {
+        query.explain(self.planning_target().await?.0, options).await
+    }
+
+    /// Runs a statement up to its next step. A job is planned for the workers that are up now, from a sample of
+    /// its input. The statement must stay open until its last step, and until any rows have been read.
+    pub async fn advance(&self, query: &mut CheckedQuery, options: &JobOptions) -> Result<QueryStep> {
+        query.bind(Some(self)).await?;
+        if !query.has_jobs() {
+            return Ok(QueryStep::Rows(query.start_without_cluster(options).await?));
+        }
+        let (target, as_of) = self.planning_target().await?;
+        let progress = query.guard(query.planner.advance(query.request(target, options)?)).await?;
+        Ok(match progress {
+            PlannerProgress::Rows { schema } => QueryStep::Rows(query.local_result(&schema)?),
+            PlannerProgress::Job { planned, tables, is_final } => {
+                let reads = tables.iter().map(|&table| query.tables[table].snapshot().map(|it| it.version));
+                let job = PreparedJob {
+                    plan: planned.plan,
+                    reads: reads.collect(),
+                    fingerprint: query.fingerprint(options),
+                    as_of,
+                    label: Default::default(),
+                    snapshots: if is_final { query.take_snapshots() } else { Vec::new() },
+                };
+                if is_final { QueryStep::FinalJob(job) } else { QueryStep::IntermediateJob(job) }
+            }
+        })
+    }
+
+    /// Gives a statement the result of its intermediate job, which has succeeded.
+    pub async fn add_result(&self, query: &mut CheckedQuery, job: JobId) -> Result<()> {
+        let result = self.open(ReadTarget::Result(job)).await?;
+        // From here on the lease keeps the files, so they go soon even if this client dies.
+        self.release(job).await;
+        query.planner.read_stored_files_with(self.file_opener()).await;
+        query.planner.add_result((&result).into()).await?;
+        query.results.push(result);
+        Ok(())
+    }
+}
+
+impl From<&TableSnapshot> for StoredTable {
+    fn from(snapshot: &TableSnapshot) -> Self {
+        Self { files: snapshot.source().files, schema: encode_schema(&snapshot.schema()) }
+    }
+}
+
+impl Client {
+    /// Returns the fingerprint of a request that could not be planned. It may still be a retry: its input may
+    /// have been removed, or replaced by the job's own result.
+    pub async fn fingerprint_unplanned(
+        &self,
+        sql: &str,
+        environment: QueryEnvironment,
+        options: &JobOptions,
+        planner: Planner,
+    ) -> Result<RequestFingerprint> {
+        let Ok(mut query) = CheckedQuery::parse(sql.into(), environment, planner).await else {
+            return Ok(fingerprint(sql, &[], InputFingerprint::Unreadable, options));
+        };
+        if query.bind(Some(self)).await.is_ok() {
+            let fingerprint = query.fingerprint(options);
+            query.close().await;
+            return Ok(fingerprint);
+        }
+        let mut inputs = Vec::new();
+        for (name, path) in query.sources() {
+            inputs.push(match path.map(String::from) {
+                None => find(&self.tables().await?, name, |summary| &summary.name)?
+                    .map_or(InputFingerprint::Absent, |summary| InputFingerprint::Table(summary.version)),
+                Some(path) => match run_blocking(move || Ok(is_known_empty(&path))).await? {
+                    true => InputFingerprint::Absent,
+                    false => InputFingerprint::Unreadable,
+                },
+            });
+        }
+        let paths = Vec::from_iter(query.sources().filter_map(|(_, path)| path));
+        Ok(fingerprint(sql, &paths, combine_inputs(inputs.into_iter()), options))
+    }
+}

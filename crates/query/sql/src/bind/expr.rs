@@ -1,0 +1,315 @@
+//! Binds expressions: resolves their names, rewrites their syntax, and [defers](crate::deferred) each operation.
+//!
+//! A column wins over an alias of the same name, and both win over a column of an enclosing query.
+
+use std::ops::ControlFlow;
+
+use datafusion_common::{DataFusionError, Result, not_impl_err, plan_err};
+use datafusion_sql::sqlparser::ast::{self, Ident, Visit, VisitMut, Visitor, VisitorMut};
+
+use super::rewrite::{self, call_of};
+use super::scope::{Scope, is_same_name, quoted};
+use crate::context::{Context, is_aggregate_name};
+use crate::parse::{control_flow, count_nodes};
+use crate::typed::MAX_NODES;
+
+pub trait BindSubquery {
+    fn bind_subquery(&self, query: &mut ast::Query, enclosing: &Scope) -> Result<()>;
+}
+
+/// An entry of a select list.
+pub struct Item {
+    pub name: String,
+    /// It is bound, but is not yet deferred if it is a constant.
+    pub expr: ast::Expr,
+}
+
+#[derive(Clone, Copy)]
+pub struct ExprBinder<'a> {
+    pub context: &'a Context,
+    pub scope: &'a Scope,
+    outer: &'a [&'a Scope],
+    subqueries: &'a dyn BindSubquery,
+    pub aliases: &'a [Item],
+    /// After grouping, these are the keys. An alias then wins over a column that no key reads, as in
+    /// `sum(charge) AS charge ... HAVING charge > 0`.
+    pub keys: Option<&'a [ast::Expr]>,
+}
+
+impl<'a> ExprBinder<'a> {
+    pub fn new(
+        context: &'a Context,
+        scope: &'a Scope,
+        outer: &'a [&'a Scope],
+        subqueries: &'a dyn BindSubquery,
+    ) -> Self {
+        Self { context, scope, outer, subqueries, aliases: &[], keys: None }
+    }
+
+    /// Binds an expression, but leaves a constant as it is, so that it can still become part of a template.
+    pub fn bind(&self, expr: &ast::Expr) -> Result<ast::Expr> {
+        let mut expr = expr.clone();
+        let mut visitor =
+            BindingVisitor { binder: self, subquery_depth: 0, aggregate_depth: 0, alias_nodes: 0 };
+        if let ControlFlow::Break(error) = VisitMut::visit(&mut expr, &mut visitor) {
+            return Err(error);
+        }
+        count_nodes(&expr)?;
+        Ok(expr)
+    }
+
+    /// Makes a bound expression ready for DataFusion, which would take a bare number for a position.
+    pub fn finish(&self, bound: ast::Expr) -> Result<ast::Expr> {
+        if self.is_operand(&bound) { Ok(bound) } else { self.defer(bound) }
+    }
+
+    pub fn value(&self, expr: &ast::Expr) -> Result<ast::Expr> {
+        self.finish(self.bind(expr)?)
+    }
+
+    /// Even a bare column is deferred here, since DataFusion would check the type of a condition.
+    pub fn condition(&self, expr: &ast::Expr) -> Result<ast::Expr> {
+        self.defer(ast::Expr::Nested(self.bind(expr)?.into()))
+    }
+
+    /// Binds a value in a clause that is evaluated before grouping.
+    pub fn row_value(&self, expr: &ast::Expr, clause: &str) -> Result<ast::Expr> {
+        refuse_aggregates(self.value(expr)?, clause)
+    }
+
+    pub fn row_condition(&self, expr: &ast::Expr, clause: &str) -> Result<ast::Expr> {
+        refuse_aggregates(self.condition(expr)?, clause)
+    }
+
+    /// Replaces an operation whose operands are bound by a call of its deferred function.
+    pub fn defer(&self, mut operation: ast::Expr) -> Result<ast::Expr> {
+        let operands = self.take_operands(&mut operation);
+        self.deferred_call(operation, operands)
+    }
+
+    pub fn defer_operator(
+        &self,
+        left: &ast::Expr,
+        op: ast::BinaryOperator,
+        right: &ast::Expr,
+    ) -> Result<ast::Expr> {
+        self.defer(ast::Expr::BinaryOp { left: left.clone().into(), op, right: right.clone().into() })
+    }
+
+    pub fn alias(&self, name: &str) -> Option<(usize, &'a Item)> {
+        self.aliases.iter().enumerate().find(|(_, item)| is_same_name(&item.name, name))
+    }
+
+    fn deferred_call(&self, template: ast::Expr, operands: Vec<ast::Expr>) -> Result<ast::Expr> {
+        Ok(call_of(&self.context.defer(template, operands.len())?, operands))
+    }
+
+    /// Replaces the outermost operands within an operation by placeholders, and returns them.
+    fn take_operands(&self, operation: &mut ast::Expr) -> Vec<ast::Expr> {
+        let mut taker = OperandTaker { binder: self, operands: Vec::new() };
+        let _ = VisitMut::visit(operation, &mut taker);
+        taker.operands
+    }
+
+    /// Whether DataFusion's planner must see this bound expression, or already sees a deferred call.
+    fn is_operand(&self, expr: &ast::Expr) -> bool {
+        use ast::Expr::*;
+        match expr {
+            Identifier(_) | CompoundIdentifier(_) | Subquery(_) | InSubquery { .. } | Exists { .. } => true,
+            AnyOp { .. } | AllOp { .. } => true,
+            Function(call) => {
+                call.over.is_some() || is_aggregate(call) || self.context.is_deferred(&name_of(call))
+            }
+            _ => false,
+        }
+    }
+}
+
+fn name_of(call: &ast::Function) -> String {
+    call.name.to_string().to_lowercase()
+}
+
+fn is_aggregate(call: &ast::Function) -> bool {
+    call.over.is_none() && is_aggregate_name(&name_of(call))
+}
+
+/// Finds the first node outside any subquery for which `pick` returns something.
+pub fn find_node<T>(syntax: &impl Visit, pick: impl Fn(&ast::Expr) -> Option<T>) -> Option<T> {
+    struct Finder<F>(F, usize);
+    impl<T, F: Fn(&ast::Expr) -> Option<T>> Visitor for Finder<F> {
+        type Break = T;
+
+        fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<T> {
+            self.1 += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<T> {
+            self.1 -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<T> {
+            (self.1 == 0)
+                .then(|| self.0(expr))
+                .flatten()
+                .map_or(ControlFlow::Continue(()), ControlFlow::Break)
+        }
+    }
+    syntax.visit(&mut Finder(pick, 0)).break_value()
+}
+
+/// Returns the name of an aggregate function that is called outside any subquery.
+pub fn find_aggregate(syntax: &impl Visit) -> Option<String> {
+    find_node(syntax, |expr| match expr {
+        ast::Expr::Function(call) if is_aggregate(call) => Some(name_of(call)),
+        _ => None,
+    })
+}
+
+pub fn refuse_aggregates<T: Visit>(syntax: T, clause: &str) -> Result<T> {
+    find_aggregate(&syntax).map_or(Ok(syntax), |name| not_impl_err!("the aggregate {name} inside {clause}"))
+}
+
+struct OperandTaker<'a> {
+    binder: &'a ExprBinder<'a>,
+    operands: Vec<ast::Expr>,
+}
+
+impl VisitorMut for OperandTaker<'_> {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        if self.binder.is_operand(expr) {
+            let placeholder = ast::Expr::Identifier(quoted(&self.operands.len().to_string()));
+            self.operands.push(std::mem::replace(expr, placeholder));
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Binds one expression, from its leaves up.
+struct BindingVisitor<'a> {
+    binder: &'a ExprBinder<'a>,
+    /// A subquery is bound as a whole when it is entered, so its nodes are skipped.
+    subquery_depth: usize,
+    aggregate_depth: usize,
+    /// The nodes that aliases have added. A chain of aliases can double them at each step.
+    alias_nodes: usize,
+}
+
+impl VisitorMut for BindingVisitor<'_> {
+    type Break = DataFusionError;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Self::Break> {
+        self.subquery_depth += 1;
+        if self.subquery_depth > 1 {
+            return ControlFlow::Continue(());
+        }
+        control_flow(self.binder.subqueries.bind_subquery(query, self.binder.scope))
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Self::Break> {
+        self.subquery_depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Self::Break> {
+        if self.subquery_depth > 0 {
+            return ControlFlow::Continue(());
+        }
+        self.aggregate_depth += usize::from(matches!(expr, ast::Expr::Function(call) if is_aggregate(call)));
+        control_flow(rewrite::before_binding(expr))
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Self::Break> {
+        if self.subquery_depth > 0 {
+            return ControlFlow::Continue(());
+        }
+        self.aggregate_depth -= usize::from(matches!(expr, ast::Expr::Function(call) if is_aggregate(call)));
+        control_flow(update(expr, |node| self.bind_node(node)))
+    }
+}
+
+fn update(expr: &mut ast::Expr, change: impl FnOnce(ast::Expr) -> Result<ast::Expr>) -> Result<()> {
+    *expr = change(std::mem::replace(expr, ast::Expr::value(ast::Value::Null)))?;
+    Ok(())
+}
+
+impl BindingVisitor<'_> {
+    /// Binds a node whose children are bound.
+    fn bind_node(&mut self, mut node: ast::Expr) -> Result<ast::Expr> {
+        let binder = self.binder;
+        match node {
+            ast::Expr::Identifier(name) => return self.resolve(&[name]),
+            ast::Expr::CompoundIdentifier(parts) => return self.resolve(&parts),
+            ast::Expr::Nested(inner) if binder.is_operand(&inner) => return Ok(*inner),
+            ast::Expr::Tuple(_) => return Ok(node),
+            _ => rewrite::after_binding(&mut node)?,
+        }
+        if !binder.is_operand(&node) {
+            let operands = binder.take_operands(&mut node);
+            return if operands.is_empty() { Ok(node) } else { binder.deferred_call(node, operands) };
+        }
+        match &mut node {
+            ast::Expr::Function(call) => self.finish_call(call)?,
+            ast::Expr::InSubquery { expr: left, .. }
+            | ast::Expr::AnyOp { left, .. }
+            | ast::Expr::AllOp { left, .. } => update(left, |left| binder.finish(left))?,
+            _ => {}
+        }
+        Ok(node)
+    }
+
+    /// Defers the constants among the arguments of an aggregate or a window function.
+    fn finish_call(&self, call: &mut ast::Function) -> Result<()> {
+        if is_aggregate(call) {
+            refuse_aggregates((call.args).clone(), "another aggregate")?;
+            refuse_aggregates(call.filter.clone(), "FILTER")?;
+        }
+        let mut exprs = Vec::from_iter(call.filter.as_deref_mut());
+        exprs.extend(call.within_group.iter_mut().map(|key| &mut key.expr));
+        if let Some(ast::WindowType::WindowSpec(window)) = &mut call.over {
+            exprs.extend(
+                window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr)),
+            );
+        }
+        if let ast::FunctionArguments::List(list) = &mut call.args {
+            exprs.extend(list.args.iter_mut().filter_map(|argument| match argument {
+                ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) => Some(expr),
+                _ => None,
+            }));
+        }
+        exprs.into_iter().try_for_each(|expr| update(expr, |expr| self.binder.finish(expr)))
+    }
+
+    fn resolve(&mut self, parts: &[Ident]) -> Result<ast::Expr> {
+        let binder = self.binder;
+        let column = binder.scope.find(parts)?.map(|column| &column.expr);
+        let is_ungrouped = |column: &ast::Expr| {
+            let reads_it = |key| find_node(key, |node| (node == column).then_some(())).is_some();
+            self.aggregate_depth == 0 && binder.keys.is_some_and(|keys| !keys.iter().any(reads_it))
+        };
+        if let [name] = parts
+            && column.is_none_or(is_ungrouped)
+            && let Some((_, item)) = binder.alias(&name.value)
+        {
+            self.alias_nodes += count_nodes(&item.expr)?;
+            if self.alias_nodes > MAX_NODES {
+                return plan_err!("an expression is too large once its aliases are written out");
+            }
+            return Ok(item.expr.clone());
+        }
+        if let Some(column) = column {
+            return Ok(column.clone());
+        }
+        for scope in binder.outer.iter().rev() {
+            if let Some(column) = scope.find(parts)? {
+                return Ok(column.expr.clone());
+            }
+        }
+        Err(binder
+            .scope
+            .unknown_column(&Vec::from_iter(parts.iter().map(|part| part.value.as_str())).join(".")))
+    }
+}

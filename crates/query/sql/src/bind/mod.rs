@@ -1,0 +1,291 @@
+//! The binder: resolves every name in a query's syntax tree, before DataFusion plans it.
+//!
+//! DataFusion's rules for names are PostgreSQL's. Ours are those of Spark and DuckDB: a name matches in any case,
+//! a select list may repeat a name, and an alias may be used later in its own SELECT. So the binder gives every
+//! relation and every select item a unique id, and rewrites each reference to use those ids. It also expands
+//! wildcards, USING and grouping sets, and [defers](crate::deferred) the scalar expressions.
+//!
+//! This module binds queries and FROM clauses, `select` binds the other clauses, and `expr` binds expressions.
+
+mod expr;
+mod grouping_sets;
+mod rewrite;
+mod scope;
+mod select;
+
+use arrow::datatypes::DataType;
+use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
+use datafusion_sql::sqlparser::ast::{
+    self, JoinConstraint, JoinOperator, LimitClause, SetExpr, SetOperator, SetQuantifier, TableAlias,
+    TableFactor,
+};
+
+use self::expr::{BindSubquery, ExprBinder};
+use self::rewrite::{call_of, number};
+use self::scope::{OutputColumn, Scope, ScopeColumn, quoted};
+use self::select::SelectBinder;
+use crate::context::Context;
+use crate::names::UniqueNames;
+use crate::parse::{refers_to_cte, refuse, unqualified_name};
+
+/// Binds a query in place, and returns the names of its result's columns.
+pub fn bind(context: &Context, query: &mut ast::Query) -> Result<Vec<String>> {
+    let columns = Binder { context, ctes: Vec::new(), outer: Vec::new() }.query(query)?;
+    let mut names = UniqueNames::default();
+    Ok(columns.iter().map(|column| names.claim(&column.name)).collect())
+}
+
+/// Binds one query. A nested query gets a copy.
+#[derive(Clone)]
+struct Binder<'a> {
+    context: &'a Context,
+    ctes: Vec<Cte>,
+    /// The scopes of the enclosing queries, with the innermost last.
+    outer: Vec<&'a Scope>,
+}
+
+#[derive(Clone)]
+struct Cte {
+    name: String,
+    id: String,
+    columns: Vec<OutputColumn>,
+}
+
+impl BindSubquery for Binder<'_> {
+    fn bind_subquery(&self, query: &mut ast::Query, enclosing: &Scope) -> Result<()> {
+        let mut binder: Binder = self.clone();
+        binder.outer.push(enclosing);
+        binder.query(query).map(drop)
+    }
+}
+
+impl Binder<'_> {
+    fn expressions<'s>(&'s self, scope: &'s Scope) -> ExprBinder<'s> {
+        ExprBinder::new(self.context, scope, &self.outer, self)
+    }
+
+    fn query(mut self, query: &mut ast::Query) -> Result<Vec<OutputColumn>> {
+        refuse(&[
+            (!query.pipe_operators.is_empty(), "pipe operators"),
+            (!query.locks.is_empty() || query.for_clause.is_some(), "FOR"),
+            (query.settings.is_some() || query.format_clause.is_some(), "SETTINGS and FORMAT"),
+        ])?;
+        for cte in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
+            let columns = rename_columns(self.clone().query(&mut cte.query)?, Some(&mut cte.alias))?;
+            let id = self.context.new_id(&cte.alias.name.value);
+            let name = std::mem::replace(&mut cte.alias.name, quoted(&id)).value;
+            cte.materialized = None;
+            self.ctes.push(Cte { name, id, columns });
+        }
+        self.limit(query)?;
+        if let SetExpr::Select(select) = &mut *query.body {
+            return self.select(select, query.order_by.as_mut());
+        }
+        let columns = self.set_expr(&mut query.body)?;
+        let scope = Scope::of_relation(None, None, &columns);
+        SelectBinder::of_columns(self.expressions(&scope)).order_by(query.order_by.as_mut())?;
+        Ok(columns)
+    }
+
+    /// Reduces every spelling of LIMIT and OFFSET to the one that DataFusion accepts.
+    fn limit(&self, query: &mut ast::Query) -> Result<()> {
+        let (mut limit, offset) = match query.limit_clause.take() {
+            None => (None, None),
+            Some(LimitClause::OffsetCommaLimit { offset, limit }) => (Some(limit), Some(offset)),
+            Some(LimitClause::LimitOffset { limit, offset, limit_by }) => {
+                refuse(&[(!limit_by.is_empty(), "LIMIT BY")])?;
+                (limit, offset.map(|offset| offset.value))
+            }
+        };
+        if let Some(fetch) = query.fetch.take() {
+            refuse(&[(
+                fetch.percent || fetch.with_ties || limit.is_some(),
+                "FETCH with PERCENT, TIES or LIMIT",
+            )])?;
+            limit = Some(fetch.quantity.unwrap_or_else(|| number("1")));
+        }
+        let no_columns = Scope::default();
+        let bind = |count: ast::Expr| self.expressions(&no_columns).row_value(&count, "LIMIT");
+        let offset =
+            offset.map(bind).transpose()?.map(|value| ast::Offset { value, rows: ast::OffsetRows::None });
+        let limit = limit.map(bind).transpose()?;
+        query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: Vec::new() });
+        Ok(())
+    }
+
+    fn set_expr(&self, body: &mut SetExpr) -> Result<Vec<OutputColumn>> {
+        match body {
+            SetExpr::Select(select) => self.select(select, None),
+            SetExpr::Query(query) => self.clone().query(query),
+            SetExpr::SetOperation { left, op, set_quantifier, right } => {
+                match (&op, &set_quantifier) {
+                    (_, SetQuantifier::None | SetQuantifier::Distinct)
+                    | (SetOperator::Union, SetQuantifier::All) => {}
+                    // DataFusion would get the number of duplicates wrong in INTERSECT ALL and EXCEPT ALL.
+                    _ => return not_impl_err!("{op} {set_quantifier}"),
+                }
+                self.set_expr(right)?;
+                self.set_expr(left)
+            }
+            SetExpr::Values(values) => {
+                let no_columns = Scope::default();
+                for value in values.rows.iter_mut().flat_map(|row| row.iter_mut()) {
+                    *value = self.expressions(&no_columns).row_value(value, "VALUES")?;
+                }
+                let width = values.rows.first().map_or(0, |row| row.len());
+                let column =
+                    |number| OutputColumn { name: format!("col{number}"), id: format!("column{number}") };
+                Ok((1..=width).map(column).collect())
+            }
+            other => not_impl_err!("{other} as a query"),
+        }
+    }
+
+    fn select(
+        &self,
+        select: &mut ast::Select,
+        order_by: Option<&mut ast::OrderBy>,
+    ) -> Result<Vec<OutputColumn>> {
+        let mut scope = Scope::default();
+        for from in &mut select.from {
+            scope.columns.extend(self.joined_tables(from)?.columns);
+        }
+        SelectBinder::bind(self.expressions(&scope), select, order_by)
+    }
+
+    fn joined_tables(&self, from: &mut ast::TableWithJoins) -> Result<Scope> {
+        let first = self.relation(&mut from.relation)?;
+        from.joins.iter_mut().try_fold(first, |left, join| self.join(left, join))
+    }
+
+    fn relation(&self, factor: &mut TableFactor) -> Result<Scope> {
+        let (own_name, columns, alias) = match factor {
+            TableFactor::Table {
+                name, alias, args: None, sample: None, version: None, partitions, ..
+            } if partitions.is_empty() => {
+                let own_name = unqualified_name(name)?.value.clone();
+                let (id, columns) = match self.ctes.iter().rfind(|cte| refers_to_cte(name, &cte.name)) {
+                    Some(cte) => (cte.id.clone(), cte.columns.clone()),
+                    None => (own_name.clone(), self.table_columns(&own_name)?),
+                };
+                *name = vec![quoted(&id)].into();
+                (Some(own_name), columns, alias)
+            }
+            TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
+                (None, self.clone().query(subquery)?, alias)
+            }
+            TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                return self.joined_tables(table_with_joins);
+            }
+            other => return not_impl_err!("FROM {other}"),
+        };
+        let columns = rename_columns(columns, alias.as_mut())?;
+        let name = alias.take().map(|alias| alias.name.value).or(own_name);
+        let id = self.context.new_id(name.as_deref().unwrap_or("subquery"));
+        *alias = Some(TableAlias { explicit: true, name: quoted(&id), columns: Vec::new(), at: None });
+        Ok(Scope::of_relation(name.as_deref(), Some(&id), &columns))
+    }
+
+    fn table_columns(&self, name: &str) -> Result<Vec<OutputColumn>> {
+        let schema = &self.context.table(name)?.schema;
+        // A table lists each field of a struct as a column of its own, and only those can be read.
+        let fields = schema.fields().iter().filter(|field| !matches!(field.data_type(), DataType::Struct(_)));
+        Ok(fields
+            .map(|field| OutputColumn { name: field.name().clone(), id: field.name().clone() })
+            .collect())
+    }
+
+    fn join(&self, left: Scope, join: &mut ast::Join) -> Result<Scope> {
+        use JoinOperator::*;
+        let right = self.relation(&mut join.relation)?;
+        let (side, constraint) = match &mut join.join_operator {
+            Join(on) | Inner(on) | CrossJoin(on) | Left(on) | LeftOuter(on) => (JoinOutput::Left, on),
+            Right(on) | RightOuter(on) => (JoinOutput::Right, on),
+            FullOuter(on) => (JoinOutput::Either, on),
+            Semi(on) | LeftSemi(on) | Anti(on) | LeftAnti(on) => (JoinOutput::OnlyLeft, on),
+            RightSemi(on) | RightAnti(on) => (JoinOutput::OnlyRight, on),
+            _ => return not_impl_err!("{}", join.to_string().trim()),
+        };
+        let shared = shared_columns(&left, &right, constraint)?;
+        let mut both = Scope { columns: [&left.columns[..], &right.columns].concat() };
+        let expressions = self.expressions(&both);
+        let mut merged = Vec::new();
+        let mut equalities = Vec::new();
+        for &(left_position, right_position) in &shared {
+            let pair = [&left.columns[left_position].expr, &right.columns[right_position].expr];
+            equalities.push(expressions.defer_operator(pair[0], ast::BinaryOperator::Eq, pair[1])?);
+            let expr = match side {
+                JoinOutput::Right => pair[1].clone(),
+                JoinOutput::Either => expressions.defer(call_of("coalesce", pair))?,
+                _ => pair[0].clone(),
+            };
+            merged.push(ScopeColumn { relation: None, expr, ..left.columns[left_position].clone() });
+        }
+        if let JoinConstraint::On(condition) = constraint {
+            *condition = expressions.row_condition(condition, "ON")?;
+        } else if *constraint != JoinConstraint::None {
+            let and = |all, next| expressions.defer_operator(&all, ast::BinaryOperator::And, next);
+            let first = equalities.first().cloned().unwrap_or(ast::Expr::value(ast::Value::Boolean(true)));
+            *constraint = JoinConstraint::On(equalities.iter().skip(1).try_fold(first, and)?);
+        }
+        for (left_position, right_position) in shared {
+            both.columns[left_position].is_merged = true;
+            both.columns[left.columns.len() + right_position].is_merged = true;
+        }
+        join.join_operator = match join.join_operator.clone() {
+            Semi(on) => LeftSemi(on),
+            Anti(on) => LeftAnti(on),
+            other => other,
+        };
+        Ok(match side {
+            JoinOutput::OnlyLeft => left,
+            JoinOutput::OnlyRight => right,
+            _ => Scope { columns: [merged, both.columns].concat() },
+        })
+    }
+}
+
+/// The side from which a join takes a USING column. Semi and anti joins have the columns of only one side.
+#[derive(Clone, Copy)]
+enum JoinOutput {
+    Left,
+    Right,
+    Either,
+    OnlyLeft,
+    OnlyRight,
+}
+
+/// Returns the positions on both sides of the columns that USING or NATURAL joins on.
+fn shared_columns(left: &Scope, right: &Scope, constraint: &JoinConstraint) -> Result<Vec<(usize, usize)>> {
+    let mut shared = Vec::new();
+    if let JoinConstraint::Using(names) = constraint {
+        for name in names {
+            let name = &unqualified_name(name)?.value;
+            let position = |side: &Scope| {
+                side.position(None, name)?
+                    .ok_or_else(|| plan_datafusion_err!("the USING column \"{name}\" is not on both sides"))
+            };
+            shared.push((position(left)?, position(right)?));
+        }
+    } else if *constraint == JoinConstraint::Natural {
+        for (left_position, column) in left.visible(None) {
+            shared.extend(right.position(None, &column.name)?.map(|position| (left_position, position)));
+        }
+    }
+    Ok(shared)
+}
+
+/// Applies the column names after an alias, as in `AS t(a, b)`, and removes them from the syntax.
+fn rename_columns(
+    mut columns: Vec<OutputColumn>,
+    alias: Option<&mut TableAlias>,
+) -> Result<Vec<OutputColumn>> {
+    let Some(alias) = alias else { return Ok(columns) };
+    if alias.columns.len() > columns.len() {
+        return plan_err!("{} has only {} columns to name", alias.name, columns.len());
+    }
+    for (column, new) in columns.iter_mut().zip(std::mem::take(&mut alias.columns)) {
+        column.name = new.name.value;
+    }
+    Ok(columns)
+}

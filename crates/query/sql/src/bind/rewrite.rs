@@ -1,0 +1,135 @@
+//! Rewrites the syntax that DataFusion would misinterpret, and refuses what means different things in Spark and
+//! in DuckDB.
+
+use std::borrow::Borrow;
+
+use datafusion_common::{Result, plan_err};
+use datafusion_sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident};
+
+const AMBIGUOUS_TRIM: &str = "Spark and DuckDB take the two arguments of trim, ltrim and rtrim in opposite orders: \
+                              write TRIM(BOTH 'x' FROM s), or LEADING or TRAILING in place of BOTH";
+
+/// Looks at a node while it is still as the user wrote it.
+pub fn before_binding(expr: &mut ast::Expr) -> Result<()> {
+    match expr {
+        ast::Expr::BinaryOp { op: ast::BinaryOperator::BitwiseXor, .. } => {
+            plan_err!("^ is XOR in Spark and a power in DuckDB: write xor(a, b) or power(a, b) for {expr}")
+        }
+        ast::Expr::Trim { trim_characters: Some(_), .. } => plan_err!("{AMBIGUOUS_TRIM}"),
+        _ => Ok(()),
+    }
+}
+
+/// Rewrites a node whose children are bound.
+pub fn after_binding(expr: &mut ast::Expr) -> Result<()> {
+    match expr {
+        ast::Expr::Value(value) if let ast::Value::Number(digits, true) = &value.value => {
+            *expr = call_of("long_literal", [&number(digits)])
+        }
+        // 1.5 is a decimal, but 1.5e0 is a double.
+        ast::Expr::Value(value) => {
+            if let ast::Value::Number(digits, _) = &value.value
+                && digits.contains(['e', 'E'])
+            {
+                *expr = ast::Expr::TypedString(ast::TypedString {
+                    data_type: ast::DataType::DoublePrecision,
+                    value: ast::Value::SingleQuotedString(digits.clone()).into(),
+                    uses_odbc_syntax: false,
+                });
+            }
+        }
+        ast::Expr::BinaryOp { left, op: ast::BinaryOperator::DuckIntegerDivide, right } => {
+            *expr = call_of("div", [&**left, &**right])
+        }
+        // DataFusion would check the operand's type by its own rules, before any implicit cast is added.
+        ast::Expr::UnaryOp { op, expr: operand } => match (op, &**operand) {
+            (ast::UnaryOperator::Minus, ast::Expr::Interval(_)) => {}
+            (ast::UnaryOperator::Minus, ast::Expr::Value(value))
+                if matches!(value.value, ast::Value::Number(..)) => {}
+            (ast::UnaryOperator::Minus, operand) => *expr = call_of("negative", [operand]),
+            (ast::UnaryOperator::Plus, operand) => *expr = call_of("positive", [operand]),
+            (ast::UnaryOperator::Not, ast::Expr::InSubquery { .. } | ast::Expr::Exists { .. }) => {
+                *expr = (**operand).clone();
+                if let ast::Expr::InSubquery { negated, .. } | ast::Expr::Exists { negated, .. } = expr {
+                    *negated = !*negated;
+                }
+            }
+            (ast::UnaryOperator::Not, operand) => *expr = call_of("not", [operand]),
+            _ => {}
+        },
+        ast::Expr::Function(call) => match as_operator(call) {
+            Some(operation) => *expr = operation,
+            None => rewrite_call(call)?,
+        },
+        _ => {}
+    }
+    Ok(())
+}
+
+pub fn number(digits: &str) -> ast::Expr {
+    ast::Expr::value(ast::Value::Number(digits.into(), false))
+}
+
+pub fn call_of(name: &str, operands: impl IntoIterator<Item = impl Borrow<ast::Expr>>) -> ast::Expr {
+    let args = operands
+        .into_iter()
+        .map(|operand| FunctionArg::Unnamed(FunctionArgExpr::Expr(operand.borrow().clone())));
+    let list =
+        ast::FunctionArgumentList { duplicate_treatment: None, args: args.collect(), clauses: Vec::new() };
+    ast::Expr::Function(ast::Function {
+        name: vec![Ident::new(name)].into(),
+        uses_odbc_syntax: false,
+        parameters: FunctionArguments::None,
+        args: FunctionArguments::List(list),
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group: Vec::new(),
+    })
+}
+
+/// The operator that a call of `xor` or `mod` stands for.
+fn as_operator(call: &ast::Function) -> Option<ast::Expr> {
+    let op = match call.name.to_string().to_lowercase().as_str() {
+        "xor" => ast::BinaryOperator::PGBitwiseXor,
+        "mod" => ast::BinaryOperator::Modulo,
+        _ => return None,
+    };
+    let FunctionArguments::List(list) = &call.args else { return None };
+    let operand = |argument: &FunctionArg| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => {
+            Some(Box::new(ast::Expr::Nested(expr.clone().into())))
+        }
+        _ => None,
+    };
+    let [left, right] = list.args.as_slice() else { return None };
+    Some(ast::Expr::BinaryOp { left: operand(left)?, op, right: operand(right)? })
+}
+
+fn rewrite_call(call: &mut ast::Function) -> Result<()> {
+    let name = call.name.to_string().to_lowercase();
+    let FunctionArguments::List(list) = &mut call.args else { return Ok(()) };
+    let unnamed = |expr| FunctionArg::Unnamed(FunctionArgExpr::Expr(expr));
+    match (name.as_str(), list.args.as_slice()) {
+        ("count", [] | [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)])
+            if list.duplicate_treatment.is_none() =>
+        {
+            list.args = vec![unnamed(number("1"))]
+        }
+        (_, [FunctionArg::Unnamed(FunctionArgExpr::Wildcard | FunctionArgExpr::QualifiedWildcard(_))]) => {
+            return plan_err!("{call} needs a column or an expression in place of *");
+        }
+        ("ltrim" | "rtrim", [_, _]) => return plan_err!("{AMBIGUOUS_TRIM}"),
+        // As in Spark, the substring comes first. DataFusion treats `position` as an alias of `strpos`.
+        ("position", [_, _]) => {
+            list.args.swap(0, 1);
+            call.name = vec![Ident::new("strpos")].into();
+        }
+        ("year" | "quarter" | "month" | "week" | "day" | "hour" | "minute", [_]) => {
+            list.args.insert(0, unnamed(ast::Expr::value(ast::Value::SingleQuotedString(name))));
+            call.name = vec![Ident::new("date_part")].into();
+        }
+        _ => {}
+    }
+    Ok(())
+}

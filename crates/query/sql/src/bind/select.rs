@@ -1,0 +1,248 @@
+//! Binds the clauses of one SELECT, other than FROM.
+
+use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
+use datafusion_sql::sqlparser::ast::{
+    self, GroupByExpr, OrderByExpr, OrderByKind, SelectItem, SelectItemQualifiedWildcardKind,
+    WildcardAdditionalOptions,
+};
+
+use super::expr::{ExprBinder, Item, find_aggregate, find_node, refuse_aggregates};
+use super::grouping_sets;
+use super::rewrite::number;
+use super::scope::{OutputColumn, quoted};
+use crate::parse::{refuse, unqualified_name};
+
+pub struct SelectBinder<'a> {
+    expressions: ExprBinder<'a>,
+    items: Vec<Item>,
+    /// The keys of all grouping sets, if the SELECT aggregates.
+    keys: Option<Vec<ast::Expr>>,
+}
+
+impl<'a> SelectBinder<'a> {
+    /// For the ORDER BY of a set operation, which sees only that operation's columns.
+    pub fn of_columns(expressions: ExprBinder<'a>) -> Self {
+        let items =
+            expressions.scope.columns.iter().map(|it| Item { name: it.name.clone(), expr: it.expr.clone() });
+        Self { expressions, items: items.collect(), keys: None }
+    }
+
+    pub fn bind(
+        expressions: ExprBinder<'a>,
+        select: &mut ast::Select,
+        order_by: Option<&mut ast::OrderBy>,
+    ) -> Result<Vec<OutputColumn>> {
+        refuse_extensions(select)?;
+        let mut binder = Self { expressions, items: Vec::new(), keys: None };
+        select.projection.iter().try_for_each(|item| binder.add_item(item))?;
+        if binder.items.is_empty() {
+            return plan_err!("the select list is empty");
+        }
+        if let Some(condition) = &mut select.selection {
+            *condition = binder.with_aliases().row_condition(condition, "WHERE")?;
+        }
+        binder.group_by(select)?;
+        for condition in select.having.iter_mut().chain(&mut select.qualify) {
+            *condition = binder.with_aliases().condition(condition)?;
+        }
+        binder.named_windows(select)?;
+        if let Some(ast::Distinct::On(keys)) = &mut select.distinct {
+            for key in keys {
+                *key = expressions.finish(binder.sort_key(key)?)?;
+            }
+        }
+        binder.order_by(order_by)?;
+        select.projection.clear();
+        let mut columns = Vec::new();
+        for Item { name, expr } in binder.items {
+            let id = expressions.context.new_id(&name);
+            select
+                .projection
+                .push(SelectItem::ExprWithAlias { expr: expressions.finish(expr)?, alias: quoted(&id) });
+            columns.push(OutputColumn { name, id });
+        }
+        Ok(columns)
+    }
+
+    fn with_aliases(&self) -> ExprBinder<'_> {
+        let mut expressions: ExprBinder = self.expressions;
+        expressions.aliases = &self.items;
+        expressions.keys = self.keys.as_deref();
+        expressions
+    }
+
+    fn add_item(&mut self, item: &SelectItem) -> Result<()> {
+        let (expr, name) = match item {
+            SelectItem::UnnamedExpr(expr) => (expr, self.default_name(expr)?),
+            SelectItem::ExprWithAlias { expr, alias } => (expr, alias.value.clone()),
+            SelectItem::Wildcard(options) => return self.add_wildcard(None, options),
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options) => {
+                return self.add_wildcard(Some(&unqualified_name(name)?.value), options);
+            }
+            _ => return not_impl_err!("SELECT {item}"),
+        };
+        self.items.push(Item { name, expr: self.with_aliases().bind(expr)? });
+        Ok(())
+    }
+
+    /// A column keeps its own spelling, a struct's field has its last name, and anything else has its text.
+    fn default_name(&self, expr: &ast::Expr) -> Result<String> {
+        let parts = match expr {
+            ast::Expr::Identifier(name) => std::slice::from_ref(name),
+            ast::Expr::CompoundIdentifier(parts) => parts,
+            _ => return Ok(expr.to_string()),
+        };
+        let last = &parts[parts.len() - 1].value;
+        let column =
+            self.expressions.scope.find(parts)?.filter(|it| super::scope::is_same_name(&it.name, last));
+        Ok(column.map_or(last, |column| &column.name).clone())
+    }
+
+    fn add_wildcard(&mut self, relation: Option<&str>, options: &WildcardAdditionalOptions) -> Result<()> {
+        let scope = self.expressions.scope;
+        let other = WildcardAdditionalOptions { opt_exclude: None, opt_except: None, ..options.clone() };
+        if !other.to_string().is_empty() {
+            return not_impl_err!("*{other}");
+        }
+        let mut names = Vec::new();
+        match &options.opt_exclude {
+            Some(ast::ExcludeSelectItem::Single(name)) => names.push(unqualified_name(name)?),
+            Some(ast::ExcludeSelectItem::Multiple(list)) => {
+                names.extend(list.iter().map(unqualified_name).collect::<Result<Vec<_>>>()?)
+            }
+            None => {}
+        }
+        if let Some(except) = &options.opt_except {
+            names.extend([&except.first_element].into_iter().chain(&except.additional_elements));
+        }
+        let position = |name: &ast::Ident| {
+            scope.position(relation, &name.value)?.ok_or_else(|| scope.unknown_column(&name.value))
+        };
+        let excluded = names.into_iter().map(position).collect::<Result<Vec<_>>>()?;
+        if scope.visible(relation).next().is_none() {
+            return plan_err!(
+                "{} has no table to take columns from",
+                relation.map_or("*".into(), |it| format!("{it}.*"))
+            );
+        }
+        let included = scope.visible(relation).filter(|(position, _)| !excluded.contains(position));
+        self.items.extend(included.map(|(_, it)| Item { name: it.name.clone(), expr: it.expr.clone() }));
+        Ok(())
+    }
+
+    /// Binds an entry of GROUP BY or ORDER BY, where a bare number is a position in the select list.
+    fn entry(&self, expr: &ast::Expr) -> Result<ast::Expr> {
+        let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = expr else {
+            return self.with_aliases().bind(expr);
+        };
+        let item = digits.parse::<usize>().ok().and_then(|position| self.items.get(position.checked_sub(1)?));
+        item.map(|item| item.expr.clone()).ok_or_else(|| {
+            plan_datafusion_err!("{digits} is not a position in the select list, 1 to {}", self.items.len())
+        })
+    }
+
+    /// Replaces GROUP BY with a plain list of keys, or with one list of grouping sets.
+    fn group_by(&mut self, select: &mut ast::Select) -> Result<()> {
+        let finish = |key| refuse_aggregates(self.expressions.finish(key)?, "GROUP BY");
+        let mut sets = match &select.group_by {
+            GroupByExpr::Expressions(entries, _) if entries.is_empty() && select.having.is_none() => {
+                self.keys = self.items.iter().any(|item| find_aggregate(&item.expr).is_some()).then(Vec::new);
+                return Ok(());
+            }
+            GroupByExpr::Expressions(entries, modifiers) => {
+                grouping_sets::expand(entries, modifiers, &|entry| finish(self.entry(entry)?))?
+            }
+            GroupByExpr::All(modifiers) if modifiers.is_empty() => {
+                let items = self.items.iter().map(|item| &item.expr);
+                vec![items.filter(|expr| is_implicit_key(expr)).cloned().collect()]
+            }
+            other => return not_impl_err!("{other}"),
+        };
+        sets.iter_mut().for_each(|set| *set = distinct(std::mem::take(set)));
+        self.keys = Some(distinct(sets.concat()));
+        let entries = match &sets[..] {
+            [keys] if !keys.is_empty() => sets.remove(0),
+            _ => vec![ast::Expr::GroupingSets(sets)],
+        };
+        select.group_by = GroupByExpr::Expressions(entries, Vec::new());
+        Ok(())
+    }
+
+    fn named_windows(&self, select: &mut ast::Select) -> Result<()> {
+        for ast::NamedWindowDefinition(_, window) in &mut select.named_window {
+            let ast::NamedWindowExpr::WindowSpec(window) = window else { continue };
+            for key in
+                window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr))
+            {
+                *key = self.with_aliases().value(key)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// As a whole entry of ORDER BY or DISTINCT ON, the name of a result wins over that of a column.
+    fn sort_key(&self, expr: &ast::Expr) -> Result<ast::Expr> {
+        match expr {
+            ast::Expr::Identifier(name) if let Some((_, item)) = self.with_aliases().alias(&name.value) => {
+                Ok(item.expr.clone())
+            }
+            _ => self.entry(expr),
+        }
+    }
+
+    pub fn order_by(&self, order_by: Option<&mut ast::OrderBy>) -> Result<()> {
+        let Some(order_by) = order_by else { return Ok(()) };
+        let position = |index: usize| number(&(index + 1).to_string());
+        let all = |options: &ast::OrderByOptions| {
+            let entry =
+                |index| OrderByExpr { expr: position(index), options: options.clone(), with_fill: None };
+            (0..self.items.len()).map(entry).collect()
+        };
+        let bind_entry = |entry: &OrderByExpr| {
+            refuse(&[(entry.with_fill.is_some(), "WITH FILL")])?;
+            let key = self.sort_key(&entry.expr)?;
+            let expr = match self.items.iter().position(|item| item.expr == key) {
+                Some(index) => position(index),
+                None => self.expressions.finish(key)?,
+            };
+            Ok(OrderByExpr { expr, ..entry.clone() })
+        };
+        order_by.kind = OrderByKind::Expressions(match &order_by.kind {
+            OrderByKind::All(options) => all(options),
+            OrderByKind::Expressions(entries) => match &entries[..] {
+                [entry] if entry.expr.to_string().eq_ignore_ascii_case("all") => all(&entry.options),
+                _ => entries.iter().map(bind_entry).collect::<Result<_>>()?,
+            },
+        });
+        Ok(())
+    }
+}
+
+/// Whether GROUP BY ALL groups by this item: it reads a column, and has no aggregate or window function.
+fn is_implicit_key(item: &ast::Expr) -> bool {
+    let has = |test: fn(&ast::Expr) -> bool| find_node(item, |node| test(node).then_some(())).is_some();
+    has(|node| matches!(node, ast::Expr::CompoundIdentifier(_)))
+        && !has(|node| matches!(node, ast::Expr::Function(call) if call.over.is_some()))
+        && find_aggregate(item).is_none()
+}
+
+fn distinct(mut exprs: Vec<ast::Expr>) -> Vec<ast::Expr> {
+    let mut seen = std::collections::HashSet::new();
+    exprs.retain(|expr| seen.insert(expr.clone()));
+    exprs
+}
+
+/// DataFusion would silently ignore some of these clauses.
+fn refuse_extensions(select: &ast::Select) -> Result<()> {
+    let has_distribution =
+        !(select.cluster_by.is_empty() && select.distribute_by.is_empty() && select.sort_by.is_empty());
+    refuse(&[
+        (select.top.is_some(), "TOP; use LIMIT"),
+        (select.into.is_some(), "SELECT INTO; use CREATE TABLE ... AS"),
+        (select.exclude.is_some(), "EXCLUDE after the select list"),
+        (select.prewhere.is_some(), "PREWHERE; use WHERE"),
+        (!select.lateral_views.is_empty(), "LATERAL VIEW"),
+        (!select.connect_by.is_empty(), "CONNECT BY"),
+        (has_distribution, "CLUSTER BY, DISTRIBUTE BY and SORT BY"),
+    ])
+}

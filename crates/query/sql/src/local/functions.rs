@@ -1,0 +1,82 @@
+//! Aggregate and window functions in a local plan. DataFusion computes them, and they get the result types that
+//! they have on the workers.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
+use datafusion::functions_aggregate::all_default_aggregate_functions;
+use datafusion_common::{Result, not_impl_datafusion_err};
+use datafusion_expr::{AggregateUDF, Expr, WindowUDF, cast};
+use tidewater_aggregate::AggregateFunctionRef;
+use tidewater_expr::types;
+
+use super::scalar::Value;
+use crate::coerce;
+use crate::typed::TypedExpr;
+
+/// The arguments of a call, and the types to which its result must be cast.
+pub struct TypedCall {
+    pub arguments: Vec<Expr>,
+    pub storage: DataType,
+    pub nominal: DataType,
+}
+
+/// Returns DataFusion's version of an aggregate function, or of GROUPING.
+pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, TypedCall)> {
+    let function = AggregateFunctionRef::named(name);
+    let is_named =
+        |it: &Arc<AggregateUDF>| function.map_or(it.name() == name, |ours| ours.names().contains(&it.name()));
+    let implementation = all_default_aggregate_functions().into_iter().find(is_named).ok_or_else(|| {
+        not_impl_datafusion_err!(
+            "{name} as a window function, or over rows that the workers cannot aggregate"
+        )
+    })?;
+    let Some(function) = function else {
+        return Ok((implementation, as_they_are(arguments, DataType::Int64)));
+    };
+    let given = Vec::from_iter(arguments.iter().map(|argument| argument.storage.clone()));
+    let coerced = types::arguments_of(function, name, &given)?;
+    let storage = function.result_type(&coerced);
+    let nominal_arguments = Vec::from_iter(arguments.iter().map(|argument| argument.nominal.clone()));
+    let nominal =
+        function.nominal_type(&nominal_arguments).unwrap_or_else(|| crate::rules::nominal_type(&storage));
+    let prepare = |(argument, to): (&Value, &DataType)| {
+        let argument = argument.map(|value| value.cast(to)?.comparable())?.expr;
+        Ok(match (name, &storage) {
+            // DataFusion's sums wrap. In 256 bits they cannot, and the cast of the result reports an overflow.
+            ("sum", DataType::Decimal128(_, scale)) => {
+                cast(argument, DataType::Decimal256(DECIMAL256_MAX_PRECISION, *scale))
+            }
+            ("avg", _) => cast(argument, DataType::Float64),
+            _ => argument,
+        })
+    };
+    let arguments = arguments.iter().zip(&coerced).map(prepare).collect::<Result<_>>()?;
+    Ok((implementation, TypedCall { arguments, storage, nominal }))
+}
+
+/// Types a call of a function that exists only over windows.
+pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCall> {
+    if let ("lag" | "lead", [value, _, default]) = (function.name(), &mut arguments[..]) {
+        let unified = Value::map_all(&[value.clone(), default.clone()], coerce::unify)?;
+        value.clone_from(&unified[0]);
+        default.clone_from(&unified[1]);
+    }
+    if let Some(offset) = arguments.get_mut(usize::from(function.name() != "ntile")) {
+        *offset = offset.map(|offset: TypedExpr| offset.cast(&DataType::Int64))?;
+    }
+    Ok(match (function.name(), arguments.first()) {
+        ("percent_rank" | "cume_dist", _) => as_they_are(&arguments, DataType::Float64),
+        ("ntile", _) | (_, None) => {
+            TypedCall { nominal: DataType::Int32, ..as_they_are(&arguments, DataType::Int64) }
+        }
+        (_, Some(value)) => {
+            TypedCall { nominal: value.nominal.clone(), ..as_they_are(&arguments, value.storage.clone()) }
+        }
+    })
+}
+
+fn as_they_are(arguments: &[Value], result: DataType) -> TypedCall {
+    let arguments = arguments.iter().map(|argument| argument.expr.clone()).collect();
+    TypedCall { arguments, nominal: result.clone(), storage: result }
+}

@@ -1,0 +1,140 @@
+//! The part of a query that DataFusion runs in the client: whatever lies above the workers' aggregations.
+//!
+//! `resolve` rebuilds the logical plan with real types, and with the jobs' results and the tables as its leaves
+//! (`input`). Each scalar expression becomes one function that the workers' own evaluator computes (`scalar`), so
+//! it has the same value wherever it runs. This module optimizes and executes that plan, on one thread and within
+//! a memory limit. Sorts and aggregations spill to the temporary folder, and other operators fail if they do not fit.
+
+mod functions;
+mod input;
+mod resolve;
+mod scalar;
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::SchemaRef;
+use datafusion::execution::memory_pool::FairSpillPool;
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder};
+use datafusion::optimizer::Optimizer;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
+use datafusion::prelude::SessionConfig;
+use datafusion_common::{DataFusionError, Result};
+use datafusion_expr::LogicalPlan;
+use futures::StreamExt;
+use tidewater_expr::compile::root_cause;
+use tidewater_types::{ByteCount, Failure, FailureKind};
+use tokio::runtime::Runtime;
+
+use self::input::InputsExtension;
+pub use self::input::{Batches, InputId, LocalInputs};
+pub(crate) use self::resolve::Resolver;
+
+/// These rules evaluate an expression for rows that a filter or a CASE would have kept from it, where it may fail.
+const UNSAFE_RULES: [&str; 4] =
+    ["push_down_filter", "common_sub_expression_eliminate", "FilterPushdown", "FilterPushdown(Post)"];
+/// A long list of columns is cut off at this length in EXPLAIN.
+const MAX_EXPLAIN_LINE_CHARS: usize = 300;
+
+#[derive(Clone, Debug)]
+pub struct LocalPlan {
+    pub(crate) plan: LogicalPlan,
+    pub(crate) schema: SchemaRef,
+    /// The tables that it scans itself, as positions in [`crate::PlanningCatalog::tables`].
+    pub tables: Vec<usize>,
+}
+
+/// A running [`LocalPlan`]. It does its work while it is iterated, and blocks.
+pub struct LocalRows {
+    // The stream may own tasks, so it is dropped before the runtime.
+    stream: SendableRecordBatchStream,
+    runtime: Runtime,
+    schema: SchemaRef,
+    memory: ByteCount,
+}
+
+impl LocalPlan {
+    pub fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    /// Starts the plan. Its operators may reserve `memory` together.
+    pub fn execute(&self, inputs: Arc<dyn LocalInputs>, memory: ByteCount) -> Result<LocalRows, Failure> {
+        let (runtime, state, plan) = self.prepare(inputs, memory).map_err(planning_failure)?;
+        let stream = runtime.block_on(async { execute_stream(plan, state.task_ctx()) });
+        let stream = stream.map_err(|error| execution_failure(&error, memory))?;
+        Ok(LocalRows { stream, runtime, schema: self.schema(), memory })
+    }
+
+    /// Describes the operators, one to a line. It fails if DataFusion cannot run the plan.
+    pub fn explain(&self, inputs: Arc<dyn LocalInputs>) -> Result<String, Failure> {
+        let (_, _, plan) = self.prepare(inputs, ByteCount(0)).map_err(planning_failure)?;
+        let text = displayable(&*plan).indent(false).to_string();
+        let line = |line: &str| match line.char_indices().nth(MAX_EXPLAIN_LINE_CHARS) {
+            Some((end, _)) => format!("  {}...\n", &line[..end]),
+            None => format!("  {line}\n"),
+        };
+        Ok(text.lines().map(line).collect())
+    }
+
+    fn prepare(
+        &self,
+        inputs: Arc<dyn LocalInputs>,
+        memory: ByteCount,
+    ) -> Result<(Runtime, SessionState, Arc<dyn ExecutionPlan>)> {
+        // One partition keeps the rows of a table in their order.
+        let config =
+            SessionConfig::new().with_target_partitions(1).with_extension(Arc::new(InputsExtension(inputs)));
+        let pool = Arc::new(FairSpillPool::new(memory.0 as usize));
+        let mut rules = Optimizer::new().rules;
+        rules.retain(|rule| !UNSAFE_RULES.contains(&rule.name()));
+        let mut physical_rules = PhysicalOptimizer::new().rules;
+        physical_rules.retain(|rule| !UNSAFE_RULES.contains(&rule.name()));
+        let state = SessionStateBuilder::new()
+            .with_config(config)
+            .with_runtime_env(RuntimeEnvBuilder::new().with_memory_pool(pool).build_arc()?)
+            .with_optimizer_rules(rules)
+            .with_physical_optimizer_rules(physical_rules)
+            .with_aggregate_functions(datafusion::functions_aggregate::all_default_aggregate_functions())
+            .build();
+        let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+        let plan = runtime.block_on(state.create_physical_plan(&self.plan))?;
+        Ok((runtime, state, plan))
+    }
+}
+
+impl Iterator for LocalRows {
+    type Item = Result<RecordBatch, Failure>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let batch = self.runtime.block_on(self.stream.next())?.and_then(|batch| {
+            let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+            Ok(RecordBatch::try_new_with_options(self.schema.clone(), batch.columns().to_vec(), &options)?)
+        });
+        Some(batch.map_err(|error| execution_failure(&error, self.memory)))
+    }
+}
+
+fn planning_failure(error: DataFusionError) -> Failure {
+    Failure::invalid(root_cause(&error))
+}
+
+fn execution_failure(error: &DataFusionError, memory: ByteCount) -> Failure {
+    match error.find_root() {
+        DataFusionError::External(cause) if let Some(failure) = cause.downcast_ref::<Failure>() => {
+            failure.clone()
+        }
+        DataFusionError::ResourcesExhausted(_) => {
+            let message = format!(
+                "the part of the query that runs outside the workers needs more than {memory} for its joins, windows \
+                 and sorts. Aggregate or filter their inputs first, or raise --planning-memory. EXPLAIN shows what \
+                 runs where ({})",
+                root_cause(error)
+            );
+            Failure::new(FailureKind::Refused, message)
+        }
+        _ => Failure::data(root_cause(error)),
+    }
+}

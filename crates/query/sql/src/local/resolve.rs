@@ -1,0 +1,600 @@
+//! Rebuilds the untyped plan of a query as one that DataFusion can run.
+//!
+//! It works from the root down. The first subplan on each path that the workers can run becomes a job, whose
+//! result is a leaf. Every node above the leaves is built again with real types. Its columns correspond to those
+//! of the untyped node by position, and have names that are unique in the whole plan.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::datasource::provider_as_source;
+use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion_common::{
+    DFSchema, DFSchemaRef, JoinConstraint, JoinType, Result, ScalarValue, internal_err, not_impl_err,
+    plan_err,
+};
+use datafusion_expr::expr::{AggregateFunction, Exists, InSubquery, SetComparison, Sort, WindowFunction};
+use datafusion_expr::utils::{conjunction, split_conjunction};
+use datafusion_expr::{
+    Aggregate, BinaryExpr, Distinct, DistinctOn, Expr, ExprSchemable, Filter, GroupingSet, Join, LogicalPlan,
+    LogicalPlanBuilder, Operator, Subquery, Union, Values, Window, WindowFunctionDefinition, binary_expr,
+    lit,
+};
+use tidewater_expr::ScalarExpr;
+
+use super::LocalPlan;
+use super::functions::{self, TypedCall};
+use super::input::{InputId, InputProvider};
+use super::scalar::{Operands, Value};
+use crate::context::Context;
+use crate::lower::{self, ExprLowerer};
+use crate::names::{UniqueNames, column, display_name, without_id};
+use crate::pushdown::{GroupingKeys, RowRange, WorkerQuery, as_aggregate, push_down, reads_other_plans};
+use crate::typed::TypedExpr;
+use crate::{coerce, rules};
+
+/// A query may run at most this many jobs. Each use of a CTE counts, unless it makes the same job.
+const MAX_JOBS: usize = 64;
+
+pub struct Resolver<'a> {
+    context: &'a Context,
+    jobs: Vec<WorkerQuery>,
+    tables: Vec<usize>,
+    names: UniqueNames,
+    /// The columns of the enclosing queries, with the innermost last.
+    outer: Vec<Columns>,
+}
+
+/// A rebuilt node.
+struct Resolved {
+    plan: LogicalPlan,
+    /// How to read each column of the untyped node from `plan`.
+    values: Vec<Value>,
+}
+
+/// The columns that an untyped expression refers to, and what each has become.
+#[derive(Clone)]
+struct Columns {
+    schema: DFSchemaRef,
+    values: Vec<Value>,
+}
+
+impl Columns {
+    fn of(untyped: &LogicalPlan, resolved: &Resolved) -> Self {
+        Self { schema: untyped.schema().clone(), values: resolved.values.clone() }
+    }
+
+    fn get(&self, column: &datafusion_common::Column) -> Option<&Value> {
+        self.schema.maybe_index_of_column(column).map(|position| &self.values[position])
+    }
+}
+
+impl<'a> Resolver<'a> {
+    /// Returns the jobs of a query, the plan that runs over their results, and its columns' nominal types.
+    /// `result_names` is as for [`push_down`].
+    pub fn resolve(
+        context: &'a Context,
+        plan: &LogicalPlan,
+        result_names: Option<&[String]>,
+    ) -> Result<(Vec<WorkerQuery>, LocalPlan, Vec<DataType>)> {
+        let mut resolver = Self {
+            context,
+            jobs: Vec::new(),
+            tables: Vec::new(),
+            names: UniqueNames::default(),
+            outer: Vec::new(),
+        };
+        let Resolved { plan, mut values } = resolver.node(plan)?;
+        for (value, name) in values.iter_mut().zip(result_names.unwrap_or_default()) {
+            *value = Value {
+                name: name.clone(),
+                ..value.map(|it| lower::to_supported_type(coerce::as_duration(it)?, name))?
+            };
+        }
+        let schema = schema_of(&values);
+        let nominal_types = values.iter().map(|value| value.nominal.clone()).collect();
+        let plan = resolver.project(plan, values)?.plan;
+        Ok((resolver.jobs, LocalPlan { plan, schema, tables: resolver.tables }, nominal_types))
+    }
+
+    fn node(&mut self, plan: &LogicalPlan) -> Result<Resolved> {
+        if let Some(job) = push_down(self.context, plan, None)? {
+            return self.job_result(job);
+        }
+        match plan {
+            LogicalPlan::TableScan(scan) => self.table(scan.table_name.table(), None),
+            LogicalPlan::SubqueryAlias(alias) => self.node(&alias.input),
+            LogicalPlan::EmptyRelation(_) => Ok(Resolved { plan: plan.clone(), values: Vec::new() }),
+            LogicalPlan::Values(values) => self.literal_rows(values),
+            LogicalPlan::Projection(projection) => {
+                let (input, columns) = self.input(&projection.input)?;
+                let values = self.values(&projection.expr, &columns)?;
+                self.project(input.plan, values)
+            }
+            LogicalPlan::Filter(filter) => self.filter(filter),
+            LogicalPlan::Sort(sort) => {
+                let (input, columns) = self.input(&sort.input)?;
+                let keys = self.sort_keys_without_ties(&sort.expr, &columns)?;
+                let sort = datafusion_expr::Sort { expr: keys, input: input.plan.into(), fetch: None };
+                Ok(Resolved { plan: LogicalPlan::Sort(sort), values: input.values })
+            }
+            LogicalPlan::Limit(limit) => {
+                let RowRange { offset, limit: fetch } = RowRange::of(self.context, limit)?;
+                let input = self.node(&limit.input)?;
+                let limited = LogicalPlanBuilder::new(input.plan)
+                    .limit(offset as usize, fetch.map(|it| it as usize))?;
+                Ok(Resolved { plan: limited.build()?, values: input.values })
+            }
+            LogicalPlan::Distinct(Distinct::All(input)) => {
+                let input = self.node(input)?;
+                let keys = input.values.iter().map(comparable).collect::<Result<_>>()?;
+                let Resolved { plan, values } = self.project(input.plan, keys)?;
+                Ok(Resolved { plan: LogicalPlan::Distinct(Distinct::All(plan.into())), values })
+            }
+            LogicalPlan::Distinct(Distinct::On(distinct)) => self.distinct_on(distinct),
+            LogicalPlan::Union(union) => self.union(union),
+            LogicalPlan::Join(join) => self.join(join),
+            LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate),
+            LogicalPlan::Window(window) => self.window(window),
+            other => not_impl_err!("{}", other.display()),
+        }
+    }
+
+    fn input(&mut self, plan: &LogicalPlan) -> Result<(Resolved, Columns)> {
+        let resolved = self.node(plan)?;
+        let columns = Columns::of(plan, &resolved);
+        Ok((resolved, columns))
+    }
+
+    /// Returns a value as it will be read from a new column.
+    fn new_column(&mut self, name: &str, storage: DataType, nominal: DataType) -> (String, Value) {
+        let unique = self.names.claim(name);
+        let value = Value { expr: column(&unique), name: name.into(), storage, nominal };
+        (unique, value)
+    }
+
+    /// Gives each value a new column. Returns the aliased expressions, and the values that read them.
+    fn new_columns(&mut self, values: Vec<Value>) -> (Vec<Expr>, Vec<Value>) {
+        let alias = |Value { expr, name, storage, nominal }| {
+            let (unique, value) = self.new_column(&name, storage, nominal);
+            (expr.alias(unique), value)
+        };
+        values.into_iter().map(alias).unzip()
+    }
+
+    fn project(&mut self, input: LogicalPlan, values: Vec<Value>) -> Result<Resolved> {
+        let (exprs, values) = self.new_columns(values);
+        Ok(Resolved { plan: LogicalPlanBuilder::new(input).project(exprs)?.build()?, values })
+    }
+
+    fn job_result(&mut self, job: WorkerQuery) -> Result<Resolved> {
+        let schema = job.query.result_schema();
+        let nominal_types = job.nominal_types.clone();
+        let position = self.jobs.iter().position(|known| *known == job).unwrap_or_else(|| {
+            self.jobs.push(job);
+            self.jobs.len() - 1
+        });
+        if self.jobs.len() > MAX_JOBS {
+            return plan_err!("the query needs more than {MAX_JOBS} jobs");
+        }
+        let description = format!("the result of job {}", position + 1);
+        let mut leaf = self.leaf(InputId::JobResult(position), description, schema, None)?;
+        for (value, nominal) in leaf.values.iter_mut().zip(nominal_types) {
+            if nominal.is_null() {
+                value.expr = lit(ScalarValue::Null);
+                value.storage = DataType::Null;
+            }
+            value.nominal = nominal;
+        }
+        Ok(leaf)
+    }
+
+    fn table(&mut self, name: &str, filter: Option<ScalarExpr>) -> Result<Resolved> {
+        let position = self.context.table_position(name)?;
+        self.tables.push(position);
+        let schema = self.context.tables()[position].schema.clone();
+        self.leaf(InputId::Table(position), format!("the table {name}"), schema, filter)
+    }
+
+    fn leaf(
+        &mut self,
+        id: InputId,
+        description: String,
+        stored: SchemaRef,
+        filter: Option<ScalarExpr>,
+    ) -> Result<Resolved> {
+        let mut fields = Vec::new();
+        let mut values = Vec::new();
+        for field in stored.fields() {
+            let storage = field.data_type();
+            let (unique, value) =
+                self.new_column(field.name(), storage.clone(), rules::nominal_type(storage));
+            fields.push(Field::new(unique, storage.clone(), true));
+            values.push(value);
+        }
+        let provider = InputProvider { id, description, stored, renamed: Schema::new(fields).into(), filter };
+        let scan = LogicalPlanBuilder::scan("input", provider_as_source(Arc::new(provider)), None)?;
+        // The aliases drop the table's qualifier, so that every column in the plan is known by its name alone.
+        let unqualified =
+            scan.schema().columns().into_iter().map(|it| Expr::Column(it.clone()).alias(it.name));
+        let unqualified = Vec::from_iter(unqualified);
+        Ok(Resolved { plan: scan.project(unqualified)?.build()?, values })
+    }
+
+    fn literal_rows(&mut self, untyped: &Values) -> Result<Resolved> {
+        let no_columns = Columns { schema: DFSchema::empty().into(), values: Vec::new() };
+        let rows = untyped.values.iter().map(|row| self.values(row, &no_columns)).collect::<Result<_>>()?;
+        let rows = unify_columns(rows)?;
+        let mut fields = Vec::new();
+        let mut values = Vec::new();
+        for (first, field) in rows[0].iter().zip(untyped.schema.fields()) {
+            let (unique, value) = self.new_column(field.name(), first.storage.clone(), first.nominal.clone());
+            fields.push(Field::new(unique, first.storage.clone(), true));
+            values.push(value);
+        }
+        let rows = rows.into_iter().map(|row| row.into_iter().map(|value| value.expr).collect()).collect();
+        let schema = DFSchema::try_from(Schema::new(fields))?.into();
+        Ok(Resolved { plan: LogicalPlan::Values(Values { schema, values: rows }), values })
+    }
+
+    fn filter(&mut self, filter: &Filter) -> Result<Resolved> {
+        let input = match &*filter.input {
+            LogicalPlan::SubqueryAlias(alias) if let LogicalPlan::TableScan(scan) = &*alias.input => {
+                let conjuncts =
+                    split_conjunction(&filter.predicate).into_iter().filter(|it| !reads_other_plans(it));
+                let lowerer = ExprLowerer::new(self.context, scan.source.schema());
+                let pruning =
+                    conjunction(conjuncts.cloned()).and_then(|it| lowerer.condition(&it, "WHERE").ok());
+                self.table(scan.table_name.table(), pruning.map(|it| it.scalar))?
+            }
+            other => self.node(other)?,
+        };
+        let is_over_join = matches!(*filter.input, LogicalPlan::Join(_));
+        let predicate =
+            self.condition(&filter.predicate, &Columns::of(&filter.input, &input), is_over_join)?;
+        Ok(Resolved {
+            plan: LogicalPlan::Filter(Filter::try_new(predicate, input.plan.into())?),
+            values: input.values,
+        })
+    }
+
+    fn distinct_on(&mut self, distinct: &DistinctOn) -> Result<Resolved> {
+        let (input, columns) = self.input(&distinct.input)?;
+        let keys = self.keys(&distinct.on_expr, &columns)?.into_iter().map(|key| key.expr).collect();
+        let order = distinct.sort_expr.as_ref().map(|order| self.sort_keys(order, &columns)).transpose()?;
+        let select = self.values(&distinct.select_expr, &columns)?;
+        let (select, values) = self.new_columns(select);
+        let distinct = DistinctOn::try_new(keys, select, order, input.plan.into())?;
+        Ok(Resolved { plan: LogicalPlan::Distinct(Distinct::On(distinct)), values })
+    }
+
+    fn union(&mut self, union: &Union) -> Result<Resolved> {
+        let inputs = union.inputs.iter().map(|input| self.node(input)).collect::<Result<Vec<_>>>()?;
+        let rows = unify_columns(inputs.iter().map(|input| input.values.clone()).collect())?;
+        let (_, values) = self.new_columns(rows[0].clone());
+        let mut branches = Vec::new();
+        for (input, row) in inputs.into_iter().zip(rows) {
+            let exprs =
+                row.into_iter().zip(&values).map(|(value, output)| value.expr.alias(output.expr.to_string()));
+            branches.push(Arc::new(LogicalPlanBuilder::new(input.plan).project(exprs)?.build()?));
+        }
+        Ok(Resolved { plan: LogicalPlan::Union(Union::try_new_with_loose_types(branches)?), values })
+    }
+
+    fn join(&mut self, join: &Join) -> Result<Resolved> {
+        let (left, left_columns) = self.input(&join.left)?;
+        let (right, right_columns) = self.input(&join.right)?;
+        // Only INTERSECT and EXCEPT have keys at this point. The optimizer finds the others in the filter.
+        let mut keys = Vec::new();
+        for (left_key, right_key) in &join.on {
+            let pair = Value::compared(
+                self.value(left_key, &left_columns)?,
+                self.value(right_key, &right_columns)?,
+            )?;
+            keys.push(pair.map(|key| key.expr).into());
+        }
+        let both = [left.values.clone(), right.values.clone()].concat();
+        let mut filter = None;
+        if let Some(condition) = &join.filter {
+            let schema = join.left.schema().join(join.right.schema())?.into();
+            filter = Some(self.condition(condition, &Columns { schema, values: both.clone() }, true)?);
+        }
+        let values = match join.join_type {
+            JoinType::LeftSemi | JoinType::LeftAnti => left.values,
+            JoinType::RightSemi | JoinType::RightAnti => right.values,
+            _ => both,
+        };
+        let [left, right] = [left.plan, right.plan].map(Arc::new);
+        let join = Join::try_new(
+            left,
+            right,
+            keys,
+            filter,
+            join.join_type,
+            JoinConstraint::On,
+            join.null_equality,
+            false,
+        )?;
+        Ok(Resolved { plan: LogicalPlan::Join(join), values })
+    }
+
+    fn aggregate(&mut self, aggregate: &Aggregate) -> Result<Resolved> {
+        let (input, columns) = self.input(&aggregate.input)?;
+        let grouping = GroupingKeys::of(aggregate)?;
+        // The keys are computed beforehand, since grouping sets and GROUPING identify them as columns.
+        let keys = self.keys(grouping.keys.iter().copied(), &columns)?;
+        let (key_exprs, keys) = self.new_columns(keys);
+        let mut calls = Vec::new();
+        for call in &aggregate.aggr_expr {
+            let call = as_aggregate(call.clone())?;
+            let arguments = match call.func.name() {
+                crate::context::GROUPING => {
+                    Vec::from_iter(grouping.positions(&call)?.iter().map(|&at| keys[at].clone()))
+                }
+                _ => self.values(&call.params.args, &columns)?,
+            };
+            let (function, typed) = functions::aggregate(call.func.name(), &arguments)?;
+            let filter = self.call_filter(call.params.filter.as_deref(), &columns)?;
+            let exprs = typed.arguments.clone();
+            let resolved =
+                AggregateFunction::new_udf(function, exprs, call.params.distinct, filter, Vec::new(), None);
+            calls.push(call_value(Expr::AggregateFunction(resolved), call.func.name(), &arguments, typed));
+        }
+        let passed_on = input.plan.schema().columns().into_iter().map(Expr::Column);
+        let projected = LogicalPlanBuilder::new(input.plan).project(passed_on.chain(key_exprs))?.build()?;
+        let key_sets =
+            grouping.sets.iter().map(|set| Vec::from_iter(set.iter().map(|&at| keys[at].expr.clone())));
+        let mut key_sets = Vec::from_iter(key_sets);
+        let group_by = match key_sets.len() {
+            1 => key_sets.remove(0),
+            _ => vec![Expr::GroupingSet(GroupingSet::GroupingSets(key_sets))],
+        };
+        let (mut exprs, results) = self.new_columns(calls);
+        if exprs.is_empty() && group_by.is_empty() {
+            exprs.push(datafusion::functions_aggregate::count::count(lit(1)).alias(self.names.claim("rows")));
+        }
+        let plan = LogicalPlan::Aggregate(Aggregate::try_new(projected.into(), group_by, exprs)?);
+        let grouping_id = grouping.has_grouping_id.then(null_value);
+        let results = cast_results(results, &plan)?;
+        self.project(plan, keys.into_iter().chain(grouping_id).chain(results).collect())
+    }
+
+    fn window(&mut self, window: &Window) -> Result<Resolved> {
+        let (input, columns) = self.input(&window.input)?;
+        let mut calls = Vec::new();
+        for call in &window.window_expr {
+            let Expr::WindowFunction(call) = call.clone().unalias() else {
+                return internal_err!("{call} is not a window function");
+            };
+            let WindowFunction { fun, mut params } = *call;
+            let arguments = self.values(&params.args, &columns)?;
+            let (function, typed) = match &fun {
+                WindowFunctionDefinition::WindowUDF(function) => {
+                    (fun.clone(), functions::window(function, arguments.clone())?)
+                }
+                WindowFunctionDefinition::AggregateUDF(function) => {
+                    let (function, typed) = functions::aggregate(function.name(), &arguments)?;
+                    (function.into(), typed)
+                }
+            };
+            params.args = typed.arguments.clone();
+            params.partition_by =
+                self.keys(&params.partition_by, &columns)?.into_iter().map(|key| key.expr).collect();
+            params.order_by = self.sort_keys(&params.order_by, &columns)?;
+            params.filter = self.call_filter(params.filter.as_deref(), &columns)?;
+            calls.push(call_value(
+                WindowFunction { fun: function, params }.into(),
+                fun.name(),
+                &arguments,
+                typed,
+            ));
+        }
+        let (exprs, results) = self.new_columns(calls);
+        let plan = LogicalPlanBuilder::window_plan(input.plan, exprs)?;
+        let results = cast_results(results, &plan)?;
+        self.project(plan, [input.values, results].concat())
+    }
+
+    fn call_filter(&mut self, filter: Option<&Expr>, columns: &Columns) -> Result<Option<Box<Expr>>> {
+        filter.map(|filter| Ok(self.condition(filter, columns, false)?.into())).transpose()
+    }
+
+    fn values<'e>(
+        &mut self,
+        exprs: impl IntoIterator<Item = &'e Expr>,
+        columns: &Columns,
+    ) -> Result<Vec<Value>> {
+        exprs.into_iter().map(|expr| self.value(expr, columns)).collect()
+    }
+
+    /// Resolves expressions that are compared for equality or order.
+    fn keys<'e>(
+        &mut self,
+        exprs: impl IntoIterator<Item = &'e Expr>,
+        columns: &Columns,
+    ) -> Result<Vec<Value>> {
+        self.values(exprs, columns)?.iter().map(comparable).collect()
+    }
+
+    fn sort_keys(&mut self, order: &[Sort], columns: &Columns) -> Result<Vec<Sort>> {
+        let keys = self.keys(order.iter().map(|key| &key.expr), columns)?;
+        Ok(order.iter().zip(keys).map(|(key, value)| key.with_expr(value.expr)).collect())
+    }
+
+    /// As on the workers, rows that tie are ordered by their columns, so that every run gives the same order.
+    fn sort_keys_without_ties(&mut self, order: &[Sort], columns: &Columns) -> Result<Vec<Sort>> {
+        let sortable =
+            columns.values.iter().filter(|value| !value.storage.is_nested() && !value.storage.is_null());
+        let tie_breakers = sortable.map(|value| value.expr.clone().sort(true, false));
+        Ok(self.sort_keys(order, columns)?.into_iter().chain(tie_breakers).collect())
+    }
+
+    fn value(&mut self, expr: &Expr, columns: &Columns) -> Result<Value> {
+        match expr {
+            Expr::Alias(alias) => {
+                Ok(Value { name: without_id(&alias.name).into(), ..self.value(&alias.expr, columns)? })
+            }
+            // A bare column may have any type, as long as nothing computes with it.
+            Expr::Column(column) if let Some(value) = columns.get(column) => Ok(value.clone()),
+            _ => {
+                let mut operands = Operands::default();
+                let expr = self.over_operands(expr, columns, &mut operands)?;
+                operands.wrap(operands.lowerer(self.context).typed(&expr)?, &display_name(&expr))
+            }
+        }
+    }
+
+    /// Resolves a condition. The optimizer must see the conjuncts that it can turn into joins: subqueries,
+    /// references to an enclosing query, and equalities if `is_join`. The others stay together in one function, in
+    /// which an earlier one guards a later one.
+    fn condition(&mut self, condition: &Expr, columns: &Columns, is_join: bool) -> Result<Expr> {
+        let is_join_key = |it: &Expr| {
+            matches!(it, Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::IsNotDistinctFrom, right })
+                if (left.any_column_refs() || left.contains_outer()) && (right.any_column_refs() || right.contains_outer()))
+        };
+        let (visible, opaque): (Vec<_>, Vec<_>) = split_conjunction(condition)
+            .into_iter()
+            .partition(|it| reads_other_plans(it) || is_join && is_join_key(it));
+        let mut conjuncts = Vec::new();
+        for conjunct in conjunction(opaque.into_iter().cloned()).iter().chain(visible) {
+            conjuncts.push(match conjunct {
+                Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_join_key(conjunct) => {
+                    let [left, right] =
+                        Value::compared(self.value(left, columns)?, self.value(right, columns)?)?;
+                    binary_expr(left.expr, *op, right.expr)
+                }
+                _ => self.value(conjunct, columns)?.map(coerce::condition)?.expr,
+            });
+        }
+        Ok(conjunction(conjuncts).expect("a condition has a conjunct"))
+    }
+
+    /// Replaces the columns and subqueries in an expression by columns of `operands`.
+    fn over_operands(&mut self, expr: &Expr, columns: &Columns, operands: &mut Operands) -> Result<Expr> {
+        let replaced = expr.clone().transform_down(|node| {
+            Ok(match self.operand(&node, columns)? {
+                Some(value) => Transformed::new(operands.column_for(value), true, TreeNodeRecursion::Jump),
+                None => Transformed::no(node),
+            })
+        });
+        replaced.data()
+    }
+
+    fn operand(&mut self, node: &Expr, columns: &Columns) -> Result<Option<Value>> {
+        let test = |expr, name: &str| Value {
+            expr,
+            name: name.into(),
+            storage: DataType::Boolean,
+            nominal: DataType::Boolean,
+        };
+        Ok(Some(match node {
+            Expr::Column(column) => match columns.get(column) {
+                Some(value) => value.clone(),
+                None => return internal_err!("the plan has no column {column}"),
+            },
+            Expr::OuterReferenceColumn(_, column) => {
+                match self.outer.iter().rev().find_map(|outer| outer.get(column)) {
+                    Some(value) => outer_reference(value),
+                    None => return not_impl_err!("a reference to an enclosing query in this position"),
+                }
+            }
+            Expr::ScalarSubquery(subquery) => {
+                let Resolved { plan, mut values } = self.subquery(subquery, columns)?;
+                Value { expr: Expr::ScalarSubquery(as_subquery(plan)), ..values.remove(0) }
+            }
+            Expr::Exists(Exists { subquery, negated }) => {
+                let subquery = as_subquery(self.subquery(subquery, columns)?.plan);
+                test(Expr::Exists(Exists { subquery, negated: *negated }), "EXISTS (subquery)")
+            }
+            Expr::InSubquery(InSubquery { expr, subquery, negated }) => {
+                let (expr, subquery) = self.compared_with_subquery(expr, subquery, columns)?;
+                test(Expr::InSubquery(InSubquery { expr, subquery, negated: *negated }), "IN (subquery)")
+            }
+            Expr::SetComparison(comparison) => {
+                let (expr, subquery) =
+                    self.compared_with_subquery(&comparison.expr, &comparison.subquery, columns)?;
+                test(
+                    Expr::SetComparison(SetComparison { expr, subquery, ..comparison.clone() }),
+                    "ANY or ALL (subquery)",
+                )
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    fn subquery(&mut self, subquery: &Subquery, columns: &Columns) -> Result<Resolved> {
+        self.outer.push(columns.clone());
+        let Resolved { plan, values } = self.node(&subquery.subquery)?;
+        self.outer.pop();
+        self.project(plan, values)
+    }
+
+    fn compared_with_subquery(
+        &mut self,
+        left: &Expr,
+        subquery: &Subquery,
+        columns: &Columns,
+    ) -> Result<(Box<Expr>, Subquery)> {
+        let Resolved { plan, mut values } = self.subquery(subquery, columns)?;
+        let [left, right] = Value::compared(self.value(left, columns)?, values.remove(0))?;
+        Ok((left.expr.into(), as_subquery(self.project(plan, vec![right])?.plan)))
+    }
+}
+
+fn as_subquery(plan: LogicalPlan) -> Subquery {
+    Subquery { outer_ref_columns: plan.all_out_ref_exprs(), subquery: plan.into(), spans: Default::default() }
+}
+
+fn outer_reference(value: &Value) -> Value {
+    let Expr::Column(column) = &value.expr else { return value.clone() };
+    let field = Field::new(&column.name, value.storage.clone(), true);
+    Value { expr: Expr::OuterReferenceColumn(field.into(), column.clone()), ..value.clone() }
+}
+
+/// Normalizes floats. The value keeps its nominal type.
+fn comparable(value: &Value) -> Result<Value> {
+    Ok(Value { nominal: value.nominal.clone(), ..value.map(TypedExpr::comparable)? })
+}
+
+fn null_value() -> Value {
+    Value {
+        expr: lit(ScalarValue::Null),
+        name: "NULL".into(),
+        storage: DataType::Null,
+        nominal: DataType::Null,
+    }
+}
+
+fn call_value(expr: Expr, function: &str, arguments: &[Value], typed: TypedCall) -> Value {
+    let arguments = Vec::from_iter(arguments.iter().map(|argument| argument.name.as_str())).join(", ");
+    Value { expr, name: format!("{function}({arguments})"), storage: typed.storage, nominal: typed.nominal }
+}
+
+/// Casts the results of DataFusion's functions to the types that they have here.
+fn cast_results(results: Vec<Value>, plan: &LogicalPlan) -> Result<Vec<Value>> {
+    results
+        .into_iter()
+        .map(|result| Ok(Value { expr: result.expr.cast_to(&result.storage, plan.schema())?, ..result }))
+        .collect()
+}
+
+/// Casts the values in each column of some rows to their common type.
+fn unify_columns(mut rows: Vec<Vec<Value>>) -> Result<Vec<Vec<Value>>> {
+    for position in 0..rows.first().map_or(0, Vec::len) {
+        let column = Vec::from_iter(rows.iter().map(|row| row[position].clone()));
+        if column.iter().all(|it| it.storage == column[0].storage && it.nominal == column[0].nominal) {
+            continue;
+        }
+        for (row, value) in rows.iter_mut().zip(Value::map_all(&column, coerce::unify)?) {
+            row[position] = value;
+        }
+    }
+    Ok(rows)
+}
+
+fn schema_of(values: &[Value]) -> SchemaRef {
+    Schema::new(Vec::from_iter(
+        values.iter().map(|value| Field::new(&value.name, value.storage.clone(), true)),
+    ))
+    .into()
+}

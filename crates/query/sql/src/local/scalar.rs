@@ -1,0 +1,171 @@
+//! Scalar expressions in a local plan. Each is lowered as it would be for a worker, and then wrapped as one
+//! DataFusion function of the columns and subqueries that it reads.
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion_common::{DataFusionError, Result};
+use datafusion_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
+};
+use tidewater_expr::{ColumnDef, NamedExpr, ScalarEvaluator, ScalarExpr, SerializedType};
+
+use crate::coerce;
+use crate::context::Context;
+use crate::lower::ExprLowerer;
+use crate::names::{UniqueNames, column};
+use crate::typed::TypedExpr;
+
+/// An expression that DataFusion can evaluate, with its two types.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Value {
+    pub expr: Expr,
+    /// What plans and error messages call it.
+    pub name: String,
+    pub storage: DataType,
+    pub nominal: DataType,
+}
+
+impl Value {
+    /// Applies a step of lowering, such as a cast.
+    pub fn map(&self, step: impl FnOnce(TypedExpr) -> Result<TypedExpr>) -> Result<Self> {
+        let mut operands = Operands::default();
+        let typed = step(operands.typed(self))?;
+        operands.wrap(typed, &self.name)
+    }
+
+    /// Applies a step of lowering that takes several values, and returns as many.
+    pub fn map_all(
+        values: &[Self],
+        step: impl FnOnce(Vec<TypedExpr>) -> Result<Vec<TypedExpr>>,
+    ) -> Result<Vec<Self>> {
+        let mut operands = Operands::default();
+        let typed = step(values.iter().map(|value| operands.typed(value)).collect())?;
+        typed.into_iter().zip(values).map(|(typed, value)| operands.wrap(typed, &value.name)).collect()
+    }
+
+    /// Casts two values to the type in which they are compared.
+    pub fn compared(left: Self, right: Self) -> Result<[Self; 2]> {
+        let both = Self::map_all(&[left, right], coerce::unify_compared)?;
+        Ok(both.try_into().expect("there is one for each operand"))
+    }
+}
+
+/// The values that an expression reads. To the lowered expression, they are its input columns.
+#[derive(Default)]
+pub struct Operands {
+    values: Vec<Value>,
+    fields: Vec<Field>,
+    names: UniqueNames,
+}
+
+impl Operands {
+    /// Returns the column by which an expression that is given to [`Self::lowerer`] reads the value.
+    pub fn column_for(&mut self, value: Value) -> Expr {
+        let position =
+            self.values.iter().position(|known| *known == value).unwrap_or_else(|| self.push(value));
+        column(self.fields[position].name())
+    }
+
+    pub fn lowerer<'a>(&self, context: &'a Context) -> ExprLowerer<'a> {
+        let nominal_types = self.values.iter().map(|value| Some(value.nominal.clone())).collect();
+        ExprLowerer::new(context, Arc::new(Schema::new(self.fields.clone())))
+            .with_nominal_types(nominal_types)
+    }
+
+    fn push(&mut self, value: Value) -> usize {
+        self.fields.push(Field::new(self.names.claim(&value.name), value.storage.clone(), true));
+        self.values.push(value);
+        self.values.len() - 1
+    }
+
+    /// A constant stays one, so that casts of it are folded.
+    fn typed(&mut self, value: &Value) -> TypedExpr {
+        let constant = value.expr.as_literal().and_then(|literal| TypedExpr::constant(literal.clone()).ok());
+        let typed = constant.unwrap_or_else(|| TypedExpr::column(self.push(value.clone()), &value.storage));
+        typed.with_nominal(value.nominal.clone())
+    }
+
+    /// Turns a lowered expression over these operands into one that DataFusion can evaluate.
+    pub fn wrap(&self, typed: TypedExpr, name: &str) -> Result<Value> {
+        let expr = match &typed.scalar {
+            ScalarExpr::Column(position) => self.values[*position].expr.clone(),
+            ScalarExpr::Literal(literal) => lit(literal.value()?),
+            ScalarExpr::Apply(..) => self.call(&typed, name)?,
+        };
+        Ok(Value { expr, name: name.into(), storage: typed.storage, nominal: typed.nominal })
+    }
+
+    fn call(&self, typed: &TypedExpr, name: &str) -> Result<Expr> {
+        let mut is_read = vec![false; self.values.len()];
+        typed.scalar.mark_columns(&mut is_read);
+        let read = Vec::from_iter((0..is_read.len()).filter(|&position| is_read[position]));
+        let scalar = typed.scalar.map_columns(&|position| read.binary_search(&position).ok());
+        let column_def = |name: &str, storage: &DataType| ColumnDef {
+            name: name.into(),
+            data_type: SerializedType(storage.clone()),
+        };
+        let expr = NamedExpr {
+            column: column_def(name, &typed.storage),
+            scalar: scalar.expect("every column is read"),
+        };
+        let input = Vec::from_iter(
+            read.iter().map(|&at| column_def(self.fields[at].name(), &self.values[at].storage)),
+        );
+        let signature = match input.len() {
+            0 => Signature::nullary(Volatility::Immutable),
+            count => Signature::any(count, Volatility::Immutable),
+        };
+        let evaluator = ScalarEvaluator::new(&input, &expr)
+            .map_err(|failure| DataFusionError::External(failure.into()))?;
+        let function = ScalarUDF::from(LoweredFunction { expr, evaluator, signature });
+        Ok(function.call(read.iter().map(|&position| self.values[position].expr.clone()).collect()))
+    }
+}
+
+struct LoweredFunction {
+    expr: NamedExpr,
+    evaluator: ScalarEvaluator,
+    signature: Signature,
+}
+
+impl ScalarUDFImpl for LoweredFunction {
+    fn name(&self) -> &str {
+        &self.expr.column.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.expr.column.data_type.0.clone())
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let columns = call.args.into_iter().map(|operand| operand.into_array(call.number_rows));
+        let values = self.evaluator.evaluate(call.number_rows, columns.collect::<Result<_>>()?);
+        values.map(ColumnarValue::Array).map_err(|failure| DataFusionError::External(failure.into()))
+    }
+}
+
+impl std::fmt::Debug for LoweredFunction {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.expr.fmt(out)
+    }
+}
+
+impl PartialEq for LoweredFunction {
+    fn eq(&self, other: &Self) -> bool {
+        self.expr == other.expr
+    }
+}
+
+impl Eq for LoweredFunction {}
+
+impl Hash for LoweredFunction {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.name().hash(state);
+    }
+}

@@ -1,0 +1,59 @@
+//! Names of columns and expressions.
+
+use std::collections::HashSet;
+
+use datafusion_common::tree_node::{Transformed, TreeNode};
+use datafusion_common::{Column, ScalarValue};
+use datafusion_expr::Expr;
+
+const ID_SEPARATOR: char = '#';
+
+pub fn column(name: &str) -> Expr {
+    Expr::Column(Column::new_unqualified(name))
+}
+
+/// Makes a name unique within a statement, as Spark's expression ids do.
+pub fn with_id(name: &str, id: usize) -> String {
+    format!("{name}{ID_SEPARATOR}{id}")
+}
+
+pub fn without_id(name: &str) -> &str {
+    name.rsplit_once(ID_SEPARATOR)
+        .filter(|(_, id)| id.parse::<usize>().is_ok())
+        .map_or(name, |(name, _)| name)
+}
+
+/// Names that differ from each other in more than case. Parquet readers cannot tell columns apart by position,
+/// and some ignore case.
+#[derive(Default)]
+pub struct UniqueNames(HashSet<String>);
+
+impl UniqueNames {
+    /// Appends a number to a name that is taken.
+    pub fn claim(&mut self, name: &str) -> String {
+        let mut candidate = name.to_owned();
+        let mut repeats = 0;
+        while !self.0.insert(candidate.to_lowercase()) {
+            repeats += 1;
+            candidate = format!("{name}_{repeats}");
+        }
+        candidate
+    }
+}
+
+/// Formats an expression roughly as it was written. DataFusion would show each literal with its type.
+pub fn display_name(expr: &Expr) -> String {
+    let plain = expr.clone().transform_up(|expr| {
+        Ok(match &expr {
+            Expr::Literal(ScalarValue::Utf8(Some(text)), _) => {
+                Transformed::yes(column(&format!("'{}'", text.replace('\n', "\\n"))))
+            }
+            Expr::Column(it) if it.relation.is_some() => Transformed::yes(column(without_id(&it.name))),
+            // DataFusion names a call after the synonym that it was written with.
+            Expr::Alias(alias) => Transformed::yes(*alias.expr.clone()),
+            Expr::Literal(..) => Transformed::yes(column(&expr.human_display().to_string())),
+            _ => Transformed::no(expr),
+        })
+    });
+    plain.as_ref().map_or(expr, |plain| &plain.data).to_string()
+}

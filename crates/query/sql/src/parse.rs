@@ -1,0 +1,195 @@
+//! Parses a statement, and finds out what it does and which tables it reads.
+
+use std::ops::ControlFlow;
+
+use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
+use datafusion_sql::sqlparser::ast::{self, Visit, Visitor};
+use datafusion_sql::sqlparser::dialect::GenericDialect;
+use datafusion_sql::sqlparser::parser::{Parser, ParserError};
+
+use crate::precedence;
+use crate::statement::{ExplainMode, StatementKind, StatementSummary};
+
+/// Tools expect every table to be in a schema, and that in a catalog. There is one of each.
+pub const CATALOG: &str = "tidewater";
+pub const SCHEMA: &str = "public";
+
+pub const MAX_SQL_BYTES: usize = 256 << 10;
+/// Expressions are walked by recursion, on workers too.
+pub const MAX_EXPRESSION_DEPTH: usize = 400;
+
+pub struct ParsedStatement {
+    pub summary: StatementSummary,
+    /// The query whose rows the statement returns, saves or describes.
+    pub query: Option<ast::Query>,
+}
+
+pub fn parse(sql: &str) -> Result<ParsedStatement> {
+    let (explain, statement) = match parse_one(sql)? {
+        ast::Statement::Explain {
+            describe_alias: ast::DescribeAlias::Explain, analyze, statement, ..
+        } => (if analyze { ExplainMode::Analyze } else { ExplainMode::Plan }, *statement),
+        statement => (ExplainMode::No, statement),
+    };
+    let (kind, query) = classify(statement)?;
+    if explain != ExplainMode::No && (query.is_none() || kind == StatementKind::Describe) {
+        return not_impl_err!("EXPLAIN of a statement that runs no query");
+    }
+    let mut finder = TableFinder::default();
+    if let ControlFlow::Break(error) = query.visit(&mut finder) {
+        return Err(error);
+    }
+    Ok(ParsedStatement { summary: StatementSummary { explain, kind, tables: finder.tables }, query })
+}
+
+fn parse_one(sql: &str) -> Result<ast::Statement> {
+    if sql.len() > MAX_SQL_BYTES {
+        return plan_err!("the query is longer than {MAX_SQL_BYTES} bytes");
+    }
+    let mut statements = Parser::parse_sql(&GenericDialect, sql).map_err(|error| match error {
+        ParserError::TokenizerError(why) | ParserError::ParserError(why) => {
+            plan_datafusion_err!("syntax error: {why}")
+        }
+        ParserError::RecursionLimitExceeded => plan_datafusion_err!("the query is nested too deeply"),
+    })?;
+    let _ = ast::visit_expressions_mut(&mut statements, |expr| {
+        precedence::regroup(expr);
+        ControlFlow::<()>::Continue(())
+    });
+    count_nodes(&statements)?;
+    match statements.len() {
+        1 => Ok(statements.remove(0)),
+        count => plan_err!("expected one statement, but found {count}"),
+    }
+}
+
+fn classify(statement: ast::Statement) -> Result<(StatementKind, Option<ast::Query>)> {
+    Ok(match statement {
+        ast::Statement::Query(query) => (StatementKind::Query, Some(*query)),
+        ast::Statement::ExplainTable { table_name, .. } => {
+            (StatementKind::Describe, Some(parse_query(&format!("SELECT * FROM {table_name}"))?))
+        }
+        ast::Statement::Explain { ref statement, .. } if let ast::Statement::Query(query) = &**statement => {
+            (StatementKind::Describe, Some(*query.clone()))
+        }
+        ast::Statement::ShowTables { show_options, .. } if show_options.to_string().is_empty() => {
+            (StatementKind::ShowTables, None)
+        }
+        other => {
+            let text = other.to_string();
+            let keywords = Vec::from_iter(text.split(' ').take(2)).join(" ");
+            return not_impl_err!("the statement {keywords} in this form");
+        }
+    })
+}
+
+fn parse_query(sql: &str) -> Result<ast::Query> {
+    match parse_one(sql)? {
+        ast::Statement::Query(query) => Ok(*query),
+        _ => plan_err!("{sql} is not a query"),
+    }
+}
+
+/// Returns a table's name, without the catalog and the schema that may come before it.
+pub fn unqualified_name(whole: &ast::ObjectName) -> Result<&ast::Ident> {
+    let is = |part: &ast::Ident, wanted| part.value.eq_ignore_ascii_case(wanted);
+    match whole.0.iter().map(|part| part.as_ident()).collect::<Option<Vec<_>>>().as_deref() {
+        Some([name]) => Ok(name),
+        Some([schema, name]) if is(schema, SCHEMA) => Ok(name),
+        Some([catalog, schema, name]) if is(catalog, CATALOG) && is(schema, SCHEMA) => Ok(name),
+        _ => plan_err!("there is no table {whole}: all are in {CATALOG}.{SCHEMA}, which may be left out"),
+    }
+}
+
+/// Whether a name in FROM refers to the CTE that is called `cte`.
+pub fn refers_to_cte(name: &ast::ObjectName, cte: &str) -> bool {
+    matches!(&name.0[..], [part] if part.as_ident().is_some_and(|it| it.value.eq_ignore_ascii_case(cte)))
+}
+
+/// Refuses the first of these features that is used.
+pub fn refuse(features: &[(bool, &str)]) -> Result<()> {
+    features.iter().find(|(used, _)| *used).map_or(Ok(()), |(_, feature)| not_impl_err!("{feature}"))
+}
+
+pub fn control_flow(result: Result<()>) -> ControlFlow<datafusion_common::DataFusionError> {
+    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+/// Counts the expression nodes in a syntax tree, and fails if they are nested too deeply. The parser limits
+/// parentheses, but a chain such as `a + b + c` nests without any.
+pub fn count_nodes(syntax: &impl Visit) -> Result<usize> {
+    let mut counter = NodeCounter::default();
+    match syntax.visit(&mut counter) {
+        ControlFlow::Continue(()) => Ok(counter.nodes),
+        ControlFlow::Break(()) => plan_err!("an expression is nested more than {MAX_EXPRESSION_DEPTH} deep"),
+    }
+}
+
+#[derive(Default)]
+struct NodeCounter {
+    nodes: usize,
+    depth: usize,
+}
+
+impl Visitor for NodeCounter {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
+        self.nodes += 1;
+        self.depth += 1;
+        if self.depth > MAX_EXPRESSION_DEPTH { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn post_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+}
+
+/// Collects the names in FROM clauses that are not those of CTEs.
+#[derive(Default)]
+struct TableFinder {
+    tables: Vec<String>,
+    /// The CTEs of each enclosing query.
+    enclosing: Vec<Ctes>,
+}
+
+struct Ctes {
+    names: Vec<String>,
+    /// A query's CTEs are visited first, and each becomes visible only after its own definition.
+    visited: usize,
+}
+
+impl Visitor for TableFinder {
+    type Break = datafusion_common::DataFusionError;
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Self::Break> {
+        let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.enclosing
+            .push(Ctes { names: ctes.map(|cte| cte.alias.name.value.clone()).collect(), visited: 0 });
+        control_flow(refuse(&[(query.with.as_ref().is_some_and(|with| with.recursive), "WITH RECURSIVE")]))
+    }
+
+    fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<Self::Break> {
+        self.enclosing.pop();
+        if let Some(parent) = self.enclosing.last_mut() {
+            parent.visited += 1;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Self::Break> {
+        let ast::TableFactor::Table { name, args: None, .. } = factor else {
+            return ControlFlow::Continue(());
+        };
+        let mut visible = self.enclosing.iter().flat_map(|ctes| ctes.names.iter().take(ctes.visited));
+        if visible.any(|cte| refers_to_cte(name, cte)) {
+            return ControlFlow::Continue(());
+        }
+        control_flow(unqualified_name(name).map(|name| {
+            if !self.tables.contains(&name.value) {
+                self.tables.push(name.value.clone());
+            }
+        }))
+    }
+}
