@@ -28,6 +28,10 @@ impl TestCluster {
         Self { slow, size, now: Duration::ZERO, capacity, probes: 0 }
     }
 
+    fn probe_twice(&mut self, id: u64, rate: u64) {
+        (0..2).for_each(|_| self.slow.record_probe(WorkerId(id), rate));
+    }
+
     /// Returns the workers that are slow after this many windows. A probe takes one window.
     fn run(&mut self, windows: u32, load_of: impl Fn(u64) -> WorkerLoad) -> Vec<(u64, LoadMetric)> {
         for _ in 0..windows {
@@ -187,12 +191,32 @@ fn good_probes_clear_a_worker_and_a_relapse_makes_that_take_longer() {
     let status = [(0, LoadMetric::Disk)];
     cluster.run(3, saturated(LoadMetric::Disk, first_has_a_tenth));
     assert_eq!(cluster.run(100, idle), status);
-    cluster.capacity = |_| 900;
-    assert_eq!(cluster.run(9, idle), []);
+    cluster.probe_twice(0, 900);
+    assert_eq!(cluster.run(1, idle), []);
 
-    cluster.capacity = first_has_a_tenth;
     assert_eq!(cluster.run(3, saturated(LoadMetric::Disk, first_has_a_tenth)), status);
     cluster.capacity = |_| 900;
+    cluster.probe_twice(0, 900);
     assert_eq!(cluster.run(15, idle), status);
     assert_eq!(cluster.run(1, idle), []);
+}
+
+/// The worker may recover just after a probe. The next two are then 2 s and 4 s later, and one window ends the second.
+#[test]
+fn a_recovered_worker_is_cleared_by_the_second_probe_that_the_leader_requests() {
+    for slow_windows in 100..104 {
+        let mut cluster = TestCluster::new(16, 1, first_has_a_tenth);
+        let idle = |_| WorkerLoad::default();
+        let status = [(0, LoadMetric::Disk)];
+        cluster.run(3, saturated(LoadMetric::Disk, first_has_a_tenth));
+        assert_eq!(cluster.run(slow_windows, idle), status);
+        cluster.capacity = |_| 900;
+        cluster.probes = 0;
+        let recovered_at = cluster.now;
+        while cluster.probes < 2 {
+            assert_eq!(cluster.run(1, idle), status);
+        }
+        assert_eq!(cluster.run(1, idle), []);
+        assert!(cluster.now - recovered_at <= 9 * WINDOW);
+    }
 }
