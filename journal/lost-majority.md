@@ -43,3 +43,8 @@ replace a confirmed version with one whose job was reported as failed. They are 
 
 A lone worker's log has no second copy, and one flipped bit in its first record would lose every table's name. Recovery
 tries each bit of a bad record until the 64-bit checksum matches. That is quadratic, so it is limited to 256 KiB.
+
+**That repair was later removed.** No log on a real disk was ever seen with one flipped bit, and we had no measurement of how
+often that happens. Disks check each sector themselves, so we expect them to lose a whole sector, which the search could not
+repair. A lone worker whose first record is damaged now gets its files back without their table names, as it always did
+after any larger damage.

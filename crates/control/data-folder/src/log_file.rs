@@ -24,7 +24,7 @@ use crate::format::{FORMAT_MARKER, mark_format, other_version};
 /// The watermark and its checksum.
 const WATERMARK_BYTES: u64 = 16;
 /// A record's length and checksum.
-pub(crate) const HEADER_BYTES: u64 = 16;
+const HEADER_BYTES: u64 = 16;
 /// The size of a ballast file, which is deleted when the disk fills. The log can then record the cleanup that frees
 /// more.
 const BALLAST_BYTES: usize = 256 << 10;
@@ -37,7 +37,7 @@ pub struct LogContents {
     /// Whether records that had been fsynced are corrupt or missing.
     pub is_damaged: bool,
     /// Where the last good record ends.
-    pub(crate) end: u64,
+    end: u64,
 }
 
 impl LogContents {
@@ -286,20 +286,6 @@ mod tests {
             } else {
                 assert!(is_reported(contents), "flipped at byte {at}");
             }
-        }
-    }
-
-    #[test]
-    fn salvage_corrects_any_one_flipped_bit() {
-        let folder = tempfile::tempdir().unwrap();
-        let layout = DataFolderLayout::new(folder.path());
-        let (whole, latest) = history(&layout).pop().unwrap();
-        for at in 0..whole.len() {
-            let mut flipped = whole.clone();
-            flipped[at] ^= 1 << (at % 8);
-            fs::write(layout.log(), flipped).unwrap();
-            let contents = crate::LogImage::read(&layout.log()).unwrap().salvage().unwrap();
-            assert!(!contents.is_damaged && contents.saved == latest, "at byte {at}");
         }
     }
 

@@ -332,10 +332,6 @@ fn a_lone_workers_tables_outlast_its_log() {
     stop_all(&mut machines);
     let log = machines.data(0).join("log/log");
     flip(&log, |_| IN_FIRST_RECORD);
-    recover(&machines, &[0], "corrected").succeeded();
-    assert_eq!(rows_in(&machines.path("corrected/tables/t")), 10);
-
-    flip(&log, |_| IN_FIRST_RECORD + 1);
     let outcome = recover(&machines, &[0], "nameless").ended_with(1, "no log could be read");
     let report: Value = serde_json::from_str(&outcome.stdout).unwrap();
     assert_eq!(rows_in(report["unlisted"][0]["path"].as_str().unwrap()), 10);
