@@ -51,3 +51,10 @@ Test: `a_folder_of_another_format_is_refused_and_left_alone`.
 **A job beside a very long list of files could pass the cap, and a long upload or plan could unseat the leader.** See
 [long-lists.md](long-lists.md). Tests: `jobs_beside_a_very_long_list_of_files_stay_within_the_cap`,
 `heartbeats_do_not_wait_behind_a_long_list`.
+
+**Workers in containers still counted one disk several times.** Disks were told apart by the host in each worker's address, and
+the containers of one machine have different addresses. A file system's id now includes the kernel's boot id, and workers with
+the same id count once if they share a host or a failure domain. The id alone would be simpler, but virtual machines that are
+restored from one snapshot have the same boot id, and jobs would be refused for disks that exist. Containers that are each
+given their own failure domain, or whose folders are in their own overlay file systems, still count separately. Found by
+reading. Test: `a_disk_that_containers_with_different_addresses_share_is_counted_once`.

@@ -247,6 +247,7 @@ impl World {
         self.deliver(
             at,
             ControlEvent::Resources(WorkerResources {
+                device: at as u64,
                 free_disk,
                 peak_rss: ByteCount::mib(40),
                 ..WorkerResources::default()

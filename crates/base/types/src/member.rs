@@ -18,3 +18,10 @@ pub struct Member {
     pub memory: ByteCount,
     pub cores: u32,
 }
+
+impl Member {
+    /// Returns the address without its port.
+    pub fn host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+    }
+}

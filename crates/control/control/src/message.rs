@@ -205,7 +205,8 @@ pub(crate) enum WorkerEvent {
 /// A worker's disk and memory, as last measured.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct WorkerResources {
-    /// Identifies the file system on its host, so that one that several workers share is counted once.
+    /// Identifies the file system, so that one that several workers share is counted once. It is a hash of the
+    /// kernel's boot id and the device number, so it is the same in all the containers of one machine.
     pub device: u64,
     pub free_disk: ByteCount,
     pub disk_size: ByteCount,

@@ -6,8 +6,8 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, LazyLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -222,7 +222,7 @@ impl Shared {
         let disk = self.store.disk_space().unwrap_or_default();
         let memory = self.executors.memory_usage();
         let vitals = WorkerResources {
-            device: self.store.device().unwrap_or_default(),
+            device: file_system_id(self.store.device().unwrap_or_default()),
             free_disk: ByteCount(disk.free_bytes),
             disk_size: ByteCount(disk.size_bytes),
             rss: memory.now,
@@ -231,6 +231,13 @@ impl Shared {
         };
         send_event(&self.events, ControlEvent::Resources(vitals));
     }
+}
+
+/// Device numbers repeat from one machine to the next, so the id includes the kernel's boot id.
+fn file_system_id(device: u64) -> u64 {
+    static BOOT_ID: LazyLock<Vec<u8>> =
+        LazyLock::new(|| std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
+    xxhash_rust::xxh3::xxh3_64_with_seed(&BOOT_ID, device)
 }
 
 /// A failed write is retried until it succeeds. Meanwhile consensus sees a stalled disk, the worker deletes its

@@ -68,13 +68,19 @@ pub struct TestCluster {
     pub byte_time: Duration,
     pub longest_wait: Duration,
     founders: usize,
+    /// If set, each worker has its own host name, and this many share each failure domain.
+    containers_per_machine: Option<usize>,
     serial: u64,
     messages: u64,
 }
 
 impl TestCluster {
     pub fn new(workers: usize) -> Self {
-        let mut cluster = Self { founders: workers, ..Self::default() };
+        Self::with_containers(workers, None)
+    }
+
+    pub fn with_containers(workers: usize, containers_per_machine: Option<usize>) -> Self {
+        let mut cluster = Self { founders: workers, containers_per_machine, ..Self::default() };
         (0..workers).for_each(|_| _ = cluster.add());
         cluster.run_until(10 * SECOND, |cluster| cluster.leader().is_some());
         cluster.wait_until_up(workers);
@@ -102,7 +108,11 @@ impl TestCluster {
 
     pub fn restart(&mut self, index: usize) {
         self.crash(index);
-        let (address, failure_domain) = (address_of(index), format!("machine {index}"));
+        let in_containers = self.containers_per_machine.is_some();
+        let address_of =
+            |index| if in_containers { format!("host{index}:{index}") } else { format!("host:{index}") };
+        let address = address_of(index);
+        let failure_domain = format!("machine {}", index / self.containers_per_machine.unwrap_or(1));
         let me = Member { id: WorkerId(0), address, failure_domain, memory: ByteCount::mib(64), cores: 1 };
         let mut config =
             ConsensusConfig::new(me, (0..self.founders).map(address_of).collect(), self.next_id());
@@ -287,7 +297,7 @@ impl TestCluster {
         let machine = &mut self.machines[index];
         match action {
             ControlAction::Send { to, message } => {
-                self.send(index, to["host:".len()..].parse().unwrap(), &message)
+                self.send(index, to.rsplit_once(':').unwrap().1.parse().unwrap(), &message)
             }
             ControlAction::WriteLog(write) => self.schedule(index, MS, Pending::LogWrite(write)),
             ControlAction::Reply { call_id, reply } => assert!(self.replies.insert(call_id, reply).is_none()),
@@ -373,10 +383,6 @@ impl TestCluster {
             Pending::ControlEvent(ControlEvent::FetchEnded(file.id).into()),
         );
     }
-}
-
-fn address_of(index: usize) -> String {
-    format!("host:{index}")
 }
 
 /// In these tests, a plan's SQL text is the number of milliseconds that each task takes.

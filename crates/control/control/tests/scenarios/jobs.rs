@@ -322,6 +322,20 @@ fn a_disk_that_workers_share_is_counted_once() {
     assert!(matches!(cluster.request(ClientRequest::Submit(submission)), ClientReply::Refused(_)));
 }
 
+/// The two machines report the same id, as clones of one virtual machine do, and still count separately.
+#[test]
+fn a_disk_that_containers_with_different_addresses_share_is_counted_once() {
+    let mut cluster = TestCluster::with_containers(6, Some(3));
+    let resources = WorkerResources { free_disk: FREE_DISK, ..WorkerResources::default() };
+    (0..6).for_each(|index| cluster.inject(index, ControlEvent::Resources(resources)));
+    cluster.run_for(SECOND);
+    let mut submission = cluster.submission(plan(1, 1, None));
+    submission.plan.peak_disk = FREE_DISK + FREE_DISK + ByteCount(1);
+    assert!(matches!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Refused(_)));
+    submission.plan.peak_disk = FREE_DISK + FREE_DISK;
+    assert_eq!(cluster.request(ClientRequest::Submit(submission)), ClientReply::Done);
+}
+
 #[test]
 fn an_unnamed_result_stays_until_it_is_released_or_expires() {
     let mut cluster = TestCluster::new(3);

@@ -11,7 +11,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, ByteCount, FileId, JobId, Member, WorkerId};
+use tidewater_types::{AttemptId, ByteCount, FileId, JobId, WorkerId};
 
 use self::liveness::{DEATH_TIMEOUT, Liveness};
 use self::suspicion::Suspects;
@@ -153,13 +153,24 @@ impl Sessions {
         self.ready == self.sessions.len() && self.liveness.awaits_only_the_dead()
     }
 
+    /// Returns the free space of the active workers that are up. A file system that several share is counted once.
+    ///
+    /// Workers in containers on one machine have different addresses, so a common failure domain counts like a common
+    /// host. The id alone is not enough, because virtual machines that are restored from one snapshot share it.
     pub fn free_disk(&self, cx: &ControlContext) -> ByteCount {
-        let disk = |member: &Member| Some(self.get(member.id).filter(|session| session.is_up())?.resources);
-        let disks = cx.catalog.members.active().filter_map(|member| {
-            let host = member.address.rsplit_once(':').map_or(&*member.address, |(host, _)| host);
-            disk(member).map(|resources| ((host, resources.device), resources.free_disk.0))
-        });
-        ByteCount(disks.collect::<BTreeMap<_, _>>().into_values().fold(0, u64::saturating_add))
+        let mut by_host = BTreeSet::new();
+        let mut by_domain = BTreeSet::new();
+        let mut free: u64 = 0;
+        for member in cx.catalog.members.active() {
+            let Some(session) = self.get(member.id).filter(|session| session.is_up()) else { continue };
+            let WorkerResources { device, free_disk, .. } = session.resources;
+            let is_new_on_host = by_host.insert((member.host(), device));
+            let is_new_in_domain = by_domain.insert((&member.failure_domain, device));
+            if is_new_on_host && is_new_in_domain {
+                free = free.saturating_add(free_disk.0);
+            }
+        }
+        ByteCount(free)
     }
 
     pub fn send(&mut self, worker: WorkerId, command: WorkerCommand) {
