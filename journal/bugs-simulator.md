@@ -33,3 +33,9 @@ and 5 of 10,000 seeds failed. In each the victim was the leader, which kept its 
 were broken, so the far ends of a leader's broken links count too. The narrower check found no bug in the cluster.
 
 A second review found nothing left to narrow: the lease has no slack, and a fault counts only until the moment it ends.
+
+**The last replica of a file was kept, but nobody could read it.** In seed 8256 a rebalance moved a file off a worker, all the
+listed holders then lost their disks, and a power cut undid that worker's deletion. It rightly kept the only intact replica, but
+the catalog did not list it, so jobs failed for lack of input. A worker that returns under a new id is in the same position.
+Workers now report such replicas, and repair lists one again when no listed holder can be read. Test:
+`an_unlisted_last_replica_is_listed_again_and_copied`.

@@ -200,6 +200,9 @@ pub(crate) enum WorkerEvent {
     MissingReplicas(Vec<FileId>),
     /// An earlier process of this worker crashed while it ran tasks.
     Crashed(CrashReport),
+    /// All the intact replicas that the worker holds without being listed for them, and keeps because fewer than two
+    /// of their listed holders are up. They are sorted.
+    UnlistedReplicas(Vec<FileId>),
 }
 
 /// A worker's disk and memory, as last measured.

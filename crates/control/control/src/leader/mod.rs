@@ -308,6 +308,7 @@ impl Leader {
                 self.version_queries.push(VersionQuery { worker, session_id, query_id })
             }
             WorkerEvent::Received { file, planned } => self.repair.received(file, planned),
+            WorkerEvent::UnlistedReplicas(files) => self.repair.set_unlisted(worker, files),
             WorkerEvent::Crashed(report) => self.jobs.crash_reports.add(cx, worker, report),
             WorkerEvent::MissingReplicas(files) => {
                 self.sessions.set_missing(worker, files);

@@ -3,6 +3,9 @@
 //! A holder whose own replica is missing or corrupt fetches it again by itself, and tells the leader only if
 //! that fails. The leader only plans moves and confirms them. The targets copy the data, throttled while jobs
 //! run. A holder is removed only by the log entry that adds its replacement.
+//!
+//! A worker may hold a replica that the catalog does not list, as when it returns under a new id. If no listed holder can
+//! be read, the leader plans a move to that worker, which finishes at once because the data is already there.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -44,6 +47,8 @@ pub(super) struct Repair {
     proposed: CatalogVersion,
     /// The catalog version at which each worker was last lost. Jobs that were accepted by then were running.
     lost_at: BTreeMap<WorkerId, CatalogVersion>,
+    /// The replicas that each worker has reported holding without being listed for them, sorted.
+    unlisted: BTreeMap<WorkerId, Vec<FileId>>,
     rebalancer: Rebalancer,
 }
 
@@ -64,6 +69,7 @@ impl Repair {
             planned_at: BTreeMap::new(),
             proposed: CatalogVersion(0),
             lost_at: BTreeMap::new(),
+            unlisted: BTreeMap::new(),
             rebalancer: Rebalancer::default(),
         }
     }
@@ -71,7 +77,17 @@ impl Repair {
     pub fn worker_lost(&mut self, cx: &ControlContext, worker: WorkerId) {
         self.lost_at.retain(|&worker, _| cx.catalog.members.get(worker).is_some());
         self.lost_at.insert(worker, cx.catalog.version);
+        self.set_unlisted(worker, Vec::new());
+    }
+
+    pub fn set_unlisted(&mut self, worker: WorkerId, files: Vec<FileId>) {
+        self.unlisted.insert(worker, files);
+        self.unlisted.retain(|_, files| !files.is_empty());
         self.mark_dirty();
+    }
+
+    fn unlisted_holder(&self, file: FileId) -> Option<WorkerId> {
+        self.unlisted.iter().find(|(_, files)| files.binary_search(&file).is_ok()).map(|(&worker, _)| worker)
     }
 
     pub fn mark_dirty(&mut self) {
@@ -151,10 +167,15 @@ impl Repair {
             let mut failures = 0;
             for (at, file, health) in under_replicated {
                 let has_time = |worker| load.get(&worker).is_none_or(|&count| count < MAX_MOVES_TO_WORKER);
-                match health.choose_move(cx, sessions, placement, (at, file), has_time) {
-                    Some(chosen) => {
-                        *load.entry(chosen.to).or_default() += 1;
-                        moves.push(chosen);
+                let target = match health.readable {
+                    0 => self.unlisted_holder(file.id),
+                    _ => health.choose_target(sessions, placement, file, has_time),
+                };
+                match target {
+                    Some(to) => {
+                        *load.entry(to).or_default() += 1;
+                        let from = health.replaced_holder(cx, sessions, file, to);
+                        moves.push(ReplicaMove { file: at, from, to, planned: CatalogVersion::default() });
                     }
                     None if failures == MAX_FAILED_SEARCHES => break,
                     None => failures += 1,
@@ -182,7 +203,11 @@ impl Repair {
         let just_died =
             |holder| sessions.liveness.down_since(holder).is_some_and(|at| cx.uptime - at < wait(holder));
         let may_return = file.holders().filter(|&holder| just_died(holder)).count();
-        health.readable == 1 || (health.readable > 1 && health.intact.len() + may_return < health.wanted)
+        match health.readable {
+            0 => self.unlisted_holder(file.id).is_some(),
+            1 => true,
+            _ => health.intact.len() + may_return < health.wanted,
+        }
     }
 
     /// Whether the file has a move that adds a replica, and that may still be expected to finish.
@@ -221,14 +246,13 @@ impl ReplicaHealth {
         }
     }
 
-    fn choose_move(
+    fn choose_target(
         &self,
-        cx: &ControlContext,
         sessions: &Sessions,
         placement: &ReplicaPlacement,
-        (at, file): (FileRef, &TableFile),
+        file: &TableFile,
         has_time: impl Fn(WorkerId) -> bool,
-    ) -> Option<ReplicaMove> {
+    ) -> Option<WorkerId> {
         let usable = |worker| {
             let has_room = sessions.get(worker).is_some_and(|session| {
                 session.is_active()
@@ -237,14 +261,23 @@ impl ReplicaHealth {
             });
             has_room && !file.is_held_by(worker) && has_time(worker)
         };
-        let to = placement.choose(&self.intact, self.intact.len() + 1, file.id.0, usable).pop()?;
+        placement.choose(&self.intact, self.intact.len() + 1, file.id.0, usable).pop()
+    }
+
+    /// Returns the holder that `to` replaces: one in the same failure domain, or else the least useful of a full set.
+    fn replaced_holder(
+        &self,
+        cx: &ControlContext,
+        sessions: &Sessions,
+        file: &TableFile,
+        to: WorkerId,
+    ) -> Option<WorkerId> {
         let domain = |worker| cx.catalog.members.get(worker).map(|member| &member.failure_domain);
         let not_intact = || file.holders().filter(|holder| !self.intact.contains(holder));
         let is_full = file.holders().count() >= self.wanted;
         let least_useful =
             || not_intact().min_by_key(|&holder| sessions.has_replica(holder, file.id)).filter(|_| is_full);
-        let from = not_intact().find(|&holder| domain(holder) == domain(to)).or_else(least_useful);
-        Some(ReplicaMove { file: at, from, to, planned: CatalogVersion::default() })
+        not_intact().find(|&holder| domain(holder) == domain(to)).or_else(least_useful)
     }
 }
 

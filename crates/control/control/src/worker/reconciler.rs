@@ -10,7 +10,8 @@
 //! 2. The job or upload that created the file has ended, so it can never publish the file.
 //! 3. No version of any table lists this worker as a holder of the file, or as the target of its move.
 //! 4. If a table has the file, two of its holders are up. A worker that returns under a new id is not listed
-//!    as a holder of anything, but its replica may be the last one.
+//!    as a holder of anything, but its replica may be the last one. The worker reports such a replica, so
+//!    that repair can list it again.
 //!
 //! A later move may send the same file here again. The file is then fetched anew after the deletion has
 //! finished, and only then is it reported as received.
@@ -39,7 +40,7 @@ const THROTTLE_FACTOR: u32 = 9;
 const MIN_THROTTLED_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 const MAX_THROTTLE_DELAY: Duration = Duration::from_secs(30);
 const MAX_QUEUED_FETCHES: usize = 256;
-const MAX_MISSING_REPORTED: usize = 4096;
+const MAX_REPORTED_FILES: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct ReplicaReconciler {
@@ -56,6 +57,7 @@ pub(crate) struct ReplicaReconciler {
     /// The files that should be here and could not be fetched, each with the time of the next try.
     missing: BTreeMap<FileId, Duration>,
     reported_missing: Vec<FileId>,
+    reported_unlisted: Vec<FileId>,
     reported_received: BTreeSet<(FileId, CatalogVersion)>,
 }
 
@@ -132,6 +134,7 @@ impl ReplicaReconciler {
     pub(super) fn begin_session(&mut self) {
         (self.is_query_pending, self.has_changed) = (false, true);
         self.reported_missing.clear();
+        self.reported_unlisted.clear();
         self.reported_received.clear();
     }
 
@@ -227,10 +230,17 @@ impl ReplicaReconciler {
             events.push(WorkerEvent::Received { file, planned });
         }
         self.reported_received = received;
-        let missing: Vec<FileId> = self.missing.keys().copied().take(MAX_MISSING_REPORTED).collect();
+        let missing: Vec<FileId> = self.missing.keys().copied().take(MAX_REPORTED_FILES).collect();
         if missing != self.reported_missing {
             self.reported_missing.clone_from(&missing);
             events.push(WorkerEvent::MissingReplicas(missing));
+        }
+        let kept = self.files.iter().filter(|(_, local)| local.is_under_replicated && !local.is_listed);
+        let unlisted: Vec<FileId> =
+            kept.map(|(&file, _)| file).filter(|&file| self.has(file)).take(MAX_REPORTED_FILES).collect();
+        if unlisted != self.reported_unlisted {
+            self.reported_unlisted.clone_from(&unlisted);
+            events.push(WorkerEvent::UnlistedReplicas(unlisted));
         }
     }
 

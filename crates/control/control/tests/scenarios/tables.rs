@@ -271,3 +271,17 @@ fn a_worker_that_returns_under_a_new_id_does_not_delete_the_last_copy() {
     holders[1..].iter().for_each(|&index| cluster.restart(index));
     cluster.run_until(30 * SECOND, |cluster| cluster.is_fully_replicated(&table) && cluster.files() == 3);
 }
+
+#[test]
+fn an_unlisted_last_replica_is_listed_again_and_copied() {
+    let mut cluster = TestCluster::new(7);
+    let table = cluster.put("scans", 1);
+    let holders: Vec<_> = table.files[0].holders.iter().map(|&id| cluster.index_of(id)).collect();
+    holders.iter().for_each(|&index| cluster.crash(index));
+    cluster.run_for(10 * SECOND);
+    cluster.machines[holders[0]].disk.log = None;
+    cluster.restart(holders[0]);
+    cluster.run_until(30 * SECOND, |cluster| cluster.is_fully_replicated(&table));
+    let listed = cluster.open("scans").unwrap().1.files.remove(0).holders;
+    assert!(listed.contains(&cluster.id(holders[0])), "{listed:?}");
+}
