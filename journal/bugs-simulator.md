@@ -39,3 +39,8 @@ listed holders then lost their disks, and a power cut undid that worker's deleti
 the catalog did not list it, so jobs failed for lack of input. A worker that returns under a new id is in the same position.
 Workers now report such replicas, and repair lists one again when no listed holder can be read. Test:
 `an_unlisted_last_replica_is_listed_again_and_copied`.
+
+**The checker counted replicas that no system could have kept.** In seed 1490, all three listed holders of a file lost their
+disks at once, and two other workers deleted their surplus replicas a moment later, before anyone could know. The checker had
+counted those two as survivors, and so called the loss avoidable. It now discounts a deleted replica, but only if at least two
+others were destroyed in the 2.5 s before, and three would have remained without those losses.

@@ -13,15 +13,20 @@ use tidewater_types::{FailureKind, FileId, JobId, JobReport, JobState, TableMani
 
 use crate::Invariant;
 use crate::history::{Change, ChangeId, FileRecord};
-use crate::workload::Content;
+use crate::workload::{COPIES, Content};
 use crate::world::World;
+
+/// A silent worker is declared dead no sooner than this: 3 s after its last heartbeat, which may have come half a
+/// second before the loss.
+const MIN_TIME_TO_LEARN: Duration = Duration::from_millis(2500);
 
 impl World {
     pub fn new_file(&mut self, owner: JobId, content: Content, range: Option<u32>) -> FileId {
         let id = FileId(self.random.random());
-        self.history
-            .files
-            .insert(id, FileRecord { owner, content, range, losses: 0, fewest_left: usize::MAX });
+        self.history.files.insert(
+            id,
+            FileRecord { owner, content, range, losses: 0, fewest_left: usize::MAX, lost_at: Vec::new() },
+        );
         id
     }
 
@@ -34,8 +39,21 @@ impl World {
     /// Records that a fault has just destroyed a replica.
     pub fn record_replica_loss(&mut self, file: FileId) {
         let left = self.domains_of(file);
-        let record = self.history.files.get_mut(&file).expect("every file is in the ledger");
-        (record.losses, record.fewest_left) = (record.losses + 1, record.fewest_left.min(left));
+        let record = self.history.files.get_mut(&file).expect("every file is in the history");
+        record.losses += 1;
+        record.fewest_left = record.fewest_left.min(left);
+        record.lost_at.push(self.now);
+    }
+
+    /// Records that a worker has just deleted an intact replica. If it was a surplus one but for several losses that
+    /// the worker cannot have learnt of yet, it does not count as a replica that those losses left.
+    pub fn record_deletion(&mut self, file: FileId) {
+        let left = self.domains_of(file);
+        let record = self.history.files.get_mut(&file).expect("every file is in the history");
+        let unknown_losses = record.lost_at.iter().filter(|&&at| self.now < at + MIN_TIME_TO_LEARN).count();
+        if unknown_losses >= 2 && left + unknown_losses >= usize::from(COPIES) {
+            record.fewest_left = record.fewest_left.min(left);
+        }
     }
 
     pub fn record_unreadable(&mut self, job: JobId, file: FileId) {

@@ -25,6 +25,8 @@ pub struct FileRecord {
     /// How many replicas faults have destroyed. The next field is the fewest that they ever left.
     pub losses: usize,
     pub fewest_left: usize,
+    /// When each of those replicas was destroyed.
+    pub lost_at: Vec<Duration>,
 }
 
 #[derive(Default)]

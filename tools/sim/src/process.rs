@@ -234,6 +234,9 @@ impl World {
         let machine = &mut self.machines[at];
         if let Some(copy) = machine.disk.files.remove(&file) {
             machine.unsynced.push((self.now + WRITE_BACK, Undo::File(file, Some(copy))));
+            if copy.is_intact {
+                self.record_deletion(file);
+            }
         }
         self.deliver(at, ControlEvent::FileDeleted(file));
     }
