@@ -35,6 +35,8 @@ const WORKERS_PER_TRIAL: usize = 32;
 const PAUSE_AFTER_PASSED_TRIAL: Duration = Duration::from_secs(1);
 /// For this long after a trial, a worker that keeps up with its controls is not suspected.
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(30);
+/// A second failed trial confirms the first only within this time.
+const FAILED_TRIAL_LIFETIME: Duration = Duration::from_secs(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The interval between a slow worker's probes. A suspect that passes is left alone for as long, and for up
 /// to four times as long if it keeps passing.
@@ -55,7 +57,7 @@ pub struct SlowWorkers {
     slow: BTreeMap<WorkerId, SlowStatus>,
     trials: Vec<ProbeTrial>,
     next_trial: Duration,
-    /// For each measure, the rate at which the latest controls were saturated, and when.
+    /// For each metric, the rate at which the latest controls were saturated, and when.
     capacities: [Option<(u64, Duration)>; LoadMetric::ALL.len()],
     /// Workers take turns as controls and peers, so that one bad worker cannot distort every probe.
     turn: usize,
@@ -65,22 +67,46 @@ pub struct SlowWorkers {
 #[derive(Default)]
 struct History {
     has_new_load: bool,
-    /// The worker's latest symptom, and the number of consecutive windows that have had one.
-    symptom: Option<(LoadMetric, u8)>,
+    /// For each metric, the number of consecutive windows in which it has shown a symptom.
+    symptom_windows: [u8; LoadMetric::ALL.len()],
+    failed_trial: Option<FailedTrial>,
     /// Until this time, the result of a probe is expected.
     probing_until: Duration,
     next_probe: Duration,
-    /// This is kept per measure, so that passing one trial does not hide a fault that another measure shows.
+    /// This is kept per metric, so that passing one trial does not hide a fault that another metric shows.
     passed_until: [Duration; LoadMetric::ALL.len()],
     passed_trials: u32,
-    /// Whether the worker has failed a trial since its current symptom began.
-    has_failed_trial: bool,
     relapses: u32,
     cleared_at: Option<Duration>,
 }
 
+/// A first failed trial, which a second one must confirm.
+#[derive(Clone, Copy)]
+struct FailedTrial {
+    resource: Resource,
+    rate: u64,
+    at: Duration,
+}
+
+impl History {
+    fn failed_trial_of(&self, metric: LoadMetric) -> Option<FailedTrial> {
+        self.failed_trial.filter(|failed| failed.resource == metric.resource())
+    }
+
+    /// Returns the metric to try next, which is the first with a symptom in the order of diagnosis. After a failed trial,
+    /// only that resource is tried, and one window is enough.
+    fn suspected_metric(&self) -> Option<LoadMetric> {
+        let windows = |metric: LoadMetric| self.symptom_windows[metric as usize];
+        let mut metrics = LoadMetric::ALL.into_iter().filter(|&metric| windows(metric) > 0);
+        match self.failed_trial {
+            Some(failed) => metrics.find(|metric| metric.resource() == failed.resource),
+            None => metrics.next().filter(|&metric| windows(metric) >= SYMPTOMS_FOR_TRIAL),
+        }
+    }
+}
+
 struct ProbeTrial {
-    measure: LoadMetric,
+    metric: LoadMetric,
     max_rate: u64,
     /// The suspect and then the controls, with the results of their probes.
     results: Vec<(WorkerId, Option<u64>)>,
@@ -158,85 +184,96 @@ impl SlowWorkers {
     fn review_symptoms(&mut self, now: Duration) {
         let summary = self.meters.summarize(now);
         for (&worker, history) in self.workers.iter_mut().filter(|(_, history)| history.has_new_load) {
-            let count = history.symptom.map_or(1, |(_, count)| count.saturating_add(1));
-            let keeps_up = |measure| {
+            let keeps_up = |metric| {
                 let capacity =
-                    self.capacities[measure as usize].filter(|&(_, at)| now < at + CAPACITY_LIFETIME);
+                    self.capacities[metric as usize].filter(|&(_, at)| now < at + CAPACITY_LIFETIME);
                 capacity.is_some_and(|(capacity, _)| {
-                    self.meters.throughput(worker, measure, now) >= capacity / SLOW_FACTOR
+                    self.meters.throughput(worker, metric, now) >= capacity / SLOW_FACTOR
                 })
             };
-            let mut symptoms =
-                self.meters.symptoms(worker, &summary, now).filter(|_| !self.slow.contains_key(&worker));
-            let symptom =
-                symptoms.find(|&measure| now >= history.passed_until[measure as usize] && !keeps_up(measure));
-            history.symptom = symptom.map(|measure| (measure, count));
-            history.has_failed_trial &= symptom.is_some();
+            let earlier = std::mem::take(&mut history.symptom_windows);
+            for metric in self.meters.symptoms(worker, &summary, now) {
+                let index = metric as usize;
+                if !self.slow.contains_key(&worker) && now >= history.passed_until[index] && !keeps_up(metric)
+                {
+                    history.symptom_windows[index] = earlier[index].saturating_add(1);
+                }
+            }
+            history.failed_trial.take_if(|failed| now >= failed.at + FAILED_TRIAL_LIFETIME);
             history.has_new_load = false;
         }
-        let symptoms = self.workers.iter().filter_map(|(&worker, history)| Some((worker, history.symptom?)));
-        let mut suspects: Vec<_> = symptoms.filter(|&(_, (_, count))| count >= SYMPTOMS_FOR_TRIAL).collect();
+        let suspects =
+            self.workers.iter().filter_map(|(&worker, history)| Some((worker, history.suspected_metric()?)));
+        let mut suspects: Vec<_> = suspects.collect();
         if now < self.next_trial || suspects.len() + self.slow.len() > self.max_slow_workers() {
             return;
         }
-        suspects.sort_by_key(|&(_, (_, count))| Reverse(count));
+        suspects
+            .sort_by_key(|&(worker, metric)| Reverse(self.workers[&worker].symptom_windows[metric as usize]));
         let max_trials = (self.workers.len() / WORKERS_PER_TRIAL).max(1);
-        for (suspect, (measure, _)) in suspects {
-            if self.trials.len() < max_trials && self.may_probe(suspect, measure, now) {
-                self.begin_trial(suspect, measure, &summary, now);
+        for (suspect, metric) in suspects {
+            if self.trials.len() < max_trials && self.may_probe(suspect, metric, now) {
+                self.begin_trial(suspect, metric, &summary, now);
             }
         }
     }
 
-    fn begin_trial(&mut self, suspect: WorkerId, measure: LoadMetric, summary: &Summary, now: Duration) {
-        let mut max_rate = self.meters.throughput(suspect, measure, now).saturating_mul(PROBE_FACTOR);
+    fn begin_trial(&mut self, suspect: WorkerId, metric: LoadMetric, summary: &Summary, now: Duration) {
+        // A lull between two trials must not lower the limit so far that the suspect passes at the rate that just failed.
+        let failed_rate = self.workers[&suspect].failed_trial_of(metric).map_or(0, |failed| failed.rate);
+        let mut max_rate =
+            self.meters.throughput(suspect, metric, now).max(failed_rate).saturating_mul(PROBE_FACTOR);
         // A disk or a processor that does almost nothing while it is busy must still match the median.
-        if measure.resource() != Resource::Link {
-            max_rate = max_rate.max(summary.median_rates[measure as usize].unwrap_or(0));
+        if metric.resource() != Resource::Link {
+            max_rate = max_rate.max(summary.median_rates[metric as usize].unwrap_or(0));
         }
         let mut workers = vec![suspect];
-        for candidate in self.healthy_peers(suspect, measure, now) {
-            let is_independent = workers.iter().all(|&other| !self.meters.share(candidate, other, measure));
+        for candidate in self.healthy_peers(suspect, metric, now) {
+            let is_independent = workers.iter().all(|&other| !self.meters.share(candidate, other, metric));
             if workers.len() <= CONTROLS && is_independent && !self.is_probing(candidate, now) {
                 workers.push(candidate);
             }
         }
         if workers.len() > CONTROLS {
-            workers.iter().for_each(|&worker| self.probe(worker, measure, max_rate, now));
+            workers.iter().for_each(|&worker| self.probe(worker, metric, max_rate, now));
             let results = workers.into_iter().map(|worker| (worker, None)).collect();
-            self.trials.push(ProbeTrial { measure, max_rate, results, deadline: now + PROBE_TIMEOUT });
+            self.trials.push(ProbeTrial { metric, max_rate, results, deadline: now + PROBE_TIMEOUT });
         }
     }
 
     fn conclude(&mut self, trial: &ProbeTrial, now: Duration) {
-        let &ProbeTrial { measure, max_rate, ref results, .. } = trial;
+        let &ProbeTrial { metric, max_rate, ref results, .. } = trial;
         let suspect = results[0].0;
         let rate_of = |&(worker, result): &(WorkerId, Option<u64>)| {
-            Some(self.meters.machine_rate(worker, measure, result?, now).min(max_rate))
+            Some(self.meters.machine_rate(worker, metric, result?, now).min(max_rate))
         };
         let Some(rates) = results.iter().map(rate_of).collect::<Option<Vec<u64>>>() else { return };
-        tracing::debug!(%suspect, ?measure, ?rates, max_rate, "compared a suspect with two controls");
+        tracing::debug!(%suspect, ?metric, ?rates, max_rate, "compared a suspect with two controls");
+        for (&(control, _), &rate) in results.iter().zip(&rates).skip(1) {
+            self.meters.record_baseline(control, metric, rate, now);
+        }
         let rate = rates[0];
         let peer_rate = rates[1..].iter().copied().min().unwrap_or(0);
         // Controls that came near the probe's limit have not shown their capacity.
         let best_rate = rates[1..].iter().copied().max().filter(|&best| best < max_rate / 2);
-        self.capacities[measure as usize] =
-            best_rate.map(|best| (best, now)).or(self.capacities[measure as usize]);
+        self.capacities[metric as usize] =
+            best_rate.map(|best| (best, now)).or(self.capacities[metric as usize]);
         let history = self.workers.get_mut(&suspect).expect("a trial ends with any of its sessions");
         if rate.saturating_mul(SLOW_FACTOR) >= peer_rate {
-            history.passed_until[measure as usize] =
+            history.passed_until[metric as usize] =
                 now + PROBE_INTERVAL * (1 << history.passed_trials.min(2));
             history.passed_trials += 1;
-            history.has_failed_trial = false;
+            history.failed_trial.take_if(|failed| failed.resource == metric.resource());
             self.next_trial = now + PAUSE_AFTER_PASSED_TRIAL;
             return;
         }
         // Oversubscribed cores starve one process or another for a second or two, and a link's probe needs a core too.
-        let needs_two_trials = !matches!(measure, LoadMetric::Pauses | LoadMetric::Disk);
-        if needs_two_trials && !std::mem::replace(&mut history.has_failed_trial, true) {
+        let needs_two_trials = !matches!(metric, LoadMetric::Pauses | LoadMetric::Disk);
+        if needs_two_trials && history.failed_trial_of(metric).is_none() {
+            history.failed_trial = Some(FailedTrial { resource: metric.resource(), rate, at: now });
             return;
         }
-        let serving_bytes_per_second = match measure {
+        let serving_bytes_per_second = match metric {
             // Every request may have to wait for a pause to end, however small it is.
             LoadMetric::Pauses => 0,
             // The cause may limit serving too, so only the observed sending rate can be relied on.
@@ -245,8 +282,8 @@ impl SlowWorkers {
             }
             LoadMetric::Disk | LoadMetric::Outbound => results[0].1.unwrap_or(0),
         };
-        let slowness = Slowdown { metric: measure, rate, peer_rate, serving_bytes_per_second };
-        for worker in [suspect].into_iter().chain(self.meters.sharers(suspect, measure)).collect::<Vec<_>>() {
+        let slowness = Slowdown { metric, rate, peer_rate, serving_bytes_per_second };
+        for worker in [suspect].into_iter().chain(self.meters.sharers(suspect, metric)).collect::<Vec<_>>() {
             if self.slow.len() < self.max_slow_workers() && !self.slow.contains_key(&worker) {
                 self.declare_slow(worker, slowness, now);
             }
@@ -266,7 +303,7 @@ impl SlowWorkers {
 
     /// Clears the slow workers that have recovered, and has the others probe again.
     fn review_slow_workers(&mut self, now: Duration) {
-        for (worker, Slowdown { metric: measure, peer_rate, .. }) in self.iter().collect::<Vec<_>>() {
+        for (worker, Slowdown { metric, peer_rate, .. }) in self.iter().collect::<Vec<_>>() {
             let SlowStatus { since, good_probes, .. } = self.slow[&worker];
             let history = self.workers.get_mut(&worker).expect("a slow worker has a session");
             let min_time = MIN_SLOW_TIME * (1 << history.relapses.min(8));
@@ -276,34 +313,34 @@ impl SlowWorkers {
                 tracing::info!(%worker, "is no longer considered slow");
                 history.cleared_at = Some(now);
                 history.next_probe = now;
+                self.meters.forget_rates(worker);
                 self.slow.remove(&worker);
                 self.commands.push((worker, WorkerCommand::Slow(None)));
-            } else if self.may_probe(worker, measure, now) {
+            } else if self.may_probe(worker, metric, now) {
                 // A link that is full in one direction is slow in both, so it must recover in both.
                 let directions = [LoadMetric::Outbound, LoadMetric::Inbound];
-                let is_link = directions.contains(&measure);
-                let measure = if is_link { directions[usize::from(good_probes % 2)] } else { measure };
-                self.probe(worker, measure, peer_rate, now);
+                let is_link = directions.contains(&metric);
+                let metric = if is_link { directions[usize::from(good_probes % 2)] } else { metric };
+                self.probe(worker, metric, peer_rate, now);
                 self.workers.entry(worker).and_modify(|history| history.next_probe = now + PROBE_INTERVAL);
             }
         }
     }
 
-    fn probe(&mut self, worker: WorkerId, measure: LoadMetric, max_rate: u64, now: Duration) {
+    fn probe(&mut self, worker: WorkerId, metric: LoadMetric, max_rate: u64, now: Duration) {
         let mut peers = Vec::new();
-        if measure.resource() == Resource::Link {
-            peers.extend(self.healthy_peers(worker, measure, now).into_iter().cycle().take(LINK_PROBE_PEERS));
+        if metric.resource() == Resource::Link {
+            peers.extend(self.healthy_peers(worker, metric, now).into_iter().cycle().take(LINK_PROBE_PEERS));
         }
         self.workers.entry(worker).and_modify(|history| history.probing_until = now + PROBE_TIMEOUT);
-        self.commands
-            .push((worker, WorkerCommand::Probe(ResourceProbe { metric: measure, max_rate, peers })));
+        self.commands.push((worker, WorkerCommand::Probe(ResourceProbe { metric, max_rate, peers })));
     }
 
     /// Workers that share a resource would divide it between their probes, so they take turns.
-    fn may_probe(&self, worker: WorkerId, measure: LoadMetric, now: Duration) -> bool {
+    fn may_probe(&self, worker: WorkerId, metric: LoadMetric, now: Duration) -> bool {
         now >= self.workers[&worker].next_probe
             && !self.is_probing(worker, now)
-            && !self.meters.sharers(worker, measure).any(|other| self.is_probing(other, now))
+            && !self.meters.sharers(worker, metric).any(|other| self.is_probing(other, now))
     }
 
     fn is_probing(&self, worker: WorkerId, now: Duration) -> bool {
@@ -313,12 +350,12 @@ impl SlowWorkers {
 
     /// Returns the workers that report their load, have no symptom, and do not share the resource with this
     /// one.
-    fn healthy_peers(&mut self, worker: WorkerId, measure: LoadMetric, now: Duration) -> Vec<WorkerId> {
+    fn healthy_peers(&mut self, worker: WorkerId, metric: LoadMetric, now: Duration) -> Vec<WorkerId> {
         let is_healthy = |&(&peer, history): &(&WorkerId, &History)| {
-            history.symptom.is_none()
+            history.symptom_windows.iter().all(|&windows| windows == 0)
                 && !self.slow.contains_key(&peer)
                 && self.meters.load(peer, now).is_some()
-                && !self.meters.share(worker, peer, measure)
+                && !self.meters.share(worker, peer, metric)
         };
         let mut peers: Vec<_> = self.workers.iter().filter(is_healthy).map(|(&peer, _)| peer).collect();
         self.turn += LINK_PROBE_PEERS + 1;

@@ -58,11 +58,11 @@ fn usage(busy_percent: u8, rate: u64) -> Utilization {
 
 /// Returns the loads when each worker's resource is saturated at `rate`. For outbound links, readers wait for
 /// the first worker and so measure no rate themselves.
-fn saturated(measure: LoadMetric, rate: fn(u64) -> u64) -> impl Fn(u64) -> WorkerLoad {
+fn saturated(metric: LoadMetric, rate: fn(u64) -> u64) -> impl Fn(u64) -> WorkerLoad {
     move |id| {
         let usage = usage(100, rate(id));
         let idle = WorkerLoad::default();
-        match measure {
+        match metric {
             LoadMetric::Pauses => WorkerLoad { pauses: usage, ..idle },
             LoadMetric::Processor => WorkerLoad { processor: usage, ..idle },
             LoadMetric::Disk => WorkerLoad { disk: usage, ..idle },
@@ -75,23 +75,23 @@ fn saturated(measure: LoadMetric, rate: fn(u64) -> u64) -> impl Fn(u64) -> Worke
 
 #[test]
 fn a_tenth_of_any_resource_is_slow_after_two_windows_and_its_trials() {
-    for measure in LoadMetric::ALL {
+    for metric in LoadMetric::ALL {
         for size in [3, 16, 400] {
             let mut cluster = TestCluster::new(size, 1, first_has_a_tenth);
-            let windows = 2 + u32::from(!matches!(measure, LoadMetric::Pauses | LoadMetric::Disk));
-            assert_eq!(cluster.run(windows, saturated(measure, first_has_a_tenth)), []);
-            assert_eq!(cluster.run(1, saturated(measure, first_has_a_tenth)), [(0, measure)]);
+            let windows = 2 + u32::from(!matches!(metric, LoadMetric::Pauses | LoadMetric::Disk));
+            assert_eq!(cluster.run(windows, saturated(metric, first_has_a_tenth)), []);
+            assert_eq!(cluster.run(1, saturated(metric, first_has_a_tenth)), [(0, metric)]);
         }
     }
 }
 
 #[test]
 fn a_slow_link_is_found_while_every_processor_and_disk_is_busy() {
-    for measure in [LoadMetric::Inbound, LoadMetric::Outbound] {
+    for metric in [LoadMetric::Inbound, LoadMetric::Outbound] {
         let busy = usage(100, 1000);
         let load =
-            |id| WorkerLoad { processor: busy, disk: busy, ..saturated(measure, first_has_a_tenth)(id) };
-        assert_eq!(TestCluster::new(16, 1, first_has_a_tenth).run(4, load), [(0, measure)]);
+            |id| WorkerLoad { processor: busy, disk: busy, ..saturated(metric, first_has_a_tenth)(id) };
+        assert_eq!(TestCluster::new(16, 1, first_has_a_tenth).run(4, load), [(0, metric)]);
     }
 }
 
@@ -99,11 +99,11 @@ fn a_slow_link_is_found_while_every_processor_and_disk_is_busy() {
 fn nobody_is_slow_if_all_are_or_if_machines_differ_twofold() {
     let capacities: [fn(u64) -> u64; 3] =
         [|id| if id == 0 { 500 } else { 1000 }, |_| 10, |id| if id < 8 { 100 } else { 1000 }];
-    for measure in LoadMetric::ALL {
+    for metric in LoadMetric::ALL {
         for capacity in capacities {
-            // Only the first worker is awaited, so by that measure the third cluster has just one suspect.
-            if measure != LoadMetric::Outbound || capacity(1) != 100 {
-                assert_eq!(TestCluster::new(16, 1, capacity).run(20, saturated(measure, capacity)), []);
+            // Only the first worker is awaited, so by that metric the third cluster has just one suspect.
+            if metric != LoadMetric::Outbound || capacity(1) != 100 {
+                assert_eq!(TestCluster::new(16, 1, capacity).run(20, saturated(metric, capacity)), []);
             }
         }
     }
@@ -111,9 +111,9 @@ fn nobody_is_slow_if_all_are_or_if_machines_differ_twofold() {
 
 #[test]
 fn a_worker_that_is_only_short_of_its_share_passes_its_trials_and_is_seldom_probed() {
-    for measure in LoadMetric::ALL {
+    for metric in LoadMetric::ALL {
         let mut cluster = TestCluster::new(16, 1, |_| 1000);
-        assert_eq!(cluster.run(120, saturated(measure, first_has_a_tenth)), []);
+        assert_eq!(cluster.run(120, saturated(metric, first_has_a_tenth)), []);
         assert!((3..=30).contains(&cluster.probes), "{}", cluster.probes);
     }
 }
@@ -149,6 +149,18 @@ fn a_link_that_stays_slow_in_either_direction_is_not_cleared() {
 }
 
 #[test]
+fn the_only_busy_worker_is_tried_once_and_is_slow_only_if_it_fails() {
+    for metric in [LoadMetric::Processor, LoadMetric::Disk] {
+        let alone =
+            |rate| move |id| if id == 0 { saturated(metric, rate)(id) } else { WorkerLoad::default() };
+        assert_eq!(TestCluster::new(3, 1, first_has_a_tenth).run(4, alone(first_has_a_tenth)), [(0, metric)]);
+        let mut healthy = TestCluster::new(3, 1, |_| 1000);
+        assert_eq!(healthy.run(100, alone(|_| 1000)), []);
+        assert_eq!(healthy.probes, 3);
+    }
+}
+
+#[test]
 fn a_slow_disk_that_keeps_the_processor_busy_is_harmless() {
     let load =
         |id| WorkerLoad { processor: usage(90, 1000), ..saturated(LoadMetric::Disk, first_has_a_tenth)(id) };
@@ -157,20 +169,20 @@ fn a_slow_disk_that_keeps_the_processor_busy_is_harmless() {
 
 #[test]
 fn a_worker_that_loses_out_to_others_on_its_machine_is_not_slow() {
-    for measure in [LoadMetric::Processor, LoadMetric::Disk, LoadMetric::Inbound] {
+    for metric in [LoadMetric::Processor, LoadMetric::Disk, LoadMetric::Inbound] {
         for workers_per_host in [4, 16] {
             let mut cluster = TestCluster::new(16, workers_per_host, first_has_a_tenth);
-            assert_eq!(cluster.run(20, saturated(measure, first_has_a_tenth)), []);
+            assert_eq!(cluster.run(20, saturated(metric, first_has_a_tenth)), []);
         }
     }
 }
 
 #[test]
 fn all_the_workers_of_a_slow_machine_are_named_together() {
-    for measure in [LoadMetric::Processor, LoadMetric::Disk, LoadMetric::Inbound] {
+    for metric in [LoadMetric::Processor, LoadMetric::Disk, LoadMetric::Inbound] {
         let share = |id| first_has_a_tenth(id / 4);
-        let named = TestCluster::new(16, 4, share).run(4, saturated(measure, share));
-        assert_eq!(named, [0, 1, 2, 3].map(|id| (id, measure)));
+        let named = TestCluster::new(16, 4, share).run(4, saturated(metric, share));
+        assert_eq!(named, [0, 1, 2, 3].map(|id| (id, metric)));
     }
 }
 
