@@ -64,8 +64,30 @@ run on separate machines.
   named. A processor now takes two trials. So does a link, since a healthy one was named among 200 workers on one loaded machine, and perhaps
   another on separate machines. That adds about 0.6 s to the times for links above, and was not measured again on those clusters.
 
+## Meters that follow the tasks
+
+The simulator's first meters modelled a cluster that always shuffles, so every worker always had a rate. It now also has meters that
+are derived from its attempts: an idle resource has no rate, and a reader blames whichever peer it waits for. With those, a resource
+must be named within 4 s of becoming saturated. The detector missed that in 2 of the first 1,386 slowdowns, and each fix uncovered
+rarer misses:
+
+| Miss | Fix |
+|---|---|
+| Only the slow worker had a rate, so it was compared with itself | With no other rate, a saturated resource is tried. The controls' probes then serve as their rates, so this costs at most one trial a minute |
+| A worker that had recovered kept its slow rate for a minute, which lowered the median | Its rates are dropped when it is cleared |
+| A lull before the second trial lowered the probe's limit so far that the suspect passed | The limit follows the rate in the first trial too |
+| One window without a symptom, or a trial of another resource, erased a failed trial | A failed trial is remembered for 3 s, and only its resource is tried meanwhile |
+| A symptom of one window was tried because the window before had shown a different one | Windows are counted for each metric |
+
+Two fixes were wrong. Leaving the suspect out of the median made it the faster of two in a cluster of three, so healthy workers
+got symptoms and could not be controls. Trying whichever metric had lasted longest tried the link of a worker whose readers were
+waiting for its processor, and the misses in 20,000 seeds rose from 12 to 21. With the order of diagnosis kept, those seeds had 47,152
+slowdowns, no miss, and no healthy worker named. Of them, 42,867 were named, and the rest never stayed saturated for 4 s. None of
+this was run on real clusters.
+
 ## What is still weak
 
-- The simulator's meters model a cluster that always shuffles. They are not derived from its tasks.
+- A slow link that only one reader waits for, and a slow processor with idle slots, show no symptom. Only speculative attempts help
+  there. In the simulator this held attempts up for as long as 18 s, in clusters of ten workers or fewer.
 - A table's holder still gives up on a transfer that waits 15 s for its turn, and closes the quietest of more than 128 clients' connections.
   Twenty queries a second, whose samples of one table asked for more than its holders' links could carry, failed for that, before and after.

@@ -20,10 +20,10 @@ use tidewater_types::{
 
 use crate::event::{Operation, Pid};
 use crate::executor::Sim;
-use crate::machine::Run;
+use crate::machine::{Activity, Run};
 use crate::workload::{self, Content};
-use crate::world::World;
-use crate::{InjectedBug, poison, slow};
+use crate::world::{SLOWDOWN, World};
+use crate::{InjectedBug, meters, poison, slow};
 
 /// How long a connection waits without progress.
 const IO_TIMEOUT: Duration = Duration::from_secs(15);
@@ -81,6 +81,9 @@ pub async fn run_operation(sim: Sim, pid: Pid, operation: Operation) {
             }
         }
         Operation::Scrub => thread.scrub().await,
+        Operation::MeasureLoad if thread.sim.with(|world| world.scenario.measures_tasks) => {
+            meters::measure_tasks(&thread.sim, pid).await
+        }
         Operation::MeasureLoad => slow::measure_load(&thread.sim, pid).await,
         Operation::Probe(probe) => slow::probe(&thread.sim, pid, &probe).await,
     }
@@ -139,8 +142,10 @@ impl WorkerThread {
         self.sim
             .world()
             .trace(format_args!("machine {at} starts {job} {attempt}: {stage:?}, {ranges}, {covers}"));
+        self.begin_activity(task);
         let result = self.compute(plan, task).await;
         let mut world = self.sim.world();
+        world.process(self.pid).activities.remove(&(*job, *attempt));
         match &result {
             Ok(_) => world.count("attempts sealed", format_args!("{job} {attempt}")),
             Err(error) => {
@@ -150,6 +155,15 @@ impl WorkerThread {
         world.process(self.pid).attempts.remove(&(*job, *attempt));
         world.process(self.pid).redirects.remove(&(*job, *attempt));
         world.deliver(at, ControlEvent::AttemptEnded { job: *job, attempt: *attempt, result });
+    }
+
+    fn begin_activity(&self, task: &TaskDescription) {
+        let mut world = self.sim.world();
+        let peers =
+            task.sources.iter().map(|source| source.holder).chain(task.replica_targets.iter().copied());
+        let peers = peers.filter_map(|peer| world.machine_of.get(&peer).copied());
+        let peers = peers.filter(|&peer| peer != self.pid.at).collect();
+        world.process(self.pid).activities.insert((task.job, task.attempt), Activity { peers });
     }
 
     async fn compute(&self, plan: &JobPlan, task: &TaskDescription) -> Result<TaskOutput, TaskError> {
@@ -411,7 +425,7 @@ impl WorkerThread {
             own.is_some_and(|resource| resource != Resource::Link || !peers.is_empty())
                 || peers.iter().any(is_slow)
         };
-        for _ in 1..slow::SLOWDOWN {
+        for _ in 1..SLOWDOWN {
             if !self.sim.with(is_slowed) {
                 break;
             }

@@ -9,7 +9,7 @@
 //! - `engine` runs attempts on runs with checkable contents, and stores files.
 //! - `clients` submit, retry, cancel, upload, read and drop.
 //! - `faults` crashes, pauses, partitions, wipes and corrupts, and `poison` makes tasks crash their workers.
-//! - `slow` slows down processors, disks and links, and models each worker's load measurements.
+//! - `slow` slows down processors, disks and links, and `meters` derives each worker's load from its attempts.
 //! - `history` records what clients were told, and `checks` holds that against the invariants.
 //! - `driver` runs one scenario, from the start of the cluster to a last inspection of every disk.
 //!
@@ -30,6 +30,7 @@ mod faults;
 mod history;
 mod machine;
 mod marker;
+mod meters;
 mod network;
 mod poison;
 mod process;

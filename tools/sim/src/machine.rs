@@ -76,11 +76,18 @@ pub struct Process {
     pub writing: Option<LogWrite>,
     /// The running attempts, each with its cancellation flag.
     pub attempts: BTreeMap<(JobId, AttemptId), Rc<Cell<bool>>>,
+    pub activities: BTreeMap<(JobId, AttemptId), Activity>,
     pub runs: BTreeMap<(JobId, AttemptId), Run>,
     pub dead: BTreeSet<WorkerId>,
     pub relocated: BTreeMap<FileId, Vec<WorkerId>>,
     /// The moves that each attempt has been told of and has not yet applied.
     pub redirects: BTreeMap<(JobId, AttemptId), Vec<Arc<[RunRedirect]>>>,
+}
+
+/// What a running attempt uses, apart from its own machine.
+pub struct Activity {
+    /// The other machines that it reads from or sends replicas to.
+    pub peers: Vec<usize>,
 }
 
 pub struct Run {

@@ -152,6 +152,7 @@ impl World {
             call_ids: BTreeMap::new(),
             writing: None,
             attempts: BTreeMap::new(),
+            activities: BTreeMap::new(),
             runs: BTreeMap::new(),
             dead: BTreeSet::new(),
             relocated: BTreeMap::new(),

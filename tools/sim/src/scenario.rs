@@ -106,6 +106,8 @@ pub struct Scenario {
     /// Which machines' resources slow down, in addition to the other faults. With `None`, workers do not
     /// measure their load.
     pub slow_resources: Option<SlowResources>,
+    /// Whether each worker's load is derived from its attempts. Otherwise it is that of a cluster that always shuffles.
+    pub measures_tasks: bool,
     pub bug: Option<InjectedBug>,
     /// Whether to print what happens.
     pub trace: bool,
@@ -148,6 +150,7 @@ impl Scenario {
             merges_on_reducers: false,
             splits_tasks: false,
             slow_resources: None,
+            measures_tasks: false,
             bug: None,
             trace: false,
         }

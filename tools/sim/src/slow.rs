@@ -5,9 +5,9 @@
 //! cluster must identify the slow machine and its resource, identify no other, move the leadership off it,
 //! and clear it after it recovers.
 //!
-//! The meters model a cluster that shuffles all the time, and they do not show true rates. Queueing gives
-//! some healthy machines a small share for several seconds, readers gather at one source, and a waiting
-//! reader measures no rate. Only a probe comes near a resource's capacity.
+//! The meters here model a cluster that shuffles all the time, and they do not show true rates. Queueing gives some
+//! healthy machines a small share for several seconds, readers gather at one source, and a waiting reader measures no
+//! rate. Only a probe comes near a resource's capacity. [`crate::meters`] has meters that follow the tasks instead.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
@@ -22,10 +22,11 @@ use crate::clients::Client;
 use crate::event::Pid;
 use crate::executor::Sim;
 use crate::world::World;
-use crate::{FaultProfile, Invariant, SlowResources};
+use crate::{FaultProfile, Invariant, SlowResources, meters};
 
-pub const SLOWDOWN: u64 = 10;
-const BASE_RATE: u64 = 1 << 20;
+/// How long, and how often, a slow resource is watched when the meters follow the tasks.
+const WATCH_TIME: Duration = Duration::from_secs(20);
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 const WINDOW: Duration = Duration::from_millis(500);
 /// How long the pattern of queues stays the same.
 const QUEUE_PERIOD: Duration = Duration::from_secs(3);
@@ -46,11 +47,18 @@ pub async fn slow_down(sim: Sim, extent: SlowResources, until: Duration) {
         let is_calm = sim.with(|world| world.scenario.profile == FaultProfile::NoFaults);
         if is_calm {
             let expected = (extent == SlowResources::OneMachineAtATime).then(|| (victims[0], resource));
-            check_detection(&sim, expected).await;
+            match expected.filter(|_| sim.with(|world| world.scenario.measures_tasks)) {
+                Some(expected) => watch_detection(&sim, expected).await,
+                None => check_detection(&sim, expected).await,
+            }
         }
         sim.sleep_ms(0..10_000).await;
         victims.iter().for_each(|&at| sim.world().machines[at].slow_resource = None);
         if is_calm {
+            if sim.with(|world| world.scenario.measures_tasks) {
+                // A trial that began while the resource was slow may still end, and rightly name it.
+                sim.sleep(2 * WINDOW).await;
+            }
             check_recovery(&sim).await;
         }
     }
@@ -68,16 +76,42 @@ async fn check_detection(sim: &Sim, expected: Option<(usize, Resource)>) {
             .violate(Invariant::Ends, format!("{named:?} were reported as slow, and not {expected:?}"));
     }
     let Some((at, resource)) = expected else { return };
-    let what = match resource {
-        Resource::Processor => "slow processors named",
-        Resource::Disk => "slow disks named",
-        Resource::Link => "slow links named",
-    };
-    world.count(what, at);
+    world.count(found_label(resource), at);
     if leader(&world) == Some(at) {
         world.violate(Invariant::Ends, format!("machine {at} is slow, and still leads"));
     } else if leader_before == Some(at) {
         world.count("slow leaders replaced", at);
+    }
+}
+
+/// With meters that follow the tasks, a slow resource must be found only once it is saturated. No other may be named.
+async fn watch_detection(sim: &Sim, expected: (usize, Resource)) {
+    let deadline = sim.now() + WATCH_TIME;
+    let mut unsaturated_at = sim.now();
+    while sim.now() < deadline {
+        sim.sleep(WATCH_INTERVAL).await;
+        let named = slow_machines(sim).await.unwrap_or_default();
+        let world = &mut *sim.world();
+        if named == [expected] {
+            return world.count(found_label(expected.1), expected.0);
+        } else if !named.is_empty() {
+            return world
+                .violate(Invariant::Ends, format!("{named:?} were reported as slow, and not {expected:?}"));
+        } else if !meters::is_saturated(world, expected) {
+            unsaturated_at = world.now;
+        } else if world.now > unsaturated_at + DETECTION_BOUND {
+            return world
+                .violate(Invariant::Ends, format!("{expected:?} is saturated, and not reported as slow"));
+        }
+    }
+    sim.world().count("slow resources used too little to be named", expected.0);
+}
+
+fn found_label(resource: Resource) -> &'static str {
+    match resource {
+        Resource::Processor => "slow processors named",
+        Resource::Disk => "slow disks named",
+        Resource::Link => "slow links named",
     }
 }
 
@@ -128,11 +162,6 @@ impl World {
                 Vec::from_iter(leader.or_else(|| present.into_iter().choose(&mut self.random)))
             }
         }
-    }
-
-    fn capacity_of(&self, at: usize, resource: Resource) -> u64 {
-        let healthy = BASE_RATE * (1 + at as u64 % 2);
-        if self.machines[at].slow_resource == Some(resource) { healthy / SLOWDOWN } else { healthy }
     }
 
     fn load_of(&mut self, at: usize, now: Duration) -> WorkerLoad {

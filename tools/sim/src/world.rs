@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidewater_control::ControlMessage;
 use tidewater_control::protocol::ClientReply;
-use tidewater_types::WorkerId;
+use tidewater_types::{Resource, WorkerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::event::{Call, Operation, Pid, SimEvent, SimTaskId};
@@ -19,6 +19,10 @@ use crate::history::History;
 use crate::machine::Machine;
 use crate::network::{MAX_DELAY_MS, Network, forge_acknowledgement};
 use crate::{InjectedBug, Invariant, Scenario, SimulationSummary, Violation};
+
+/// A slow resource is this many times slower than a healthy one.
+pub const SLOWDOWN: u64 = 10;
+const BASE_RATE: u64 = 1 << 20;
 
 pub struct World {
     pub scenario: Scenario,
@@ -121,6 +125,12 @@ impl World {
 
     pub fn millis(&mut self, range: Range<u64>) -> Duration {
         Duration::from_micros(self.random.random_range(range.start * 1000..range.end * 1000))
+    }
+
+    /// Returns the rate at which a resource can work now. Healthy machines differ twofold.
+    pub fn capacity_of(&self, at: usize, resource: Resource) -> u64 {
+        let healthy = BASE_RATE * (1 + at as u64 % 2);
+        if self.machines[at].slow_resource == Some(resource) { healthy / SLOWDOWN } else { healthy }
     }
 
     pub fn has_bug(&self, bug: InjectedBug) -> bool {

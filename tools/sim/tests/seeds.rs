@@ -153,7 +153,11 @@ fn reduce_side_merges_keep_every_promise() {
 
 #[test]
 fn reduce_side_merges_on_hundreds_of_workers_keep_every_promise() {
-    let clusters = [(800, FaultProfile::BadNight), (400, FaultProfile::MajorityFaults)];
+    let clusters = [
+        (800, FaultProfile::BadNight),
+        (400, FaultProfile::MajorityFaults),
+        (1000, FaultProfile::MinorityFaults),
+    ];
     for_seeds(0..clusters.len() as u64, |scenario| {
         let (workers, profile) = clusters[scenario.seed as usize];
         let length = Duration::from_secs(12);
@@ -217,6 +221,28 @@ fn slow_links_disks_and_processors_keep_every_promise() {
     let counts = counts.into_inner().unwrap();
     for what in ["slow processors named", "slow disks named", "slow links named", "slow leaders replaced"] {
         assert!(counts.contains_key(what), "there were no {what}");
+    }
+}
+
+#[test]
+fn slow_workers_are_found_by_meters_that_follow_the_tasks() {
+    let counts = Mutex::new(BTreeMap::<_, u64>::new());
+    for_seeds(32_000..32_600, |scenario| {
+        let scenario = Scenario {
+            workers: scenario.workers.min(30),
+            profile: FaultProfile::NoFaults,
+            slow_resources: Some(SlowResources::OneMachineAtATime),
+            merges_on_reducers: scenario.seed.is_multiple_of(3),
+            measures_tasks: true,
+            ..scenario
+        };
+        let summary = check(scenario).unwrap();
+        let mut counts = counts.lock().unwrap();
+        summary.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
+    });
+    let counts = counts.into_inner().unwrap();
+    for what in ["slow resources", "slow processors named", "slow disks named", "slow links named"] {
+        println!("{:9} {what}", counts.get(what).unwrap_or_else(|| panic!("there were no {what}")));
     }
 }
 
