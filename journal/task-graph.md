@@ -38,3 +38,7 @@ only the 4 MiB limit on open plans keeps several such jobs from running at once.
 
 Two things are not O(1). The loss of a worker reads every task's slot, which is cheaper than an index
 by holder. The pairs of workers are two bit matrices, 250 KB at 1,000.
+
+**With a reduce-side merge,** the same 320,000 splits on 1,000 workers make 410,000 tasks and take 10.7 MiB, against 362,000 and 9.7 MiB
+for the grid. That is the same 28 bytes or so for each task, and its test allows 11 MiB. Growing the lists by an eighth instead of
+doubling them, and counting the bytes in the cache of batch inputs exactly, did not lower that peak, and were dropped.

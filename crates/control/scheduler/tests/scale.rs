@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use common::{exchange, member, plan, seal, table};
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
-use tidewater_types::{ByteCount, JobId, TaskStats};
+use tidewater_types::{ByteCount, Exchange, JobId, TaskStats};
 
 static IN_USE: AtomicUsize = AtomicUsize::new(0);
 static PEAK: AtomicUsize = AtomicUsize::new(0);
@@ -35,11 +35,21 @@ unsafe impl GlobalAlloc for CountingAllocator {
     }
 }
 
-/// Workers take turns, and finish each task as soon as they are given it.
+/// The cases share one test, because they share the allocator's counters.
 #[test]
 fn the_largest_job_fits_in_a_leader() {
+    check_peak("a grid", exchange(31 * 640, &[(31, 31, 640)]), ByteCount::mib(10));
+    // There are 36 sets of 28 sources. Their batches all stay open until the map stage ends, which takes most memory.
+    let merge = exchange(1000 * 20, &[(1000, 28, 320_000 / 36)]);
+    // It has 410,000 tasks to the grid's 362,000, so this limit allows it slightly less for each.
+    let merge = Exchange { is_reduce_side_merge: true, is_splittable: true, ..merge };
+    check_peak("a reduce-side merge", merge, ByteCount::mib(11));
+}
+
+/// Workers take turns, and finish each task as soon as they are given it.
+fn check_peak(name: &str, first_exchange: Exchange, limit: ByteCount) {
     let members: Vec<_> = (0..1000).map(|id| member(id, id, 1)).collect();
-    let exchanges = vec![exchange(31 * 640, &[(31, 31, 640)]), exchange(31 * 96, &[(31, 31, 210)])];
+    let exchanges = vec![first_exchange, exchange(31 * 96, &[(31, 31, 210)])];
     let plan = Arc::new(plan(table(&members, 40_000, 8, ByteCount::mib(128)), exchanges));
     let mut turns: VecDeque<_> = members.iter().map(|member| member.id).collect();
     let (before, started) = (IN_USE.load(Relaxed), Instant::now());
@@ -65,6 +75,6 @@ fn the_largest_job_fits_in_a_leader() {
 
     assert!(scheduler.outcome().unwrap().is_ok());
     let peak = ByteCount((PEAK.load(Relaxed) - before) as u64);
-    println!("{tasks} tasks took {:.1?} and at most {peak}", started.elapsed());
-    assert!(peak <= ByteCount::mib(10), "{peak}");
+    println!("{name}: {tasks} tasks took {:.1?} and at most {peak}", started.elapsed());
+    assert!(peak <= limit, "{name}: {peak}");
 }

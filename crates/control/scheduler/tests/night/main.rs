@@ -31,6 +31,20 @@ fn a_bad_night_on_800_workers_keeps_its_limits() {
     }
 }
 
+/// This is the plan that 800 workers get. Its transfers are smaller than a grid's, at about 640 KiB.
+#[test]
+fn a_bad_night_with_a_reduce_side_merge_keeps_its_limits() {
+    let (clean, bad) = nights(NightModel::as_planned(800, 0));
+    assert!(clean.report.redone.tasks + clean.report.redone.speculative_attempts < 20);
+    assert!(clean.progress_error < 0.2, "{}", clean.progress_error);
+    for night in bad.iter().chain([&clean]) {
+        assert!(night.seconds < 1.15 * clean.seconds + 5.0, "{} s against {}", night.seconds, clean.seconds);
+        assert!(night.reread_fraction() < 0.015, "{}", night.reread_fraction());
+        assert!(night.receive_skew() < 1.5, "{}", night.receive_skew());
+        assert!(night.report.shuffle.median_transfer_bytes >= ByteCount::kib(512));
+    }
+}
+
 #[test]
 fn small_clusters_receive_evenly_although_machines_differ_fourfold() {
     for (workers, seed) in [3, 8, 15].into_iter().flat_map(|workers| (0..5).map(move |seed| (workers, seed)))
