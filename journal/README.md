@@ -141,6 +141,7 @@ Older entries use some words that the [glossary](../docs/glossary.md) has since 
 |---|---|---|
 | [The replicated log](consensus.md) | Every worker votes, and elections stay cheap at 1,000 workers | `e358610` |
 | [Restarting from a disk that may be old](old-disks.md) | Compare logs with the other workers before voting | `e358610` |
+| [A restart while only a bare majority is up](restart-marker.md) | A marker in tmpfs shows that the log is current, and recovery epochs catch a copy that ran elsewhere | `3e885dd` |
 | [A damaged or missing log](damaged-logs.md) | A watermark distinguishes corruption from a torn write, and files are quarantined | `235ddfd` |
 | [Recovering from the loss of a majority](lost-majority.md) | A save is confirmed only once its log entry is in two failure domains, so an export can find it | `5b056f4` |
 | [Storing and copying replicas in one mebibyte](store.md) | Put checksums between the pages, and hold no buffer for a stalled peer | `553d6bd` |

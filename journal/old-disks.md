@@ -34,7 +34,7 @@ first case loses a commit in the second. Two ways round it cover only some resta
 - *B told C where its log ended before it stopped.* That helps a planned restart, which nobody should make while another
   of three is down, and not a crash.
 
-[A third way](../crates/control/consensus/src/epoch.rs) was later built for restarts of only the process. After a reboot the stall stays, and is made plain instead. A restarted worker tells clients that it may not vote, and their error
+[A third way](restart-marker.md) was later built for restarts of only the process. After a reboot the stall stays, and is made plain instead. A restarted worker tells clients that it may not vote, and their error
 names it and both cures.
 
 ## The limits, exactly
