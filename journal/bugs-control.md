@@ -58,3 +58,8 @@ the same id count once if they share a host or a failure domain. The id alone wo
 restored from one snapshot have the same boot id, and jobs would be refused for disks that exist. Containers that are each
 given their own failure domain, or whose folders are in their own overlay file systems, still count separately. Found by
 reading. Test: `a_disk_that_containers_with_different_addresses_share_is_counted_once`.
+
+**Checked on real processes.** Eight workers shared one small file system. With 100 MiB free, a job that needed 425 MiB was
+refused with exit code 3, and the message counted the 100 MiB once. When the disk was filled 1 s into a job of 12 s and kept
+full, the job failed with the disk's error after 25 s. With 20 MB kept free it still made some progress, and failed after 43 s.
+The same job succeeded once the space was freed. Each case was run once.
