@@ -1,9 +1,7 @@
 //! Builds the aggregation of a job: the keys and arguments that are computed for each row, and the aggregates and
 //! GROUPING calls that are computed for each group.
 
-use std::collections::HashSet;
-
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::DataType;
 use datafusion_common::{Result, not_impl_err};
 use datafusion_expr::expr::AggregateFunction;
 use datafusion_expr::{Expr, cast, when};
@@ -20,11 +18,9 @@ struct RowExpr {
     text: String,
 }
 
-/// It takes expressions over the table's columns. Each key, aggregate and GROUPING call gets a column with a unique
+/// It takes expressions over the columns of its input. Each key, aggregate and GROUPING call gets a column with a unique
 /// name, by which the expressions over groups refer to it.
 pub struct AggregationBuilder {
-    table: SchemaRef,
-    filter: Option<Expr>,
     keys: Vec<RowExpr>,
     sets: Vec<Vec<usize>>,
     arguments: Vec<RowExpr>,
@@ -35,21 +31,12 @@ pub struct AggregationBuilder {
 
 impl AggregationBuilder {
     /// Each grouping set is a list of positions in `keys`.
-    pub fn new(table: SchemaRef, filter: Option<Expr>, keys: Vec<Expr>, mut sets: Vec<Vec<usize>>) -> Self {
+    pub fn new(keys: Vec<Expr>, mut sets: Vec<Vec<usize>>) -> Self {
         let mut names = UniqueNames::default();
         let keys =
             keys.into_iter().map(|expr| RowExpr { text: names.claim(&display_name(&expr)), expr }).collect();
         sets.iter_mut().for_each(|set| set.sort_unstable());
-        Self {
-            table,
-            filter,
-            keys,
-            sets,
-            arguments: Vec::new(),
-            aggregates: Vec::new(),
-            groupings: Vec::new(),
-            names,
-        }
+        Self { keys, sets, arguments: Vec::new(), aggregates: Vec::new(), groupings: Vec::new(), names }
     }
 
     pub fn key_columns(&self) -> Vec<Expr> {
@@ -61,10 +48,20 @@ impl AggregationBuilder {
         self.sets.len() == 1 && self.key_columns().iter().all(|key| exprs.contains(key))
     }
 
-    /// Returns a query that has no select list yet, and the lowerer for expressions over its groups.
-    pub fn build(self, context: &Context) -> Result<(AggregateQuery, ExprLowerer<'_>)> {
-        let columns = self.columns();
-        let rows = ExprLowerer::new(context, schema_of(&columns));
+    /// The expressions that are computed for each row.
+    pub fn row_exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.keys.iter().chain(&self.arguments).map(|row_expr| &row_expr.expr)
+    }
+
+    /// Returns a query that has no select list yet, and the lowerer for expressions over its groups. `rows` lowers
+    /// expressions over `columns`.
+    pub fn build<'a>(
+        self,
+        context: &'a Context,
+        columns: Vec<ColumnDef>,
+        rows: &ExprLowerer,
+        filter: Option<Expr>,
+    ) -> Result<(AggregateQuery, ExprLowerer<'a>)> {
         let lower_all = |exprs: &[RowExpr]| -> Result<(Vec<_>, Vec<_>)> {
             exprs.iter().map(|it| rows.value(&it.expr, it.text.clone())).collect()
         };
@@ -78,7 +75,7 @@ impl AggregationBuilder {
         let group_columns = self.group_columns(&keys, &arguments)?;
         let groups = ExprLowerer::new(context, schema_of(&group_columns)).with_nominal_types(nominal_types);
         let query = AggregateQuery {
-            filter: self.filter.map(|filter| rows.condition(&filter, "WHERE")).transpose()?,
+            filter: filter.map(|filter| rows.condition(&filter, "WHERE")).transpose()?,
             aggregates: self.aggregates.into_iter().map(|(aggregate, _)| aggregate).collect(),
             groupings: self.groupings.into_iter().map(|(keys, _)| keys).collect(),
             sets: self.sets,
@@ -106,13 +103,12 @@ impl AggregationBuilder {
     /// Returns the column of an aggregate call.
     pub fn add_aggregate(
         &mut self,
-        context: &Context,
+        rows: &ExprLowerer,
         function: AggregateFunctionRef,
         call: &AggregateFunction,
     ) -> Result<Expr> {
         let params = &call.params;
         let name = function.name();
-        let rows = ExprLowerer::new(context, self.table.clone());
         let given = params.args.iter().map(|expr| rows.type_of(expr)).collect::<Result<Vec<_>>>()?;
         let counts_rows = function == AggregateFunctionRef::COUNT
             && !params.distinct
@@ -171,20 +167,6 @@ impl AggregationBuilder {
             self.arguments.push(RowExpr { expr, text });
             self.arguments.len() - 1
         })
-    }
-
-    /// The table's columns that are read.
-    fn columns(&self) -> Vec<ColumnDef> {
-        let exprs =
-            self.keys.iter().chain(&self.arguments).map(|row_expr| &row_expr.expr).chain(&self.filter);
-        let used: HashSet<_> = exprs.flat_map(Expr::column_refs).map(|column| &column.name).collect();
-        let fields = self.table.fields().iter().filter(|field| used.contains(field.name()));
-        fields
-            .map(|field| ColumnDef {
-                name: field.name().clone(),
-                data_type: SerializedType(field.data_type().clone()),
-            })
-            .collect()
     }
 
     fn group_columns(&self, keys: &[NamedExpr], arguments: &[NamedExpr]) -> Result<Vec<ColumnDef>> {

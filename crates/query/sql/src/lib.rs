@@ -51,13 +51,13 @@ pub fn summarize(sql: &str) -> Result<StatementSummary, Failure> {
     parse::parse(sql).map(|parsed| parsed.summary).map_err(|error| query_plan::planning_failure(&error))
 }
 
-/// A statement that is exactly one job.
+/// A statement that is one aggregation of one table.
 pub struct JobStatement {
     pub explain: ExplainMode,
     pub query: AggregateQuery,
 }
 
-/// Plans a statement that is exactly one job, over tables that all have this schema. It works on any thread.
+/// Plans a statement that is one aggregation of one table, over tables that all have this schema. It works on any thread.
 pub fn plan(sql: &str, schema: &Schema) -> Result<JobStatement, Failure> {
     let plan_job = || {
         let StatementSummary { explain, tables, .. } = summarize(sql)?;
@@ -65,10 +65,10 @@ pub fn plan(sql: &str, schema: &Schema) -> Result<JobStatement, Failure> {
         let catalog =
             PlanningCatalog { tables: tables.into_iter().map(table).collect(), ..PlanningCatalog::default() };
         match QueryPlan::new(sql, catalog)?.phases() {
-            [QueryPhase { jobs, local: None, .. }] => {
-                Ok(JobStatement { explain, query: jobs[0].query.clone() })
+            [QueryPhase { jobs, local: None, .. }] if jobs[0].query.rows.pipelines().count() == 1 => {
+                Ok(JobStatement { explain, query: jobs[0].query.aggregations[0].clone() })
             }
-            _ => Err(Failure::invalid("the workers cannot run all of this statement as one job")),
+            _ => Err(Failure::invalid("the workers cannot run all of this statement as one aggregation")),
         }
     };
     thread::scope(|scope| {

@@ -6,14 +6,17 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use tidewater_datasource::{
-    AllowedPaths, FileOpener, InputTable, PathOpener, TableSpec, decode_schema, encode_schema, open_files,
+    AllowedPaths, FileOpener, InputTable, PathOpener, ReadAt, TableSpec, decode_schema, encode_schema,
+    open_files,
 };
-use tidewater_expr::{JobQuery, PruningPredicate};
+use tidewater_expr::{PruningPredicate, TableRead};
 use tidewater_planner::{CostEstimate, PlanRequest, PlannedJob};
 use tidewater_sql::{
     Batches, InputId, LocalInputs, LocalRows, PlanningCatalog, QueryPhase, QueryPlan, TableInfo, WorkerQuery,
 };
-use tidewater_types::{ByteCount, Failure, InputFormat, OutputDestination};
+use tidewater_types::{
+    ByteCount, Failure, FileLocation, InputFile, InputFormat, OutputDestination, TaskError,
+};
 
 use super::protocol::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
@@ -85,7 +88,11 @@ impl Session {
         // A plan that DataFusion cannot run is refused now, before any job has run.
         local_plans().try_for_each(|local| local.explain(Arc::new(self.inputs.clone())).map(drop))?;
         let table = |&position: &usize| &self.inputs.tables[position].table;
-        let read_by_jobs = phases.iter().flat_map(|phase| &phase.jobs).flat_map(|job| &job.tables).map(table);
+        let read_by_jobs = phases
+            .iter()
+            .flat_map(|phase| &phase.jobs)
+            .flat_map(WorkerQuery::tables)
+            .map(|position| table(&position));
         Ok(BoundStatement {
             result_schema: encode_schema(&self.plan.result_schema()),
             fingerprints: (0..self.inputs.tables.len()).map(|table| self.fingerprint(table)).collect(),
@@ -105,10 +112,11 @@ impl Session {
         let listed = digest_files(&table.files);
         if let [QueryPhase { jobs, local, .. }] = self.plan.phases()
             && let [job] = &jobs[..]
-            && job.tables == [position]
+            && let [read] =
+                &Vec::from_iter(job.query.table_reads().into_iter().filter(|read| read.table == position))[..]
             && local.as_ref().is_none_or(|local| !local.tables.contains(&position))
         {
-            prune(&mut table, job);
+            prune(&mut table, read);
         }
         InputFingerprint::Files { listed, read: digest_files(&table.files) }
     }
@@ -161,11 +169,7 @@ impl Session {
                     .planned
                     .remove(&position)
                     .map_or_else(|| self.plan_job(job, is_final, request), Ok)?;
-                return Ok(PlannerProgress::Job {
-                    planned: planned.into(),
-                    tables: job.tables.clone(),
-                    is_final,
-                });
+                return Ok(PlannerProgress::Job { planned: planned.into(), tables: job.tables(), is_final });
             }
             let local = phase.local.as_ref().ok_or_else(out_of_order)?;
             let rows = local
@@ -197,20 +201,44 @@ impl Session {
         is_final: bool,
         request: &JobRequest,
     ) -> Result<PlannedJob, Failure> {
-        let Input { mut table, opener } = self.inputs.tables[job.tables[0]].clone();
-        prune(&mut table, job);
+        let reads = job.query.table_reads();
+        let pruned = |read: &TableRead| {
+            let mut table = self.inputs.tables[read.table].table.clone();
+            prune(&mut table, read);
+            table
+        };
+        let openers =
+            self.inputs.tables.iter().filter(|input| !Arc::ptr_eq(&input.opener, &self.stored_files));
+        let opener = JobFiles {
+            stored: self.stored_files.clone(),
+            external: openers.map(|input| input.opener.clone()).next(),
+        };
         let intermediate = || OutputDestination { table: None, ..request.destination.clone() };
         tidewater_planner::plan(PlanRequest {
             sql: &self.sql,
-            query: JobQuery::over_table(job.tables[0], job.query.clone()),
-            tables: &[table],
-            open: opener,
+            query: job.query.clone(),
+            tables: &Vec::from_iter(reads.iter().map(pruned)),
+            open: Arc::new(opener),
             workers: &request.workers,
             speeds: request.speeds,
             is_encrypted: request.is_encrypted,
             destination: if is_final { request.destination.clone() } else { intermediate() },
             overrides: request.overrides,
         })
+    }
+}
+
+/// Opens the files of a job that may read both cluster tables and paths.
+struct JobFiles {
+    stored: Arc<dyn FileOpener>,
+    /// All of a statement's paths have the same restrictions, so the opener of any one serves for all.
+    external: Option<Arc<dyn FileOpener>>,
+}
+
+impl FileOpener for JobFiles {
+    fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
+        let is_stored = matches!(file.location, FileLocation::Stored { .. });
+        self.external.as_ref().filter(|_| !is_stored).unwrap_or(&self.stored).open(file)
     }
 }
 
@@ -256,9 +284,9 @@ fn open_stored(stored: &StoredTable, opener: &Arc<dyn FileOpener>) -> Result<Inp
     Ok(Input { table, opener: opener.clone() })
 }
 
-fn prune(table: &mut InputTable, job: &WorkerQuery) {
-    if let Some(pruning) = PruningPredicate::new(&job.query) {
-        table.prune(&job.query.columns(), &|bounds| pruning.may_match(bounds));
+fn prune(table: &mut InputTable, read: &TableRead) {
+    if let Some(pruning) = &read.pruning {
+        table.prune(&read.columns, &|bounds| pruning.may_match(bounds));
     }
 }
 

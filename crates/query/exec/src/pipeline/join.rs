@@ -104,6 +104,9 @@ impl HashJoin {
     ) -> Result<BooleanBuffer, TaskError> {
         let mut has_match = vec![false; batch.num_rows()];
         self.for_each_piece(batch, first_rows, false, |candidates| {
+            if candidates.input.is_empty() {
+                return sink(&batch_of(0, Vec::new()));
+            }
             let mut matches = Pairs::default();
             let mut start = 0;
             for tested in condition.slices(&self.joined(batch, candidates)?) {
