@@ -157,6 +157,9 @@ pub struct RollupRequest {
     /// Whether the query reaches the rollup's answer through string keys and sums of doubles.
     #[serde(default)]
     pub has_strings_and_doubles: bool,
+    /// Whether the query reaches the rollup's answer through a union, joins and a second aggregation.
+    #[serde(default)]
+    pub is_pipeline: bool,
     /// The fingerprint of the right answer.
     pub expected: String,
 }

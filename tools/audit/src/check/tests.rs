@@ -40,6 +40,7 @@ fn save(during: (u64, u64), request: u32, submission: u32, code: i32) -> Recorde
         save,
         detach: false,
         has_strings_and_doubles: false,
+        is_pipeline: false,
         expected: RIGHT.into(),
     };
     let state =

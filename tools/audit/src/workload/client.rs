@@ -162,6 +162,7 @@ impl<'a> Client<'a> {
         // Each option uses a different bit of the request's number, so that all combinations occur.
         let has_strings_and_doubles =
             self.workload.load.strings_and_doubles && (write_id.request / 4).is_multiple_of(2);
+        let is_pipeline = self.workload.load.pipelines && write_id.request % 4 != 3;
         let plan = plans.choose(&mut self.random).expect("there are plans");
         let mut flags: Vec<String> =
             plan.iter().map(|&flag| flag.into()).chain(input.flags.clone()).collect();
@@ -171,8 +172,15 @@ impl<'a> Client<'a> {
             flags.extend(["--request-id".into(), format!("{}-{}", self.workload.name, write_id.request)]);
         }
         let (reads_shared, expected) = (!input.flags.is_empty(), input.expected.clone());
-        let run =
-            RollupRequest { write_id, reads_shared, save, detach: false, has_strings_and_doubles, expected };
+        let run = RollupRequest {
+            write_id,
+            reads_shared,
+            save,
+            detach: false,
+            has_strings_and_doubles,
+            is_pipeline,
+            expected,
+        };
         PendingRequest { interface: Interface::Command, run, flags, job: None, has_ended: false }
     }
 

@@ -40,6 +40,26 @@ const ROLLUP_OF_STRINGS_AND_DOUBLES: &str = "
           FROM scans)
     GROUP BY GROUPING SETS ((route_id), (depot), (customer))";
 
+/// Has the same answer as [`ROLLUP`]. The first semi join drops scans if its dimension lacks any split, since most
+/// customers are rare. The left join finds no match, so it must keep each group exactly once.
+const ROLLUP_AS_PIPELINE: &str = "
+    SELECT route_id, depot, customer_id,
+           GROUPING(route_id, depot, customer_id) AS level,
+           sum(scans) AS scans,
+           sum(weight_g) AS weight_g,
+           sum(charge) AS charge,
+           min(first_scan) AS first_scan,
+           max(last_scan) AS last_scan,
+           count(DISTINCT shipment_id) AS shipments
+    FROM (SELECT shipment_id, route_id, depot, customer_id, count(*) AS scans, sum(weight_g) AS weight_g,
+                 sum(charge) AS charge, min(scanned_at) AS first_scan, max(scanned_at) AS last_scan
+          FROM (SELECT * FROM scans WHERE charge < 20 UNION ALL SELECT * FROM scans WHERE charge >= 20)
+          WHERE customer_id IN (SELECT customer_id FROM scans)
+          GROUP BY shipment_id, route_id, depot, customer_id)
+    LEFT JOIN (SELECT shipment_id AS light_shipment FROM scans WHERE weight_g < 60) ON shipment_id = -1 - light_shipment
+    WHERE light_shipment IS NULL AND depot IN (SELECT depot FROM scans)
+    GROUP BY GROUPING SETS ((route_id), (depot), (customer_id))";
+
 /// Returns the number of a request's submission that was in progress at a given time.
 pub type SubmissionAt<'a> = &'a dyn Fn(u32, Millis) -> u32;
 
@@ -47,7 +67,11 @@ pub type SubmissionAt<'a> = &'a dyn Fn(u32, Millis) -> u32;
 /// time at which the job was planned instead, which falls within exactly one submission.
 pub fn tagged_rollup(run: &RollupRequest) -> String {
     let request = run.write_id.request;
-    let rollup = if run.has_strings_and_doubles { ROLLUP_OF_STRINGS_AND_DOUBLES } else { ROLLUP };
+    let rollup = match (run.is_pipeline, run.has_strings_and_doubles) {
+        (true, _) => ROLLUP_AS_PIPELINE,
+        (false, true) => ROLLUP_OF_STRINGS_AND_DOUBLES,
+        (false, false) => ROLLUP,
+    };
     rollup
         .replacen("SELECT", &format!("SELECT {request} AS request, now() AS planned,"), 1)
         .replace("FROM scans", &format!("FROM {INPUT_TABLE}"))

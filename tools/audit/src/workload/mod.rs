@@ -55,6 +55,9 @@ pub struct WorkloadOptions {
     /// Make every other rollup use string keys and sum doubles, in a way that gives the same answer
     #[arg(long)]
     pub strings_and_doubles: bool,
+    /// Make three rollups in four use a union, joins and a second aggregation, in a way that gives the same answer
+    #[arg(long)]
+    pub pipelines: bool,
     /// Add a client whose queries crash or never end, and in a soak test, kill executors too. The program
     /// must be a test build
     #[arg(long)]

@@ -7,6 +7,7 @@ mod cluster;
 mod crashes;
 mod identity;
 mod jobs;
+mod pipelines;
 mod request_ids;
 mod run;
 mod seccomp;

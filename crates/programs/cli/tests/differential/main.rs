@@ -42,6 +42,11 @@ fn aggregates_with_two_arguments_or_a_sketch_agree_with_duckdb() {
     check_chosen_seeds("run.py", "60", &["FunctionGenerator"]);
 }
 
+#[test]
+fn joins_unions_and_nested_aggregations_agree_with_duckdb() {
+    check_chosen_seeds("relations.py", "120", &[]);
+}
+
 /// One worker with the smallest cap runs these in turn.
 #[test]
 fn the_code_of_many_expressions_stays_within_the_cap() {

@@ -37,12 +37,14 @@ TIGHT_TASK_MEMORY, TIGHT_RECORD_BYTES = "2MiB", (2 << 20) // 16
 class Fixture:
     """A table, in files and in DuckDB, and a cluster to query it on."""
 
+    LONGEST_VALUES = [4_096, 4_096, 4_096, 4_096, 20_000, 66_000]
+
     def __init__(self, binary, folder, number):
         random = Random(f"setting {number}")
         self.binary, self.folder, self.data = binary, folder, folder / "data"
         self.size = ["--workers", random.choice("1233458"), "--memory", random.choice(["48MiB", "64MiB", "64MiB", "1GiB"])]
         self.is_csv, self.is_stored = random.random() < 0.2, random.random() < 0.2
-        self.longest_value = Random(f"length {number}").choice([4_096, 4_096, 4_096, 4_096, 20_000, 66_000])
+        self.longest_value = Random(f"length {number}").choice(self.LONGEST_VALUES)
         self.columns = tables.random_table(random, self.is_csv, self.longest_value)
         self.data.mkdir()
         (tables.write_csv if self.is_csv else tables.write_parquet)(random, self.columns, self.data)
@@ -64,6 +66,12 @@ class Fixture:
         for command in [["cluster", "up", *self.size]] + [["table", "put", "t", self.data]] * self.is_stored:
             outcome = self.tidewater(*command)
             assert outcome.returncode == 0, f"{self}\n{command}: {outcome.stderr}"
+
+    def table_flags(self):
+        return [] if self.is_stored else ["--table", f"t={self.data}"]
+
+    def random_query(self, random, generator):
+        return generator(random, self.columns).query()
 
     def random_flags(self, random):
         is_large = sum(file.stat().st_size for file in self.data.iterdir()) > 1 << 20
@@ -102,8 +110,7 @@ class Fixture:
     def mismatch(self, query, flags, tally):
         output, report = self.folder / "output", self.folder / "report.json"
         shutil.rmtree(output, ignore_errors=True)
-        source = [] if self.is_stored else ["--table", f"t={self.data}"]
-        outcome = self.tidewater("run", query.sql(), *source, "--output", output, "--report", report, *flags)
+        outcome = self.tidewater("run", query.sql(), *self.table_flags(), "--output", output, "--report", report, *flags)
         ending = f"exit code {outcome.returncode}: {outcome.stderr[-600:]}"
         try:
             rows = answers.reference(self.database, query)
@@ -121,15 +128,15 @@ class Fixture:
         return answers.difference(query, rows, pa.concat_tables(map(pq.read_table, sorted(output.glob("*.parquet")))))
 
 
-def run_cases(binary, scratch, generator, seeds):
+def run_cases(binary, scratch, fixture, generator, seeds):
     tally = Counter()
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
-        setting = Fixture(binary, Path(folder), seeds[0] // SEEDS_PER_TABLE)
+        setting = fixture(binary, Path(folder), seeds[0] // SEEDS_PER_TABLE)
         try:
             setting.start()
             for seed in seeds:
                 random = Random(f"case {seed}")
-                query, flags = generator(random, setting.columns).query(), setting.random_flags(random)
+                query, flags = setting.random_query(random, generator), setting.random_flags(random)
                 try:
                     mismatch = setting.mismatch(query, flags, tally) or setting.tight_mismatch(query, flags, tally)
                 except (duckdb.Error, pa.ArrowException, subprocess.TimeoutExpired) as error:
@@ -142,12 +149,12 @@ def run_cases(binary, scratch, generator, seeds):
     return tally
 
 
-def main(binary, scratch, first, count, generator="Generator"):
+def main(binary, scratch, first, count, generator="Generator", fixture=Fixture):
     seeds = range(int(first), int(first) + int(count))
     batches = [list(batch) for _, batch in itertools.groupby(seeds, lambda seed: seed // SEEDS_PER_TABLE)]
     processes = min(max(len(os.sched_getaffinity(0)) // 2, 2), 8)
     with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
-        tally = sum(pool.map(partial(run_cases, binary, scratch, getattr(queries, generator)), batches), Counter())
+        tally = sum(pool.map(partial(run_cases, binary, scratch, fixture, getattr(queries, generator)), batches), Counter())
     print(", ".join(f"{number} {what}" for what, number in tally.items()))
     return tally["passed"] != len(seeds)
 

@@ -165,3 +165,13 @@ fn reduce_side_merges_run_beside_hostile_queries_while_executors_and_workers_die
     assert!(report.counts["tasks of hostile queries that crashed"] > 0);
     assert!(report.counts["run, of a query that crashes: Code(1)"] > 0);
 }
+
+#[test]
+fn joins_unions_and_nested_aggregations_run_while_workers_and_executors_die() {
+    let episodes = [
+        Episode::of_leader(&[Kill, KillExecutors]),
+        briefly(Episode::of_followers(&[Pause, EmptyDisk])),
+        Episode::of_followers(&[FlipBits, KillExecutors]),
+    ];
+    check_with(&layout(5), WorkloadOptions { pipelines: true, ..LOAD }, &episodes);
+}

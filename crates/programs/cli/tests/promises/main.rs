@@ -19,6 +19,7 @@ const LOAD: WorkloadOptions = WorkloadOptions {
     rows: 400_000,
     merge_on_reducers: false,
     strings_and_doubles: false,
+    pipelines: false,
     hostile: false,
 };
 

@@ -1,0 +1,126 @@
+//! Jobs that join dimension tables, read several inputs and aggregate twice: their recovery and their memory.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::common::{Cluster, Outcome, Signal, check_workers, duckdb, eventually, tidewater};
+
+/// Removes the scans that two tables share, joins before and after that, and rolls up.
+const PIPELINE: &str = "
+    SELECT region, count(*) AS scans, count(DISTINCT shipment_id) AS shipments, CAST(sum(grams) AS BIGINT) AS grams
+    FROM (SELECT DISTINCT shipment_id, scanned_at, depot, grams
+          FROM (SELECT * FROM scans UNION ALL SELECT * FROM late) AS s JOIN weights ON weight_g = weights.id) AS s
+    LEFT JOIN depots ON depot = depots.name
+    GROUP BY region ORDER BY region";
+const TABLES: [&str; 4] = ["scans", "late", "weights", "depots"];
+
+/// Stores the tables of [`PIPELINE`] in the cluster, and returns DuckDB's answer.
+fn store_tables(cluster: &Cluster) -> Vec<String> {
+    let scans = cluster.path("scans");
+    tidewater(&["scans", "write", &scans, "--rows", "6000000", "--rows-per-file", "250000"]).succeeded();
+    let queries = [
+        ("late", format!("FROM '{scans}/*.parquet' WHERE shipment_id % 8 = 0")),
+        ("weights", "SELECT i::INT AS id, i * 3 AS grams FROM range(100, 40000) AS r(i)".into()),
+        (
+            "depots",
+            "SELECT printf('DEP-%04d', i) AS name, 'region ' || i % 7 AS region FROM range(1900) AS r(i)"
+                .into(),
+        ),
+    ];
+    for (name, query) in queries {
+        fs::create_dir(cluster.path(name)).unwrap();
+        duckdb(&format!("COPY ({query}) TO '{}/0.parquet'", cluster.path(name)));
+    }
+    for name in TABLES {
+        cluster.run(&["table", "put", name, &cluster.path(name)]).succeeded();
+    }
+    let views = TABLES.map(|name| format!("{name} AS (FROM '{}/*.parquet')", cluster.path(name)));
+    duckdb(&format!("WITH {} {PIPELINE}", views.join(", ")))
+}
+
+fn stage<'a>(report: &'a Value, name: &str) -> Option<&'a Value> {
+    report["stages"].as_array()?.iter().find(|stage| stage["name"] == name)
+}
+
+/// Submits the pipeline, and returns its id as soon as a task of this stage is running.
+fn submit_until_stage(cluster: &Cluster, name: &str) -> String {
+    let job =
+        cluster.run(&["run", PIPELINE, "--save", "totals", "--detach"]).succeeded().stdout.trim().to_owned();
+    eventually("the stage to start", || {
+        let report = cluster.run_json(&["job", "show", &job]);
+        assert!(["queued", "running"].map(Value::from).contains(&report["state"]), "{report}");
+        stage(&report, name).filter(|stage| stage["running"].as_u64() > Some(0)).map(drop)
+    });
+    job
+}
+
+/// Waits for a job, and checks its result. Returns its report.
+#[track_caller]
+fn check_result(cluster: &Cluster, job: &str, expected: &[String]) -> Value {
+    let is_over = |report: &Value| report["state"] == "succeeded" || report["state"] == "failed";
+    let report =
+        eventually("the job to end", || Some(cluster.run_json(&["job", "show", job])).filter(is_over));
+    assert_eq!(report["state"], "succeeded", "{report}");
+    let folder = cluster.path(job);
+    cluster.run(&["table", "get", "totals", &folder]).succeeded();
+    assert_eq!(duckdb(&format!("FROM '{folder}/*.parquet' ORDER BY region")), expected);
+    report
+}
+
+#[test]
+fn a_pipeline_is_exact_whichever_stage_loses_a_worker() {
+    let cluster = Cluster::start(5);
+    let expected = store_tables(&cluster);
+    for (name, kills_leader) in [("map", false), ("group", true), ("distinct 2", false)] {
+        let victim = cluster.workers().into_iter().find(|worker| worker.leader == kills_leader).unwrap();
+        let job = submit_until_stage(&cluster, name);
+        victim.kill();
+        let report = check_result(&cluster, &job, &expected);
+        assert!(stage(&report, "group 2").is_some(), "{report}");
+        cluster.up();
+        check_workers(&cluster);
+    }
+}
+
+#[test]
+fn recomputed_tasks_join_the_version_of_a_dimension_that_the_job_began_with() {
+    let cluster = Cluster::start(5);
+    let expected = store_tables(&cluster);
+    let victim = cluster.workers().into_iter().find(|worker| !worker.leader).unwrap();
+    let job = submit_until_stage(&cluster, "map");
+    // The job cannot end while this worker holds runs and has not been given up, so both changes fall within it.
+    victim.signal(Signal::STOP);
+    cluster.run(&["table", "drop", "weights"]).succeeded();
+    cluster.run(&["table", "put", "depots", &cluster.path("weights")]).succeeded();
+    victim.kill();
+    let report = check_result(&cluster, &job, &expected);
+    assert_eq!(report["redone"]["lost_workers"][0], victim.id, "{report}");
+}
+
+/// Joins a million facts to a dimension with this many rows, each of which has a string of about 40 bytes.
+fn join_customers(cluster: &Cluster, rows: u64) -> Outcome {
+    let [facts, customers] = ["facts.parquet", "customers.parquet"].map(|name| cluster.path(name));
+    duckdb(&format!(
+        "COPY (SELECT i % 500000 AS id, md5(i::VARCHAR) || md5(id::VARCHAR) AS note FROM range(1000000) AS r(i)) TO '{facts}'"
+    ));
+    duckdb(&format!(
+        "COPY (SELECT i AS id, 'name of ' || md5(i::VARCHAR) AS name FROM range({rows}) AS r(i)) TO '{customers}'"
+    ));
+    let sql = "SELECT count(*) AS n, count(DISTINCT name) AS names FROM facts JOIN customers USING (id)";
+    let tables = [format!("facts={facts}"), format!("customers={customers}")];
+    cluster.run(&["run", sql, "--table", &tables[0], "--table", &tables[1], "--format", "csv"])
+}
+
+#[test]
+fn a_dimension_fits_within_the_cap_or_is_refused_with_its_size() {
+    let cluster = Cluster::start(2);
+    assert_eq!(join_customers(&cluster, 130_000).succeeded().stdout, "n,names\n260000,130000\n");
+    check_workers(&cluster);
+
+    let refusal =
+        join_customers(&cluster, 500_000).ended_with(2, "a join to customers, which takes about ").stderr;
+    let advised = refusal.split_once("--memory ").unwrap().1.split(',').next().unwrap();
+    let larger = Cluster::with_memory(1, advised);
+    assert_eq!(join_customers(&larger, 500_000).succeeded().stdout, "n,names\n1000000,500000\n");
+}

@@ -1,0 +1,256 @@
+//! Runs whole jobs in one process, without a cluster, and compares their results with plain loops over the same rows.
+//!
+//! Every query runs in several ways: directly, through merge levels, in so little memory that it spills, and with each
+//! reduce task split into fragments. All must give the same rows.
+
+mod worker;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::Arc;
+
+use arrow::array::AsArray;
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use tidewater_datasource::{PathOpener, resolve_table};
+use tidewater_memory::WorkerBudget;
+use tidewater_planner::{PlanOverrides, PlanRequest};
+use tidewater_sql::{PlanningCatalog, QueryPhase, QueryPlan, TableInfo};
+use tidewater_types::{ByteCount, JobPlan, Member, OutputDestination, Partitioning, TaskStats, WorkerId};
+
+use crate::worker::InProcessWorker;
+
+const MEMORY_CAP: ByteCount = ByteCount::mib(64);
+const WORKERS: u64 = 4;
+
+/// Every table has the columns `k` and `v`. A result may have any number.
+type Row = Vec<Option<i64>>;
+
+/// 120,000 rows, with a hot key, NULL keys, and 40,000 values that each occur three times.
+fn facts() -> Vec<Row> {
+    let key = |row: i64| (row % 17 != 0).then_some(if row % 3 == 0 { 7 } else { row * row % 5000 });
+    (0..120_000).map(|row| vec![key(row), Some(row % 40_000)]).collect()
+}
+
+/// Some keys are missing, some repeat, and one is NULL. The hot key has several rows.
+fn dimension() -> Vec<Row> {
+    let keys = (0..3000).chain((0..3000).step_by(7)).chain([7; 3]).map(Some).chain([None]);
+    (0..).zip(keys).map(|(row, key)| vec![key, (row % 11 != 0).then_some(row % 10)]).collect()
+}
+
+fn plan(sql: &str, folder: &Path, overrides: PlanOverrides) -> JobPlan {
+    for (name, rows) in [("facts", facts()), ("dimension", dimension())] {
+        let cell = |value: Option<i64>| value.map_or(String::new(), |value| value.to_string());
+        let lines = rows.iter().map(|row| format!("{},{}\n", cell(row[0]), cell(row[1])));
+        fs::write(folder.join(format!("{name}.csv")), "k,v\n".to_owned() + &lines.collect::<String>())
+            .unwrap();
+    }
+    let open = |name: &str| resolve_table(folder.join(format!("{name}.csv")).to_str().unwrap()).unwrap();
+    let names = tidewater_sql::summarize(sql).unwrap().tables;
+    let info = |name: &String| TableInfo {
+        name: name.clone(),
+        schema: open(name).schema,
+        size: open(name).files[0].size,
+    };
+    let catalog = PlanningCatalog { tables: names.iter().map(info).collect(), ..PlanningCatalog::default() };
+    let statement = QueryPlan::new(sql, catalog).unwrap();
+    let [QueryPhase { jobs, local: None, .. }] = statement.phases() else { panic!("{sql} is not one job") };
+    let query = jobs[0].query.clone();
+    let tables = Vec::from_iter(query.table_reads().iter().map(|read| open(&names[read.table])));
+    let member = |id| Member {
+        id: WorkerId(id),
+        address: format!("host-{id}:1"),
+        failure_domain: id.to_string(),
+        memory: MEMORY_CAP,
+        cores: 1,
+    };
+    let request = PlanRequest {
+        sql,
+        query,
+        tables: &tables,
+        open: Arc::new(PathOpener),
+        workers: &Vec::from_iter((1..=WORKERS).map(member)),
+        speeds: Default::default(),
+        is_encrypted: false,
+        destination: OutputDestination { table: None, replicas: 1 },
+        overrides,
+    };
+    tidewater_planner::plan(request).unwrap().plan
+}
+
+fn read_result(folder: &Path) -> Vec<Row> {
+    let files = BTreeSet::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
+    let mut rows = Vec::new();
+    for path in files {
+        for batch in
+            ParquetRecordBatchReaderBuilder::try_new(File::open(path).unwrap()).unwrap().build().unwrap()
+        {
+            let batch = batch.unwrap();
+            let columns =
+                Vec::from_iter(batch.columns().iter().map(|it| cast(it, &DataType::Int64).unwrap()));
+            let columns =
+                Vec::from_iter(columns.iter().map(|it| Vec::from_iter(it.as_primitive::<Int64Type>())));
+            rows.extend((0..batch.num_rows()).map(|row| columns.iter().map(|column| column[row]).collect()));
+        }
+    }
+    rows
+}
+
+/// Compares rows in order if the query has ORDER BY. Returns whether some way of running it spilled.
+#[track_caller]
+fn check(sql: &str, mut expected: Vec<Row>) -> bool {
+    let usual = PlanOverrides { split_size: Some(ByteCount::kib(200)), ..PlanOverrides::default() };
+    let tight = PlanOverrides { task_memory: Some(ByteCount::mib(1)), ..usual };
+    let ways = [
+        (usual, None),
+        (PlanOverrides { levels: Some(2), ..tight }, None),
+        (PlanOverrides { merge_on_reducers: Some(true), ..tight }, None),
+        (tight, Some(Partitioning { buckets: 3, spreads_values: false })),
+        (usual, Some(Partitioning { buckets: 3, spreads_values: true })),
+    ];
+    let mut has_spilled = false;
+    for (overrides, partitioning) in ways {
+        let folder = tempfile::tempdir().unwrap();
+        let plan = plan(sql, folder.path(), overrides);
+        let mut worker =
+            InProcessWorker::new(plan, WorkerBudget::new(MEMORY_CAP, 1), folder.path(), partitioning)
+                .unwrap();
+        worker.run_job().unwrap();
+        let mut found = read_result(&folder.path().join("result"));
+        if !sql.contains("ORDER BY") {
+            found.sort();
+            expected.sort();
+        }
+        assert!(
+            found == expected,
+            "{sql}\n{overrides:?} {partitioning:?}\n{:?}",
+            &found[..found.len().min(5)]
+        );
+        let total = |count: fn(&TaskStats) -> u64| worker.stats.iter().map(count).sum::<u64>();
+        assert_eq!(total(|stats| stats.routed_rows), total(|stats| stats.grouped_rows));
+        has_spilled |= total(|stats| stats.spilled_bytes.0) > 0;
+    }
+    has_spilled
+}
+
+/// The first column of each group, its number of rows, and its number of distinct values in the second column.
+fn count_groups(rows: impl IntoIterator<Item = Row>) -> Vec<Row> {
+    let mut groups = BTreeMap::<_, (i64, BTreeSet<i64>)>::new();
+    for row in rows {
+        let (count, values) = groups.entry(row[0]).or_default();
+        *count += 1;
+        values.extend(row[1]);
+    }
+    groups
+        .into_iter()
+        .map(|(key, (count, values))| vec![key, Some(count), Some(values.len() as i64)])
+        .collect()
+}
+
+/// Each fact with the `v` of the dimension rows that have its key.
+fn facts_with_matches() -> impl Iterator<Item = (Row, Vec<Option<i64>>)> {
+    let mut by_key = BTreeMap::<_, Vec<_>>::new();
+    dimension()
+        .into_iter()
+        .filter(|row| row[0].is_some())
+        .for_each(|row| by_key.entry(row[0]).or_default().push(row[1]));
+    facts().into_iter().map(move |fact| {
+        let matches = by_key.get(&fact[0]).cloned().unwrap_or_default();
+        (fact, matches)
+    })
+}
+
+#[test]
+fn distinct_values_are_counted_once_for_each_group() {
+    check("SELECT k, count(*), count(DISTINCT v) FROM facts GROUP BY k", count_groups(facts()));
+}
+
+#[test]
+fn groups_that_outgrow_memory_are_spilled_and_sorted() {
+    let rows = BTreeSet::from_iter(facts().into_iter().map(|row| vec![row[1], row[0]]));
+    assert!(check(
+        "SELECT DISTINCT v, k FROM facts ORDER BY v, k NULLS FIRST",
+        Vec::from_iter(rows.iter().cloned())
+    ));
+    let last = rows.into_iter().rev().skip(5).take(10).collect();
+    check("SELECT DISTINCT v, k FROM facts ORDER BY v DESC, k DESC NULLS LAST LIMIT 10 OFFSET 5", last);
+}
+
+#[test]
+fn a_union_counts_the_rows_of_every_input() {
+    let small = facts().into_iter().filter(|row| row[1] < Some(100));
+    check(
+        "SELECT k, count(*), count(DISTINCT v) FROM \
+         (SELECT * FROM facts UNION ALL SELECT * FROM dimension UNION ALL SELECT * FROM facts WHERE v < 100) GROUP BY k",
+        count_groups(facts().into_iter().chain(dimension()).chain(small)),
+    );
+}
+
+#[test]
+fn an_inner_join_repeats_a_row_for_each_match() {
+    let joined =
+        facts_with_matches().flat_map(|(fact, matches)| matches.into_iter().map(move |it| vec![it, fact[1]]));
+    check(
+        "SELECT d.v, count(*), count(DISTINCT f.v) FROM facts f JOIN dimension d USING (k) GROUP BY 1",
+        count_groups(joined),
+    );
+}
+
+#[test]
+fn a_left_join_keeps_a_row_whose_matches_all_fail_its_condition() {
+    let joined = facts_with_matches().flat_map(|(fact, mut matches)| {
+        matches.retain(|it| it.is_some_and(|value| Some(value) > fact[1].map(|v| v % 10)));
+        matches.resize(matches.len().max(1), None);
+        matches.into_iter().map(move |it| vec![it, fact[1]])
+    });
+    check(
+        "SELECT d.v, count(*), count(DISTINCT f.v) FROM facts f LEFT JOIN dimension d ON f.k = d.k AND d.v > f.v % 10 GROUP BY 1",
+        count_groups(joined),
+    );
+}
+
+#[test]
+fn in_is_null_where_exists_is_false_if_the_subquery_has_a_null() {
+    let marked = |unmatched| {
+        facts_with_matches()
+            .map(move |(fact, matches)| vec![if matches.is_empty() { unmatched } else { Some(1) }, fact[1]])
+    };
+    let grouped_by = |test: &str| {
+        format!("SELECT CAST({test} AS INT), count(*), count(DISTINCT v) FROM facts f GROUP BY 1")
+    };
+    check(&grouped_by("k IN (SELECT k FROM dimension)"), count_groups(marked(None)));
+    check(&grouped_by("EXISTS (SELECT 1 FROM dimension d WHERE d.k = f.k)"), count_groups(marked(Some(0))));
+}
+
+#[test]
+fn an_aggregation_reads_the_complete_groups_of_another() {
+    let counts = count_groups(facts()).into_iter().map(|group| vec![group[2], group[0]]);
+    check(
+        "SELECT n, count(*), count(DISTINCT k) FROM (SELECT k, count(DISTINCT v) AS n FROM facts GROUP BY k) GROUP BY n",
+        count_groups(counts),
+    );
+}
+
+#[test]
+fn an_aggregation_without_keys_has_a_row_even_if_the_one_before_it_has_none() {
+    check(
+        "SELECT count(*), max(k) FROM (SELECT DISTINCT k FROM facts WHERE v < 0)",
+        vec![vec![Some(0), None]],
+    );
+    check(
+        "SELECT count(*), sum(n) FROM (SELECT count(*) AS n FROM facts WHERE v < 0)",
+        vec![vec![Some(1), Some(0)]],
+    );
+}
+
+#[test]
+fn a_plan_whose_inputs_do_not_match_its_scans_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut plan =
+        plan("SELECT count(*) FROM facts JOIN dimension USING (k)", folder.path(), PlanOverrides::default());
+    plan.side_inputs.clear();
+    let outcome = InProcessWorker::new(plan, WorkerBudget::new(MEMORY_CAP, 1), folder.path(), None);
+    assert!(outcome.is_err_and(|error| error.to_string().contains("its inputs do not match its scans")));
+}
