@@ -103,7 +103,7 @@ pub fn conversations() -> Vec<Vec<u8>> {
         first_file: 0,
         files: 2,
     });
-    let put = [upload, ClientRequest::Publish { id, name: "t".into(), manifest: manifest() }];
+    let put = [upload, ClientRequest::Publish { id, name: Some("t".into()), manifest: manifest() }];
     let open = ClientRequest::Open { what: ReadTarget::Table("t".into()), reader };
     let read = (4..12).map(|version| submit(version, Some(CatalogVersion(version)), Vec::new()));
     let file =

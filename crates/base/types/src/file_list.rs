@@ -14,7 +14,9 @@ const MIN_SKIP_BYTES: usize = 3;
 /// The packed bytes between two restart points take at least this many times the size of a restart point.
 const RESTART_SPACING: usize = 4;
 /// A few packed bytes can expand to a long entry, so this limit bounds the work of reading a hostile list.
-const MAX_UNPACKED_BYTES: usize = 256 << 20;
+const MAX_EXPANSION: usize = 64;
+/// A list may always unpack to this size.
+const MIN_UNPACKED_LIMIT: usize = 256 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FileList {
@@ -140,8 +142,9 @@ impl Serialize for FileList {
 
 impl<'de> Deserialize<'de> for FileList {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::index(Bytes::deserialize(deserializer)?, MAX_UNPACKED_BYTES)
-            .ok_or_else(|| serde::de::Error::custom("a list of files is malformed"))
+        let packed = Bytes::deserialize(deserializer)?;
+        let limit = MIN_UNPACKED_LIMIT.max(MAX_EXPANSION * packed.len());
+        Self::index(packed, limit).ok_or_else(|| serde::de::Error::custom("a list of files is malformed"))
     }
 }
 

@@ -16,6 +16,30 @@ pub struct JobInput {
     pub split_size: ByteCount,
     pub partition_columns: Box<PartitionColumns>,
     pub options: Box<ReadOptions>,
+    /// If this is set, `files` has only one file, which holds the input's real list of files.
+    pub stored_list: Option<StoredList>,
+}
+
+/// Describes a list of files that is too long for a plan, and is stored on the cluster as an unnamed table.
+///
+/// The table's one file starts with an index, which has a little-endian 64-bit offset for each split and one for the
+/// end. The slices of each split follow. So a map task reads only its own files' entries, and the leader reads none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredList {
+    pub splits: u32,
+    /// The total size of the listed files.
+    pub size: ByteCount,
+}
+
+impl StoredList {
+    /// A job's lists are stored if they would take more of its plan than this, which is about 50,000 files.
+    pub const MAX_INLINE_BYTES: ByteCount = ByteCount::mib(1);
+
+    /// Returns the bytes of the index that say where a split's entry starts and ends.
+    pub fn index_bytes(split: u32) -> Range<u64> {
+        const OFFSET_BYTES: u64 = size_of::<u64>() as u64;
+        u64::from(split) * OFFSET_BYTES..(u64::from(split) + 2) * OFFSET_BYTES
+    }
 }
 
 /// The columns that have one value for each file, and the files that the filter has ruled out.
@@ -151,6 +175,10 @@ const OBJECT_OPEN_COST_BYTES: u64 = 512 << 10;
 impl InputSplits {
     /// An input without files gets one empty split, so that every job has at least one map task.
     pub fn new(input: &JobInput) -> Self {
+        if let Some(StoredList { splits, .. }) = input.stored_list {
+            let count = splits.max(1);
+            return Self { groups: vec![FileGroup { first_split: 0, splits: count, files: 0..0 }], count };
+        }
         let target = input.split_size.0.max(1);
         let mut groups: Vec<FileGroup> = Vec::new();
         let (mut count, mut filled, mut holders) = (0u32, 0, Vec::new());
@@ -192,7 +220,8 @@ impl InputSplits {
 
     /// Yields the first split and the first file of each group of files.
     pub fn starts(&self, input: &JobInput) -> impl Iterator<Item = (u32, Option<InputFile>)> {
-        let mut files = input.files.iter();
+        // The replicas of a stored list say nothing about where the input is.
+        let mut files = input.files.iter().filter(|_| input.stored_list.is_none());
         self.groups.iter().map(move |group| {
             let first = files.next();
             files.by_ref().take(group.files.len().saturating_sub(1)).for_each(drop);
@@ -201,8 +230,12 @@ impl InputSplits {
     }
 
     /// Returns the slices of one split. `input` must be the input that these splits were computed from.
+    /// For a [`StoredList`], the only slice is the split's place in the index, which a scan follows.
     pub fn get(&self, input: &JobInput, split: u32) -> Split {
         assert!(split < self.count, "split {split} of {}", self.count);
+        if input.stored_list.is_some() {
+            return vec![FileSlice { file: 0, bytes: StoredList::index_bytes(split) }];
+        }
         let group = &self.groups[self.groups.partition_point(|group| group.first_split <= split) - 1];
         let part = split - group.first_split;
         let slice = |(index, file): (u32, InputFile)| {
@@ -222,7 +255,14 @@ impl InputSplits {
 
 impl JobInput {
     pub fn new(format: InputFormat, files: FileList, split_size: ByteCount) -> Self {
-        Self { format, files, split_size, partition_columns: Box::default(), options: Box::default() }
+        Self {
+            format,
+            files,
+            split_size,
+            partition_columns: Box::default(),
+            options: Box::default(),
+            stored_list: None,
+        }
     }
 
     pub fn check(&self) -> Result<(), Failure> {
@@ -240,7 +280,20 @@ impl JobInput {
     }
 
     pub fn size(&self) -> ByteCount {
-        self.files.size()
+        self.stored_list.map_or(self.files.size(), |list| list.size)
+    }
+
+    /// Returns the bytes of input in one of its splits. For a stored list it is their mean.
+    pub fn size_of(&self, split: &Split) -> u64 {
+        match self.stored_list {
+            Some(list) => list.size.0 / u64::from(list.splits.max(1)),
+            None => split.iter().map(|slice| slice.bytes.end.saturating_sub(slice.bytes.start)).sum(),
+        }
+    }
+
+    /// Returns the first file of one of its splits, unless the list is stored.
+    pub fn first_file(&self, split: &Split) -> Option<InputFile> {
+        split.first().filter(|_| self.stored_list.is_none()).map(|slice| self.files.get(slice.file))
     }
 }
 

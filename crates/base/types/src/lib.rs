@@ -36,7 +36,7 @@ pub use hot_keys::HotKeyTracker;
 pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};
 pub use input::{
     FileLocation, FileSlice, InputFile, InputFormat, InputSplits, JobInput, MAX_FILE_SIZE, PartitionColumns,
-    Split,
+    Split, StoredList,
 };
 pub use io_limits::IoLimits;
 pub use job_splits::JobSplits;

@@ -64,7 +64,7 @@ pub enum ClientRequest {
     /// `first_file` on. The client must store no file under `id` before the first such reply.
     Upload(UploadRequest),
     /// Makes an upload's files a table. Returns [`ClientReply::Done`].
-    Publish { id: JobId, name: String, manifest: TableManifest },
+    Publish { id: JobId, name: Option<String>, manifest: TableManifest },
     /// Abandons an upload before its lease expires. Returns [`ClientReply::Done`].
     Abandon(JobId),
     /// Moves a worker's replicas away, lets its tasks end, and then removes it. Returns [`ClientReply::Done`]

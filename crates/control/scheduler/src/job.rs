@@ -32,16 +32,15 @@ impl JobInfo {
     }
 
     pub fn split_bytes(&self, split: u32) -> u64 {
-        let (_, slices) = self.splits.get(&self.plan.inputs, split);
-        slices.iter().map(|slice| slice.bytes.end.saturating_sub(slice.bytes.start)).sum()
+        let (input, slices) = self.splits.get(&self.plan.inputs, split);
+        self.plan.inputs[input].size_of(&slices)
     }
 
     /// Returns the name by which messages refer to a task.
     pub fn describe(&self, graph: &TaskGraph, task: TaskId) -> String {
         let stage = &graph[task.stage];
         let split = stage.is_map().then(|| self.splits.get(&self.plan.inputs, task.index));
-        let file =
-            split.and_then(|(input, slices)| Some(self.plan.inputs[input].files.get(slices.first()?.file)));
+        let file = split.and_then(|(input, slices)| self.plan.inputs[input].first_file(&slices));
         let subject = file.map_or_else(|| stage.ranges_of(task.index).to_string(), |file| file.name());
         format!("the {} task for {subject}", self.plan.stage_name(stage.shape().kind))
     }

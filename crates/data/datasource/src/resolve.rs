@@ -7,7 +7,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_parquet::{FileColumn, Footer};
 use tidewater_types::{Failure, FailureKind, InputFile, InputFormat, ReadOptions};
@@ -31,17 +31,6 @@ const MAX_SEARCHED_BYTES: u64 = 64 << 20;
 /// Opens a file, a folder with everything below it, a glob, or `@` and a list of files, with any options.
 pub fn resolve_table(path: &str) -> Result<InputTable, Failure> {
     open_files(TableSpec::parse(path)?, &PathOpener)
-}
-
-/// Like [`resolve_table`], but reads through `open`, and lets `plan` prune the table.
-pub fn resolve_table_with<T>(
-    path: &str,
-    open: &dyn FileOpener,
-    plan: impl Fn(&mut InputTable) -> Result<(T, SchemaRef), Failure>,
-) -> Result<(InputTable, T), Failure> {
-    let mut table = open_files(TableSpec::parse(path)?, open)?;
-    let (planned, _) = plan(&mut table)?;
-    Ok((table, planned))
 }
 
 /// Like [`resolve_table`], but reads through `open`.

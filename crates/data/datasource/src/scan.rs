@@ -11,6 +11,7 @@ use tidewater_fileio::{
     DecodedColumns, FileOpener, OpenFile, PendingTail, PruningFn, ReadPool, Result, RowFilter, ScanMemory,
     ScanOutput, ScanStats, SliceReader,
 };
+use tidewater_memory::MemoryReservation;
 use tidewater_parquet::ParquetSlice;
 use tidewater_types::{
     Failure, InputFile, InputFormat, JobInput, PartitionColumns, ReadOptions, Split, TaskError,
@@ -18,6 +19,7 @@ use tidewater_types::{
 
 use crate::parallel::parallel_map;
 use crate::partition_columns;
+use crate::stored_list::read_split;
 use crate::text::TextSlice;
 
 /// A small S3 object takes one request to read, so this many are requested concurrently.
@@ -35,16 +37,21 @@ pub fn scan(
     memory: usize,
     open: Arc<dyn FileOpener>,
 ) -> SplitScan {
-    let slices = split.into_iter().map(|slice| (input.files.get(slice.file), slice.bytes));
+    let mut slices =
+        Vec::from_iter(split.into_iter().map(|slice| (input.files.get(slice.file), slice.bytes)));
+    let unread_list = slices.pop_if(|_| input.stored_list.is_some());
     let layout =
         FileLayout { format: input.format, partitions: &input.partition_columns, options: &input.options };
-    let slices = SliceSequence::new(layout, slices.collect(), columns, ScanMemory::new(memory));
-    SplitScan { slices, open }
+    let slices = SliceSequence::new(layout, slices, columns, ScanMemory::new(memory));
+    SplitScan { slices, open, unread_list, _list_memory: None }
 }
 
 pub struct SplitScan {
     slices: SliceSequence,
     open: Arc<dyn FileOpener>,
+    /// A stored list and the split's place in its index, until the first batch is asked for.
+    unread_list: Option<(InputFile, Range<u64>)>,
+    _list_memory: Option<MemoryReservation>,
 }
 
 impl SplitScan {
@@ -74,12 +81,21 @@ impl SplitScan {
 
     /// Like [`Iterator::next`], but may skip rows that the filter rejects. Some rejected rows are still returned.
     pub fn next_filtered(&mut self, filter: Option<RowFilter>) -> Option<Result<ScanOutput, TaskError>> {
-        let next = self.slices.next_filtered(&*self.open, filter);
+        let next = self.read_stored_list().and_then(|()| self.slices.next_filtered(&*self.open, filter));
         let next = next.map_err(|error| error.in_file(&self.slices.name));
         if next.is_err() {
             (self.slices.current, self.slices.pending) = (None, Vec::new().into_iter());
         }
         next.transpose()
+    }
+
+    fn read_stored_list(&mut self) -> Result<()> {
+        let Some((list, index_bytes)) = self.unread_list.take() else { return Ok(()) };
+        self.slices.name = format!("the job's list of files, {}", list.name());
+        let split = read_split(&list, index_bytes, self.slices.format, &*self.open, &self.slices.budget)?;
+        self.slices.pending = split.slices.into_iter();
+        self._list_memory = Some(split.reserved);
+        Ok(())
     }
 }
 

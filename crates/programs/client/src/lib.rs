@@ -17,6 +17,8 @@ mod fetch;
 mod fingerprint;
 mod leader;
 mod lease;
+mod long_lists;
+mod open_upload;
 mod output;
 mod planner;
 mod query;

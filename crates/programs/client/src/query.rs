@@ -71,7 +71,8 @@ impl Client {
     /// Returns once the job is accepted, by this call or an earlier one. From then on the job does not need
     /// its client. It fails if a different request has the same request id.
     pub async fn submit(&self, name: JobIdentity, prepared: PreparedJob) -> Result<()> {
-        let PreparedJob { mut plan, reads, fingerprint, as_of, label, snapshots } = prepared;
+        let PreparedJob { mut plan, mut reads, fingerprint, as_of, label, mut snapshots } = prepared;
+        snapshots.extend(self.store_long_lists(&mut plan, &mut reads).await?);
         // The leader lists the files of cluster tables itself.
         for (input, _) in
             plan.inputs.iter_mut().chain(&mut plan.side_inputs).zip(&reads).filter(|it| it.1.is_some())

@@ -3,7 +3,7 @@
 //! The input is divided into splits, and each becomes one file of the table. Every row is decoded before
 //! anything is published, so a table that exists is readable. A split that is one whole local Parquet file is
 //! stored byte for byte. Any other split (CSV, part of a huge file, many tiny files) is rewritten. So is a
-//! file with partition columns, to preserve them, and a file in S3, to download it only once.
+//! file whose columns are not exactly the table's, and a file in S3, to download it only once.
 
 use std::env::temp_dir;
 use std::fs::File;
@@ -11,26 +11,20 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_control::protocol::{ClientReply, ClientRequest, UploadRequest};
 use tidewater_datasource::{
     FileOpener, PathOpener, ResultWriter, build_input, encode_schema, resolve_table, scan,
 };
-use tidewater_storage::ReplicaMeta;
 use tidewater_sys::{CancellationToken, ScratchFile};
 use tidewater_types::{
-    ByteCount, FileId, InputFile, InputSplits, JobId, JobInput, QuorumRisk, Split, StoredFile, TableManifest,
-    TaskError, WorkerId,
+    ByteCount, InputFile, InputSplits, JobInput, QuorumRisk, Split, StoredFile, TableManifest, TaskError,
 };
-use tokio::time::sleep;
 
-use crate::lease::Lease;
-use crate::{Client, Error, Result, run_blocking, unexpected_reply};
+use crate::open_upload::OpenUpload;
+use crate::{Client, Error, Result, run_blocking};
 
 /// Files of this size spread well and are quick to repair, and a terabyte of them still fits in a manifest.
 const FILE_SIZE: ByteCount = ByteCount::mib(128);
@@ -39,19 +33,13 @@ const MAX_CONCURRENT_SPLITS: usize = 6;
 const READER_OR_WRITER_MEMORY: usize = 12 << 20;
 /// An upload reads every column, and each needs buffers of its own.
 pub(crate) const READER_MEMORY_PER_COLUMN: usize = 128 << 10;
-/// The attempts together last longer than it takes to declare a worker dead, after which it is not offered
-/// again.
-const MAX_ATTEMPTS: u32 = 12;
-const RETRY_DELAY: Duration = Duration::from_secs(1);
-
 struct Uploader {
-    client: Client,
-    upload: UploadRequest,
+    upload: OpenUpload,
     input: JobInput,
     schema: SchemaRef,
     /// Whether a whole local file can be stored as it is.
     copies_files: bool,
-    next_copyset: AtomicU64,
+
     cancel: CancellationToken,
 }
 
@@ -112,27 +100,11 @@ impl Client {
             Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, table.has_self_contained_files()))
         })
         .await?;
-        let (id, as_of) = (JobId(rand::random()), self.cluster().await?.as_of);
-        let upload = UploadRequest { id, as_of, copies, size: input.size(), first_file: 0, files: 0 };
-        let renewal = ClientRequest::Upload(upload.clone());
-        self.leader.call(&renewal).await?;
-        let lease = Lease::start(self, renewal, ClientRequest::Abandon(id));
-
+        let upload = OpenUpload::begin(self, input.size(), copies).await?;
         let stop = CancelOnDrop(CancellationToken::default());
-        let (client, next_copyset, cancel) = (self.clone(), AtomicU64::new(0), stop.0.clone());
-        let uploader =
-            Arc::new(Uploader { client, upload, input, schema, copies_files, next_copyset, cancel });
-        match lease.guard(uploader.store_all(progress)).await {
-            Ok(manifest) => {
-                let publish = ClientRequest::Publish { id, name: name.into(), manifest: manifest.clone() };
-                self.change(publish, unexpected_reply).await?;
-                Ok((manifest, self.confirm_save().await?))
-            }
-            Err(error) => {
-                lease.release().await;
-                Err(error)
-            }
-        }
+        let uploader = Arc::new(Uploader { upload, input, schema, copies_files, cancel: stop.0.clone() });
+        let manifest = uploader.upload.publish(Some(name), uploader.store_all(progress)).await?;
+        Ok((manifest, self.confirm_save().await?))
     }
 }
 
@@ -170,7 +142,7 @@ impl Uploader {
             let this = self.clone();
             let checked = run_blocking(move || this.check(split)).await?;
             let stored = if checked.rows > 0 { Some(self.store(&checked).await?) } else { None };
-            progress(size, self.upload.size);
+            progress(size, self.input.size());
             Ok::<_, Error>((index, stored))
         });
         let mut files: Vec<_> = storing.buffer_unordered(MAX_CONCURRENT_SPLITS).try_collect().await?;
@@ -212,48 +184,14 @@ impl Uploader {
         Ok(ValidatedFile { rows, contents: Arc::new(contents) })
     }
 
-    /// Uploads one file. Each attempt has its own copyset and file id. The replicas of a failed attempt are
-    /// in no manifest, so the workers delete them.
     async fn store(&self, checked: &ValidatedFile) -> Result<StoredFile> {
-        let size = checked.contents.size();
-        let mut attempts = 1;
-        loop {
-            let (id, holders) = (FileId(rand::random()), self.copyset().await?);
-            let contents = checked.contents.clone();
-            let read_at = move |out: &mut [u8], offset| contents.read_exact_at(out, offset);
-            match self
-                .client
-                .remote
-                .upload(ReplicaMeta { id, owner: self.upload.id, size }, read_at, &holders)
-                .await
-            {
-                Ok(()) => {
-                    if let FileContents::Original(file, _) = &*checked.contents {
-                        // Reopening fails if the file has changed, in which case the bytes sent may not be
-                        // those validated.
-                        PathOpener.open(file)?;
-                    }
-                    return Ok(StoredFile { id, size, rows: checked.rows, holders });
-                }
-                Err(TaskError::Peer { .. } | TaskError::Unresponsive { .. }) if attempts < MAX_ATTEMPTS => {
-                    attempts += 1
-                }
-                Err(error) => return Err(error.into()),
-            }
-            sleep(RETRY_DELAY).await;
+        let contents = checked.contents.clone();
+        let read_at = move |out: &mut [u8], offset| contents.read_exact_at(out, offset);
+        let stored = self.upload.store(checked.contents.size(), checked.rows, read_at).await?;
+        if let FileContents::Original(file, _) = &*checked.contents {
+            // Reopening fails if the file has changed, in which case the bytes sent may not be those validated.
+            PathOpener.open(file)?;
         }
-    }
-
-    async fn copyset(&self) -> Result<Vec<WorkerId>> {
-        let first_file = self.next_copyset.fetch_add(1, Ordering::Relaxed);
-        match self
-            .client
-            .leader
-            .call(&ClientRequest::Upload(UploadRequest { first_file, files: 1, ..self.upload }))
-            .await?
-        {
-            ClientReply::Copysets(mut copysets) => copysets.pop().ok_or_else(unexpected_reply),
-            _ => Err(unexpected_reply()),
-        }
+        Ok(stored)
     }
 }

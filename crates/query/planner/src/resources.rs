@@ -9,7 +9,7 @@ use tidewater_memory::{TaskBudget, WorkerBudget};
 use tidewater_physical_plan::{QueryOverhead, refusal};
 use tidewater_types::{
     ByteCount, Failure, FailureKind, FileList, IoLimits, JobInput, MIN_WORKERS_FOR_DEDICATED_LEADER, Member,
-    TaskError,
+    StoredList, TaskError,
 };
 
 use crate::cost::ClusterModel;
@@ -48,7 +48,11 @@ impl<'a> Resources<'a> {
             workers,
             typical,
             is_encrypted,
-            list_bytes: files().cloned().collect::<FileList>().packed_size(),
+            list_bytes: files()
+                .cloned()
+                .collect::<FileList>()
+                .packed_size()
+                .min(StoredList::MAX_INLINE_BYTES),
             reads_object_store: files().any(|file| file.is_object_store()),
             overhead,
         };

@@ -36,7 +36,8 @@ pub(crate) enum CatalogCommand {
     },
     Publish {
         id: JobId,
-        name: String,
+        /// An unnamed table is kept like an unnamed result, until it is released.
+        name: Option<String>,
         schema: Bytes,
         files: Chunk,
     },

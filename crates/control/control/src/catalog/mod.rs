@@ -234,17 +234,21 @@ impl Catalog {
         changes.push(CatalogChange::JobEnded(id));
     }
 
-    fn publish(&mut self, id: JobId, name: String, schema: Bytes, last: Chunk) -> Result<(), Failure> {
+    fn publish(
+        &mut self,
+        id: JobId,
+        name: Option<String>,
+        schema: Bytes,
+        last: Chunk,
+    ) -> Result<(), Failure> {
         let Some(copies) = self.jobs.upload_copies(id) else { return self.jobs.published(id) };
         let files = self.jobs.complete(id, last).ok_or_else(|| refusal("the list of files is incomplete"))?;
         self.check_memory_budget(listing::unpack(&files).count())?;
-        self.members.check_replicas(listing::unpack(&files))?;
+        if name.is_some() {
+            self.members.check_replicas(listing::unpack(&files))?;
+        }
         self.jobs.end_upload(id, Ok(()));
-        self.tables.publish(
-            self.version,
-            Some(name),
-            TableVersion::new(id, copies, schema, &files, &self.members),
-        );
+        self.tables.publish(self.version, name, TableVersion::new(id, copies, schema, &files, &self.members));
         Ok(())
     }
 

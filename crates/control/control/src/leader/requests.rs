@@ -114,7 +114,7 @@ impl RequestHandler<'_> {
             }
             ClientRequest::Upload(upload) => self.upload(cx, upload)?,
             ClientRequest::Publish { id, name, manifest } => {
-                check_name(name)?;
+                name.as_deref().map(check_name).transpose()?;
                 check_files(&manifest.files)?;
                 self.publish(cx, *id, manifest, request)?
             }

@@ -135,7 +135,7 @@ impl TestCluster {
     pub fn put(&mut self, name: &str, files: u32) -> TableManifest {
         let (id, manifest) = self.upload(files);
         assert_eq!(
-            self.request(ClientRequest::Publish { id, name: name.into(), manifest: manifest.clone() }),
+            self.request(ClientRequest::Publish { id, name: Some(name.into()), manifest: manifest.clone() }),
             ClientReply::Done
         );
         manifest

@@ -10,6 +10,7 @@ mod exactness;
 mod exchanges;
 mod formats;
 mod growth;
+mod many_files;
 mod plans;
 
 use common::check_workers;

@@ -93,7 +93,7 @@ async fn send_oversized_requests(address: &str, client: &Dialer) {
     for files in [20_000, 130_000, 130_000, 130_000, 790_000] {
         let file = StoredFile { id: FileId(1), size: ByteCount(1), rows: 1, holders: vec![WorkerId(1)] };
         let manifest = TableManifest { schema: Default::default(), files: vec![file; files] };
-        let request = ClientRequest::Publish { id: JobId(1), name: "t".into(), manifest };
+        let request = ClientRequest::Publish { id: JobId(1), name: Some("t".into()), manifest };
         let (address, client) = (address.to_owned(), client.clone());
         let ask = async move || {
             let mut connection = client.connect_to(&address, Service::Client).await?;

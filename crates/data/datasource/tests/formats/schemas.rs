@@ -1,0 +1,167 @@
+//! Tests of tables whose files have different schemas, of struct fields, and of explicit lists of files.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::buffer::NullBuffer;
+use arrow::compute::{cast, concat};
+use arrow::datatypes::{DataType, Field, TimeUnit};
+use serde_json::json;
+use tidewater_datasource::{PathOpener, build_input, cast_to_schema, resolve_table, scan};
+use tidewater_types::{ByteCount, InputSplits};
+
+use crate::csv::check_table;
+use crate::tables::{numbers, write};
+use crate::{MEMORY, check_invalid, check_refused};
+
+fn value(text: &str, data_type: &DataType) -> ArrayRef {
+    cast(&StringArray::from(vec![text]), data_type).unwrap()
+}
+
+/// Reads one column, and skips the row groups for which `may_match` is false.
+fn read_column(path: &Path, name: &str, may_match: fn(&[Option<ArrayRef>]) -> bool) -> ArrayRef {
+    let table = resolve_table(path.to_str().unwrap()).unwrap();
+    let column = Arc::new(table.schema.project(&[table.schema.index_of(name).unwrap()]).unwrap());
+    table.check_columns(&column, &PathOpener).unwrap();
+    let input = build_input(&table, ByteCount::mib(1024), &PathOpener).unwrap();
+    let batches =
+        scan(&input, InputSplits::new(&input).get(&input, 0), column.clone(), MEMORY, Arc::new(PathOpener));
+    let arrays = batches.with_pruning(Box::new(may_match));
+    let arrays =
+        Vec::from_iter(arrays.map(|it| cast_to_schema(&it.unwrap(), &column).unwrap().column(0).clone()));
+    concat(&Vec::from_iter(arrays.iter().map(AsRef::as_ref))).unwrap()
+}
+
+#[test]
+fn columns_are_matched_by_name_and_missing_ones_are_null() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    write(
+        &at("a.parquet"),
+        &[("m", Arc::new(NullArray::new(1))), ("n", numbers(0..1)), ("old", numbers(5..6))],
+    );
+    write(&at("b.parquet"), &[("new", numbers(9..10)), ("N", numbers(1..2)), ("m", numbers(7..8))]);
+    check_table(
+        folder.path(),
+        &["m Int64: NULL|7", "n Int64: 0|1", "old Int64: 5|NULL", "new Int64: NULL|9"],
+    );
+
+    write(&at("a.parquet"), &[("n", numbers(0..1)), ("N", numbers(5..6))]);
+    check_table(folder.path(), &["n Int64: 0|NULL", "N Int64: 5|1", "new Int64: NULL|9", "m Int64: NULL|7"]);
+
+    fs::write(at("a.csv"), "n,old\n1,x\n").unwrap();
+    fs::write(at("b.csv"), "new,N\n2027-01-01,2.5\n").unwrap();
+    check_table(&at("*.csv"), &["n Float64: 1.0|2.5", "old Utf8: x|NULL", "new Date32: NULL|2027-01-01"]);
+}
+
+#[test]
+fn types_are_widened_without_loss() {
+    use DataType::*;
+    let (millis, micros) = (Timestamp(TimeUnit::Millisecond, None), Timestamp(TimeUnit::Microsecond, None));
+    let folder = tempfile::tempdir().unwrap();
+    for (first, second, common) in [
+        (("-128", Int8), ("9223372036854775807", Int64), Int64),
+        (("4294967295", UInt32), ("-1", Int8), Int64),
+        (("18446744073709551615", UInt64), ("-1", Int32), Decimal128(20, 0)),
+        (("0.25", Float32), ("0.1", Float64), Float64),
+        (("9007199254740992", Int64), ("0.5", Float64), Float64),
+        (("9999999.99", Decimal128(9, 2)), ("0.00001", Decimal128(12, 5)), Decimal128(12, 5)),
+        (("-2147483648", Int32), ("0.01", Decimal128(20, 2)), Decimal128(20, 2)),
+        (("0001-01-01T00:00:00.001", millis), ("2027-01-01T00:00:00.000001", micros.clone()), micros.clone()),
+        (("2027-01-01", Date32), ("2027-01-01T06:00:00", micros.clone()), micros),
+    ] {
+        let expected = concat(&[&value(first.0, &common), &value(second.0, &common)]).unwrap();
+        write(&folder.path().join("a.parquet"), &[("v", value(first.0, &first.1))]);
+        write(&folder.path().join("b.parquet"), &[("v", value(second.0, &second.1))]);
+        assert_eq!(&read_column(folder.path(), "v", |_| true), &expected);
+        // Statistics are converted too, and each row group's bounds start with its only value.
+        let has_table_type = |bounds: &[Option<ArrayRef>]| {
+            bounds[0]
+                .as_ref()
+                .is_some_and(|it| !matches!(it.data_type(), Int8 | Int32 | UInt32 | Float32 | Date32))
+        };
+        assert_eq!(&read_column(folder.path(), "v", has_table_type), &expected);
+    }
+    write(&folder.path().join("a.parquet"), &[("v", value("9007199254740993", &Int64))]);
+    write(&folder.path().join("b.parquet"), &[("v", value("0.5", &Float64))]);
+    check_refused(folder.path(), &["a.parquet", "column \"v\"", "cannot hold exactly"]);
+}
+
+#[test]
+fn a_conflict_fails_only_the_queries_that_use_the_column() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    let instant = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
+    let local = DataType::Timestamp(TimeUnit::Microsecond, None);
+    for (first, second) in
+        [(DataType::Int64, DataType::Utf8), (instant, local), (DataType::Float64, DataType::Decimal128(9, 2))]
+    {
+        for (name, data_type) in [("a", &first), ("b", &second), ("c", &first)] {
+            write(
+                &at(&format!("{name}.parquet")),
+                &[("n", numbers(0..1)), ("v", new_null_array(data_type, 1))],
+            );
+        }
+        check_refused(
+            folder.path(),
+            &[&format!("\"v\" is {first} in"), &format!("a.parquet, but {second} in"), "b.parquet"],
+        );
+        assert_eq!(read_column(folder.path(), "n", |_| true).len(), 3);
+        // A worker finds the conflict if the client has not looked at that file.
+        check_refused(&at("#schema_files=2"), &["b.parquet", "column \"v\"", "disagree"]);
+    }
+}
+
+#[test]
+fn the_fields_of_structs_are_columns() {
+    const ROWS: i64 = 60_000;
+    let folder = tempfile::tempdir().unwrap();
+    let wrap = |name: &str, values: ArrayRef, null_every: i64| -> ArrayRef {
+        let fields = vec![Field::new(name, values.data_type().clone(), true)].into();
+        let nulls = NullBuffer::from_iter((0..ROWS).map(|row| row % null_every != 0 || row > ROWS / 2));
+        Arc::new(StructArray::new(fields, vec![values], Some(nulls)))
+    };
+    let codes: Int64Array = (0..ROWS).map(|row| (row % 7 != 0).then_some(row)).collect();
+    let address = wrap("city", wrap("code", Arc::new(codes), 5), 3);
+    write(&folder.path().join("a.parquet"), &[("address", address), ("n", numbers(0..ROWS))]);
+    write(&folder.path().join("b.parquet"), &[("n", numbers(0..1))]);
+    let is_valid = |row: &i64| row % 7 != 0 && (*row > ROWS / 2 || (row % 5 != 0 && row % 3 != 0));
+    let expected: Int64Array = (0..ROWS).map(|row| Some(row).filter(is_valid)).chain([None]).collect();
+    assert!(*read_column(folder.path(), "address.city.code", |_| true) == expected);
+}
+
+#[test]
+fn an_explicit_list_gives_the_files_and_their_partition_values() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    for name in ["day=ignored/_a", "b", "unlisted"] {
+        write(&at(name), &[("n", numbers(1..2)), ("rate", numbers(0..1))]);
+    }
+    let list = |document: serde_json::Value| {
+        fs::write(at("list.json"), document.to_string()).unwrap();
+        std::path::PathBuf::from(format!("@{}", at("list.json").display()))
+    };
+    let mut document = json!({
+        "partition_columns": [{"name": "day", "type": "DATE"}, {"name": "rate", "type": "DECIMAL(4,2)"}],
+        "files": [
+            {"path": at("day=ignored/_a"), "partition_values": {"day": "2027-01-01", "rate": "1.5"}},
+            {"path": at("b"), "partition_values": {"day": null, "rate": 2}},
+        ],
+    });
+    let partitions = ["day Date32: 2027-01-01|NULL", "rate Decimal128(4, 2): 1.50|2.00"];
+    check_table(&list(document.clone()), &[&["n Int64: 1|1"], &partitions[..]].concat());
+    document["columns"] = json!([{"name": "N", "type": "INT"}, {"name": "added", "type": "STRING"}]);
+    check_table(
+        &list(document.clone()),
+        &[&["N Int32: 1|1", "added Utf8: NULL|NULL"], &partitions[..]].concat(),
+    );
+
+    document["files"][1]["size"] = json!(1);
+    check_refused(&list(document.clone()), &["has changed since it was listed"]);
+    document["files"][1] = json!({"path": at("b")});
+    check_invalid(&list(document.clone()), &["as its value of day"]);
+    document["files"][1] = document["files"][0].clone();
+    check_invalid(&list(document), &["twice"]);
+}

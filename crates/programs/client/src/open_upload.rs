@@ -1,0 +1,98 @@
+//! Stores files on the workers under a lease, and publishes them together as a table.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tidewater_control::protocol::{ClientReply, ClientRequest, UploadRequest};
+use tidewater_storage::ReplicaMeta;
+use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TableManifest, TaskError, WorkerId};
+use tokio::time::sleep;
+
+use crate::lease::Lease;
+use crate::{Client, Result, unexpected_reply};
+
+/// The attempts together last longer than it takes to declare a worker dead, after which it is not offered
+/// again.
+const MAX_ATTEMPTS: u32 = 12;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct OpenUpload {
+    client: Client,
+    request: UploadRequest,
+    next_copyset: AtomicU64,
+}
+
+impl OpenUpload {
+    /// Asks the leader for room for `copies` replicas of about `size` bytes.
+    pub async fn begin(client: &Client, size: ByteCount, copies: u8) -> Result<Self> {
+        let as_of = client.cluster().await?.as_of;
+        let request =
+            UploadRequest { id: JobId(rand::random()), as_of, copies, size, first_file: 0, files: 0 };
+        client.leader.call(&ClientRequest::Upload(request.clone())).await?;
+        Ok(Self { client: client.clone(), request, next_copyset: AtomicU64::new(0) })
+    }
+
+    pub fn id(&self) -> JobId {
+        self.request.id
+    }
+
+    /// Keeps the upload open while `store_all` stores its files, and then publishes them.
+    pub async fn publish(
+        &self,
+        name: Option<&str>,
+        store_all: impl Future<Output = Result<TableManifest>>,
+    ) -> Result<TableManifest> {
+        let id = self.id();
+        let lease = Lease::start(
+            &self.client,
+            ClientRequest::Upload(self.request.clone()),
+            ClientRequest::Abandon(id),
+        );
+        match lease.guard(store_all).await {
+            Ok(manifest) => {
+                let publish =
+                    ClientRequest::Publish { id, name: name.map(String::from), manifest: manifest.clone() };
+                self.client.change(publish, unexpected_reply).await?;
+                Ok(manifest)
+            }
+            Err(error) => {
+                lease.release().await;
+                Err(error)
+            }
+        }
+    }
+
+    /// Uploads one file. Each attempt has its own copyset and file id. The replicas of a failed attempt are in no
+    /// manifest, so the workers delete them.
+    pub async fn store(
+        &self,
+        size: ByteCount,
+        rows: u64,
+        read_at: impl Fn(&mut [u8], u64) -> io::Result<()> + Clone + Send + Sync + 'static,
+    ) -> Result<StoredFile> {
+        let mut attempts = 1;
+        loop {
+            let id = FileId(rand::random());
+            let holders = self.copyset().await?;
+            let replica = ReplicaMeta { id, owner: self.id(), size };
+            match self.client.remote.upload(replica, read_at.clone(), &holders).await {
+                Ok(()) => return Ok(StoredFile { id, size, rows, holders }),
+                Err(TaskError::Peer { .. } | TaskError::Unresponsive { .. }) if attempts < MAX_ATTEMPTS => {
+                    attempts += 1
+                }
+                Err(error) => return Err(error.into()),
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn copyset(&self) -> Result<Vec<WorkerId>> {
+        let first_file = self.next_copyset.fetch_add(1, Ordering::Relaxed);
+        let request = ClientRequest::Upload(UploadRequest { first_file, files: 1, ..self.request });
+        match self.client.leader.call(&request).await? {
+            ClientReply::Copysets(mut copysets) => copysets.pop().ok_or_else(unexpected_reply),
+            _ => Err(unexpected_reply()),
+        }
+    }
+}
