@@ -38,6 +38,10 @@ def wide_workload(name, title, query, partitions=None):
 ROLLUP = Case("rollup", "The rollup, 8 workers of 64 MiB", peers=PEERS)
 TWO_WORKERS = Case("two-workers", "The rollup, 2 workers on 2 cores", workers=2, cores=2)
 NO_HUB = Case("no-hub", "The rollup with no hub", input=data.Scans(hub=0))
+OUTLIERS = [
+    Case("no-outliers", "The rollup, in files that DuckDB wrote", input=data.NO_OUTLIERS),
+    Case("outliers", "The same with an outlier in one row of 1,000", input=data.OUTLIERS),
+]
 LARGE = [
     Case(f"large-{cores}", f"One worker of 16 GiB on {cores} cores", workers=1, cores=cores, memory_mib=16 << 10)
     for cores in (8, 32)
@@ -72,11 +76,13 @@ WIDE = [
 
 # The cases run in this order. Adjacent cases with the same input share one copy of it.
 CASES = {
-    case.name: case for case in [NO_HUB, ROLLUP, TWO_WORKERS, *LARGE, CLEAN_NIGHT, *BAD_NIGHTS, *WORKLOADS, *WIDE]
+    case.name: case
+    for case in [NO_HUB, ROLLUP, TWO_WORKERS, *LARGE, CLEAN_NIGHT, *BAD_NIGHTS, *OUTLIERS, *WORKLOADS, *WIDE]
 }
 GROUPS = {
     "main": [NO_HUB, ROLLUP, TWO_WORKERS],
     "large": LARGE,
+    "outlier-pair": OUTLIERS,
     "bad-night": [CLEAN_NIGHT, *BAD_NIGHTS],
     "workloads": WORKLOADS,
     "wide": WIDE,

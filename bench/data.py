@@ -73,3 +73,12 @@ HOT_NULLS = Scans(
         CASE WHEN hash(shipment_id, 2) % 2 > 0 THEN customer_id END AS customer_id,
         CASE WHEN hash(shipment_id, 3) % 5 > 0 THEN shipment_id END AS shipment_id)"""
 )
+# One row in 1,000 has an outlier, a NULL measure or a depot that occurs nowhere else.
+OUTLIERS = Scans(
+    columns="""* REPLACE (
+        CASE WHEN hash(shipment_id, scanned_at) % 3000 = 0 THEN 2000000000 - weight_g ELSE weight_g END AS weight_g,
+        CASE WHEN hash(shipment_id, scanned_at) % 3000 <> 1 THEN charge END AS charge,
+        CASE WHEN hash(shipment_id, scanned_at) % 3000 = 2 THEN 'NEW-' || shipment_id ELSE depot END AS depot)"""
+)
+# The same rows without those, in files from the same writer.
+NO_OUTLIERS = Scans(columns="*")
