@@ -12,7 +12,7 @@ use std::alloc::{Layout, handle_alloc_error};
 use std::sync::{Mutex, MutexGuard};
 
 use crate::ALIGN;
-use crate::mapping::Mapping;
+use crate::mapping::{HUGE_PAGE, Mapping};
 
 /// This limit keeps the linear search short.
 const MAX_MAPPINGS: usize = 1024;
@@ -26,14 +26,15 @@ fn free_list() -> MutexGuard<'static, FreeList> {
 
 /// Allows the process to retain up to `max_bytes` of unused pages. Initially it retains none.
 ///
-/// Call it again when the workload changes, because it also resets the ceiling to half of `max_bytes`.
-pub fn retain_free_pages(max_bytes: usize) {
+/// Call it again when the work changes, because it also resets the ceiling. `ceiling` is what [`page_ceiling`] returned
+/// after earlier work of the same kind. Without one, the ceiling is half of `max_bytes`.
+pub fn retain_free_pages(max_bytes: usize, ceiling: Option<usize>) {
     let mut list = Vec::with_capacity(MAX_MAPPINGS + 1);
     let mut free_list = free_list();
     list.append(&mut free_list.oldest_first);
     std::mem::swap(&mut free_list.oldest_first, &mut list);
     free_list.max_retained_bytes = max_bytes;
-    free_list.ceiling = max_bytes / 2;
+    free_list.ceiling = ceiling.unwrap_or(max_bytes / 2);
     let room = free_list.ceiling.saturating_sub(free_list.used_bytes);
     free_list.evict_down_to(room);
 }
@@ -41,6 +42,11 @@ pub fn retain_free_pages(max_bytes: usize) {
 /// Returns all retained pages to the kernel.
 pub fn release_retained_pages() {
     free_list().evict_down_to(0);
+}
+
+/// The most bytes that used and retained pages may take together.
+pub fn page_ceiling() -> usize {
+    free_list().ceiling
 }
 
 pub fn retained_page_bytes() -> usize {
@@ -51,6 +57,11 @@ pub fn retained_page_bytes() -> usize {
 pub(crate) fn allocate(len: usize, is_huge: bool) -> Mapping {
     let retained = free_list().take(len, is_huge);
     retained.unwrap_or_else(|| {
+        let shorter = free_list().take_shorter(len, is_huge);
+        if let Some(mut mapping) = shorter {
+            grow(&mut mapping, len);
+            return mapping;
+        }
         free_list().evict_for(len);
         map_fresh(len, is_huge)
     })
@@ -109,6 +120,17 @@ impl FreeList {
     fn take(&mut self, len: usize, is_huge: bool) -> Option<Mapping> {
         let (index, _) = self.fitting(len, is_huge).min_by_key(|(_, retained)| retained.len)?;
         Some(self.take_from(index, len))
+    }
+
+    /// Takes the largest mapping that is shorter than `len`, if a fresh one of that length would evict others. Growing it
+    /// takes only the missing pages from the kernel.
+    fn take_shorter(&mut self, len: usize, is_huge: bool) -> Option<Mapping> {
+        if self.used_bytes + self.retained_bytes + len <= self.ceiling {
+            return None;
+        }
+        let shorter = self.fitting(0, is_huge).filter(|(_, retained)| retained.len < len);
+        let (index, longest) = shorter.max_by_key(|(_, retained)| retained.len)?;
+        Some(self.take_from(index, longest.len))
     }
 
     /// Like [`FreeList::take`], but uses the largest mapping, so that the buffer can keep growing in place.
@@ -177,7 +199,15 @@ impl FreeList {
 
     fn evict_down_to(&mut self, bytes: usize) {
         while self.retained_bytes > bytes || self.oldest_first.len() > MAX_MAPPINGS {
-            self.retained_bytes -= self.oldest_first.remove(0).len;
+            let excess = self.retained_bytes.saturating_sub(bytes);
+            let oldest = &mut self.oldest_first[0];
+            // The kernel does not free part of a huge page at once, so the cut is made between two.
+            let unit = if oldest.is_huge { HUGE_PAGE } else { ALIGN };
+            let start = oldest.start.addr().get();
+            let kept = ((start + oldest.len.saturating_sub(excess)) / unit * unit).saturating_sub(start);
+            let evicted =
+                if excess > 0 && kept > 0 { oldest.split_off(kept) } else { self.oldest_first.remove(0) };
+            self.retained_bytes -= evicted.len;
         }
     }
 }
@@ -219,7 +249,15 @@ mod tests {
         free_list.evict_for(10 * ALIGN);
         assert_eq!(retained_pages(&free_list), [10, 20, 30]);
         free_list.evict_for(15 * ALIGN);
-        assert_eq!(retained_pages(&free_list), [30]);
-        assert_eq!(retained_pages(&free_list_of(&[60, 101, 50], 0)), [50]);
+        assert_eq!(retained_pages(&free_list), [15, 30]);
+        assert_eq!(retained_pages(&free_list_of(&[60, 101, 50], 0)), [50, 50]);
+    }
+
+    #[test]
+    fn a_request_that_would_evict_mappings_grows_the_longest_instead() {
+        let mut free_list = free_list_of(&[10, 30, 20], 100);
+        assert!(free_list.take_shorter(40 * ALIGN, false).is_none());
+        assert_eq!(free_list.take_shorter(41 * ALIGN, false).map(|mapping| mapping.len), Some(30 * ALIGN));
+        assert_eq!(retained_pages(&free_list), [10, 20]);
     }
 }

@@ -49,8 +49,18 @@ impl Mapping {
 
     /// Grows the mapping and keeps its contents, which may move. Returns `None` if the kernel refuses.
     pub fn try_remap(&mut self, len: usize) -> Option<()> {
-        // SAFETY: this is our own mapping, and `&mut self` means that nothing points into it.
-        let start = unsafe { libc::mremap(self.start.as_ptr().cast(), self.len, len, libc::MREMAP_MAYMOVE) };
+        // Huge pages stay whole only if they move by a multiple of their size.
+        let (flags, target) = match self.is_huge {
+            true => {
+                (libc::MREMAP_FIXED, reserve_addresses(len, self.start.addr().get() % HUGE_PAGE)?.as_ptr())
+            }
+            false => (0, ptr::null_mut()),
+        };
+        // SAFETY: this is our own mapping, `&mut self` means that nothing points into it, and any target is ours
+        // too. A failed call may have unmapped the target already, so it is left alone, which only wastes addresses.
+        let start = unsafe {
+            libc::mremap(self.start.as_ptr().cast(), self.len, len, libc::MREMAP_MAYMOVE | flags, target)
+        };
         self.start = succeeded(start)?;
         self.len = len;
         self.origin = new_origin();
@@ -65,26 +75,36 @@ fn new_origin() -> usize {
 
 fn map(len: usize, is_huge: bool) -> Option<NonNull<u8>> {
     const WRITABLE: i32 = libc::PROT_READ | libc::PROT_WRITE;
-    const FLAGS: i32 = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
-    // The slack for alignment is never writable, so it does not count against `RLIMIT_DATA`.
-    let (slack, access) = if is_huge { (HUGE_PAGE, libc::PROT_NONE) } else { (0, WRITABLE) };
-    // SAFETY: an anonymous mapping at an address of the kernel's choice aliases nothing.
-    let first = succeeded(unsafe { libc::mmap(ptr::null_mut(), len + slack, access, FLAGS, -1, 0) })?;
     if !is_huge {
-        return Some(first);
+        return map_anonymous(len, WRITABLE);
     }
-    let before = first.align_offset(HUGE_PAGE);
-    // SAFETY: the ends are cut off our own new mapping, and the middle is kept.
-    // The advice changes no contents, and a refusal is harmless.
+    let start = reserve_addresses(len, 0)?;
+    // SAFETY: this is our own new mapping. The advice changes no contents, and a refusal is harmless.
     unsafe {
-        let start = first.add(before);
-        libc::munmap(first.as_ptr().cast(), before);
-        libc::munmap(start.add(len).as_ptr().cast(), HUGE_PAGE - before);
         if libc::mprotect(start.as_ptr().cast(), len, WRITABLE) != 0 {
             libc::munmap(start.as_ptr().cast(), len);
             return None;
         }
         libc::madvise(start.as_ptr().cast(), len, libc::MADV_HUGEPAGE);
+    }
+    Some(start)
+}
+
+fn map_anonymous(len: usize, access: i32) -> Option<NonNull<u8>> {
+    const FLAGS: i32 = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+    // SAFETY: an anonymous mapping at an address of the kernel's choice aliases nothing.
+    succeeded(unsafe { libc::mmap(ptr::null_mut(), len, access, FLAGS, -1, 0) })
+}
+
+/// Maps `len` inaccessible bytes that start `offset` bytes into a huge page. They do not count against `RLIMIT_DATA`.
+fn reserve_addresses(len: usize, offset: usize) -> Option<NonNull<u8>> {
+    let first = map_anonymous(len + HUGE_PAGE, libc::PROT_NONE)?;
+    let before = offset.wrapping_sub(first.addr().get()) % HUGE_PAGE;
+    // SAFETY: the ends are cut off our own new mapping, and the middle is kept.
+    unsafe {
+        let start = first.add(before);
+        libc::munmap(first.as_ptr().cast(), before);
+        libc::munmap(start.add(len).as_ptr().cast(), HUGE_PAGE - before);
         Some(start)
     }
 }

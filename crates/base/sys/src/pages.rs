@@ -142,6 +142,19 @@ pub fn prefetch<T>(items: &[T], index: usize) {
     let _ = (items, index);
 }
 
+/// Like [`prefetch`], but only as far as the L2 cache, which can have several times as many misses outstanding.
+#[inline(always)]
+pub fn prefetch_to_l2<T>(items: &[T], index: usize) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch reads nothing and cannot fault, whatever the address.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(items.as_ptr().wrapping_add(index).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = (items, index);
+}
+
 impl Deref for PageBuffer {
     type Target = [u8];
 
@@ -179,7 +192,7 @@ mod tests {
 
     #[test]
     fn buffers_keep_their_contents_when_retained_pages_are_split_and_joined() {
-        crate::retain_free_pages(16 << 20);
+        crate::retain_free_pages(16 << 20, None);
         let mut buffers = Vec::from_iter((0..8).map(|_| PageBuffer::empty()));
         let mut random = 1u64;
         for _ in 0..3000 {

@@ -35,7 +35,7 @@ fn main() -> ExitCode {
         return tidewater_executor::main(&[generator::EXTENSION]);
     }
     if std::env::args_os().skip(1).eq([tidewater_client::PLANNER_ARGUMENT]) {
-        tidewater_sys::retain_free_pages(CLIENT_SPARE_PAGES);
+        tidewater_sys::retain_free_pages(CLIENT_SPARE_PAGES, None);
         tidewater_executor::ExecutorAllocator::abort_on_failure();
         return tidewater_client::planner_main();
     }
@@ -73,7 +73,7 @@ fn execute(command: Command) -> Result<()> {
 }
 
 fn as_client(command: impl Future<Output = Result<()>>) -> Result<()> {
-    tidewater_sys::retain_free_pages(CLIENT_SPARE_PAGES);
+    tidewater_sys::retain_free_pages(CLIENT_SPARE_PAGES, None);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(CLIENT_THREADS).enable_all().build()?;
     let outcome = runtime.block_on(command);

@@ -13,7 +13,7 @@ fn spare_pages_give_way_to_any_allocation_that_needs_their_room() {
     /// Two of these do not fit.
     const LARGE: usize = 300 << 20;
     process::limit_private_memory(LIMIT as u64).unwrap();
-    retain_free_pages(LIMIT);
+    retain_free_pages(LIMIT, None);
     let allocations: [fn(); 4] = [
         || drop(black_box(Vec::<u8>::with_capacity(LARGE))),
         || black_box(&mut vec![0u8]).reserve_exact(LARGE),

@@ -6,6 +6,7 @@ mod allocator;
 mod channel;
 mod services;
 
+use std::collections::HashMap;
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
@@ -14,8 +15,8 @@ use std::sync::Arc;
 use tidewater_exec::{PreparedJob, WorkerServices};
 use tidewater_export::ExportContext;
 use tidewater_memory::{TaskBudget, WorkerBudget};
-use tidewater_sys::{SharedMemory, child, process, retain_free_pages, retained_page_bytes};
-use tidewater_types::{ByteCount, Failure, JobPlan, TaskDescription, TaskError, TaskStats};
+use tidewater_sys::{SharedMemory, child, page_ceiling, process, retain_free_pages, retained_page_bytes};
+use tidewater_types::{ByteCount, Failure, JobId, JobPlan, StageId, TaskDescription, TaskError, TaskStats};
 
 pub use self::allocator::ExecutorAllocator;
 use self::channel::Channel;
@@ -53,6 +54,8 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
     let services = RemoteServices::new(channel.clone(), opener.clone());
     let mut job = None;
     let mut last_stage = None;
+    // Map and merge tasks take turns on one executor, so each stage of the job keeps its own ceiling.
+    let mut page_ceilings = HashMap::<(JobId, StageId, ByteCount), usize>::new();
     let mut socket = channel.lock();
     loop {
         let LaunchTask { task, is_new_plan, budget, limit } = match child::receive(&mut *socket, usize::MAX)?
@@ -81,7 +84,8 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
         };
         if last_stage.replace((task.job, task.stage, limit)) != Some((task.job, task.stage, limit)) {
             // Spare pages count against the limit like any others, so they need no memory of their own.
-            retain_free_pages(limit.as_usize());
+            page_ceilings.retain(|&(job, ..), _| job == task.job);
+            retain_free_pages(limit.as_usize(), page_ceilings.get(&(task.job, task.stage, limit)).copied());
             process::release_program_text();
         }
         if is_new_plan {
@@ -111,6 +115,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
                 job.run(&task, &services, &temp_dir)
             }),
         };
+        page_ceilings.insert((task.job, task.stage, limit), page_ceiling());
         // The next task may need the heap's free memory as one large mapping.
         if memory.is_tight() {
             process::release_free_memory();
