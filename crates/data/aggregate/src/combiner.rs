@@ -9,6 +9,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidewater_types::TaskError;
 
@@ -35,6 +37,18 @@ const BYPASS_ROWS: usize = 16 * SMALL_TABLE_GROUPS;
 /// A full-size table that removed too few records is tried again after this many times as many records.
 const RETRY_BACKOFF_FACTOR: usize = 16;
 
+/// The capacity that each record kind's table needed in an earlier task of the same stage. Clones share the values.
+///
+/// A table that starts at its final size is never rehashed, lies on huge pages, and reuses that task's memory.
+#[derive(Clone)]
+pub struct TableSizeHints(Arc<[AtomicUsize]>);
+
+impl TableSizeHints {
+    pub fn new(grouping: &Grouping) -> Self {
+        Self(grouping.schemas().iter().map(|_| AtomicUsize::new(0)).collect())
+    }
+}
+
 pub struct Combiner {
     schemas: Arc<[TableSchema]>,
     kinds: Vec<TableState>,
@@ -46,6 +60,7 @@ pub struct Combiner {
     by_size: BTreeSet<(usize, usize)>,
     idle: BTreeSet<usize>,
     hot_share: f64,
+    size_hints: Option<TableSizeHints>,
 }
 
 #[derive(Default)]
@@ -58,6 +73,7 @@ struct TableState {
     small_rows: usize,
     bypass_rows: usize,
     is_on_huge_pages: bool,
+    expected_groups: usize,
 }
 
 impl Combiner {
@@ -73,7 +89,16 @@ impl Combiner {
             by_size: BTreeSet::new(),
             idle: BTreeSet::new(),
             hot_share,
+            size_hints: None,
         }
+    }
+
+    /// Sizes each kind's first table by the hints, and updates them at every flush.
+    pub fn with_size_hints(mut self, hints: TableSizeHints) -> Self {
+        for (state, hint) in self.kinds.iter_mut().zip(&*hints.0) {
+            state.expected_groups = hint.load(Relaxed);
+        }
+        Self { size_hints: Some(hints), ..self }
     }
 
     pub fn add(
@@ -180,7 +205,10 @@ impl Combiner {
     }
 
     fn table(&mut self, at: usize) -> &mut GroupTable {
-        self.kinds[at].table.get_or_insert_with(|| GroupTable::new(self.schemas[at].clone()).into())
+        let TableState { table, expected_groups, .. } = &mut self.kinds[at];
+        table.get_or_insert_with(|| {
+            GroupTable::new(self.schemas[at].clone(), std::mem::take(expected_groups)).into()
+        })
     }
 
     /// Returns the kind with the largest table other than `kind`, or `kind` if there is no other table.
@@ -235,6 +263,9 @@ impl Combiner {
     pub fn flush(&mut self, emit: BatchSink) -> Result<(), TaskError> {
         for (at, state) in self.kinds.iter_mut().enumerate() {
             (state.taken, state.small_rows, state.bypass_rows) = (0, 0, 0);
+            if let Some(hints) = &self.size_hints {
+                hints.0[at].store(state.table.as_ref().map_or(0, |table| table.needed_capacity()), Relaxed);
+            }
             if let Some(table) = state.table.as_mut().filter(|table| table.groups() > 0) {
                 table.drain(|batch| emit(RecordKindId::at(at), batch))?;
                 self.idle.insert(at);

@@ -9,9 +9,8 @@ use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::Field;
 use tidewater_types::Failure;
 
-use crate::function::Opaque;
 use crate::key::{DictionaryRemap, FIRST_ENTRY, KeyCodec, LITERAL};
-use crate::state::MergeOp;
+use crate::merge::{MergeOp, Opaque};
 use crate::{ColumnVector, KeyDictionary, ordinal};
 
 pub static MIN_STRING: Opaque = Opaque { merge: keep_better::<false>, max_bytes: 0, is_idempotent: true };

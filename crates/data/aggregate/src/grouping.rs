@@ -14,7 +14,7 @@ use tidewater_types::{ByteCount, Failure};
 
 use crate::key::{DictionaryRemap, KeyCodec, KeyDictionary};
 use crate::ordinal::{self, StorageClass};
-use crate::state::StateLayout;
+use crate::state_layout::StateLayout;
 use crate::sum::Sum;
 use crate::table::TableSchema;
 use crate::{AggregateExpr, BATCH_BYTES, ColumnVector, ColumnarBatch, RecordKindId, WordDictionary};

@@ -20,19 +20,22 @@ mod function;
 mod grouping;
 mod hot_keys;
 mod key;
+mod merge;
 mod ordinal;
 mod state;
+mod state_layout;
 mod sum;
 mod table;
 mod template;
 mod value_text;
 
-pub use combiner::Combiner;
+pub use combiner::{Combiner, TableSizeHints};
 pub use distinct::DistinctCounter;
-pub use function::{AggregateExpr, AggregateFunctionRef, DistinctEffect, ParameterType};
+pub use function::ParameterType;
+pub use function::registry::{AggregateExpr, AggregateFunctionRef, DistinctEffect};
 pub use grouping::{EncodedInput, Grouping, InputEncoder, RecordKind};
 pub use key::KeyDictionary;
-pub use state::StateSize;
+pub use state_layout::StateSize;
 pub use tidewater_record::{
     BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId, WordDictionary,
     hash_vectors, random_seed,

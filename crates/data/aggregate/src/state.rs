@@ -1,63 +1,56 @@
-//! The layout of a group's state: which vectors a query's aggregates need, and how each is merged and finished.
-//!
-//! The first vector counts rows. It is followed by the *measures*, which every row updates. Last come the vectors
-//! of each DISTINCT column, which a row updates only if its value is new to the group.
+//! The states that an aggregate function can declare, how input rows become states, and how a function reads them.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Field};
 use tidewater_types::Failure;
 
+use crate::ColumnVector;
 use crate::extremes::{MAX_STRING, MIN_STRING, StringExtremes};
-use crate::function::{AggregateExpr, Argument, Derived, Input, Opaque, State};
 use crate::key::{DictionaryRemap, fill_nulls, null_flags, valid_where};
+use crate::merge::{MergeOp, Opaque};
 use crate::ordinal::{self, StorageClass};
 use crate::sum::Sum;
-use crate::{ColumnVector, KeyDictionary};
 
-/// How two values of a state vector are merged. Each operation is associative and commutative.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MergeOp {
-    /// Addition. On overflow, `carry` is added to the next vector, or subtracted from it if the sum fell.
-    Add {
-        carry: i64,
-    },
-    Min,
-    Max,
-    /// A vector of byte strings with their own merge function. An empty string means that there is no state.
-    Opaque(&'static Opaque),
+/// What a group keeps of one input. Every state skips the rows in which its input is NULL.
+#[derive(Clone, Copy, Debug)]
+pub enum State {
+    Count(Input),
+    /// The input must be a number.
+    Sum(Input),
+    Min(Input),
+    Max(Input),
+    /// The input is of type `Binary`, and holds the state of a group of just that row.
+    Opaque(Input, &'static Opaque),
 }
 
-impl MergeOp {
-    /// For vectors that count rows, which never wrap.
-    const COUNT: Self = Self::Add { carry: 0 };
+#[derive(Clone, Copy, Debug)]
+pub enum Input {
+    /// A position among the function's arguments.
+    Argument(usize),
+    Derived(&'static Derived),
+}
 
-    /// Whether its states are the input's own strings, whose length only the memory cap limits.
-    pub fn holds_strings(self) -> bool {
-        matches!(self, Self::Opaque(opaque) if opaque.max_bytes == 0)
-    }
+/// A column that is computed from a function's arguments. It must be a `static`, since its address identifies it.
+#[derive(Debug)]
+pub struct Derived {
+    pub data_type: DataType,
+    /// It must give NULL where all of the arguments are NULL, since that is how a FILTER drops a row.
+    pub compute: fn(&[Argument]) -> Result<ArrayRef, Failure>,
+}
 
-    /// How large merging can make an opaque state.
-    pub fn max_bytes(self) -> usize {
-        if let Self::Opaque(opaque) = self { opaque.max_bytes } else { 0 }
-    }
-
-    /// The value that changes nothing.
-    pub fn identity(self) -> i64 {
-        match self {
-            Self::Min => i64::MAX,
-            Self::Max => i64::MIN,
-            Self::Add { .. } | Self::Opaque(_) => 0,
-        }
-    }
+/// One argument's values for a batch of rows. An array of strings may be dictionary-encoded.
+#[derive(Clone, Copy)]
+pub struct Argument<'a> {
+    pub field: &'a Field,
+    pub array: &'a dyn Array,
 }
 
 /// The vectors that hold one state of one column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum StatePart {
+pub enum StatePart {
     /// The count of NULLs. Counting those in place of values leaves the vector zero for a column that has none.
     Nulls,
     Sum,
@@ -70,7 +63,7 @@ enum StatePart {
 
 impl StatePart {
     /// A sum or an extreme of words is NULL if it has no values, so it also needs their count.
-    fn needed_for(state: State, distinct: bool, field: &Field) -> Vec<Self> {
+    pub fn needed_for(state: State, distinct: bool, field: &Field) -> Vec<Self> {
         let are_strings = ordinal::class(field.data_type()) == StorageClass::Bytes;
         match state {
             State::Count(_) if distinct => vec![Self::DistinctCount],
@@ -85,11 +78,11 @@ impl StatePart {
         }
     }
 
-    fn is_distinct(self) -> bool {
+    pub fn is_distinct(self) -> bool {
         matches!(self, Self::DistinctCount | Self::DistinctSum)
     }
 
-    fn ops(self, field: &Field) -> Vec<MergeOp> {
+    pub fn ops(self, field: &Field) -> Vec<MergeOp> {
         let are_strings = ordinal::class(field.data_type()) == StorageClass::Bytes;
         match self {
             Self::Nulls | Self::DistinctCount => vec![MergeOp::COUNT],
@@ -103,50 +96,28 @@ impl StatePart {
     }
 }
 
-/// How large a group's state can be.
-pub struct StateSize {
-    /// This includes the vectors that stay zero.
-    pub vectors: usize,
-    pub opaque_bytes: usize,
-}
-
-impl StateSize {
-    pub fn of(arguments: &[Field], aggregates: &[AggregateExpr]) -> Self {
-        let ops = StateLayout::new(arguments, &[], aggregates).ops;
-        Self { vectors: ops.len(), opaque_bytes: ops.iter().map(|op| op.max_bytes()).sum() }
-    }
-}
-
 #[derive(Debug)]
-pub struct StateLayout {
-    aggregates: Vec<AggregateExpr>,
-    /// The query's arguments, and then what its aggregates derive from them.
-    columns: Vec<Column>,
-    pub ops: Arc<[MergeOp]>,
-}
-
-#[derive(Debug)]
-struct Column {
-    field: Field,
+pub struct Column {
+    pub field: Field,
     /// The column's function and its arguments, or `None` if the column is itself an argument.
-    derivation: Option<(&'static Derived, Vec<usize>)>,
+    pub derivation: Option<(&'static Derived, Vec<usize>)>,
     /// Each part with its vectors, in the order in which they were first needed.
-    parts: Vec<(StatePart, Range<usize>)>,
+    pub parts: Vec<(StatePart, Range<usize>)>,
     /// This is set for a string column whose minimum or maximum is needed.
-    extremes: Option<StringExtremes>,
+    pub extremes: Option<StringExtremes>,
 }
 
 impl Column {
-    fn new(field: Field, derivation: Option<(&'static Derived, Vec<usize>)>) -> Self {
+    pub fn new(field: Field, derivation: Option<(&'static Derived, Vec<usize>)>) -> Self {
         Self { field, derivation, parts: Vec::new(), extremes: None }
     }
 
-    fn vectors_of(&self, part: StatePart) -> Option<Range<usize>> {
+    pub fn vectors_of(&self, part: StatePart) -> Option<Range<usize>> {
         self.parts.iter().find(|(known, _)| *known == part).map(|(_, vectors)| vectors.clone())
     }
 
     /// Appends the measures of input rows, each row a group of its own.
-    fn encode(
+    pub fn encode(
         &self,
         array: &dyn Array,
         remap: &mut DictionaryRemap,
@@ -186,119 +157,25 @@ impl Column {
 }
 
 /// The position of an aggregate's input among the columns, if it is there.
-fn position_of(columns: &[Column], aggregate: &AggregateExpr, input: Input) -> Option<usize> {
+pub fn position_of(columns: &[Column], arguments: &[usize], input: Input) -> Option<usize> {
     match input {
-        Input::Argument(at) => Some(aggregate.arguments[at]),
+        Input::Argument(at) => Some(arguments[at]),
         Input::Derived(derived) => columns.iter().position(|column| {
             let derivation = column.derivation.as_ref();
-            derivation
-                .is_some_and(|(known, from)| std::ptr::eq(*known, derived) && *from == aggregate.arguments)
+            derivation.is_some_and(|(known, from)| std::ptr::eq(*known, derived) && *from == arguments)
         }),
-    }
-}
-
-impl StateLayout {
-    /// An argument beyond the end of `dictionaries` has none.
-    pub fn new(arguments: &[Field], dictionaries: &[KeyDictionary], aggregates: &[AggregateExpr]) -> Self {
-        let mut columns = Vec::from_iter(arguments.iter().map(|field| Column::new(field.clone(), None)));
-        let mut needed = Vec::new();
-        for aggregate in aggregates {
-            for state in aggregate.states(arguments) {
-                let (State::Count(input)
-                | State::Sum(input)
-                | State::Min(input)
-                | State::Max(input)
-                | State::Opaque(input, _)) = state;
-                let known = position_of(&columns, aggregate, input);
-                if let (None, Input::Derived(derived)) = (known, input) {
-                    let field = Field::new(&aggregate.name, derived.data_type.clone(), true);
-                    columns.push(Column::new(field, Some((derived, aggregate.arguments.clone()))));
-                }
-                let at = known.unwrap_or(columns.len() - 1);
-                let parts = StatePart::needed_for(state, aggregate.distinct, &columns[at].field);
-                needed.extend(parts.into_iter().map(|part| (at, part)));
-            }
-        }
-        needed.sort_by_key(|&(at, part)| (part.is_distinct(), at));
-        let mut ops = vec![MergeOp::COUNT];
-        for (at, part) in needed {
-            let column = &mut columns[at];
-            if column.vectors_of(part).is_some() {
-                continue;
-            }
-            let first = ops.len();
-            ops.extend(part.ops(&column.field));
-            column.parts.push((part, first..ops.len()));
-            if matches!(part, StatePart::Min | StatePart::Max)
-                && ops[first..].iter().any(|op| op.holds_strings())
-            {
-                let dictionary = dictionaries.get(at).cloned().unwrap_or_default();
-                column.extremes.get_or_insert_with(|| StringExtremes::new(column.field.clone(), &dictionary));
-            }
-        }
-        Self { aggregates: aggregates.to_vec(), columns, ops: ops.into() }
-    }
-
-    /// Returns the fields of the arguments, followed by those of the derived columns.
-    pub fn fields(&self) -> impl Iterator<Item = &Field> {
-        self.columns.iter().map(|column| &column.field)
-    }
-
-    /// The arguments that are counted once per value, each with its vectors: a count, then any sum.
-    pub fn distinct_columns(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
-        self.columns.iter().enumerate().filter_map(|(argument, column)| {
-            let count = column.vectors_of(StatePart::DistinctCount)?;
-            Some((
-                argument,
-                count.start..column.vectors_of(StatePart::DistinctSum).map_or(count.end, |sum| sum.end),
-            ))
-        })
-    }
-
-    /// The arguments of some rows, followed by the columns that are derived from them.
-    pub fn with_derived(&self, arguments: &[ArrayRef]) -> Result<Vec<ArrayRef>, Failure> {
-        let argument = |&at: &usize| Argument { field: &self.columns[at].field, array: &arguments[at] };
-        let array = |(at, column): (usize, &Column)| match &column.derivation {
-            None => Ok(arguments[at].clone()),
-            Some((derived, from)) => (derived.compute)(&Vec::from_iter(from.iter().map(argument))),
-        };
-        self.columns.iter().enumerate().map(array).collect()
-    }
-
-    /// Appends the measures of input rows, each row a group of its own. Each column has an array and a remap.
-    pub fn encode(
-        &self,
-        arrays: &[ArrayRef],
-        remaps: &mut [DictionaryRemap],
-        vectors: &mut Vec<ColumnVector>,
-    ) -> Result<(), Failure> {
-        vectors.push(ColumnVector::Constant(1));
-        for ((column, array), remap) in self.columns.iter().zip(arrays).zip(remaps) {
-            column.encode(array, remap, vectors)?;
-        }
-        Ok(())
-    }
-
-    /// The aggregates' results, from the states of complete groups.
-    pub fn finish(&self, vectors: &[ColumnVector], rows: usize) -> Result<Vec<ArrayRef>, Failure> {
-        let finish = |aggregate: &AggregateExpr| {
-            aggregate.function.finish(&CompleteGroups {
-                columns: &self.columns,
-                aggregate,
-                vectors,
-                groups: rows,
-            })
-        };
-        self.aggregates.iter().map(finish).collect()
     }
 }
 
 /// The states of some complete groups, as one aggregate reads them. Each method gives one value for each group.
 pub struct CompleteGroups<'a> {
-    columns: &'a [Column],
-    aggregate: &'a AggregateExpr,
-    vectors: &'a [ColumnVector],
-    groups: usize,
+    pub columns: &'a [Column],
+    /// The aggregate's text, the positions of its arguments, and whether it has DISTINCT.
+    pub name: &'a str,
+    pub arguments: &'a [usize],
+    pub distinct: bool,
+    pub vectors: &'a [ColumnVector],
+    pub groups: usize,
 }
 
 impl CompleteGroups<'_> {
@@ -313,7 +190,7 @@ impl CompleteGroups<'_> {
 
     /// Returns the count of values. The function must have declared a [`State::Count`] or a [`State::Sum`].
     pub fn count(&self, input: Input) -> ScalarBuffer<i64> {
-        if self.aggregate.distinct {
+        if self.distinct {
             return self.vectors_of(input, StatePart::DistinctCount)[0].words(self.groups);
         }
         self.values(input)
@@ -322,7 +199,7 @@ impl CompleteGroups<'_> {
     /// Returns a declared [`State::Sum`], as a DECIMAL of 38 digits or, for floats, as the nearest DOUBLE.
     pub fn sum(&self, input: Input) -> Result<ArrayRef, Failure> {
         let (sum, limbs) = self.limbs(input);
-        sum.total(&self.aggregate.name, limbs, &self.count(input))
+        sum.total(self.name, limbs, &self.count(input))
     }
 
     /// Returns the DOUBLE that is nearest to a declared [`State::Sum`] divided by its count.
@@ -346,7 +223,7 @@ impl CompleteGroups<'_> {
     }
 
     fn column(&self, input: Input) -> &Column {
-        &self.columns[position_of(self.columns, self.aggregate, input).expect("a declared input")]
+        &self.columns[position_of(self.columns, self.arguments, input).expect("a declared input")]
     }
 
     fn vectors_of(&self, input: Input, part: StatePart) -> &[ColumnVector] {
@@ -364,7 +241,7 @@ impl CompleteGroups<'_> {
     }
 
     fn limbs(&self, input: Input) -> (Sum, &[ColumnVector]) {
-        let part = if self.aggregate.distinct { StatePart::DistinctSum } else { StatePart::Sum };
+        let part = if self.distinct { StatePart::DistinctSum } else { StatePart::Sum };
         (Sum::of(self.column(input).field.data_type()), self.vectors_of(input, part))
     }
 

@@ -1,16 +1,18 @@
 //! The state that all kinds of task share: contexts for the job, for each of its aggregations, and for the attempt.
 
 use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_aggregate::Grouping;
+use tidewater_aggregate::{Combiner, Grouping, TableSizeHints};
 use tidewater_expr::{Pipeline, RowPlan};
 use tidewater_physical_plan::{AggregationPlan, PhysicalPlan};
 use tidewater_record::Codebook;
 use tidewater_run::{Buckets, ChecksumSeed, RunBuilder, RunMemory, RunWriter, SpillSink};
 use tidewater_types::{
-    ByteCount, Exchange, Fragment, HashRanges, JobPlan, JobSplits, Partitioning, TaskDescription, TaskError,
+    ByteCount, Exchange, Fragment, HashRanges, JobPlan, JobSplits, Partitioning, StageId, TaskDescription,
+    TaskError,
 };
 
 use crate::pipeline::{DimensionTables, PipelineEvaluator, SideInputs};
@@ -38,6 +40,16 @@ pub struct AggregationContext {
     codebook: Codebook,
     /// No valid block is longer than this, whichever worker wrote it.
     pub max_block_bytes: usize,
+    size_hints: RefCell<HashMap<(StageId, CombinerRole), TableSizeHints>>,
+}
+
+/// Which of a task's two combiners is meant.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum CombinerRole {
+    /// It aggregates the task's input.
+    Input,
+    /// It combines the records of the task's output.
+    Output,
 }
 
 impl JobContext {
@@ -84,7 +96,15 @@ impl AggregationContext {
         physical.budget = physical.budget.limited_to(available);
         let grouping = physical.grouping();
         let codebook = physical.codebook(&grouping);
-        Self { position, physical, shapes: shapes.to_vec(), grouping, codebook, max_block_bytes }
+        Self {
+            position,
+            physical,
+            shapes: shapes.to_vec(),
+            grouping,
+            codebook,
+            max_block_bytes,
+            size_hints: RefCell::default(),
+        }
     }
 
     /// The buckets in which some ranges reach one level of an exchange. The reduce is its last level.
@@ -218,6 +238,15 @@ impl<'a> TaskContext<'a> {
             HashRanges { end: ranges.end.next_multiple_of(part).min(ranges.end + RANGES_AHEAD), ..ranges };
         let buckets = |ranges| self.aggregation.buckets(exchange, shape.merges.len(), Some(ranges)).span;
         self.services.input_stats(buckets(ranges), buckets(ahead).end)
+    }
+
+    /// Returns a combiner whose tables start at the sizes that the stage's last task in this executor needed.
+    pub fn combiner(&self, role: CombinerRole, memory: usize) -> Combiner {
+        let AggregationContext { grouping, physical, size_hints, .. } = self.aggregation;
+        let mut size_hints = size_hints.borrow_mut();
+        let hints =
+            size_hints.entry((self.task.stage, role)).or_insert_with(|| TableSizeHints::new(grouping));
+        Combiner::new(grouping, memory, physical.hot_share).with_size_hints(hints.clone())
     }
 
     /// Starts the attempt's output run.

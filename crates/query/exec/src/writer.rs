@@ -8,7 +8,7 @@ use tidewater_record::{BATCH_BYTES, BATCH_ROWS, HashPartitioner, RowBlock, RowDe
 use tidewater_run::{Buckets, Run, RunBuilder, RunWriter, SpillSink};
 use tidewater_types::{HashRanges, Partitioning, TaskError};
 
-use crate::context::{OutputSink, TaskContext};
+use crate::context::{CombinerRole, OutputSink, TaskContext};
 use crate::reader::ShuffleReader;
 
 /// The depth whose hash spreads the values of a split range. No reduce task partitions its input this many times.
@@ -196,9 +196,8 @@ impl<'a> ShuffleWriter<'a> {
         ranges: Option<HashRanges>,
         budget: OperatorBudgets,
     ) -> Result<Self, TaskError> {
-        let aggregation = attempt.aggregation;
         Ok(Self {
-            combiner: Combiner::new(&aggregation.grouping, budget.combiner, aggregation.physical.hot_share),
+            combiner: attempt.combiner(CombinerRole::Output, budget.combiner),
             partition_writer: PartitionWriter::output(attempt, exchange, level, ranges, budget.buffer)?,
         })
     }

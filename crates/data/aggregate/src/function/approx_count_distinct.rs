@@ -15,9 +15,10 @@ use arrow::datatypes::DataType;
 use tidewater_types::Failure;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{AggregateFunction, Argument, Derived, Input, Opaque, ParameterType, State};
+use super::{AggregateFunction, ParameterType};
+use crate::merge::Opaque;
 use crate::ordinal::{self, StorageClass};
-use crate::state::CompleteGroups;
+use crate::state::{Argument, CompleteGroups, Derived, Input, State};
 
 static SKETCHES: Derived = Derived { data_type: DataType::Binary, compute: sketch_each_row };
 static UNION: Opaque = Opaque { merge, max_bytes: REGISTERS, is_idempotent: true };

@@ -10,10 +10,10 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::DataType;
 use tidewater_types::Failure;
 
-use super::{AggregateFunction, Argument, Derived, Input, ParameterType, State};
+use super::{AggregateFunction, ParameterType};
 use crate::key::valid_where;
 use crate::ordinal::{self, StorageClass};
-use crate::state::CompleteGroups;
+use crate::state::{Argument, CompleteGroups, Derived, Input, State};
 
 static PAIRS: Derived = Derived { data_type: DataType::Binary, compute: encode_pairs };
 

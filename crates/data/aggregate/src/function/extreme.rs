@@ -4,8 +4,8 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use tidewater_types::Failure;
 
-use super::{AggregateFunction, Input, ParameterType, State};
-use crate::state::CompleteGroups;
+use super::{AggregateFunction, ParameterType};
+use crate::state::{CompleteGroups, Input, State};
 
 const VALUE: Input = Input::Argument(0);
 

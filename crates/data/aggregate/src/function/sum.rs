@@ -4,8 +4,8 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use tidewater_types::Failure;
 
-use super::{AggregateFunction, Input, ParameterType, State};
-use crate::state::CompleteGroups;
+use super::{AggregateFunction, ParameterType};
+use crate::state::{CompleteGroups, Input, State};
 
 const VALUE: Input = Input::Argument(0);
 /// The digits that Spark adds to a decimal for its sum.

@@ -7,11 +7,10 @@
 //!    residual exactly. The two take less than half the bits of the value's own mantissa and exponent.
 //! 2. **Split.** In a batch with any other value, one vector pass for each limb rounds its part off.
 //! 3. **An outlier.** Only the limbs from about 10^-33 to 10^38 have vectors. A value beyond them, or one that is
-//!    not finite, goes to a vector of [`outliers`], and leaves the rest of its batch as it would be without it.
+//!    not finite, goes to a vector of [`outliers`](super::outliers), and leaves the rest of its batch as it would be without it.
 
 use std::ops::Range;
 
-use super::{outliers, unless_zero};
 use crate::ColumnVector;
 
 /// A limb has fewer bits than a word, so that 2^15 values can be added before it first carries.
@@ -102,7 +101,7 @@ fn take_outliers(values: &mut [f64]) -> ColumnVector {
     if values.iter().fold(true, |all, &value| all & has_limbs(value)) {
         return ColumnVector::ZERO;
     }
-    let take = |value: &mut f64| (!has_limbs(*value)).then(|| outliers::state_of(std::mem::take(value)));
+    let take = |value: &mut f64| (!has_limbs(*value)).then(|| outlier_state(std::mem::take(value)));
     let states: Vec<_> = values.iter_mut().map(take).collect();
     ColumnVector::strings(states.iter().map(|state| state.as_slice().as_flattened()))
 }
@@ -149,4 +148,13 @@ fn write_scaled(values: &[f64], vectors: &mut [ColumnVector]) -> bool {
         vectors[RESIDUAL] = unless_zero(residuals);
     }
     exceptions == 0
+}
+
+pub fn unless_zero(words: Vec<i64>) -> ColumnVector {
+    if words.iter().all(|&word| word == 0) { ColumnVector::ZERO } else { ColumnVector::Words(words.into()) }
+}
+
+/// The state of a sum of one outlier. Equal values have equal states.
+pub fn outlier_state(value: f64) -> [u8; 8] {
+    if value.is_nan() { f64::NAN } else { value }.to_le_bytes()
 }

@@ -19,10 +19,11 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, i256};
 use num_bigint::{BigInt, BigUint, Sign};
 use tidewater_types::Failure;
 
+use self::float::unless_zero;
 use crate::ColumnVector;
 use crate::key::{fill_nulls, valid_where};
+use crate::merge::MergeOp;
 use crate::ordinal::{self, WORD_DIGITS};
-use crate::state::MergeOp;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sum {
@@ -165,10 +166,6 @@ fn doubles(array: &dyn Array) -> ScalarBuffer<f64> {
         return widen::<f32, _>(array, nulls).into();
     }
     fill_nulls(ordinal::native(array), nulls.as_ref(), 0).words(array.len()).into_inner().into()
-}
-
-fn unless_zero(words: Vec<i64>) -> ColumnVector {
-    if words.iter().all(|&word| word == 0) { ColumnVector::ZERO } else { ColumnVector::Words(words.into()) }
 }
 
 /// Splits values into three limbs. The limbs are signed, so a small value of either sign uses only the first.

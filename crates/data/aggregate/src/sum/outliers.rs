@@ -5,8 +5,8 @@
 
 use num_bigint::BigInt;
 
-use super::float::{RADIX, UNIT};
-use crate::function::Opaque;
+use super::float::{RADIX, UNIT, outlier_state};
+use crate::merge::Opaque;
 
 pub static SUM: Opaque = Opaque { merge, max_bytes: LONG_FORM_BYTES, is_idempotent: false };
 
@@ -20,18 +20,13 @@ type Word = [u8; 8];
 const UNUSED: Word = [0; 8];
 const NAN: Word = f64::NAN.to_le_bytes();
 
-/// The state of one value. Equal values have equal states.
-pub fn state_of(value: f64) -> Word {
-    if value.is_nan() { NAN } else { value.to_le_bytes() }
-}
-
 /// The sum in units of the smallest double, unless it is not finite.
 pub fn total(state: &[u8]) -> Result<BigInt, f64> {
     let mut sum = [UNUSED; LIMBS + 1];
     add_state(&mut sum, state);
     let not_finite = f64::from_le_bytes(sum[LIMBS]);
     if not_finite != 0.0 {
-        return Err(f64::from_le_bytes(state_of(not_finite)));
+        return Err(f64::from_le_bytes(outlier_state(not_finite)));
     }
     let limbs = sum[..LIMBS].iter().enumerate().filter(|(_, limb)| **limb != UNUSED);
     Ok(limbs.map(|(at, &limb)| BigInt::from(i64::from_le_bytes(limb)) << (at * RADIX)).sum())

@@ -3,7 +3,7 @@
 
 use tidewater_sys::{PageBuffer, prefetch};
 
-use crate::function::Merge;
+use crate::merge::Merge;
 
 pub struct StringHeap {
     bytes: PageBuffer,

@@ -6,7 +6,7 @@
 
 use super::TableSchema;
 use crate::ColumnVector;
-use crate::state::MergeOp;
+use crate::merge::MergeOp;
 
 /// The words in one SIMD register, which is half of a cache line.
 pub const SIMD_WORDS: usize = 4;

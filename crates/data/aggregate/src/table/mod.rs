@@ -13,11 +13,12 @@ mod probe;
 mod update;
 
 use std::sync::Arc;
+use tidewater_sys::vectorized;
 
 use tidewater_sys::PageBuffer;
 
 use crate::duplicates::Duplicates;
-use crate::state::MergeOp;
+use crate::merge::MergeOp;
 use crate::{BATCH_BYTES, BATCH_ROWS, ColumnVector, ColumnarBatch, random_seed};
 use heap::StringHeap;
 use layout::{GroupLayout, RowOffset, inversion};
@@ -57,6 +58,10 @@ pub struct GroupTable {
     heap: StringHeap,
     groups: usize,
     capacity: usize,
+    /// The table grows straight to this capacity, if memory allows.
+    expected_groups: usize,
+    /// The most groups that it held when it was drained.
+    peak_groups: usize,
     hashes: Vec<u64>,
     /// The seed is random, so that neither chosen keys nor the records of one range crowd one part of the index.
     /// Groups are numbered in the order of their arrival, so no output depends on the seed.
@@ -64,7 +69,7 @@ pub struct GroupTable {
 }
 
 impl GroupTable {
-    pub fn new(schema: TableSchema) -> Self {
+    pub fn new(schema: TableSchema, expected_groups: usize) -> Self {
         Self {
             layout: GroupLayout::new(&schema),
             rows: PageBuffer::empty(),
@@ -73,6 +78,8 @@ impl GroupTable {
             heap: StringHeap::new(),
             groups: 0,
             capacity: 0,
+            expected_groups,
+            peak_groups: 0,
             hashes: Vec::new(),
             seed: random_seed(),
             schema,
@@ -81,6 +88,11 @@ impl GroupTable {
 
     pub fn groups(&self) -> usize {
         self.groups
+    }
+
+    /// The capacity that the table has needed so far.
+    pub fn needed_capacity(&self) -> usize {
+        self.groups.max(self.peak_groups).next_power_of_two().min(self.capacity)
     }
 
     /// The most input rows that any group stands for, if its groups count their rows.
@@ -125,11 +137,20 @@ impl GroupTable {
         let Duplicates { first_of, firsts } = duplicates;
         let (keys, states) = batch.vectors.split_at(self.schema.keys);
         let keys: Vec<_> = keys.iter().map(|vector| vector.take(firsts)).collect();
-        let mut groups_of_firsts = vec![0; batch.rows];
+        let mut groups_of_firsts = vec![0; batch.rows.next_power_of_two()];
         for (&first, group) in firsts.iter().zip(self.find(&keys, firsts.len())) {
             groups_of_firsts[first as usize] = group;
         }
-        let groups: Vec<_> = first_of.iter().map(|&first| groups_of_firsts[usize::from(first)]).collect();
+        let mut groups = vec![0; batch.rows];
+        let first_of = &first_of[..];
+        let groups_of_firsts = &groups_of_firsts[..];
+        vectorized!(&mut groups[..], |groups| {
+            // Masking the index removes the bounds check, which would keep the loop scalar.
+            let mask = groups_of_firsts.len().checked_sub(1).expect("a power of two");
+            for (group, &first) in groups.iter_mut().zip(first_of) {
+                *group = groups_of_firsts[usize::from(first) & mask];
+            }
+        });
         self.update(&groups, states);
     }
 
@@ -176,7 +197,12 @@ impl GroupTable {
         }
         if groups > self.capacity {
             // The capacity is a power of two where possible, so that the next task can reuse this task's pages.
-            self.grow((groups + spare_groups).min((groups + 1).next_power_of_two()).min(MAX_GROUPS));
+            let wanted = if groups <= self.expected_groups {
+                self.expected_groups
+            } else {
+                (groups + 1).next_power_of_two()
+            };
+            self.grow(wanted.min(groups + spare_groups).min(MAX_GROUPS));
         }
         true
     }
@@ -192,7 +218,13 @@ impl GroupTable {
 
     fn grow(&mut self, capacity: usize) {
         self.capacity = capacity;
-        self.rows.resize(capacity * self.layout.width() * size_of::<i64>());
+        let row_bytes = capacity * self.layout.width() * size_of::<i64>();
+        if self.groups == 0 {
+            self.rows = PageBuffer::empty();
+            self.rows = PageBuffer::huge(row_bytes);
+        } else {
+            self.rows.resize(row_bytes);
+        }
         self.index = PageBuffer::empty();
         self.index = PageBuffer::huge(capacity * INDEX_BYTES_PER_GROUP);
         // Even fresh pages are cleared. A page that is read before it is written faults twice, and causes a TLB
@@ -241,6 +273,7 @@ impl GroupTable {
         self.index.fill(0);
         self.perfect_hash = PerfectHashCache::default();
         self.heap.clear();
+        self.peak_groups = self.peak_groups.max(self.groups);
         self.groups = 0;
         Ok(())
     }

@@ -8,12 +8,13 @@
 //! A sum that overflows is recorded, and its carry is added to the next vector afterwards. So no value is lost.
 
 use arrow::buffer::ScalarBuffer;
+use tidewater_sys::vectorized;
 use wide::i64x4;
 
 use super::GroupTable;
 use super::layout::{RowOffset, SIMD_WORDS, inversion};
 use crate::ColumnVector;
-use crate::state::MergeOp;
+use crate::merge::MergeOp;
 
 /// Records are combined this many at a time, so that their groups stay in the fastest cache from pass to pass.
 const STEP_ROWS: usize = 256;
@@ -192,58 +193,61 @@ impl UpdateStep<'_> {
     }
 
     /// `sums` is ignored unless `SUMS` is set, and `maxima` unless `MAXIMA` is.
-    #[inline(never)]
     fn update_simd<const SUMS: bool, const MAXIMA: bool>(&mut self, sums: &SimdWindow, maxima: &SimdWindow) {
-        let groups = self.groups;
-        let addends = sums.sources.map(|it| it.map_or(&NO_ADDENDS[..groups.len()], |it| self.words_of(it)));
-        let candidates =
-            maxima.sources.map(|it| it.map_or(&NO_MAXIMA[..groups.len()], |it| self.words_of(it)));
-        let inversions = i64x4::from(maxima.sources.map(|it| it.map_or(0, |it| it.inversion)));
-        let width = self.width;
-        let last_group = groups.iter().fold(0, |last, &group| last.max(group));
-        assert!((last_group as usize + 1) * width <= self.rows.len());
-        assert!(sums.at.max(maxima.at) + SIMD_WORDS <= width);
-        let rows = self.rows.as_mut_ptr();
-        let first_sums = rows.wrapping_add(sums.at);
-        let first_maxima = rows.wrapping_add(maxima.at);
-        // SAFETY: as asserted, each group's row is within the table, which is borrowed mutably, and each window is
-        // within a row. Only one of these references is alive at a time. Bounds checks would cost half as much again.
-        let simd_at = |first: *mut i64, group: u32| unsafe {
-            &mut *first.add(group as usize * width).cast::<[i64; SIMD_WORDS]>()
-        };
-        let overflows = &mut *self.overflows;
-        let mut update = |group: u32, addend: i64x4, candidate: i64x4| {
-            if SUMS {
-                let held = simd_at(first_sums, group);
-                let before = i64x4::from(*held);
-                let sum = before + addend;
-                *held = sum.to_array();
-                // A sum has wrapped if it fell although the addend is not negative, or the other way round.
-                let wrapped = before.simd_gt(sum) ^ addend;
-                if wrapped.to_bitmask() != 0 {
-                    record_overflows(overflows, group, sums, wrapped, addend);
+        vectorized!(self, |step| {
+            let groups = step.groups;
+            let addends =
+                sums.sources.map(|it| it.map_or(&NO_ADDENDS[..groups.len()], |it| step.words_of(it)));
+            let candidates =
+                maxima.sources.map(|it| it.map_or(&NO_MAXIMA[..groups.len()], |it| step.words_of(it)));
+            let inversions = i64x4::from(maxima.sources.map(|it| it.map_or(0, |it| it.inversion)));
+            let width = step.width;
+            let last_group = groups.iter().fold(0, |last, &group| last.max(group));
+            assert!((last_group as usize + 1) * width <= step.rows.len());
+            assert!(sums.at.max(maxima.at) + SIMD_WORDS <= width);
+            let rows = step.rows.as_mut_ptr();
+            let first_sums = rows.wrapping_add(sums.at);
+            let first_maxima = rows.wrapping_add(maxima.at);
+            // SAFETY: as asserted, each group's row is within the table, which is borrowed mutably, and each window is
+            // within a row. Only one of these references is alive at a time. Bounds checks would cost half as much again.
+            let simd_at = |first: *mut i64, group: u32| unsafe {
+                &mut *first.add(group as usize * width).cast::<[i64; SIMD_WORDS]>()
+            };
+            let overflows = &mut *step.overflows;
+            let mut update = |group: u32, addend: i64x4, candidate: i64x4| {
+                if SUMS {
+                    let held = simd_at(first_sums, group);
+                    let before = i64x4::from(*held);
+                    let sum = before + addend;
+                    *held = sum.to_array();
+                    // A sum has wrapped if it fell although the addend is not negative, or the other way round.
+                    let wrapped = before.simd_gt(sum) ^ addend;
+                    if wrapped.to_bitmask() != 0 {
+                        record_overflows(overflows, group, sums, wrapped, addend);
+                    }
                 }
+                if MAXIMA {
+                    let held = simd_at(first_maxima, group);
+                    *held = i64x4::from(*held).max(candidate ^ inversions).to_array();
+                }
+            };
+            let (blocks, rest) = groups.as_chunks::<SIMD_WORDS>();
+            let addend_blocks = addends.map(|words| &words.as_chunks().0[..blocks.len()]);
+            let candidate_blocks = candidates.map(|words| &words.as_chunks().0[..blocks.len()]);
+            for (block, groups) in blocks.iter().enumerate() {
+                let addends = transposed(addend_blocks, block);
+                let candidates = transposed(candidate_blocks, block);
+                update(groups[0], addends[0], candidates[0]);
+                update(groups[1], addends[1], candidates[1]);
+                update(groups[2], addends[2], candidates[2]);
+                update(groups[3], addends[3], candidates[3]);
             }
-            if MAXIMA {
-                let held = simd_at(first_maxima, group);
-                *held = i64x4::from(*held).max(candidate ^ inversions).to_array();
+            for (record, &group) in (groups.len() - rest.len()..).zip(rest) {
+                let register =
+                    |vectors: [&[i64]; SIMD_WORDS]| i64x4::from(vectors.map(|words| words[record]));
+                update(group, register(addends), register(candidates));
             }
-        };
-        let (blocks, rest) = groups.as_chunks::<SIMD_WORDS>();
-        let addend_blocks = addends.map(|words| &words.as_chunks().0[..blocks.len()]);
-        let candidate_blocks = candidates.map(|words| &words.as_chunks().0[..blocks.len()]);
-        for (block, groups) in blocks.iter().enumerate() {
-            let addends = transposed(addend_blocks, block);
-            let candidates = transposed(candidate_blocks, block);
-            update(groups[0], addends[0], candidates[0]);
-            update(groups[1], addends[1], candidates[1]);
-            update(groups[2], addends[2], candidates[2]);
-            update(groups[3], addends[3], candidates[3]);
-        }
-        for (record, &group) in (groups.len() - rest.len()..).zip(rest) {
-            let register = |vectors: [&[i64]; SIMD_WORDS]| i64x4::from(vectors.map(|words| words[record]));
-            update(group, register(addends), register(candidates));
-        }
+        })
     }
 
     #[inline(never)]

@@ -10,6 +10,7 @@ use tidewater_run::{Buckets, RunBuilder};
 use tidewater_types::{Failure, TaskError};
 
 use super::ReduceContext;
+use crate::context::CombinerRole;
 use crate::writer::PartitionWriter;
 
 /// This is ample, because each pass divides the keys (or at first the record kinds) by at least eight.
@@ -61,7 +62,7 @@ impl<'a> ExternalHashAggregate<'a> {
         let aggregation = reduce.attempt.aggregation;
         let kinds = vec![false; aggregation.grouping.kinds()];
         Self {
-            table: Combiner::new(&aggregation.grouping, reduce.budget.table, aggregation.physical.hot_share),
+            table: reduce.attempt.combiner(CombinerRole::Input, reduce.budget.table),
             overflow: OverflowSpill { reduce, pass: 0, partition_writer: None, kinds, table_bytes: 0 },
         }
     }
