@@ -129,6 +129,17 @@ impl ColumnVector {
         match self {
             Self::Constant(word) => Self::Constant(*word),
             Self::Words(words) => rows.iter().map(|&row| words[row as usize]).collect(),
+            // If a dictionary has missed only a few strings, searching for those is faster than visiting every row.
+            Self::Bytes(_)
+                if self.string_bytes() < rows.len()
+                    && rows.iter().zip(&rows[1..]).fold(true, |all, (a, b)| all & (a < b)) =>
+            {
+                let mut chosen = Vec::new();
+                self.for_each_string(|row, _| {
+                    chosen.extend(rows.binary_search(&(row as u32)).map(|at| (at, row)))
+                });
+                Self::sparse_strings(rows.len(), chosen.into_iter().map(|(at, row)| (at, self.string(row))))
+            }
             Self::Bytes(strings) => Self::strings(rows.iter().map(|&row| strings.value(row as usize))),
         }
     }

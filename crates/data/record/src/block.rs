@@ -28,9 +28,4 @@ impl RowBlock<'_> {
     pub fn is_empty(&self) -> bool {
         self.rows.is_empty()
     }
-
-    /// Returns an upper bound on the block's size if every row were padded to at least `row_bytes`.
-    pub fn padded_size(&self, row_bytes: usize) -> usize {
-        self.rows.len().max(self.rows.len() / self.layout.min_row_bytes() * row_bytes)
-    }
 }

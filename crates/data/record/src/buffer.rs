@@ -8,11 +8,9 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use hashbrown::HashMap;
-use tidewater_sys::{PageBuffer, prefetch};
+use tidewater_sys::{PageBuffer, prefetch_to_l2};
 use tidewater_types::{ByteCount, Failure, TaskError};
 
-use crate::encode::EncodedRows;
-use crate::scatter::RowScatter;
 use crate::{Buckets, CorruptBlock, RecordKindId, RowBlock, RowLayout, SpillFn};
 
 const EXTENT_BYTES: RangeInclusive<usize> = 128..=32 << 10;
@@ -27,7 +25,7 @@ const MIN_LAYOUT_BYTES: usize = 256 << 10;
 /// A kind has chains for rows in its preset's layout, for other rows without strings, and for those with.
 const CHAINS_PER_KIND: usize = 3;
 /// This many bytes of an extent are prefetched while the previous extent is read.
-const PREFETCH_BYTES: usize = 1 << 10;
+const PREFETCH_BYTES: usize = 2 << 10;
 const NO_EXTENT: u32 = u32::MAX;
 
 /// Consecutive rows in the arena that share a layout.
@@ -93,9 +91,6 @@ pub struct BucketBuffer {
     chains: Vec<Chains>,
     rows: u64,
     mixed_bytes: u64,
-    /// For each row being added, first its bucket relative to the buffer's first, and then its offset in the
-    /// arena.
-    targets: Vec<u32>,
 }
 
 fn chains_of(kind: RecordKindId, layout: &RowLayout) -> usize {
@@ -116,7 +111,6 @@ impl BucketBuffer {
             chains: Vec::new(),
             rows: 0,
             mixed_bytes: 0,
-            targets: Vec::new(),
         }
     }
 
@@ -154,20 +148,6 @@ impl BucketBuffer {
     /// Estimates the bytes that those rows will take in a reader's buffer, among the rows of other writers.
     pub fn mixed_bytes(&self) -> u64 {
         self.mixed_bytes
-    }
-
-    /// Adds rows, each to the bucket of its hash, and spills whenever it is full.
-    pub(crate) fn add(&mut self, rows: &EncodedRows, spill: SpillFn) -> Result<(), TaskError> {
-        let mut targets = std::mem::take(&mut self.targets);
-        let buckets = self.buckets.clone();
-        targets.clear();
-        targets.extend(
-            rows.hashes.iter().map(move |&hash| buckets.bucket_of(hash).wrapping_sub(buckets.span.start)),
-        );
-        let mut scatter = RowScatter { rows, targets: &mut targets, placed: 0, stored: 0 };
-        self.fill(rows.kind, rows.layout, rows.lengths.len(), &mut scatter, spill)?;
-        self.targets = targets;
-        Ok(())
     }
 
     /// Adds all of about `rows` rows from `source`, and spills whenever it is full.
@@ -314,6 +294,18 @@ impl BucketBuffer {
 
     /// Returns one bucket's rows, ordered by record kind. Adjacent blocks with the same layout share one `Rc`.
     pub fn blocks(&self, bucket: u32) -> impl Iterator<Item = RowBlock<'_>> {
+        self.blocks_with_prefetch(bucket, PREFETCH_BYTES)
+    }
+
+    /// Returns an upper bound on a bucket's size if every row were padded to at least `row_bytes`.
+    pub fn padded_size(&self, bucket: u32, row_bytes: usize) -> usize {
+        let size = |block: RowBlock| {
+            block.rows.len().max(block.rows.len() / block.layout.min_row_bytes() * row_bytes)
+        };
+        self.blocks_with_prefetch(bucket, 0).map(size).sum()
+    }
+
+    fn blocks_with_prefetch(&self, bucket: u32, prefetch_bytes: usize) -> impl Iterator<Item = RowBlock<'_>> {
         let at = (bucket - self.buckets.span.start) as usize;
         let used = self.chains.iter().enumerate().filter(|(_, chains)| !chains.ends.is_empty());
         let blocks = used.flat_map(move |(index, chains)| {
@@ -321,9 +313,9 @@ impl BucketBuffer {
             std::iter::successors(first, |extent| self.extents.get(extent.next as usize)).map(move |extent| {
                 let end = self.extents.get(extent.next as usize).map_or(chains.cursors[at].at, |next| {
                     let ahead = (extent.end - extent.start) as usize;
-                    (0..ahead.min(PREFETCH_BYTES))
+                    (0..ahead.min(prefetch_bytes))
                         .step_by(64)
-                        .for_each(|at| prefetch(&self.arena, next.start as usize + at));
+                        .for_each(|at| prefetch_to_l2(&self.arena, next.start as usize + at));
                     extent.end
                 });
                 let rows = &self.arena[extent.start as usize..end as usize];

@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use tidewater_sys::prefetch;
+use tidewater_sys::{prefetch, vectorized};
 
 use crate::layout::{CLASS_BITS, CLASSES, LAST_CLASS, RowLayout, mask};
 use crate::{CorruptBlock, RowBlock};
@@ -21,7 +21,7 @@ const COLUMN_GAP: usize = 8;
 const POSITION_BITS: usize = 32;
 const POSITION_MASK: u64 = (1 << POSITION_BITS) - 1;
 /// A scan of encoded rows prefetches this many bytes ahead.
-pub const READ_AHEAD_BYTES: usize = 512;
+const READ_AHEAD_BYTES: usize = 512;
 pub const TRUNCATED: CorruptBlock = CorruptBlock("a block ends within a row");
 
 #[derive(Default)]
@@ -96,43 +96,45 @@ impl RowChunk {
 
     /// Stores the low `width` bits of `number(value)` at bit `at` of each row. Returns the bitwise OR of the
     /// numbers, from which the caller can tell whether any was too wide.
-    #[inline(never)]
     pub fn put(&mut self, at: usize, width: usize, values: &[u64], number: impl Fn(u64) -> u64) -> u64 {
-        let (shift, mask) = (at % 64, mask(width));
-        let (first, rest) = self.words[at / 64 * self.stride..].split_at_mut(self.stride);
-        let mut union = 0;
-        if shift + width <= 64 {
-            for (word, &value) in first.iter_mut().zip(values) {
-                *word |= (number(value) & mask) << shift;
-                union |= number(value);
+        vectorized!(self, |chunk| {
+            let (shift, mask) = (at % 64, mask(width));
+            let (first, rest) = chunk.words[at / 64 * chunk.stride..].split_at_mut(chunk.stride);
+            let mut union = 0;
+            if shift + width <= 64 {
+                for (word, &value) in first.iter_mut().zip(values) {
+                    *word |= (number(value) & mask) << shift;
+                    union |= number(value);
+                }
+            } else {
+                for ((word, next), &value) in first.iter_mut().zip(rest).zip(values) {
+                    *word |= number(value) << shift;
+                    *next |= (number(value) & mask) >> (64 - shift);
+                    union |= number(value);
+                }
             }
-        } else {
-            for ((word, next), &value) in first.iter_mut().zip(rest).zip(values) {
-                *word |= number(value) << shift;
-                *next |= (number(value) & mask) >> (64 - shift);
-                union |= number(value);
-            }
-        }
-        union
+            union
+        })
     }
 
     /// Appends `value(head, bits)` for each row, where `head` is its first word and `bits` are its `width` bits
     /// from `at`.
-    #[inline(never)]
     pub fn get(&self, at: usize, width: usize, values: &mut Vec<u64>, value: impl Fn(u64, u64) -> u64) {
         let (shift, mask) = (at % 64, mask(width));
         let filled = values.len();
         values.resize(filled + self.rows, 0);
-        let rows = values[filled..].iter_mut().zip(self.column(0)).zip(self.column(at / 64));
-        if shift + width <= 64 {
-            for ((out, &head), word) in rows {
-                *out = value(head, word >> shift & mask);
+        vectorized!(&mut values[filled..], |values| {
+            let rows = values.iter_mut().zip(self.column(0)).zip(self.column(at / 64));
+            if shift + width <= 64 {
+                for ((out, &head), word) in rows {
+                    *out = value(head, word >> shift & mask);
+                }
+            } else {
+                for (((out, &head), word), next) in rows.zip(self.column(at / 64 + 1)) {
+                    *out = value(head, (word >> shift | next << (64 - shift)) & mask);
+                }
             }
-        } else {
-            for (((out, &head), word), next) in rows.zip(self.column(at / 64 + 1)) {
-                *out = value(head, (word >> shift | next << (64 - shift)) & mask);
-            }
-        }
+        })
     }
 
     /// Advances to the next variable-width field. Returns the bit offset of its class, and the words that it may
@@ -151,7 +153,6 @@ impl RowChunk {
     /// Packs the next variable-width field, whose numbers are `values` minus `base`. With `RANKED`, the first
     /// classes hold `ranks`, and only the last holds numbers. Returns the bitwise OR of everything that was
     /// stored. A row whose number is too wide is left with unspecified bits.
-    #[inline(never)]
     pub fn put_classed<const RANKED: bool>(
         &mut self,
         widths: [u8; CLASSES],
@@ -159,48 +160,49 @@ impl RowChunk {
         base: u64,
         ranks: &[u64],
     ) -> u64 {
-        let (class_at, span) = self.next_classed(widths);
-        let [a, b, c, _] = widths.map(|width| mask(width.into()));
-        let width_of = width_lookup(widths);
-        let Self { words, stride, positions, .. } = self;
-        let inputs = || {
-            values.iter().zip(ranks).map(|(value, &rank)| {
-                let number = value.wrapping_sub(base);
-                let key = if RANKED { rank } else { number };
-                (key, if key > c { number } else { key })
-            })
-        };
-        let part = |number, position: u64, start: u64| {
-            shift_left(number, position.wrapping_sub(start))
-                | shift_right(number, start.wrapping_sub(position))
-        };
-        for word in span.clone().skip(2) {
-            for ((out, (_, number)), position) in
-                words[word * *stride..].iter_mut().zip(inputs()).zip(&*positions)
-            {
-                *out |= part(number, position & POSITION_MASK, 64 * word as u64);
+        vectorized!(self, |chunk| {
+            let (class_at, span) = chunk.next_classed(widths);
+            let [a, b, c, _] = widths.map(|width| mask(width.into()));
+            let width_of = width_lookup(widths);
+            let Self { words, stride, positions, .. } = chunk;
+            let inputs = || {
+                values.iter().zip(ranks).map(|(value, &rank)| {
+                    let number = value.wrapping_sub(base);
+                    let key = if RANKED { rank } else { number };
+                    (key, if key > c { number } else { key })
+                })
+            };
+            let part = |number, position: u64, start: u64| {
+                shift_left(number, position.wrapping_sub(start))
+                    | shift_right(number, start.wrapping_sub(position))
+            };
+            for word in span.clone().skip(2) {
+                for ((out, (_, number)), position) in
+                    words[word * *stride..].iter_mut().zip(inputs()).zip(&*positions)
+                {
+                    *out |= part(number, position & POSITION_MASK, 64 * word as u64);
+                }
             }
-        }
-        let start = 64 * span.start as u64;
-        let (first, second) = words[span.start * *stride..].split_at_mut(*stride);
-        let mut union = 0;
-        for (((first, second), state), (key, number)) in
-            first.iter_mut().zip(second).zip(positions).zip(inputs())
-        {
-            let position = *state & POSITION_MASK;
-            let class = u64::from(key > a) + u64::from(key > b) + u64::from(key > c);
-            *first |= shift_left(number, position.wrapping_sub(start));
-            *second |= part(number, position, start + 64);
-            *state += (class << (POSITION_BITS + class_at)) + width_of(class);
-            union |= number;
-        }
-        union
+            let start = 64 * span.start as u64;
+            let (first, second) = words[span.start * *stride..].split_at_mut(*stride);
+            let mut union = 0;
+            for (((first, second), state), (key, number)) in
+                first.iter_mut().zip(second).zip(positions).zip(inputs())
+            {
+                let position = *state & POSITION_MASK;
+                let class = u64::from(key > a) + u64::from(key > b) + u64::from(key > c);
+                *first |= shift_left(number, position.wrapping_sub(start));
+                *second |= part(number, position, start + 64);
+                *state += (class << (POSITION_BITS + class_at)) + width_of(class);
+                union |= number;
+            }
+            union
+        })
     }
 
     /// Unpacks the next variable-width field, and appends its numbers plus `base` to `values`. With `RANKED`, a
     /// row in one of the first classes gets zero there, and its number goes to `ranks`, where the other rows have
     /// zero.
-    #[inline(never)]
     pub fn get_classed<const RANKED: bool>(
         &mut self,
         widths: [u8; CLASSES],
@@ -208,38 +210,41 @@ impl RowChunk {
         values: &mut Vec<u64>,
         ranks: &mut Vec<u64>,
     ) {
-        let (class_at, span) = self.next_classed(widths);
-        let width_of = width_lookup(widths);
-        let Self { words, stride, rows, positions, .. } = self;
-        let (words, stride, rows) = (&words[..], *stride, *rows);
-        let column = move |word: usize| &words[word * stride..][..rows];
-        let filled = values.len();
-        values.resize(filled + rows, 0);
-        ranks.resize(rows, 0);
-        let (values, ranks, positions) =
-            (&mut values[filled..][..rows], &mut ranks[..rows], &mut positions[..rows]);
-        let part = |word, position: u64, start: u64| {
-            shift_right(word, position.wrapping_sub(start)) | shift_left(word, start.wrapping_sub(position))
-        };
-        for word in span.clone().skip(2) {
-            let column = column(word);
-            (0..rows).for_each(|row| values[row] |= part(column[row], positions[row], 64 * word as u64));
-        }
-        let start = 64 * span.start as u64;
-        let (heads, first, second) = (column(0), column(span.start), column(span.start + 1));
-        for row in 0..rows {
-            let position = positions[row];
-            let class = heads[row] >> class_at & mask(CLASS_BITS);
-            let bits = shift_right(first[row], position.wrapping_sub(start))
-                | part(second[row], position, start + 64);
-            let number = (values[row] | bits) & !shift_left(u64::MAX, width_of(class));
-            let has_rank = u64::from(RANKED && class != LAST_CLASS as u64).wrapping_neg();
-            values[row] = number.wrapping_add(base) & !has_rank;
-            if RANKED {
-                ranks[row] = number & has_rank;
+        vectorized!(self, |chunk| {
+            let (class_at, span) = chunk.next_classed(widths);
+            let width_of = width_lookup(widths);
+            let Self { words, stride, rows, positions, .. } = chunk;
+            let (words, stride, rows) = (&words[..], *stride, *rows);
+            let column = move |word: usize| &words[word * stride..][..rows];
+            let filled = values.len();
+            values.resize(filled + rows, 0);
+            ranks.resize(rows, 0);
+            let (values, ranks, positions) =
+                (&mut values[filled..][..rows], &mut ranks[..rows], &mut positions[..rows]);
+            let part = |word, position: u64, start: u64| {
+                shift_right(word, position.wrapping_sub(start))
+                    | shift_left(word, start.wrapping_sub(position))
+            };
+            for word in span.clone().skip(2) {
+                let column = column(word);
+                (0..rows).for_each(|row| values[row] |= part(column[row], positions[row], 64 * word as u64));
             }
-            positions[row] = position + width_of(class);
-        }
+            let start = 64 * span.start as u64;
+            let (heads, first, second) = (column(0), column(span.start), column(span.start + 1));
+            for row in 0..rows {
+                let position = positions[row];
+                let class = heads[row] >> class_at & mask(CLASS_BITS);
+                let bits = shift_right(first[row], position.wrapping_sub(start))
+                    | part(second[row], position, start + 64);
+                let number = (values[row] | bits) & !shift_left(u64::MAX, width_of(class));
+                let has_rank = u64::from(RANKED && class != LAST_CLASS as u64).wrapping_neg();
+                values[row] = number.wrapping_add(base) & !has_rank;
+                if RANKED {
+                    ranks[row] = number & has_rank;
+                }
+                positions[row] = position + width_of(class);
+            }
+        })
     }
 
     /// Completes the rows, and replaces `lengths` with the bytes of each, without strings.

@@ -2,6 +2,7 @@
 //! rank.
 
 use std::sync::Arc;
+use tidewater_sys::vectorized;
 
 use hashbrown::HashMap;
 
@@ -60,26 +61,28 @@ impl WordDictionary {
     }
 
     /// Replaces `found` with the rank of each word, or with a number that is too wide to be one.
-    #[inline(never)]
     pub(crate) fn find_ranks(&self, words: &[u64], found: &mut Vec<u64>) {
-        let last = self.slots.len() - 1;
-        let slots = &self.slots[..=last];
-        let slot_bits = slots.len().ilog2();
-        found.clear();
-        found.extend(words.iter().map(move |word| {
-            let rotated = word.wrapping_mul(MULTIPLIER).rotate_left(slot_bits);
-            slots[rotated as usize & last] ^ rotated & !(last as u64)
-        }));
+        found.resize(words.len(), 0);
+        let slots = &self.slots[..];
+        vectorized!(&mut found[..], |found| {
+            let last = slots.len().checked_sub(1).expect("a power of two");
+            let slot_bits = slots.len().ilog2();
+            for (rank, word) in found.iter_mut().zip(words) {
+                let rotated = word.wrapping_mul(MULTIPLIER).rotate_left(slot_bits);
+                *rank = slots[rotated as usize & last] ^ rotated & !(last as u64);
+            }
+        })
     }
 
     /// Adds the word of each rank to `sums`. A rank that is out of range, as in a forged block, wraps around.
-    #[inline(never)]
     pub(crate) fn add_words(&self, ranks: &[u64], sums: &mut [u64]) {
-        let last = self.by_rank.len() - 1;
-        let by_rank = &self.by_rank[..=last];
-        sums.iter_mut()
-            .zip(ranks)
-            .for_each(|(sum, &rank)| *sum = sum.wrapping_add(by_rank[rank as usize & last]));
+        let by_rank = &self.by_rank[..];
+        vectorized!(sums, |sums| {
+            let last = by_rank.len().checked_sub(1).expect("a power of two");
+            for (sum, &rank) in sums.iter_mut().zip(ranks) {
+                *sum = sum.wrapping_add(by_rank[rank as usize & last]);
+            }
+        })
     }
 
     pub(crate) fn most_frequent(&self) -> u64 {

@@ -22,6 +22,8 @@ const WINDOW_ROWS_PER_BUCKET: usize = 256;
 /// An adaptive layout is compared with a fresh one after this many rows. The interval doubles while it stays the
 /// better.
 const REEVALUATION_ROWS: Range<usize> = 2 << 10..64 << 10;
+/// The two layouts are compared on this many rows.
+const REEVALUATION_SAMPLE_ROWS: usize = 256;
 /// The cost of a change of layout in each bucket: one block header, and those of the refits that follow.
 const CHANGE_BITS_PER_BUCKET: usize = 2048;
 /// A fresh layout looks better than it is, since it has not yet had to grow.
@@ -81,9 +83,12 @@ impl Adaptive {
     fn reevaluate(&mut self, batch: &ColumnarBatch, buckets: usize) {
         let rows = self.rows_since_change;
         let cost = MIN_CHANGE_SAVING_BITS + buckets * CHANGE_BITS_PER_BUCKET / rows;
-        let bits = self.fitter.row_bits(batch);
-        let fresh = (bits > cost).then(|| LayoutFitter::new(batch, true));
-        match fresh.filter(|fresh| fresh.row_bits(batch) + cost < bits) {
+        let sample = batch.slice(0, batch.rows.min(REEVALUATION_SAMPLE_ROWS));
+        let bits = self.fitter.row_bits(&sample);
+        let is_better = |batch: &ColumnarBatch| {
+            Some(LayoutFitter::new(batch, true)).filter(|fresh| fresh.row_bits(&sample) + cost < bits)
+        };
+        match (bits > cost).then(|| is_better(&sample).and_then(|_| is_better(batch))).flatten() {
             Some(fresh) => *self = Self::new(fresh),
             None => self.reevaluate_at = rows + rows.min(REEVALUATION_ROWS.end),
         }
@@ -270,7 +275,15 @@ impl RowEncoder {
             return None;
         }
         let bounds = block.layout.windows.iter().map(|window| Some((window.start, window.last())));
-        state.move_windows(bounds, self.own_buckets);
+        if !state
+            .layout
+            .windows
+            .iter()
+            .zip(bounds.clone().flatten())
+            .all(|(window, bounds)| window.covers(bounds))
+        {
+            state.move_windows(bounds, self.own_buckets);
+        }
         state.rows_since_move += block.rows.len() / block.layout.max_row_bytes();
         Some(&state.layout)
     }

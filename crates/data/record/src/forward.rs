@@ -3,10 +3,10 @@
 //! Two layouts of one preset differ only in their heads. So each row gets a new first word, and the rest of it is
 //! shifted by a number of bits that is the same for the whole block.
 
-use tidewater_sys::prefetch;
+use tidewater_sys::{prefetch, prefetch_to_l2};
 
 use crate::buffer::{Cursor, RowSource, SpaceRequest};
-use crate::chunk::{READ_AHEAD_BYTES, RowChunk, TRUNCATED};
+use crate::chunk::{RowChunk, TRUNCATED};
 use crate::decode::append_unclassed;
 use crate::layout::{FieldEncoding, HASH_HALF_BITS, RowLayout, mask};
 use crate::scatter::WRONG_RANGE;
@@ -29,6 +29,8 @@ pub struct RowForwarder<'a> {
     row: usize,
     /// The rows that have been moved and not yet counted, and their new bytes.
     moved: (usize, usize),
+    /// A copy of the block's last rows, followed by zeros.
+    padded: &'a mut Vec<u8>,
 }
 
 /// Converts a row from one layout of a preset to another. Left shifts are stored as multipliers, because an x86
@@ -113,9 +115,10 @@ impl<'a> RowForwarder<'a> {
         hashes: Option<&'a [u64]>,
         target: &'a RowLayout,
         buckets: Buckets,
+        padded: &'a mut Vec<u8>,
     ) -> Self {
         let transcoder = RowTranscoder::between(block.layout, target);
-        Self { block, hashes, buckets, transcoder, at: 0, row: 0, moved: (0, 0) }
+        Self { block, hashes, buckets, transcoder, at: 0, row: 0, moved: (0, 0), padded }
     }
 
     /// Moves the rows that can be read whole from `bytes`, which start at the block's next row. `PIECES` is zero
@@ -134,12 +137,14 @@ impl<'a> RowForwarder<'a> {
         let [low, high] = transcoder.classed_bits;
         let (first_byte, first_bit) = (transcoder.second_word / 8 % 16, transcoder.second_word % 8);
         let (all_buckets, first_bucket) = (u64::from(self.buckets.of), u64::from(self.buckets.span.start));
+        let block_bytes = self.block.rows.len();
         let mut need = None;
         let mut at = 0;
         let mut rows = 0;
         let mut new_bytes = 0;
         while let Some(old) = bytes.get(at..at + piece_bytes + EXTRA_READ_BYTES) {
-            prefetch(old, READ_AHEAD_BYTES);
+            // This block is in the cache since its checksum was verified, and the next one usually follows it.
+            prefetch_to_l2(old, block_bytes);
             let classed = usize::from(low[usize::from(old[0])]) + usize::from(high[usize::from(old[1])]);
             let upper = if HASHED { upper_hash(word(old, 0)).into() } else { hashes[rows] >> HASH_HALF_BITS };
             let bucket = ((upper * all_buckets) >> HASH_HALF_BITS).wrapping_sub(first_bucket);
@@ -187,10 +192,12 @@ impl RowSource for RowForwarder<'_> {
         let mut need = move_rows(self, rows.get(self.at..).ok_or(TRUNCATED)?, arena, cursors)?;
         if need.is_none() && self.at < rows.len() {
             // With these zeros, a row can be read whole exactly if it starts in the block.
-            let mut padded =
-                vec![0; rows.len() - self.at + self.transcoder.pieces * PIECE_BYTES + EXTRA_READ_BYTES - 1];
-            padded[..rows.len() - self.at].copy_from_slice(&rows[self.at..]);
+            let mut padded = std::mem::take(self.padded);
+            padded.clear();
+            padded.extend_from_slice(&rows[self.at..]);
+            padded.resize(padded.len() + self.transcoder.pieces * PIECE_BYTES + EXTRA_READ_BYTES - 1, 0);
             need = move_rows(self, &padded, arena, cursors)?;
+            *self.padded = padded;
         }
         if self.at > rows.len() { Err(TRUNCATED) } else { Ok(need) }
     }

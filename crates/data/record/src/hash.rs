@@ -14,6 +14,7 @@
 //! - A string's term is XXH3 with a secret seed.
 
 use std::hash::{BuildHasher, RandomState};
+use tidewater_sys::vectorized;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -91,21 +92,23 @@ pub fn hash_vectors(vectors: &[ColumnVector], rows: usize, seed: u64, hashes: &m
             start = start.wrapping_add(HashTerm::of_vector(seed, position).of_word(*word));
         }
     }
-    hashes.clear();
     let varying = || terms().filter(|(vector, _)| !matches!(vector, ColumnVector::Constant(_)));
     if let (Some((ColumnVector::Words(words), position)), 1) = (varying().next(), varying().count()) {
         let term = HashTerm::of_vector(seed, position);
-        hashes
-            .extend(words.iter().map(|&word| mix(start.wrapping_add(term.of_word(word)), FINAL_MULTIPLIER)));
-        return;
+        let words = &words[..];
+        hashes.resize(words.len(), 0);
+        return vectorized!(&mut hashes[..], |hashes| for (hash, &word) in hashes.iter_mut().zip(words) {
+            *hash = mix(start.wrapping_add(term.of_word(word)), FINAL_MULTIPLIER);
+        });
     }
+    hashes.clear();
     hashes.resize(rows, start);
     for (vector, position) in varying() {
         add_terms(vector, seed, position, hashes);
     }
-    for hash in hashes {
+    vectorized!(&mut hashes[..], |hashes| for hash in hashes {
         *hash = mix(*hash, FINAL_MULTIPLIER);
-    }
+    });
 }
 
 /// A keyed bijection on the numbers of a given width. It serves as a hash that can be stored in place of the
@@ -143,10 +146,10 @@ impl Permutation {
 fn add_terms(vector: &ColumnVector, seed: u64, position: usize, hashes: &mut [u64]) {
     if let ColumnVector::Words(words) = vector {
         let term = HashTerm::of_vector(seed, position);
-        for (hash, &word) in hashes.iter_mut().zip(words) {
+        let words = &words[..];
+        return vectorized!(hashes, |hashes| for (hash, &word) in hashes.iter_mut().zip(words) {
             *hash = hash.wrapping_add(term.of_word(word));
-        }
-        return;
+        });
     }
     let string_seed = vector_multiplier(seed, position);
     vector.for_each_string(|row, string| {

@@ -12,6 +12,7 @@
 //! determine its length.
 
 use std::sync::Arc;
+use tidewater_sys::vectorized;
 
 use serde::{Deserialize, Serialize};
 
@@ -69,12 +70,18 @@ impl FrameOfReference {
         let twos = self.step.trailing_zeros();
         let inverse = inverse(self.step >> twos);
         quotients.resize(words.len(), 0);
-        let pairs = quotients.iter_mut().zip(words.iter().map(|word| word.wrapping_sub(base)));
-        match inverse {
-            1 => pairs.for_each(|(quotient, offset)| *quotient = offset.rotate_right(twos)),
-            _ => pairs
-                .for_each(|(quotient, offset)| *quotient = offset.wrapping_mul(inverse).rotate_right(twos)),
-        }
+        vectorized!(&mut quotients[..], |quotients| {
+            let pairs = quotients.iter_mut().zip(words.iter().map(|word| word.wrapping_sub(base)));
+            if inverse == 1 {
+                for (quotient, offset) in pairs {
+                    *quotient = offset.rotate_right(twos);
+                }
+            } else {
+                for (quotient, offset) in pairs {
+                    *quotient = offset.wrapping_mul(inverse).rotate_right(twos);
+                }
+            }
+        });
         (&quotients[..], 0)
     }
 

@@ -47,4 +47,4 @@ pub use hash::{hash_vectors, random_seed};
 pub use layout::RowLayout;
 pub use partition::{Buckets, HashPartitioner, SpillFn};
 pub use preset::{Codebook, Preset, PresetFields};
-pub use short_strings::{are_equal, copy_string};
+use short_strings::copy_string;

@@ -8,6 +8,7 @@ use tidewater_types::TaskError;
 use crate::chunk::RowChunk;
 use crate::encode::RowEncoder;
 use crate::forward::{RowForwarder, hash_front};
+use crate::scatter::scatter;
 use crate::{BucketBuffer, Codebook, ColumnarBatch, RecordKindId, RowBlock};
 
 /// Some consecutive buckets of a hash space that is cut into `of` equal ones.
@@ -49,6 +50,8 @@ pub struct HashPartitioner {
     /// For finding the hashes of forwarded rows that do not hold theirs.
     chunk: RowChunk,
     hashes: Vec<u64>,
+    padded: Vec<u8>,
+    targets: Vec<u32>,
 }
 
 impl HashPartitioner {
@@ -59,6 +62,8 @@ impl HashPartitioner {
             buffer: BucketBuffer::new(buckets, memory),
             chunk: RowChunk::default(),
             hashes: Vec::new(),
+            padded: Vec::new(),
+            targets: Vec::new(),
         }
     }
 
@@ -84,7 +89,9 @@ impl HashPartitioner {
         if batch.rows == 0 {
             return Ok(());
         }
-        self.encoder.encode(kind, batch, hashes, &mut |rows| self.buffer.add(&rows, spill))
+        self.encoder.encode(kind, batch, hashes, &mut |rows| {
+            scatter(&rows, &mut self.buffer, &mut self.targets, spill)
+        })
     }
 
     /// Adds the rows of a block without decoding them. Returns false, having added none, unless the block is in the
@@ -97,7 +104,8 @@ impl HashPartitioner {
                 true => (RowBlock { rows: std::mem::take(&mut block.rows), ..block }, None),
                 false => (hash_front(&mut block, &mut self.chunk, &mut self.hashes)?, Some(&self.hashes[..])),
             };
-            let mut source = RowForwarder::new(part, hashes, target, self.buffer.buckets().clone());
+            let mut source =
+                RowForwarder::new(part, hashes, target, self.buffer.buckets().clone(), &mut self.padded);
             let rows = part.rows.len() / part.layout.max_row_bytes() + 1;
             self.buffer.fill(part.kind, target, rows, &mut source, spill)?;
         }

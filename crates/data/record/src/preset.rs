@@ -7,6 +7,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use tidewater_sys::vectorized;
 
 use serde::{Deserialize, Serialize};
 
@@ -97,14 +98,23 @@ impl Preset {
         };
         let permutation = Permutation::new(self.seed, frame.width);
         let words = vectors[0].words(batch.rows);
-        let numbers = || words.iter().map(move |word| word.wrapping_sub(frame.base) as u64);
+        let words = &words[..];
+        let numbers = move || words.iter().map(move |word| word.wrapping_sub(frame.base) as u64);
         let hash = move |number| permutation.apply(number) << (64 - frame.width);
         let max = mask(frame.width.into());
-        if vectors[1..].iter().all(ColumnVector::is_zero)
-            && numbers().fold(0, |union, number| union | number) <= max
-        {
-            hashes.clear();
-            return hashes.extend(numbers().map(hash));
+        if vectors[1..].iter().all(ColumnVector::is_zero) {
+            hashes.resize(batch.rows, 0);
+            let union = vectorized!(&mut hashes[..], |hashes| {
+                let mut union = 0;
+                for (out, number) in hashes.iter_mut().zip(numbers()) {
+                    *out = hash(number);
+                    union |= number;
+                }
+                union
+            });
+            if union <= max {
+                return;
+            }
         }
         hash_vectors(vectors, batch.rows, self.seed, hashes);
         for (row, number) in numbers().enumerate() {

@@ -5,22 +5,40 @@
 
 use std::ops::Range;
 
-use tidewater_sys::prefetch;
+use tidewater_sys::{prefetch, vectorized};
+use tidewater_types::TaskError;
 
 use crate::buffer::{Cursor, RowSource, SpaceRequest};
 use crate::encode::EncodedRows;
-use crate::{CorruptBlock, copy_string};
+use crate::{BucketBuffer, CorruptBlock, SpillFn, copy_string};
 
 /// With more chains than this, the line in which a chain's last row ended has left the cache by its next row.
 const MAX_CACHED_CHAINS: usize = 16 << 10;
 pub const WRONG_RANGE: CorruptBlock = CorruptBlock("a row is of the wrong range");
 
-pub struct RowScatter<'a> {
-    pub rows: &'a EncodedRows<'a>,
+/// Adds rows to a buffer, each in the bucket of its hash, and spills whenever it is full. `targets` is scratch space.
+pub fn scatter(
+    rows: &EncodedRows,
+    buffer: &mut BucketBuffer,
+    targets: &mut Vec<u32>,
+    spill: SpillFn,
+) -> Result<(), TaskError> {
+    let buckets = buffer.buckets().clone();
+    let hashes = rows.hashes;
+    targets.resize(hashes.len(), 0);
+    vectorized!(&mut targets[..], |targets| for (target, &hash) in targets.iter_mut().zip(hashes) {
+        *target = buckets.bucket_of(hash).wrapping_sub(buckets.span.start);
+    });
+    let mut source = RowScatter { rows, targets, placed: 0, stored: 0 };
+    buffer.fill(rows.kind, rows.layout, rows.lengths.len(), &mut source, spill)
+}
+
+struct RowScatter<'a> {
+    rows: &'a EncodedRows<'a>,
     /// The arena offset of each row that has been placed, and the bucket of each row that has not.
-    pub targets: &'a mut [u32],
-    pub placed: usize,
-    pub stored: usize,
+    targets: &'a mut [u32],
+    placed: usize,
+    stored: usize,
 }
 
 impl RowSource for RowScatter<'_> {

@@ -1,6 +1,6 @@
-//! Copying and comparing short strings without branching on their exact length.
+//! Copies short strings without branching on their exact length.
 //!
-//! `memcpy` and `memcmp` choose their code by the length, and mispredict on keys such as names and addresses,
+//! `memcpy` chooses its code by the length, and mispredicts on keys such as names and addresses,
 //! whose lengths vary from row to row. Here, four overlapping blocks cover every length in a wide class.
 
 /// The starts of four blocks that together cover `length` bytes, which is from one block to four.
@@ -28,40 +28,17 @@ pub fn copy_string(from: &[u8], to: &mut [u8]) {
     }
 }
 
-/// As `a == b`.
-#[inline(always)]
-pub fn are_equal(a: &[u8], b: &[u8]) -> bool {
-    #[inline(always)]
-    fn in_blocks<const BLOCK: usize>(a: &[u8], b: &[u8]) -> bool {
-        let is_equal = |start: usize| a[start..].first_chunk::<BLOCK>() == b[start..].first_chunk::<BLOCK>();
-        block_starts::<BLOCK>(a.len()).into_iter().fold(true, |all, start| all & is_equal(start))
-    }
-    match a.len() {
-        length if length != b.len() => false,
-        16..=64 => in_blocks::<16>(a, b),
-        4..16 => in_blocks::<4>(a, b),
-        0 => true,
-        _ => a == b,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn every_byte_of_every_length_is_copied_and_compared() {
+    fn every_byte_of_every_length_is_copied() {
         for length in 0..80u8 {
             let string = Vec::from_iter(1..=length);
             let mut copy = vec![0; string.len()];
             copy_string(&string, &mut copy);
             assert_eq!(copy, string);
-            assert!(are_equal(&string, &copy) && !are_equal(&string, &[&string[..], &[0]].concat()));
-            for at in 0..string.len() {
-                copy[at] = 0;
-                assert!(!are_equal(&string, &copy));
-                copy[at] = string[at];
-            }
         }
     }
 }

@@ -12,7 +12,7 @@ use std::ops::Range;
 use tidewater_aggregate::{
     BATCH_BYTES, BATCH_ROWS, ColumnarBatch, DistinctCounter, Grouping, RecordKind, RecordKindId,
 };
-use tidewater_record::{BucketBuffer, RowBlock, RowDecoder};
+use tidewater_record::{BucketBuffer, RowDecoder};
 use tidewater_run::{Buckets, Run, RunBuilder};
 use tidewater_types::{Failure, TaskError};
 
@@ -137,9 +137,9 @@ impl DistinctReducer<'_> {
     fn count_partitions(&mut self, buffer: &BucketBuffer, partitions: Range<u32>) -> Result<(), TaskError> {
         // Join small partitions. They are nearly empty where most records were pairs, and each costs a visit to
         // every grouping set's table.
-        let size = |block: RowBlock| block.padded_size((PARTITION_BYTES / PARTITION_ROWS) as usize) as u64;
-        let sizes: Vec<u64> =
-            partitions.clone().map(|partition| buffer.blocks(partition).map(size).sum()).collect();
+        let size =
+            |partition| buffer.padded_size(partition, (PARTITION_BYTES / PARTITION_ROWS) as usize) as u64;
+        let sizes: Vec<u64> = partitions.clone().map(size).collect();
         for joined in tidewater_run::coalesce_buckets(partitions.start, &sizes, PARTITION_BYTES) {
             self.reduce.attempt.report_progress();
             let mut blocks: Vec<_> = joined.flat_map(|partition| buffer.blocks(partition)).collect();
