@@ -7,10 +7,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_memory::RunBudget;
-use tidewater_sys::{PAGE_BYTES, Page, PagePool};
+use tidewater_sys::{PAGE_BYTES, Page, PagePool, prefetch_to_l2};
 
 use crate::file::RunFile;
 
+const CACHE_LINE_BYTES: usize = 64;
 const PAGE: u64 = PAGE_BYTES as u64;
 
 #[derive(Debug, Default)]
@@ -131,10 +132,17 @@ impl BucketLog {
         let resident = self.resident();
         assert!(resident.start <= start && start + buffer.len() as u64 <= resident.end);
         let mut at = (start % PAGE) as usize;
-        let mut pages = self.pages.range((start / PAGE - resident.start / PAGE) as usize..);
+        let mut pages = self.pages.range((start / PAGE - resident.start / PAGE) as usize..).peekable();
         while !buffer.is_empty() {
             let count = (PAGE_BYTES - at).min(buffer.len());
             let page = pool.bytes(pages.next().expect("a page for every resident byte"));
+            // The pages are scattered, so the processor cannot foresee the next one.
+            if let Some(next) = pages.peek() {
+                let next = pool.bytes(next);
+                (0..PAGE_BYTES.min(buffer.len() - count))
+                    .step_by(CACHE_LINE_BYTES)
+                    .for_each(|at| prefetch_to_l2(next, at));
+            }
             buffer.split_off_mut(..count).expect("within the buffer").copy_from_slice(&page[at..][..count]);
             at = 0;
         }
