@@ -55,8 +55,7 @@ impl SampledJob {
 
         let real_bytes: ByteCount = tables.iter().map(size_of_table).sum();
         let input_bytes = overrides.input_size.unwrap_or(real_bytes);
-        let spills = input_bytes.0 > cluster.run_memory.0 * u64::from(cluster.workers);
-        let compresses = overrides.compress.unwrap_or(spills || !cluster.shares_one_host);
+        let compresses = overrides.compress.unwrap_or(true);
         let new_plan = |(position, aggregation): (usize, &AggregateQuery)| AggregationPlan {
             is_first: position == 0,
             is_last: position + 1 == query.aggregations.len(),
