@@ -30,7 +30,7 @@ impl LoggingArgs {
     /// Installs the subscriber, without starting a thread.
     pub fn start(&self) {
         // A log on a full disk must not end the process.
-        let lines = fmt::layer().with_writer(|| QueuedStderr).log_internal_errors(false);
+        let lines = fmt::layer().with_writer(|| QueuedStderr).log_internal_errors(false).with_ansi(false);
         let filtered = registry().with(self.log_level.clone());
         match self.log_format {
             LogFormat::Text => filtered.with(lines).init(),
