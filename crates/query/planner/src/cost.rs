@@ -34,7 +34,7 @@ struct NetworkCost {
 }
 
 /// These are fitted to virtual machines whose network runs on their own cores. A real network card costs less.
-const BETWEEN_HOSTS: NetworkCost = NetworkCost { byte_s: 9e-9, request_s: 2e-3 };
+const BETWEEN_HOSTS: NetworkCost = NetworkCost { byte_s: 7.5e-9, request_s: 2e-3 };
 const LOOPBACK: NetworkCost = NetworkCost { byte_s: 1e-9, request_s: 0.3e-3 };
 
 /// The planner's expectation for a whole job.
