@@ -239,6 +239,7 @@ def run(args):
         "read_again_percent": round(100 * redone["input_bytes"] / report["input"]["bytes"], 2),
         "speculative_attempts": redone.get("speculative_attempts", redone.get("backup_attempts")),
         "lost": len(redone["lost_workers"]),
+        "excluded": len(report.get("excluded_workers", [])),
         "workers_up": len(workers),
         "peak_mib": round(max(worker["peak_rss_bytes"] for worker in workers) / 2**20, 1),
         "leader_peak_mib": next((round(w["peak_rss_bytes"] / 2**20, 1) for w in workers if w["leader"]), None),
