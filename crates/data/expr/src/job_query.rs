@@ -43,7 +43,7 @@ pub struct RowPlan {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TableScan {
-    /// The table's position among the statement's tables.
+    /// The client's number for the table. Workers find its files by the position of the scan instead.
     pub table: usize,
     pub pipeline: Pipeline,
 }
@@ -147,6 +147,10 @@ impl RowPlan {
     /// The scans of the first aggregation, and then those of each dimension. A job's inputs are in this order.
     pub fn all_scans(&self) -> impl Iterator<Item = &TableScan> {
         self.scans.iter().chain(self.dimension_scans())
+    }
+
+    pub fn all_scans_mut(&mut self) -> impl Iterator<Item = &mut TableScan> {
+        self.scans.iter_mut().chain(self.dimensions.iter_mut().flat_map(|dimension| &mut dimension.scans))
     }
 
     pub fn dimension_scans(&self) -> impl Iterator<Item = &TableScan> {

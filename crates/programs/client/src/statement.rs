@@ -308,7 +308,11 @@ impl Client {
         Ok(match progress {
             PlannerProgress::Rows { schema } => QueryStep::Rows(query.local_result(&schema)?),
             PlannerProgress::Job { planned, tables, is_final } => {
-                let reads = tables.iter().map(|&table| query.tables[table].snapshot().map(|it| it.version));
+                let snapshot = |table: usize| match table.checked_sub(query.tables.len()) {
+                    None => query.tables[table].snapshot(),
+                    Some(result) => Some(&query.results[result]),
+                };
+                let reads = tables.iter().map(|&table| snapshot(table).map(|it| it.version));
                 let job = PreparedJob {
                     plan: planned.plan,
                     reads: reads.collect(),

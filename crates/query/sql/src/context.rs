@@ -21,7 +21,7 @@ use datafusion_sql::planner::{NullOrdering, ParserOptions, PlannerContext, SqlTo
 use datafusion_sql::sqlparser::ast;
 use tidewater_aggregate::AggregateFunctionRef;
 
-use tidewater_expr::functions;
+use tidewater_expr::{JobQuery, functions};
 
 use crate::deferred::DeferredFunctions;
 use crate::names::with_id;
@@ -56,6 +56,8 @@ pub fn is_aggregate_name(name: &str) -> bool {
 /// What the planning of one statement shares.
 pub struct Context {
     tables: Vec<TableInfo>,
+    /// The jobs whose results other jobs read. They are numbered like tables, after the last of those.
+    result_tables: RefCell<Vec<JobQuery>>,
     deferred: RefCell<DeferredFunctions>,
     next_id: Cell<usize>,
     options: ConfigOptions,
@@ -74,6 +76,7 @@ impl Context {
         });
         Self {
             tables,
+            result_tables: RefCell::default(),
             deferred: RefCell::default(),
             next_id: Cell::new(0),
             functions: functions::all(&options).into_iter().chain(unary_operators).collect(),
@@ -89,6 +92,22 @@ impl Context {
 
     pub fn tables(&self) -> &[TableInfo] {
         &self.tables
+    }
+
+    /// Returns the position by which another job can scan this job's result.
+    pub fn result_table(&self, job: JobQuery) -> usize {
+        let mut jobs = self.result_tables.borrow_mut();
+        let known = jobs.iter().position(|known| *known == job);
+        self.tables.len()
+            + known.unwrap_or_else(|| {
+                jobs.push(job);
+                jobs.len() - 1
+            })
+    }
+
+    /// The inverse of [`Self::result_table`]. It returns `None` for a real table.
+    pub fn job_of_table(&self, position: usize) -> Option<JobQuery> {
+        Some(self.result_tables.borrow()[position.checked_sub(self.tables.len())?].clone())
     }
 
     pub fn table_position(&self, name: &str) -> Result<usize> {

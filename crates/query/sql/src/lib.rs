@@ -65,7 +65,9 @@ pub fn plan(sql: &str, schema: &Schema) -> Result<JobStatement, Failure> {
         let catalog =
             PlanningCatalog { tables: tables.into_iter().map(table).collect(), ..PlanningCatalog::default() };
         match QueryPlan::new(sql, catalog)?.phases() {
-            [QueryPhase { jobs, local: None, .. }] if jobs[0].query.rows.pipelines().count() == 1 => {
+            [QueryPhase { jobs, local: None, .. }]
+                if jobs.len() == 1 && jobs[0].query.rows.pipelines().count() == 1 =>
+            {
                 Ok(JobStatement { explain, query: jobs[0].query.aggregations[0].clone() })
             }
             _ => Err(Failure::invalid("the workers cannot run all of this statement as one aggregation")),

@@ -27,10 +27,10 @@ pub struct QueryPlan {
     phases: Vec<QueryPhase>,
 }
 
-/// Some jobs, which may run in any order, and then a plan over their results.
+/// Some jobs, which run in this order, and then a plan over their results.
 pub struct QueryPhase {
     pub jobs: Vec<WorkerQuery>,
-    /// It is `None` only in the last phase, if the result of its one job is that of the statement.
+    /// It is `None` only in the last phase, if the result of its last job is that of the statement.
     pub local: Option<LocalPlan>,
     nominal_types: Vec<DataType>,
 }
@@ -91,7 +91,9 @@ impl QueryPlan {
 
     pub fn result_schema(&self) -> SchemaRef {
         let last = self.phases.last().expect("there is always a phase");
-        last.local.as_ref().map_or_else(|| last.jobs[0].query.result_schema(), LocalPlan::schema)
+        last.local
+            .as_ref()
+            .map_or_else(|| last.jobs[last.jobs.len() - 1].query.result_schema(), LocalPlan::schema)
     }
 
     /// Completes the first phase, which must not be the last, with the rows of its local plan.
@@ -125,7 +127,10 @@ impl QueryPlan {
         }
         self.phases.push(match push_down(&self.context, &plan, Some(&self.result_names))? {
             Some(job) => {
-                QueryPhase { nominal_types: job.nominal_types.clone(), jobs: vec![job], local: None }
+                let mut phase =
+                    QueryPhase { nominal_types: job.nominal_types.clone(), jobs: Vec::new(), local: None };
+                job.add_to(&mut phase.jobs, &self.context);
+                phase
             }
             None => QueryPhase::of(&self.context, &plan, Some(&self.result_names))?,
         });
@@ -134,6 +139,11 @@ impl QueryPlan {
 }
 
 impl QueryPhase {
+    /// Whether the result of the job at this position is that of the statement.
+    pub fn is_final(&self, job: usize) -> bool {
+        self.local.is_none() && job + 1 == self.jobs.len()
+    }
+
     fn of(context: &Context, plan: &LogicalPlan, result_names: Option<&[String]>) -> Result<Self> {
         let (jobs, local, nominal_types) = Resolver::resolve(context, plan, result_names)?;
         Ok(Self { jobs, local: Some(local), nominal_types })

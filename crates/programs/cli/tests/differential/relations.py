@@ -1,7 +1,7 @@
 """Random aggregations over joins, unions and other aggregations: relations.py BINARY SCRATCH FIRST_SEED COUNT.
 
 Each case builds a relation from the table `t` and a dimension table `d`, and runs a query of `queries.py` over it.
-The workers must run all of it, as one job.
+The workers must run all of it.
 """
 
 import sys
@@ -55,7 +55,7 @@ class Fixture(run.Fixture):
         plan = self.tidewater("run", f"EXPLAIN {query.sql()}", *self.table_flags()).stdout
         if "In the client" in plan:
             return f"the workers did not run all of it:\n{plan}"
-        tally.update(f"had '{words}'" for words in ["Broadcast", "UNION ALL input", "input of aggregation"] if words in plan)
+        tally.update(f"had '{words}'" for words in ["Broadcast", "UNION ALL input", "input of aggregation", "Job 2"] if words in plan)
         return None
 
 
@@ -74,7 +74,6 @@ class Relation:
 
     sql: str
     columns: list
-    is_aggregated: bool = False
 
 
 class RelationGenerator:
@@ -90,7 +89,7 @@ class RelationGenerator:
     def relation(self):
         relation = Relation("SELECT * FROM t", self.columns)
         for _ in range(self.random.randint(1, MAX_STEPS)):
-            steps = [self.join, self.join, self.subquery, self.aggregate] + [self.union] * (not relation.is_aggregated)
+            steps = [self.join, self.join, self.subquery, self.aggregate, self.union]
             relation = self.random.choice(steps)(relation)
         return relation
 
@@ -111,6 +110,7 @@ class RelationGenerator:
         forms = ["d"] * 3 + [f"(SELECT * FROM d WHERE {self.condition(self.dimension)}) AS d"]
         forms += ["(SELECT * FROM d WHERE d0 IS NULL UNION ALL SELECT * FROM d WHERE d0 IS NOT NULL) AS d"]
         forms += ["(SELECT * FROM d SEMI JOIN (SELECT d1 AS e FROM d) AS e ON d1 = e) AS d"]
+        forms += ["(SELECT DISTINCT * FROM d) AS d"]
         return self.random.choice(forms)
 
     def join(self, relation):
@@ -127,7 +127,7 @@ class RelationGenerator:
         added = [column for column in self.dimension if any(term.sql == column.name for term in added)]
         columns = relation.columns + [replace(column, name=f"c{len(relation.columns) + n}") for n, column in enumerate(added)]
         items = [f"{old.name} AS {new.name}" for old, new in zip(relation.columns + added, columns)]
-        return Relation(f"SELECT {', '.join(items)} FROM {source}", columns, relation.is_aggregated)
+        return Relation(f"SELECT {', '.join(items)} FROM {source}", columns)
 
     def subquery(self, relation):
         (column, key), negation = self.key(), self.random.choice(["", "NOT "])
@@ -138,10 +138,10 @@ class RelationGenerator:
         if self.chance(0.3):
             added = tables.Column(f"c{len(relation.columns)}", pa.bool_(), "few", [True, False])
             sql = f"SELECT *, {test} AS {added.name} FROM ({relation.sql}) AS r"
-            return Relation(sql, relation.columns + [added], relation.is_aggregated)
+            return Relation(sql, relation.columns + [added])
         if self.chance(0.3):
             test += f" {self.random.choice(['AND', 'OR'])} {self.condition(relation.columns)}"
-        return Relation(f"SELECT * FROM ({relation.sql}) AS r WHERE {test}", relation.columns, relation.is_aggregated)
+        return Relation(f"SELECT * FROM ({relation.sql}) AS r WHERE {test}", relation.columns)
 
     def union(self, relation):
         def branch(table, columns):
@@ -150,7 +150,7 @@ class RelationGenerator:
 
         others = [branch(*self.random.choice([("t", self.columns), ("d", self.dimension)])) for _ in range(self.random.randint(1, 2))]
         sql = " UNION ALL ".join([f"SELECT * FROM ({relation.sql}) AS r", *others])
-        return Relation(sql, relation.columns, relation.is_aggregated)
+        return Relation(sql, relation.columns)
 
     def aggregate(self, relation):
         names = [column.name for column in relation.columns]
@@ -163,7 +163,7 @@ class RelationGenerator:
             group_by = self.random.choice(["{}", "{}", "ROLLUP ({})"]).format(", ".join(keys))
             having = " HAVING count(*) > 1" if self.chance(0.2) else ""
             sql = f"SELECT {', '.join(items)}, {count} AS c{len(names)} FROM ({relation.sql}) AS r GROUP BY {group_by}{having}"
-        return Relation(sql, columns, is_aggregated=True)
+        return Relation(sql, columns)
 
 
 if __name__ == "__main__":

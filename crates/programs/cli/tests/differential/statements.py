@@ -130,6 +130,35 @@ SELECT * FROM routes WHERE toll > ALL (SELECT staff / 40 FROM depots)
 
 SELECT count(*), sum(km) FROM scans WHERE route IN (SELECT route FROM routes WHERE line = 'r1')
 
+SELECT line, region, count(*) FROM depots d, routes r, scans s WHERE s.route = r.route AND s.depot = d.depot AND toll > 3
+GROUP BY ALL
+
+SELECT line, count(*) FROM scans JOIN routes ON km BETWEEN toll AND toll + 2 GROUP BY line
+
+SELECT a.region, b.region, count(*) FROM scans s JOIN depots a ON s.depot = a.depot LEFT JOIN depots b ON weight = b.staff
+GROUP BY 1, 2
+
+SELECT count(*) FROM scans s WHERE route IN (SELECT route FROM routes WHERE toll > s.km)
+
+SELECT count(*) FROM scans s WHERE weight NOT IN (SELECT route FROM routes WHERE toll > s.km)
+
+SELECT count(*) FILTER (WHERE depot NOT IN (SELECT depot FROM depots WHERE staff > 1000)),
+count(*) FILTER (WHERE 5 IN (SELECT route FROM routes)) FROM scans
+
+SELECT region, count(id) FROM depots LEFT JOIN scans USING (depot) GROUP BY region
+
+SELECT day, count(*) FROM scans WHERE route IN (SELECT route FROM scans GROUP BY 1 ORDER BY sum(charge) DESC, 1 LIMIT 3)
+AND day < (SELECT max(day) FROM scans) GROUP BY day
+
+SELECT depot, count(*) FROM scans JOIN (SELECT depot, avg(weight) AS mean FROM scans GROUP BY 1) USING (depot)
+WHERE weight > mean GROUP BY depot
+
+SELECT route, sum(n) FROM (SELECT route, count(*) AS n FROM scans GROUP BY 1 UNION ALL SELECT DISTINCT route, 0.5 FROM routes)
+GROUP BY route
+
+SELECT count(*) FROM (SELECT DISTINCT a // 2 AS a FROM (SELECT DISTINCT a // 2 AS a FROM (SELECT DISTINCT a // 2 AS a FROM
+(SELECT DISTINCT a // 2 AS a FROM (SELECT DISTINCT a // 2 AS a FROM (SELECT DISTINCT id AS a FROM scans))))))
+
 WITH s AS (SELECT 1000 // weight AS q FROM scans WHERE weight <> 0) SELECT q FROM s WHERE q > 900
 
 WITH depots AS (SELECT region FROM depots) SELECT * FROM depots

@@ -104,7 +104,8 @@ pub struct Explanation {
 
 #[derive(Serialize, Deserialize)]
 pub enum PlannerProgress {
-    /// The statement needs this job next. `tables` are its inputs, as positions in [`BindRequest::tables`].
+    /// The statement needs this job next. `tables` are its inputs, as positions in [`BindRequest::tables`]
+    /// followed by the results of all its earlier jobs.
     Job { planned: Box<PlannedJob>, tables: Vec<usize>, is_final: bool },
     /// The statement's rows can now be read.
     Rows { schema: Bytes },

@@ -51,6 +51,8 @@ pub struct Session {
     stored_files: Arc<dyn FileOpener>,
     /// The jobs of the current phase that EXPLAIN has planned already, by position.
     planned: HashMap<usize, PlannedJob>,
+    /// The number of jobs in the phases that are over.
+    earlier_results: usize,
     rows: Option<LocalRows>,
 }
 
@@ -77,7 +79,8 @@ impl Session {
         }
         let plan = QueryPlan::new(&sql, catalog)?;
         let inputs = PhaseInputs { tables: inputs.into(), results: Vec::new() };
-        let session = Self { sql, plan, inputs, stored_files, planned: HashMap::new(), rows: None };
+        let session =
+            Self { sql, plan, inputs, stored_files, planned: HashMap::new(), earlier_results: 0, rows: None };
         let bound = session.describe()?;
         Ok((session, bound))
     }
@@ -92,7 +95,7 @@ impl Session {
             .iter()
             .flat_map(|phase| &phase.jobs)
             .flat_map(WorkerQuery::tables)
-            .map(|position| table(&position));
+            .filter_map(|position| Some(&self.inputs.tables.get(position)?.table));
         Ok(BoundStatement {
             result_schema: encode_schema(&self.plan.result_schema()),
             fingerprints: (0..self.inputs.tables.len()).map(|table| self.fingerprint(table)).collect(),
@@ -124,7 +127,7 @@ impl Session {
     /// Plans every job, and says what runs where.
     pub fn explain(&mut self, request: &JobRequest) -> Result<Explanation, Failure> {
         let phases = self.plan.phases();
-        let is_one_job = matches!(phases, [QueryPhase { local: None, .. }]);
+        let is_one_job = matches!(phases, [QueryPhase { jobs, local: None, .. }] if jobs.len() == 1);
         let mut sections = Vec::new();
         let mut estimate = CostEstimate::default();
         for (index, phase) in phases.iter().enumerate() {
@@ -136,9 +139,15 @@ impl Session {
                 _ => {}
             }
             for (position, job) in phase.jobs.iter().enumerate() {
-                let planned = self.plan_job(job, phase.local.is_none(), request)?;
+                let planned = self.plan_job(phase, position, request)?;
+                let reads_results = job.tables().iter().any(|&table| table >= self.inputs.tables.len());
                 let heading = if is_one_job {
                     String::new()
+                } else if reads_results {
+                    format!(
+                        "Job {}, on the workers, planned again once the results that it reads exist:\n",
+                        position + 1
+                    )
                 } else {
                     format!("Job {}, on the workers:\n", position + 1)
                 };
@@ -146,7 +155,7 @@ impl Session {
                 estimate.seconds += planned.estimate.seconds;
                 estimate.network_bytes += planned.estimate.network_bytes;
                 estimate.spilled_bytes += planned.estimate.spilled_bytes;
-                if index == 0 {
+                if index == 0 && !reads_results {
                     self.planned.insert(position, planned);
                 }
             }
@@ -164,12 +173,16 @@ impl Session {
             let phase = &self.plan.phases()[0];
             let position = self.inputs.results.len();
             if let Some(job) = phase.jobs.get(position) {
-                let is_final = phase.local.is_none();
+                let is_final = phase.is_final(position);
                 let planned = self
                     .planned
                     .remove(&position)
-                    .map_or_else(|| self.plan_job(job, is_final, request), Ok)?;
-                return Ok(PlannerProgress::Job { planned: planned.into(), tables: job.tables(), is_final });
+                    .map_or_else(|| self.plan_job(phase, position, request), Ok)?;
+                // The parent numbers the results of all phases together.
+                let renumber =
+                    |table| table + if table < self.inputs.tables.len() { 0 } else { self.earlier_results };
+                let tables = job.tables().into_iter().map(renumber).collect();
+                return Ok(PlannerProgress::Job { planned: planned.into(), tables, is_final });
             }
             let local = phase.local.as_ref().ok_or_else(out_of_order)?;
             let rows = local
@@ -179,7 +192,7 @@ impl Session {
                 return Ok(PlannerProgress::Rows { schema: encode_schema(&local.schema()) });
             }
             self.plan.complete_subquery(rows)?;
-            self.inputs.results.clear();
+            self.earlier_results += self.inputs.results.drain(..).len();
         }
     }
 
@@ -197,13 +210,20 @@ impl Session {
 
     fn plan_job(
         &self,
-        job: &WorkerQuery,
-        is_final: bool,
+        phase: &QueryPhase,
+        position: usize,
         request: &JobRequest,
     ) -> Result<PlannedJob, Failure> {
+        let job = &phase.jobs[position];
         let reads = job.query.table_reads();
         let pruned = |read: &TableRead| {
-            let mut table = self.inputs.tables[read.table].table.clone();
+            let input = read
+                .table
+                .checked_sub(self.inputs.tables.len())
+                .map_or(InputId::Table(read.table), InputId::JobResult);
+            // EXPLAIN plans a job before the results that it reads exist.
+            let empty = || InputTable::new(InputFormat::Parquet, Vec::new(), read.columns.clone());
+            let mut table = self.inputs.get(input).map_or_else(empty, |input| input.table.clone());
             prune(&mut table, read);
             table
         };
@@ -222,7 +242,7 @@ impl Session {
             workers: &request.workers,
             speeds: request.speeds,
             is_encrypted: request.is_encrypted,
-            destination: if is_final { request.destination.clone() } else { intermediate() },
+            destination: if phase.is_final(position) { request.destination.clone() } else { intermediate() },
             overrides: request.overrides,
         })
     }

@@ -170,10 +170,7 @@ impl<'a> Resolver<'a> {
     fn job_result(&mut self, job: WorkerQuery) -> Result<Resolved> {
         let schema = job.query.result_schema();
         let nominal_types = job.nominal_types.clone();
-        let position = self.jobs.iter().position(|known| *known == job).unwrap_or_else(|| {
-            self.jobs.push(job);
-            self.jobs.len() - 1
-        });
+        let position = job.add_to(&mut self.jobs, self.context);
         if self.jobs.len() > MAX_JOBS {
             return plan_err!("the query needs more than {MAX_JOBS} jobs");
         }

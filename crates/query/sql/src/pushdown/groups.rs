@@ -5,9 +5,10 @@ use datafusion_common::{DFSchema, Result, ScalarValue, internal_err, not_impl_er
 use datafusion_expr::expr::{AggregateFunction, Sort};
 use datafusion_expr::{Aggregate, Expr, GroupingSet, Limit, lit};
 use tidewater_aggregate::AggregateFunctionRef;
-use tidewater_expr::{JobQuery, MAX_AGGREGATIONS, SortKey};
+use tidewater_expr::{JobQuery, MAX_DIMENSIONS, MAX_OPERATORS, SortKey};
+use tidewater_types::ByteCount;
 
-use super::pipeline::{JobBuilder, in_sequence};
+use super::pipeline::{JobBuilder, Role, in_sequence};
 use super::rows::{Input, Rows, Source};
 use crate::aggregation::AggregationBuilder;
 use crate::context::Context;
@@ -137,14 +138,16 @@ impl Groups {
     }
 
     /// Makes the groups the source of further rows, for another aggregation to read. `schema` is that of their plan.
-    ///
-    /// Returns `None` if they have a limit, which leaves few enough for the client, or if the chain is at its longest.
     pub fn into_rows(mut self, context: &Context, schema: &DFSchema) -> Result<Option<Rows>> {
-        if self.limit.is_some() || self.columns.is_empty() {
+        if self.columns.is_empty() {
             return Ok(None);
         }
-        self.order.clear();
-        let size = self.input.size();
+        let mut size = self.input.size();
+        match self.limit {
+            None => self.order.clear(),
+            Some(RowRange { limit: Some(_), .. }) => size = ByteCount(0),
+            Some(_) => {}
+        }
         let (job, nominal_types) = self.finish(context, schema, None)?;
         let results = job.result_schema();
         let input = |(field, nominal): (&FieldRef, DataType)| Input {
@@ -154,12 +157,12 @@ impl Groups {
         };
         let inputs = results.fields().iter().zip(nominal_types).map(input).collect::<Vec<_>>();
         let is_null = Vec::from_iter(inputs.iter().map(|input| input.nominal == Some(DataType::Null)));
-        let can_grow = job.aggregations.len() < MAX_AGGREGATIONS;
+        let fits = is_within_limits(&job);
         let mut rows = Rows::new(Source::Groups(job), inputs, size);
         for (column, _) in rows.columns.iter_mut().zip(is_null).filter(|&(_, is_null)| is_null) {
             *column = lit(ScalarValue::Null);
         }
-        Ok(can_grow.then_some(rows))
+        Ok(fits.then_some(rows))
     }
 
     /// Returns the job that ends with these groups, and the nominal type of each column of its result.
@@ -170,7 +173,7 @@ impl Groups {
         result_names: Option<&[String]>,
     ) -> Result<(JobQuery, Vec<DataType>)> {
         let mut job = JobBuilder::new(context);
-        let mut input = job.build(self.input, self.aggregation.row_exprs())?;
+        let mut input = job.build(self.input, Role::Main, self.aggregation.row_exprs())?;
         let columns = input.inputs.iter().map(Input::definition).collect();
         let filter = input.take_filter()?;
         let (mut query, groups) =
@@ -196,6 +199,11 @@ impl Groups {
         RowRange { offset: query.offset, limit: query.limit } = self.limit.unwrap_or_default();
         Ok((job.finish(input, query), nominal_types))
     }
+}
+
+pub fn is_within_limits(job: &JobQuery) -> bool {
+    job.rows.dimensions.len() <= MAX_DIMENSIONS
+        && job.rows.pipelines().all(|pipeline| pipeline.operators.len() <= MAX_OPERATORS)
 }
 
 impl RowRange {

@@ -3,8 +3,8 @@
 //! [`push_down`] folds a plan from its table scans upwards. Projections, filters, `UNION ALL`, joins to smaller tables
 //! and tests of subqueries are collected as [`Rows`]. An aggregation turns those into [`Groups`], into which further
 //! projections, filters, a sort and a limit are inlined. Groups can in turn be the source of rows for another
-//! aggregation. A plan that ends as groups is one job. Any other node stops the folding, and DataFusion runs it in the
-//! client.
+//! aggregation. A plan that ends as groups is one job. Groups that are a dimension or a branch of a union are a job
+//! of their own, which runs before it. Any other node stops the folding, and DataFusion runs it in the client.
 
 mod groups;
 mod join_order;
@@ -20,10 +20,10 @@ use datafusion_common::{DFSchema, Result};
 use datafusion_expr::expr::{Exists, InSubquery};
 use datafusion_expr::utils::split_conjunction;
 use datafusion_expr::{Distinct, Expr, Join, LogicalPlan};
-use tidewater_expr::{JobQuery, MAX_DIMENSIONS, MAX_OPERATORS};
+use tidewater_expr::JobQuery;
 
-use self::groups::Groups;
 pub use self::groups::{GroupingKeys, RowRange, as_aggregate};
+use self::groups::{Groups, is_within_limits};
 use self::rows::Rows;
 use self::subquery::{SubqueryTest, join_subquery};
 use crate::context::Context;
@@ -32,7 +32,8 @@ use crate::lower::check_size;
 /// A subplan that the workers run as one job.
 #[derive(Clone, Debug, PartialEq)]
 pub struct WorkerQuery {
-    /// Its scans name their tables by position in [`crate::PlanningCatalog::tables`].
+    /// Its scans name their tables by position in [`crate::PlanningCatalog::tables`]. The positions after those stand for
+    /// the results of the earlier jobs of its phase.
     pub query: JobQuery,
     /// The nominal type of each column of its result.
     pub(crate) nominal_types: Vec<DataType>,
@@ -42,6 +43,21 @@ impl WorkerQuery {
     /// The table of each scan, in the order of the job's inputs.
     pub fn tables(&self) -> Vec<usize> {
         self.query.rows.all_scans().map(|scan| scan.table).collect()
+    }
+
+    /// Adds the job to those of a phase, after the jobs whose results it reads, and returns its position. A job that is
+    /// there already runs only once.
+    pub(crate) fn add_to(mut self, jobs: &mut Vec<Self>, context: &Context) -> usize {
+        for scan in self.query.rows.all_scans_mut() {
+            if let Some(query) = context.job_of_table(scan.table) {
+                scan.table =
+                    context.tables().len() + Self { query, nominal_types: Vec::new() }.add_to(jobs, context);
+            }
+        }
+        jobs.iter().position(|known| known.query == self.query).unwrap_or_else(|| {
+            jobs.push(self);
+            jobs.len() - 1
+        })
     }
 }
 
@@ -56,9 +72,7 @@ pub fn push_down(
 ) -> Result<Option<WorkerQuery>> {
     let Some(Folded::Groups(groups)) = fold(context, plan, Scope::Closed)? else { return Ok(None) };
     let (query, nominal_types) = groups.finish(context, plan.schema(), result_names)?;
-    let fits = query.rows.dimensions.len() <= MAX_DIMENSIONS
-        && query.rows.pipelines().all(|pipeline| pipeline.operators.len() <= MAX_OPERATORS);
-    Ok(fits.then_some(WorkerQuery { query, nominal_types }))
+    Ok(is_within_limits(&query).then_some(WorkerQuery { query, nominal_types }))
 }
 
 enum Folded {
@@ -84,7 +98,7 @@ fn fold(context: &Context, plan: &LogicalPlan, scope: Scope) -> Result<Option<Fo
             let branches =
                 union_branches(plan).into_iter().map(|branch| fold_rows(context, branch, Scope::Closed));
             let Some(branches) = branches.collect::<Result<Option<_>>>()? else { return Ok(None) };
-            Rows::union(context, branches)?
+            Some(Rows::union(context, branches)?)
         }
         _ => return fold_unary(context, plan, scope),
     };

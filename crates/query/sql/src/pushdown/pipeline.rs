@@ -8,8 +8,8 @@ use std::collections::{HashMap, HashSet};
 use datafusion_common::Result;
 use datafusion_expr::{Expr, when};
 use tidewater_expr::{
-    AggregateQuery, ColumnDef, Dimension, JobQuery, Join, JoinKind, NamedExpr, Pipeline, RowOperator,
-    RowPlan, ScalarExpr, TableScan,
+    AggregateQuery, ColumnDef, Dimension, JobQuery, Join, JoinKind, MAX_AGGREGATIONS, NamedExpr, Pipeline,
+    RowOperator, RowPlan, ScalarExpr, TableScan,
 };
 
 use super::join_order::{JoinStep, conjuncts, order_joins, reads_only, take_filters};
@@ -34,6 +34,15 @@ pub struct OpenPipelines {
     filters: Vec<Expr>,
 }
 
+/// Where in a job some rows are used.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    /// They are the input of the aggregation, so an aggregation that produces them can be part of the same job.
+    Main,
+    /// They are a dimension or a branch of a union, which can only be scanned.
+    Side,
+}
+
 enum Start {
     Scans(Vec<TableScan>),
     /// A job so far, and the pipeline that follows its last aggregation.
@@ -49,6 +58,7 @@ impl<'a> JobBuilder<'a> {
     pub fn build<'e>(
         &mut self,
         rows: Rows,
+        role: Role,
         wanted: impl IntoIterator<Item = &'e Expr>,
     ) -> Result<OpenPipelines> {
         let (filters, steps) = order_joins(&rows.inputs, rows.joins, rows.filters)?;
@@ -60,7 +70,7 @@ impl<'a> JobBuilder<'a> {
             needed_after.push(needed.clone());
             needed.extend(names_in(step.keys.iter().map(|(probe, _)| probe)));
         }
-        let mut open = self.start(rows.source, rows.inputs, filters, needed)?;
+        let mut open = self.start(rows.source, role, rows.inputs, filters, needed)?;
         for (step, needed) in steps.into_iter().zip(needed_after.iter().rev()) {
             self.join(&mut open, step, needed)?;
         }
@@ -86,6 +96,7 @@ impl<'a> JobBuilder<'a> {
     fn start(
         &mut self,
         source: Source,
+        role: Role,
         mut inputs: Vec<Input>,
         filters: Vec<Expr>,
         mut needed: HashSet<String>,
@@ -109,13 +120,23 @@ impl<'a> JobBuilder<'a> {
                 }
                 inputs.retain(|input| needed.contains(&input.name));
                 let last = job.aggregations.last_mut().expect("a job has an aggregation");
-                last.select.retain(|item| inputs.iter().any(|input| input.name == item.column.name));
-                assert!(
-                    self.dimensions.is_empty(),
-                    "a source is built before the dimensions that are joined to it"
-                );
-                self.dimensions = std::mem::take(&mut job.rows.dimensions);
-                Start::Groups(job, pipeline_over(&inputs))
+                // The columns break ties in an order, so all uses of one CTE with a limit must keep the same ones.
+                if !last.is_ordered() {
+                    last.select.retain(|item| inputs.iter().any(|input| input.name == item.column.name));
+                }
+                if role == Role::Main && !last.is_ordered() && job.aggregations.len() < MAX_AGGREGATIONS {
+                    assert!(
+                        self.dimensions.is_empty(),
+                        "a source is built before the dimensions that are joined to it"
+                    );
+                    self.dimensions = std::mem::take(&mut job.rows.dimensions);
+                    Start::Groups(job, pipeline_over(&inputs))
+                } else {
+                    Start::Scans(vec![TableScan {
+                        table: self.context.result_table(job),
+                        pipeline: pipeline_over(&inputs),
+                    }])
+                }
             }
         };
         Ok(OpenPipelines { start, inputs, filters })
@@ -136,7 +157,7 @@ impl<'a> JobBuilder<'a> {
         let mut values_by_input = vec![Vec::new(); inputs.len()];
         for branch in branches {
             let exprs = Vec::from_iter(positions.iter().map(|&position| branch.columns[position].clone()));
-            let open = self.build(branch, &exprs)?;
+            let open = self.build(branch, Role::Side, &exprs)?;
             let lowerer = open.lowerer(self.context);
             for (values, expr) in values_by_input.iter_mut().zip(&exprs) {
                 values.push(lowerer.typed(expr)?);
@@ -195,7 +216,8 @@ impl<'a> JobBuilder<'a> {
             .zip(dimension.columns.clone())
             .filter(|(input, _)| needed.contains(&input.name))
             .unzip();
-        let mut build = self.build(dimension, keys.iter().map(|(_, build)| build).chain(&definitions))?;
+        let mut build =
+            self.build(dimension, Role::Side, keys.iter().map(|(_, build)| build).chain(&definitions))?;
         let probe_lowerer = open.lowerer(self.context);
         let build_lowerer = build.lowerer(self.context);
 
@@ -243,8 +265,10 @@ impl<'a> JobBuilder<'a> {
         let mut keys: Vec<ColumnDef> = build.inputs.iter().map(Input::definition).collect();
         let payload = keys.split_off(key_count);
         let scans = build.into_scans();
-        let mut names =
-            Vec::from_iter(scans.iter().map(|scan| self.context.tables()[scan.table].name.as_str()));
+        let name = |scan: &TableScan| {
+            self.context.tables().get(scan.table).map_or("a subquery's result", |table| &table.name)
+        };
+        let mut names = Vec::from_iter(scans.iter().map(name));
         names.dedup();
         let dimension = Dimension { name: names.join(" and "), scans, keys, payload, is_key_set };
         self.dimensions.iter().position(|known| *known == dimension).unwrap_or_else(|| {
@@ -293,7 +317,7 @@ impl OpenPipelines {
         match self.start {
             Start::Scans(scans) => scans,
             Start::Groups(..) => {
-                unreachable!("an aggregation is neither a dimension nor a branch of a union")
+                unreachable!("rows in a side role are always scanned")
             }
         }
     }

@@ -126,11 +126,7 @@ impl Rows {
         Self::new(Source::Table(position), table.schema.fields().iter().map(input).collect(), table.size)
     }
 
-    /// Returns `None` if a branch aggregates, because a job's aggregations form one chain.
-    pub fn union(context: &Context, branches: Vec<Self>) -> Result<Option<Self>> {
-        if branches.iter().any(Self::reads_groups) {
-            return Ok(None);
-        }
+    pub fn union(context: &Context, branches: Vec<Self>) -> Result<Self> {
         let lowerers = Vec::from_iter(branches.iter().map(|branch| branch.lowerer(context)));
         let mut names = UniqueNames::default();
         let mut inputs = Vec::new();
@@ -149,7 +145,7 @@ impl Rows {
             inputs.push(Input::of_value(name, &values[0]));
         }
         let size = branches.iter().map(|branch| branch.size).sum();
-        Ok(Some(Self::new(Source::Union(branches), inputs, size)))
+        Ok(Self::new(Source::Union(branches), inputs, size))
     }
 
     /// Joins two sides, or returns `None` if neither can be the dimension. `condition` rewrites the join's condition,
@@ -162,7 +158,8 @@ impl Rows {
     ) -> Result<Option<Self>> {
         use JoinType::*;
         let right_is_dimension = match join_type {
-            Inner => !right.reads_groups() && (left.reads_groups() || right.size <= left.size),
+            // An aggregation is likely to be smaller than the table that it reads.
+            Inner => (right.size, !right.reads_groups()) <= (left.size, !left.reads_groups()),
             Left | LeftSemi | LeftAnti => true,
             Right | RightSemi | RightAnti => false,
             _ => return Ok(None),
@@ -205,8 +202,7 @@ impl Rows {
         // An aggregation is likely to be smaller than the table that it reads.
         let is_smaller =
             if self.reads_groups() { dimension.size < self.size } else { dimension.size <= self.size };
-        !dimension.reads_groups()
-            && (is_smaller || dimension.size <= SMALL_TABLE)
+        (is_smaller || dimension.size <= SMALL_TABLE)
             && self.joins.len() + dimension.joins.len() < MAX_DIMENSIONS
     }
 
