@@ -19,8 +19,10 @@ use tidewater_types::{ByteCount, IoLimits, JobId, WorkerId};
 use self::deadline::Deadline;
 use self::security::{AccessArgs, CredentialArgs, CredentialsCommand};
 pub use self::servers::{NodeArgs, ServeArgs};
-use crate::local::MAX_WORKERS;
 use crate::terminal::rows::Format;
+
+/// The most workers that a local cluster may have.
+const MAX_WORKERS: u32 = 4096;
 
 /// Exact GROUP BY over Parquet and CSV, on a cluster of machines that may fail
 #[derive(Debug, Parser)]

@@ -46,7 +46,6 @@ use crate::args::ClusterSize;
 use crate::args::security::{AccessArgs, CredentialArgs};
 use crate::error::{Result, invalid_path};
 
-pub const MAX_WORKERS: u32 = 4096;
 const DEFAULT_MEMORY: ByteCount = ByteCount::mib(64);
 const CONFIG_FILE: &str = "cluster.json";
 const SUBFOLDERS: [&str; 3] = ["workers", "logs", "locks"];
