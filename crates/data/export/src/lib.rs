@@ -24,7 +24,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::{AllowedPaths, FileOpener};
 use tidewater_sys::{DirectFile, PageBuffer};
-use tidewater_types::{ByteCount, FileId, InputFile, TaskError, ensure_valid};
+use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError, ensure_valid};
 
 pub use crate::partition::{PartitionValues, check_partition_columns, parse_partition_folder};
 use crate::staging::Stager;
@@ -126,6 +126,9 @@ impl ExportTask {
 pub fn run_encoded(task: &[u8], context: &ExportContext) -> Result<Vec<u8>, TaskError> {
     let task: ExportTask = postcard::from_bytes(task)
         .map_err(|error| TaskError::Local(format!("the export task is malformed: {error}")))?;
+    // A copy would otherwise reveal any allowed file, even one that no query can parse.
+    let is_stored = |file: &InputFile| matches!(file.location, FileLocation::Stored { .. });
+    ensure_valid(task.files.iter().all(is_stored), "a worker exports only the cluster's own files")?;
     let outcome = encode_outcome(&Ok(task.run(context)?));
     if outcome.len() > MAX_OUTCOME_BYTES {
         return Err(TaskError::Local("a task has too many partitions to list".into()));

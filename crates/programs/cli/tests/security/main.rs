@@ -4,6 +4,7 @@
 mod common;
 
 mod credentials;
+mod exports;
 mod flood;
 mod gateway;
 mod paths;
