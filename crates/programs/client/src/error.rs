@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use tidewater_types::{Failure, FailureKind, TaskError};
+use tidewater_types::{Failure, FailureKind, JobId, TaskError, WorkerId};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -47,4 +47,26 @@ impl Error {
     pub fn local(path: &Path, error: io::Error) -> Self {
         Failure::new(FailureKind::Faults, format!("{}: {error}", path.display())).into()
     }
+}
+
+/// Runs work that reads files or decodes rows on a blocking thread, so that it cannot delay the renewal of
+/// leases.
+pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| Failure::internal(error.to_string()))?
+}
+
+pub(crate) fn unexpected_reply() -> Error {
+    Failure::internal("the leader's reply does not fit the request").into()
+}
+
+pub(crate) fn no_worker(worker: WorkerId) -> Error {
+    Failure::invalid(format!("the cluster has no worker {worker}")).into()
+}
+
+pub(crate) fn no_job(id: JobId) -> Error {
+    Failure::invalid(format!("the cluster has no job {id}: it was never accepted, or ended long ago")).into()
+}
+
+pub(crate) fn no_table(name: &str) -> Error {
+    Failure::invalid(format!("the cluster has no table \"{name}\"")).into()
 }

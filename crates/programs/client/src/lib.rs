@@ -12,6 +12,7 @@
 //! - Memory does not grow with the size of a table or a result.
 
 mod binding;
+mod client;
 mod error;
 mod fetch;
 mod fingerprint;
@@ -19,6 +20,7 @@ mod leader;
 mod lease;
 mod long_lists;
 mod open_upload;
+mod options;
 mod output;
 mod planner;
 mod query;
@@ -28,20 +30,13 @@ mod table_files;
 mod table_names;
 mod upload;
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use tidewater_control::protocol::{ClientReply, ClientRequest};
-use tidewater_rpc::{ClusterId, Credentials};
-use tidewater_storage::ReplicaClient;
-use tidewater_types::{Failure, JobId, JobReport, QuorumRisk, WorkerId};
-use tokio::runtime::Handle;
-
-pub use error::{Error, Result};
+pub use client::Client;
+pub use error::{Error, Result, run_blocking};
 pub use fetch::TableSnapshot;
+pub use options::JobOptions;
 pub use output::{ExportSummary, OutputLocation, OutputOptions};
 pub use planner::{Explanation, PLANNER_ARGUMENT, Planner, PlannerLimits, planner_main};
-pub use query::{JobIdentity, JobOptions, PreparedJob, unix_ms};
+pub use query::{JobIdentity, PreparedJob, unix_ms};
 pub use statement::{CheckedQuery, LocalResult, PlanningTarget, QueryEnvironment, QueryStep};
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
@@ -51,182 +46,4 @@ pub use tidewater_control::protocol::{
 pub use tidewater_planner::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::{ExplainMode, StatementKind};
 
-use crate::leader::LeaderClient;
-use crate::table_files::ClusterFileOpener;
-
-/// A handle to a cluster. Clones share their connections and their knowledge of the members.
-#[derive(Clone)]
-pub struct Client {
-    leader: Arc<LeaderClient>,
-    remote: ReplicaClient,
-}
-
-impl Client {
-    /// Creates a client without connecting. Call it inside the multi-threaded runtime that will drive it.
-    ///
-    /// `leader_timeout` limits each request, and should be several times as long as an election. With
-    /// credentials, the client uses TLS and accepts only authenticated workers.
-    pub fn new(addresses: Vec<String>, leader_timeout: Duration, credentials: Option<Credentials>) -> Self {
-        Self::pinned(addresses, None, leader_timeout, credentials)
-    }
-
-    /// Like [`Client::new`], but if `cluster` is given, workers of any other cluster are ignored.
-    pub fn pinned(
-        addresses: Vec<String>,
-        cluster: Option<ClusterId>,
-        leader_timeout: Duration,
-        credentials: Option<Credentials>,
-    ) -> Self {
-        let leader = Arc::new(LeaderClient::new(addresses, cluster, leader_timeout, credentials));
-        Self { remote: ReplicaClient::new(leader.dialer.clone(), Handle::current()), leader }
-    }
-
-    fn file_opener(&self) -> Arc<ClusterFileOpener> {
-        Arc::new(ClusterFileOpener(self.remote.clone()))
-    }
-
-    /// Returns `None` until a worker has answered, unless the id was pinned.
-    pub fn cluster_id(&self) -> Option<ClusterId> {
-        self.leader.cluster_id()
-    }
-
-    /// Fails if the addresses belong to different clusters, or all to a cluster other than the pinned one. It
-    /// waits for as long as the cluster is down. Every request makes this check first.
-    pub async fn check_addresses(&self) -> Result<()> {
-        Ok(self.leader.check_addresses().await?)
-    }
-
-    pub async fn cluster(&self) -> Result<ClusterStatus> {
-        match self.leader.call(&ClientRequest::Cluster).await? {
-            ClientReply::Cluster(cluster) => Ok(cluster),
-            _ => Err(unexpected_reply()),
-        }
-    }
-
-    /// Returns whether the worker at this address answers promptly, even if only to say that it is not the
-    /// leader.
-    pub async fn is_answering(&self, address: &str) -> bool {
-        self.leader.is_answering(address).await
-    }
-
-    /// Starts moving a worker's replicas to other workers. The worker leaves the cluster when that is done.
-    pub async fn drain(&self, worker: WorkerId) -> Result<()> {
-        self.change(ClientRequest::Drain(worker), || no_worker(worker)).await
-    }
-
-    /// Removes a dead worker from the cluster permanently.
-    pub async fn remove(&self, worker: WorkerId) -> Result<()> {
-        self.change(ClientRequest::Remove(worker), || no_worker(worker)).await
-    }
-
-    pub async fn jobs(&self) -> Result<Vec<JobSummary>> {
-        self.list_jobs(ClientRequest::Jobs).await
-    }
-
-    /// Like [`Client::jobs`], but cheaper for the leader of a large cluster, and possibly slightly out of
-    /// date.
-    pub async fn cached_jobs(&self) -> Result<Vec<JobSummary>> {
-        self.list_jobs(ClientRequest::JobsUnconfirmed).await
-    }
-
-    async fn list_jobs(&self, request: ClientRequest) -> Result<Vec<JobSummary>> {
-        match self.leader.call(&request).await? {
-            ClientReply::Jobs(jobs) => Ok(jobs),
-            _ => Err(unexpected_reply()),
-        }
-    }
-
-    /// Returns `None` if the cluster never accepted the job, or has forgotten it.
-    pub async fn find_job(&self, id: JobId) -> Result<Option<JobReport>> {
-        self.request_report(ClientRequest::Job(id)).await
-    }
-
-    pub async fn job(&self, id: JobId) -> Result<JobReport> {
-        self.find_job(id).await?.ok_or_else(|| no_job(id))
-    }
-
-    /// Long-polls a job. It returns the report as soon as the job ends, or after a short wait if it is still
-    /// running. `None` means the same as in [`Client::find_job`].
-    pub async fn watch(&self, id: JobId) -> Result<Option<JobReport>> {
-        self.request_report(ClientRequest::Watch(id)).await
-    }
-
-    /// Cancels a job and returns its final report, which shows success if the job had already committed.
-    pub async fn cancel(&self, id: JobId) -> Result<JobReport> {
-        self.request_report(ClientRequest::Cancel(id)).await?.ok_or_else(|| no_job(id))
-    }
-
-    /// Waits until the tables published so far are recoverable after the loss of any one machine. Call it
-    /// after a job that saves a table has succeeded. It returns a risk if such a loss would stop the cluster.
-    pub async fn confirm_save(&self) -> Result<Option<QuorumRisk>> {
-        match self.leader.call(&ClientRequest::ConfirmSave).await {
-            Ok(ClientReply::SaveConfirmed(risk)) => Ok(risk),
-            Ok(_) => Err(unexpected_reply()),
-            Err(Error::NoMajority { leader_timeout, .. }) => Err(Error::SaveUnconfirmed { leader_timeout }),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Deletes a job's unnamed result, which would otherwise stay until it expires. This is best effort.
-    pub async fn release(&self, id: JobId) {
-        self.leader.send_best_effort(&ClientRequest::Release(id)).await;
-    }
-
-    /// Like [`Client::release`], but waits for a leader.
-    pub async fn release_and_wait(&self, id: JobId) -> Result<()> {
-        self.change(ClientRequest::Release(id), || no_job(id)).await
-    }
-
-    pub async fn tables(&self) -> Result<Vec<TableSummary>> {
-        match self.leader.call(&ClientRequest::Tables).await? {
-            ClientReply::Tables(tables) => Ok(tables),
-            _ => Err(unexpected_reply()),
-        }
-    }
-
-    pub async fn drop_table(&self, name: &str) -> Result<()> {
-        let as_of = self.cluster().await?.as_of;
-        self.change(ClientRequest::DropTable { id: JobId(rand::random()), name: name.into(), as_of }, || {
-            no_table(name)
-        })
-        .await
-    }
-
-    async fn change(&self, request: ClientRequest, not_found: impl FnOnce() -> Error) -> Result<()> {
-        match self.leader.call(&request).await? {
-            ClientReply::Done => Ok(()),
-            ClientReply::NotFound => Err(not_found()),
-            _ => Err(unexpected_reply()),
-        }
-    }
-
-    async fn request_report(&self, request: ClientRequest) -> Result<Option<JobReport>> {
-        match self.leader.call(&request).await? {
-            ClientReply::Job(report) => Ok(Some(*report)),
-            ClientReply::NotFound => Ok(None),
-            _ => Err(unexpected_reply()),
-        }
-    }
-}
-
-/// Runs work that reads files or decodes rows on a blocking thread, so that it cannot delay the renewal of
-/// leases.
-pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(work).await.map_err(|error| Failure::internal(error.to_string()))?
-}
-
-fn unexpected_reply() -> Error {
-    Failure::internal("the leader's reply does not fit the request").into()
-}
-
-fn no_worker(worker: WorkerId) -> Error {
-    Failure::invalid(format!("the cluster has no worker {worker}")).into()
-}
-
-fn no_job(id: JobId) -> Error {
-    Failure::invalid(format!("the cluster has no job {id}: it was never accepted, or ended long ago")).into()
-}
-
-fn no_table(name: &str) -> Error {
-    Failure::invalid(format!("the cluster has no table \"{name}\"")).into()
-}
+use error::{no_table, unexpected_reply};

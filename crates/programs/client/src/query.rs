@@ -6,11 +6,11 @@ use tidewater_control::protocol::{
     CatalogVersion, ClientRequest, InputFingerprint, JobSubmission, RequestFingerprint,
 };
 use tidewater_planner::PlanOverrides;
-use tidewater_types::{JobId, JobMetadata, JobPlan, OutputDestination};
+use tidewater_types::{JobId, JobMetadata, JobPlan};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fingerprint::fingerprint;
-use crate::{Client, Result, TableSnapshot, unexpected_reply};
+use crate::{Client, JobOptions, Result, TableSnapshot, unexpected_reply};
 
 /// A job's id, which the client chooses before it submits the job.
 #[derive(Clone, Copy, Debug)]
@@ -26,12 +26,6 @@ impl JobIdentity {
         let id = request_id.map_or_else(rand::random, |request| xxh3_64(request.as_bytes()));
         Self { id: JobId(id), repeatable: request_id.is_some() }
     }
-}
-
-#[derive(Clone, Debug)]
-pub struct JobOptions {
-    pub destination: OutputDestination,
-    pub overrides: PlanOverrides,
 }
 
 /// A job that is ready to submit.

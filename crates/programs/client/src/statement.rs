@@ -18,10 +18,11 @@ use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, JobId, Member};
 use tokio::runtime::Handle;
 
 use crate::fingerprint::{combine_inputs, fingerprint, is_known_empty};
+use crate::options::JobOptions;
 use crate::planner::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
 };
-use crate::query::{JobOptions, PreparedJob};
+use crate::query::PreparedJob;
 use crate::table_names::{find, find_path};
 use crate::{Client, Planner, Result, TableSnapshot, run_blocking};
 

@@ -21,7 +21,10 @@ fn a_worker_writes_only_its_own_tables_and_only_in_an_allowed_staging_folder() {
         fs::create_dir_all(path(folder)).unwrap();
     }
     symlink(path("other/.tidewater-staged-b"), path("data/.tidewater-staged-link")).unwrap();
-    let cluster = Cluster::with_options(&["--workers", "1", "--allow-path", path("data").to_str().unwrap()], Vec::new());
+    let cluster = Cluster::with_options(
+        &["--workers", "1", "--allow-path", path("data").to_str().unwrap()],
+        Vec::new(),
+    );
     cluster.run(&["table", "put", "t", &csv]).succeeded();
 
     let address = cluster.leader().address;
@@ -30,7 +33,8 @@ fn a_worker_writes_only_its_own_tables_and_only_in_an_allowed_staging_folder() {
     let client = Client::new(vec![address.clone()], HANG_TIMEOUT, None);
     let snapshot = runtime.block_on(client.open(ReadTarget::Table("t".into()))).unwrap();
     let stored = &snapshot.manifest().files[0];
-    let file = InputFile::new(FileLocation::Stored { id: stored.id, holders: stored.holders.clone() }, stored.size);
+    let file =
+        InputFile::new(FileLocation::Stored { id: stored.id, holders: stored.holders.clone() }, stored.size);
     let task = |staging: &str| ExportTask {
         index: 0,
         id: stored.id,
@@ -49,14 +53,19 @@ fn a_worker_writes_only_its_own_tables_and_only_in_an_allowed_staging_folder() {
     };
     let run = |task: ExportTask| send(&postcard::to_stdvec(&task).unwrap());
 
-    for staging in ["data/plain", "other/.tidewater-staged-b", "data/.tidewater-staged-link", "data/.tidewater-staged-c"] {
+    for staging in
+        ["data/plain", "other/.tidewater-staged-b", "data/.tidewater-staged-link", "data/.tidewater-staged-c"]
+    {
         assert!(run(task(staging)).unwrap_err().to_string().contains("--allow-path"), "{staging}");
     }
     let valid = || task("data/.tidewater-staged-a");
     let external = InputFile::new(FileLocation::Path { path: csv, modified_ns: 0 }, stored.size);
-    assert!(run(ExportTask { files: vec![external], ..valid() }).unwrap_err().to_string().contains("own files"));
+    assert!(
+        run(ExportTask { files: vec![external], ..valid() }).unwrap_err().to_string().contains("own files")
+    );
     let schema = snapshot.manifest().schema.clone();
-    let rewrite = Rewrite { result_schema: schema.clone(), output_schema: schema, partition_columns: vec![9] };
+    let rewrite =
+        Rewrite { result_schema: schema.clone(), output_schema: schema, partition_columns: vec![9] };
     assert!(run(ExportTask { rewrite: Some(rewrite), ..valid() }).is_err());
     assert!(send(&[0xff; 100_000]).is_err());
 

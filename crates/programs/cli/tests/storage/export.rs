@@ -246,3 +246,20 @@ fn workers_upload_to_s3_and_nothing_shows_before_the_client_commits() {
     check_rows(&server.path("buckets/lake/out"), &format!("FROM '{input}'"));
     check_workers(&cluster);
 }
+
+#[test]
+fn a_result_that_ends_in_the_client_is_partitioned_and_committed_too() {
+    let cluster = Cluster::start(1);
+    let input = cluster.path("in.parquet");
+    let table = write_input(&input, 3000);
+    let latest = "QUALIFY row_number() OVER (PARTITION BY day, city ORDER BY n DESC) <= 2";
+    let sql = format!("SELECT * FROM ({ROWS}) {latest}");
+    for (name, flag) in [("folder", "--replace-partitions"), ("delta", "--output-format=delta")] {
+        let output = cluster.path(name);
+        let run = ["run", &sql, "--table", &table, "--output", &output, "--request-id", name, flag];
+        for _ in 0..2 {
+            cluster.run(&[&run[..], &BY_DAY_AND_CITY].concat()).succeeded();
+        }
+        check_rows(&output, &format!("FROM '{input}' {latest}"));
+    }
+}

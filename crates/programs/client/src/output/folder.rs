@@ -16,7 +16,7 @@ use tempfile::TempDir;
 use tidewater_export::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagedFile};
 use tidewater_types::Failure;
 
-use super::partitions;
+use super::partitions::{self, sync_folder};
 use crate::{Error, Result};
 
 const OUTPUT: &str = "output";
@@ -139,10 +139,6 @@ impl StagingFolder {
         folders.iter().try_for_each(|folder| sync_folder(folder))?;
         Ok(output)
     }
-}
-
-pub(super) fn sync_folder(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
 }
 
 /// Removes the staging folders that killed clients left in `parent`. Errors are ignored.

@@ -15,7 +15,6 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tidewater_export::{PartitionValues, STAGING_PREFIX, StagedFile, parse_partition_folder};
 use tidewater_types::Failure;
 
-use super::folder::sync_folder;
 use crate::{Error, Result};
 
 /// The old files are deleted this long after the swap. A reader that had just opened an old folder would otherwise
@@ -125,6 +124,10 @@ fn swap_all(table: &Path, swaps: &[Swap]) -> io::Result<()> {
         }
     }
     parents.into_iter().try_for_each(sync_folder)
+}
+
+pub(super) fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
 }
 
 #[cfg(test)]
