@@ -103,7 +103,15 @@ pub fn conversations() -> Vec<Vec<u8>> {
         first_file: 0,
         files: 2,
     });
-    let put = [upload, ClientRequest::Publish { id, name: Some("t".into()), manifest: manifest() }];
+    let put = [
+        upload,
+        ClientRequest::Publish {
+            id,
+            name: Some("t".into()),
+            manifest: manifest(),
+            mode: tidewater_types::SaveMode::Replace,
+        },
+    ];
     let open = ClientRequest::Open { what: ReadTarget::Table("t".into()), reader };
     let read = (4..12).map(|version| submit(version, Some(CatalogVersion(version)), Vec::new()));
     let file =
@@ -151,7 +159,11 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
         extension: None,
         physical_plan: Default::default(),
         result_schema: Default::default(),
-        destination: OutputDestination { table: Some("totals".into()), replicas: 3 },
+        destination: OutputDestination {
+            table: Some("totals".into()),
+            replicas: 3,
+            mode: tidewater_types::SaveMode::Replace,
+        },
         work_factor: 1,
         peak_disk: ByteCount(100),
         estimates: Default::default(),

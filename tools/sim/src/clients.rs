@@ -9,7 +9,7 @@ use tidewater_control::protocol::{
     CatalogVersion, ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, ReadTarget, ReaderId,
     UploadRequest,
 };
-use tidewater_types::{ByteCount, Failure, JobId, JobState, StoredFile, TableManifest, WorkerId};
+use tidewater_types::{ByteCount, Failure, JobId, JobState, SaveMode, StoredFile, TableManifest, WorkerId};
 
 use crate::engine::Reachability;
 use crate::event::{Call, SimEvent};
@@ -307,7 +307,15 @@ impl Client {
         let is_whole = files.iter().all(|file| file.holders.len() >= 2);
         let copysets: Vec<_> = files.iter().map(|file| file.holders.clone()).collect();
         let manifest = TableManifest { schema: change.as_schema(), files };
-        match self.request(ClientRequest::Publish { id, name: Some(table.into()), manifest }).await {
+        match self
+            .request(ClientRequest::Publish {
+                id,
+                name: Some(table.into()),
+                manifest,
+                mode: SaveMode::Replace,
+            })
+            .await
+        {
             ClientReply::Refused(_) if !is_whole => _ = self.request(ClientRequest::Abandon(id)).await,
             // Unlike a job, an upload cannot make a file again when its holders die.
             ClientReply::Refused(failure) => {

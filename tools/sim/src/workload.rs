@@ -9,7 +9,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tidewater_types::{
     ByteCount, Exchange, FileLocation, FileSlice, InputFile, InputFormat, InputSplits, JobInput, JobPlan,
-    MergeLevel, OutputDestination, Partitioning, TableManifest, TaskDescription,
+    MergeLevel, OutputDestination, Partitioning, SaveMode, TableManifest, TaskDescription,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -145,7 +145,7 @@ pub fn plan(
         physical_plan: vec![random.random_range(2..60)].into(),
         result_schema: Bytes::new(),
         estimates: Default::default(),
-        destination: OutputDestination { table: save_as, replicas: COPIES },
+        destination: OutputDestination { table: save_as, replicas: COPIES, mode: SaveMode::Replace },
         work_factor: random.random_range(1..=3),
         peak_disk: if random.random_bool(0.2) {
             ByteCount::mib(6_000 * workers as u64)

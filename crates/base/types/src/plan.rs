@@ -43,10 +43,23 @@ pub struct PlanEstimates {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutputDestination {
-    /// The table to replace. Without one, the result is kept under the job's id until it is fetched.
+    /// The table to save to. Without one, the result is kept under the job's id until it is fetched.
     pub table: Option<String>,
     /// The number of replicas of each file. A cluster with fewer failure domains stores one replica in each.
     pub replicas: u8,
+    pub mode: SaveMode,
+}
+
+/// What a save does about a table that exists. It is checked when the save commits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SaveMode {
+    #[default]
+    Replace,
+    /// The save fails if the table exists.
+    Create,
+    /// The files are added to the table. The save fails unless the table is still the one that was published at
+    /// this catalog version, whose columns the files have.
+    Append { version: u64 },
 }
 
 /// A repartitioning that brings each range of a hash space from all tasks of the previous stage to one reduce task.

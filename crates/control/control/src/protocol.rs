@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_memory::WorkerBudget;
 use tidewater_types::{
     ByteCount, Failure, IoLimits, JobId, JobMetadata, JobPlan, JobReport, JobState, Member, QuorumRisk,
-    Slowdown, TableManifest, WorkerId,
+    SaveMode, Slowdown, TableManifest, WorkerId,
 };
 
 pub use crate::fingerprint::{InputFingerprint, RequestFingerprint};
@@ -64,7 +64,7 @@ pub enum ClientRequest {
     /// `first_file` on. The client must store no file under `id` before the first such reply.
     Upload(UploadRequest),
     /// Makes an upload's files a table. Returns [`ClientReply::Done`].
-    Publish { id: JobId, name: Option<String>, manifest: TableManifest },
+    Publish { id: JobId, name: Option<String>, manifest: TableManifest, mode: SaveMode },
     /// Abandons an upload before its lease expires. Returns [`ClientReply::Done`].
     Abandon(JobId),
     /// Moves a worker's replicas away, lets its tasks end, and then removes it. Returns [`ClientReply::Done`]

@@ -39,7 +39,10 @@ pub(crate) fn fingerprint(
     let overrides = (fan_in, levels, merge_on_reducers, task_memory, split_size, compress);
     RequestFingerprint {
         sql: digest(sql.trim().as_bytes()),
-        destination: digest(&postcard::to_stdvec(&options.destination).expect("plain data")),
+        destination: digest(
+            &postcard::to_stdvec(&(&options.destination.table, options.destination.replicas))
+                .expect("plain data"),
+        ),
         options: digest(&postcard::to_stdvec(&overrides).expect("plain data")),
         path: paths.iter().fold(0, |all: u32, path| {
             all.rotate_left(1) ^ digest(normalized(path).as_os_str().as_encoded_bytes())

@@ -28,6 +28,7 @@ mod statement;
 mod table;
 mod table_files;
 mod table_names;
+mod target;
 mod upload;
 
 pub use client::Client;
@@ -44,6 +45,6 @@ pub use tidewater_control::protocol::{
     WorkerStatus,
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides};
-pub use tidewater_sql::{ExplainMode, StatementKind};
+pub use tidewater_sql::{ExplainMode, StatementKind, split_script};
 
 use error::{no_table, unexpected_reply};

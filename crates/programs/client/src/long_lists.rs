@@ -8,7 +8,7 @@ use arrow::datatypes::Schema;
 use bytes::Bytes;
 use tidewater_control::protocol::{CatalogVersion, ReadTarget};
 use tidewater_datasource::{encode_list, encode_schema};
-use tidewater_types::{ByteCount, JobInput, JobPlan, StoredList, TableManifest};
+use tidewater_types::{ByteCount, JobInput, JobPlan, SaveMode, StoredList, TableManifest};
 
 use crate::open_upload::OpenUpload;
 use crate::{Client, Result, TableSnapshot, run_blocking};
@@ -52,7 +52,7 @@ impl Client {
             let file = upload.store(size, list.splits.into(), read_at).await?;
             Ok(TableManifest { schema: encode_schema(&Schema::empty()), files: vec![file] })
         };
-        upload.publish(None, store).await?;
+        upload.publish(None, SaveMode::Replace, store).await?;
         let snapshot = self.open(ReadTarget::Result(upload.id())).await?;
         // From now on only the snapshot, and then the job, keeps the list.
         self.release(upload.id()).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewater_control::protocol::{ClientReply, ClientRequest, UploadRequest};
 use tidewater_storage::ReplicaMeta;
-use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TableManifest, TaskError, WorkerId};
+use tidewater_types::{ByteCount, FileId, JobId, SaveMode, StoredFile, TableManifest, TaskError, WorkerId};
 use tokio::time::sleep;
 
 use crate::lease::Lease;
@@ -40,7 +40,8 @@ impl OpenUpload {
     /// Keeps the upload open while `store_all` stores its files, and then publishes them.
     pub async fn publish(
         &self,
-        name: Option<&str>,
+        name: Option<String>,
+        mode: SaveMode,
         store_all: impl Future<Output = Result<TableManifest>>,
     ) -> Result<TableManifest> {
         let id = self.id();
@@ -51,8 +52,7 @@ impl OpenUpload {
         );
         match lease.guard(store_all).await {
             Ok(manifest) => {
-                let publish =
-                    ClientRequest::Publish { id, name: name.map(String::from), manifest: manifest.clone() };
+                let publish = ClientRequest::Publish { id, name, manifest: manifest.clone(), mode };
                 self.client.change(publish, unexpected_reply).await?;
                 Ok(manifest)
             }

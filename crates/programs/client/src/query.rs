@@ -67,12 +67,6 @@ impl Client {
     pub async fn submit(&self, name: JobIdentity, prepared: PreparedJob) -> Result<()> {
         let PreparedJob { mut plan, mut reads, fingerprint, as_of, label, mut snapshots } = prepared;
         snapshots.extend(self.store_long_lists(&mut plan, &mut reads).await?);
-        // The leader lists the files of cluster tables itself.
-        for (input, _) in
-            plan.inputs.iter_mut().chain(&mut plan.side_inputs).zip(&reads).filter(|it| it.1.is_some())
-        {
-            input.files = Default::default();
-        }
         let fingerprint = name.repeatable.then(|| fingerprint.into());
         let label = JobMetadata { submitted_ms: unix_ms(SystemTime::now()), ..label };
         let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan, label };

@@ -14,7 +14,9 @@ use tidewater_control::protocol::{
 };
 use tidewater_datasource::{AllowedPaths, decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
-use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, JobId, Member};
+use tidewater_types::{
+    ByteCount, Failure, FailureKind, IoLimits, JobId, Member, OutputDestination, QuorumRisk,
+};
 use tokio::runtime::Handle;
 
 use crate::fingerprint::{combine_inputs, fingerprint, is_known_empty};
@@ -24,6 +26,7 @@ use crate::planner::{
 };
 use crate::query::PreparedJob;
 use crate::table_names::{find, find_path};
+use crate::target::TargetTable;
 use crate::{Client, Planner, Result, TableSnapshot, run_blocking};
 
 /// What a statement may refer to, apart from the cluster's tables.
@@ -50,6 +53,7 @@ pub struct CheckedQuery {
     /// One entry for each of the summary's tables.
     tables: Vec<QueryTable>,
     bound: Option<BoundStatement>,
+    target: Option<TargetTable>,
     /// The results of the jobs that have run.
     results: Vec<TableSnapshot>,
     planner: Planner,
@@ -67,6 +71,13 @@ pub enum QueryStep {
     /// The result of this job is the statement's.
     FinalJob(PreparedJob),
     Rows(LocalResult),
+    /// The planner process computed the statement's rows, and they have been saved.
+    Saved {
+        rows: u64,
+        risk: Option<QuorumRisk>,
+    },
+    /// The statement needed no rows, as DROP TABLE does not. The text says what happened.
+    Done(String),
 }
 
 /// The rows that the planner process computes, as they are read.
@@ -124,7 +135,16 @@ impl CheckedQuery {
                 .map_or(QueryTable::Cluster(None), |path| QueryTable::Path(path.into())))
         };
         let tables = summary.tables.iter().map(table).collect::<Result<_>>()?;
-        Ok(Self { sql, environment, summary, tables, bound: None, results: Vec::new(), planner })
+        Ok(Self {
+            sql,
+            environment,
+            summary,
+            tables,
+            bound: None,
+            target: None,
+            results: Vec::new(),
+            planner,
+        })
     }
 
     pub fn kind(&self) -> &StatementKind {
@@ -153,6 +173,9 @@ impl CheckedQuery {
         if self.bound.is_some() {
             return Ok(());
         }
+        if let Some(name) = self.summary.kind.target() {
+            self.target = Some(TargetTable::find(name, &self.environment.paths, client).await?);
+        }
         let mut listing = Vec::from_iter(self.environment.paths.iter().map(|(name, _)| name.clone()));
         if let Some(client) = client {
             self.planner.read_stored_files_with(client.file_opener()).await;
@@ -165,6 +188,14 @@ impl CheckedQuery {
                 *snapshot =
                     Some(client.ok_or_else(|| crate::no_table(name))?.open_for_sql(name).await?.into());
             }
+        }
+        // An insert goes only to the version whose columns it is planned for.
+        if let StatementKind::Insert { name, .. } = &self.summary.kind
+            && let Some(target) = &mut self.target
+        {
+            let position = self.summary.tables.iter().position(|table| table == name);
+            target.version =
+                position.and_then(|position| self.tables[position].snapshot()).map(|it| it.version);
         }
         listing.sort();
         listing.dedup();
@@ -192,6 +223,16 @@ impl CheckedQuery {
     /// Like the methods below, this needs the statement to be bound.
     pub fn result_schema(&self) -> Result<SchemaRef> {
         Ok(decode_schema(&self.bound().result_schema)?)
+    }
+
+    /// Where its rows go: to the table that it names, or else where the options say.
+    pub fn destination(&self, options: &JobOptions) -> OutputDestination {
+        let Some(target) = &self.target else { return options.destination.clone() };
+        OutputDestination {
+            table: Some(target.name.clone()),
+            mode: target.save_mode(self.kind()),
+            ..options.destination
+        }
     }
 
     pub fn has_jobs(&self) -> bool {
@@ -254,8 +295,13 @@ impl CheckedQuery {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
         }
         let PlanningTarget { workers, speeds, is_encrypted } = target;
-        let JobOptions { destination, overrides } = options.clone();
-        Ok(JobRequest { workers, speeds, is_encrypted, destination, overrides })
+        Ok(JobRequest {
+            workers,
+            speeds,
+            is_encrypted,
+            destination: self.destination(options),
+            overrides: options.overrides,
+        })
     }
 
     /// Gives up on work that reads from the cluster once no majority answers.
@@ -301,22 +347,42 @@ impl Client {
     /// its input. The statement must stay open until its last step, and until any rows have been read.
     pub async fn advance(&self, query: &mut CheckedQuery, options: &JobOptions) -> Result<QueryStep> {
         query.bind(Some(self)).await?;
-        if !query.has_jobs() {
-            return Ok(QueryStep::Rows(query.start_without_cluster(options).await?));
+        if let Some(target) = &query.target
+            && let Some(outcome) = target.apply_without_rows(query.kind(), self).await?
+        {
+            return Ok(QueryStep::Done(outcome));
         }
-        let (target, as_of) = self.planning_target().await?;
+        let (target, as_of) =
+            if query.has_jobs() { self.planning_target().await? } else { Default::default() };
         let progress = query.guard(query.planner.advance(query.request(target, options)?)).await?;
         Ok(match progress {
-            PlannerProgress::Rows { schema } => QueryStep::Rows(query.local_result(&schema)?),
+            PlannerProgress::Rows { schema } => {
+                match (query.local_result(&schema)?, query.destination(options)) {
+                    (rows, OutputDestination { table: None, .. }) => QueryStep::Rows(rows),
+                    (rows, destination) => {
+                        let (manifest, risk) =
+                            self.put_rows(destination, rows.schema.clone(), rows.batches()).await?;
+                        QueryStep::Saved { rows: manifest.rows(), risk }
+                    }
+                }
+            }
             PlannerProgress::Job { planned, tables, is_final } => {
                 let snapshot = |table: usize| match table.checked_sub(query.tables.len()) {
                     None => query.tables[table].snapshot(),
                     Some(result) => Some(&query.results[result]),
                 };
                 let reads = tables.iter().map(|&table| snapshot(table).map(|it| it.version));
+                let reads = Vec::from_iter(reads);
+                let mut plan = planned.plan;
+                // The leader can list a cluster table's files itself, which keeps the plan small. But it would
+                // include those of later inserts, and the jobs of one statement must all read the same rows.
+                if is_final && query.bound().jobs == 1 && query.local_scan_size().0 == 0 {
+                    let stored = plan.all_inputs_mut().zip(&reads).filter(|(_, version)| version.is_some());
+                    stored.for_each(|(input, _)| input.files = Default::default());
+                }
                 let job = PreparedJob {
-                    plan: planned.plan,
-                    reads: reads.collect(),
+                    plan,
+                    reads,
                     fingerprint: query.fingerprint(options),
                     as_of,
                     label: Default::default(),

@@ -20,7 +20,8 @@ use tidewater_datasource::{
 };
 use tidewater_sys::{CancellationToken, ScratchFile};
 use tidewater_types::{
-    ByteCount, InputFile, InputSplits, JobInput, QuorumRisk, Split, StoredFile, TableManifest, TaskError,
+    ByteCount, InputFile, InputSplits, JobInput, OutputDestination, QuorumRisk, Split, StoredFile,
+    TableManifest, TaskError,
 };
 
 use crate::open_upload::OpenUpload;
@@ -80,15 +81,15 @@ impl Drop for CancelOnDrop {
 }
 
 impl Client {
-    /// Stores the files at `path` as a table, replacing `name` atomically, and then calls
+    /// Stores the files at `path` as a table, in one commit, and then calls
     /// [`Client::confirm_save`]. After each split, `progress` receives its size and that of the whole input.
     pub async fn put(
         &self,
-        name: &str,
+        destination: OutputDestination,
         path: &str,
-        copies: u8,
         progress: impl Fn(ByteCount, ByteCount),
     ) -> Result<(TableManifest, Option<QuorumRisk>)> {
+        let OutputDestination { table, replicas: copies, mode } = destination;
         let path = path.to_owned();
         let (input, schema, copies_files) = run_blocking(move || {
             let table = resolve_table(&path)?;
@@ -103,17 +104,16 @@ impl Client {
         let upload = OpenUpload::begin(self, input.size(), copies).await?;
         let stop = CancelOnDrop(CancellationToken::default());
         let uploader = Arc::new(Uploader { upload, input, schema, copies_files, cancel: stop.0.clone() });
-        let manifest = uploader.upload.publish(Some(name), uploader.store_all(progress)).await?;
+        let manifest = uploader.upload.publish(table, mode, uploader.store_all(progress)).await?;
         Ok((manifest, self.confirm_save().await?))
     }
 }
 
 impl Client {
     /// Stores rows as a table, as [`Client::put`] stores files. They pass through the temporary folder.
-    pub async fn put_rows(
+    pub(crate) async fn put_rows(
         &self,
-        name: &str,
-        replicas: u8,
+        destination: OutputDestination,
         schema: SchemaRef,
         batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
     ) -> Result<(TableManifest, Option<QuorumRisk>)> {
@@ -129,7 +129,7 @@ impl Client {
             Ok(writer.finish().map(drop)?)
         })
         .await?;
-        self.put(name, &text, replicas, |_, _| {}).await
+        self.put(destination, &text, |_, _| {}).await
     }
 }
 

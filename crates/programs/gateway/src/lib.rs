@@ -23,6 +23,8 @@ pub struct Gateway {
     pub token: BearerToken,
     /// The external tables, and where their files may be.
     pub environment: QueryEnvironment,
+    /// Whether to refuse the statements that change tables.
+    pub is_read_only: bool,
     /// The limit on concurrent Flight SQL queries. A query counts from planning until its last row is read.
     pub max_queries: u16,
     /// The limits of the child process that plans each query and runs its local part.

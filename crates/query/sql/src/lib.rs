@@ -16,17 +16,18 @@ mod coerce;
 mod context;
 mod deferred;
 mod dialect;
+mod insert;
 mod local;
 mod lower;
 mod names;
 mod operators;
-mod parameters;
 mod parse;
 mod precedence;
 mod pushdown;
 mod query_plan;
 mod rules;
 mod statement;
+mod text;
 mod typed;
 
 use std::panic::resume_unwind;
@@ -37,11 +38,13 @@ use tidewater_expr::AggregateQuery;
 use tidewater_types::{ByteCount, Failure};
 
 pub use self::local::{Batches, InputId, LocalInputs, LocalPlan, LocalRows};
-pub use self::parameters::Placeholders;
 pub use self::parse::{CATALOG, SCHEMA};
 pub use self::pushdown::WorkerQuery;
 pub use self::query_plan::{QueryPhase, QueryPlan};
-pub use self::statement::{ExplainMode, PlanningCatalog, StatementKind, StatementSummary, TableInfo};
+pub use self::statement::{
+    ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
+};
+pub use self::text::{Placeholders, split_script};
 
 /// The stack is large enough to copy and drop the deepest tree that the longest query can produce.
 pub const PLANNING_STACK_BYTES: usize = 256 << 20;

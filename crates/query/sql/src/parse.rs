@@ -3,12 +3,13 @@
 use std::ops::ControlFlow;
 
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
+use datafusion_sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion_sql::sqlparser::ast::{self, Visit, Visitor};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::parser::{Parser, ParserError};
 
 use crate::precedence;
-use crate::statement::{ExplainMode, StatementKind, StatementSummary};
+use crate::statement::{ExplainMode, IfExists, StatementKind, StatementSummary};
 
 /// Tools expect every table to be in a schema, and that in a catalog. There is one of each.
 pub const CATALOG: &str = "tidewater";
@@ -38,6 +39,9 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
     let mut finder = TableFinder::default();
     if let ControlFlow::Break(error) = query.visit(&mut finder) {
         return Err(error);
+    }
+    if let StatementKind::Insert { name, .. } = &kind {
+        finder.add(name);
     }
     Ok(ParsedStatement { summary: StatementSummary { explain, kind, tables: finder.tables }, query })
 }
@@ -75,12 +79,78 @@ fn classify(statement: ast::Statement) -> Result<(StatementKind, Option<ast::Que
         ast::Statement::ShowTables { show_options, .. } if show_options.to_string().is_empty() => {
             (StatementKind::ShowTables, None)
         }
+        ast::Statement::CreateTable(create) => create_table(create)?,
+        ast::Statement::Insert(insert) => insert_into(insert)?,
+        ast::Statement::Drop { object_type: ast::ObjectType::Table, if_exists, ref names, .. }
+            if names.len() == 1 =>
+        {
+            (
+                StatementKind::DropTable {
+                    name: unqualified_name(&names[0])?.value.clone(),
+                    must_exist: !if_exists,
+                },
+                None,
+            )
+        }
         other => {
             let text = other.to_string();
             let keywords = Vec::from_iter(text.split(' ').take(2)).join(" ");
             return not_impl_err!("the statement {keywords} in this form");
         }
     })
+}
+
+/// A table that is declared by its columns is the result of a query with no rows.
+fn create_table(mut create: ast::CreateTable) -> Result<(StatementKind, Option<ast::Query>)> {
+    let if_exists = match (create.or_replace, create.if_not_exists) {
+        (false, false) => IfExists::Fail,
+        (true, false) => IfExists::Replace,
+        (false, true) => IfExists::DoNothing,
+        (true, true) => return plan_err!("OR REPLACE and IF NOT EXISTS contradict each other"),
+    };
+    let columns = std::mem::take(&mut create.columns);
+    let query = match create.query.take() {
+        Some(query) if columns.is_empty() => *query,
+        None if !columns.is_empty() && columns.iter().all(|column| column.options.is_empty()) => {
+            let nulls =
+                columns.iter().map(|column| format!("CAST(NULL AS {}) AS {}", column.data_type, column.name));
+            parse_query(&format!("SELECT {} LIMIT 0", Vec::from_iter(nulls).join(", ")))?
+        }
+        _ => {
+            return not_impl_err!(
+                "this form of CREATE TABLE; give either AS and a query, or columns without constraints"
+            );
+        }
+    };
+    let name = unqualified_name(&create.name)?.value.clone();
+    let plain = CreateTableBuilder::new(create.name.clone())
+        .or_replace(create.or_replace)
+        .if_not_exists(create.if_not_exists);
+    refuse(&[(plain.build().to_string() != create.to_string(), "options of CREATE TABLE")])?;
+    Ok((StatementKind::CreateTable { name, if_exists }, Some(query)))
+}
+
+fn insert_into(insert: ast::Insert) -> Result<(StatementKind, Option<ast::Query>)> {
+    let (ast::TableObject::TableName(table), Some(query)) = (&insert.table, insert.source) else {
+        return not_impl_err!("INSERT without a table and a query");
+    };
+    refuse(&[
+        (
+            insert.overwrite || insert.partitioned.is_some(),
+            "INSERT OVERWRITE and PARTITION; use CREATE OR REPLACE TABLE",
+        ),
+        (
+            insert.or.is_some() || insert.on.is_some() || insert.ignore || insert.replace_into,
+            "INSERT with conflict rules",
+        ),
+        (insert.returning.is_some() || insert.output.is_some(), "RETURNING"),
+    ])?;
+    let columns = insert.columns.iter().map(|column| Ok(unqualified_name(column)?.value.clone()));
+    let kind = StatementKind::Insert {
+        name: unqualified_name(table)?.value.clone(),
+        columns: columns.collect::<Result<_>>()?,
+    };
+    Ok((kind, Some(*query)))
 }
 
 fn parse_query(sql: &str) -> Result<ast::Query> {
@@ -154,6 +224,14 @@ struct TableFinder {
     enclosing: Vec<Ctes>,
 }
 
+impl TableFinder {
+    fn add(&mut self, name: &String) {
+        if !self.tables.contains(name) {
+            self.tables.push(name.clone());
+        }
+    }
+}
+
 struct Ctes {
     names: Vec<String>,
     /// A query's CTEs are visited first, and each becomes visible only after its own definition.
@@ -186,10 +264,6 @@ impl Visitor for TableFinder {
         if visible.any(|cte| refers_to_cte(name, cte)) {
             return ControlFlow::Continue(());
         }
-        control_flow(unqualified_name(name).map(|name| {
-            if !self.tables.contains(&name.value) {
-                self.tables.push(name.value.clone());
-            }
-        }))
+        control_flow(unqualified_name(name).map(|name| self.add(&name.value)))
     }
 }

@@ -6,7 +6,7 @@
 
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion_common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion_common::{DataFusionError, Result, ScalarValue, not_impl_err};
+use datafusion_common::{DataFusionError, Result, ScalarValue};
 use datafusion_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Subquery, lit};
 use tidewater_expr::compile::root_cause;
 use tidewater_types::Failure;
@@ -17,7 +17,7 @@ use crate::lower::typed_literal;
 use crate::parse::{ParsedStatement, parse};
 use crate::pushdown::{WorkerQuery, push_down};
 use crate::statement::{PlanningCatalog, StatementKind};
-use crate::{bind, deferred};
+use crate::{bind, deferred, insert};
 
 pub struct QueryPlan {
     context: Context,
@@ -45,11 +45,16 @@ impl QueryPlan {
             let Some(mut query) = query else {
                 return match summary.kind {
                     StatementKind::ShowTables => Self::of_text(context, &["name"], listing),
-                    _ => not_impl_err!("planning a statement that runs no query"),
+                    _ => Self::of_text(context, &["rows"], Vec::new()),
                 };
             };
-            let names = bind::bind(&context, &mut query)?;
-            let plan = deferred::expand(context.plan_query(query)?)?;
+            let mut names = bind::bind(&context, &mut query)?;
+            let mut plan = deferred::expand(context.plan_query(query)?)?;
+            if let StatementKind::Insert { name, columns } = &summary.kind {
+                let table = &context.table(name)?.schema;
+                plan = insert::conform(plan, table, columns)?;
+                names = table.fields().iter().map(|field| field.name().clone()).collect();
+            }
             let planned = Self::of_logical_plan(context, plan, names)?;
             if summary.kind != StatementKind::Describe {
                 return Ok(planned);

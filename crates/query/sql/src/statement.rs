@@ -28,6 +28,38 @@ pub enum StatementKind {
     /// Lists the columns of a table or a query.
     Describe,
     ShowTables,
+    CreateTable {
+        name: String,
+        if_exists: IfExists,
+    },
+    /// The table is also among the [`StatementSummary::tables`]. `columns` is empty if the statement names none.
+    Insert {
+        name: String,
+        columns: Vec<String>,
+    },
+    DropTable {
+        name: String,
+        must_exist: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IfExists {
+    Fail,
+    Replace,
+    DoNothing,
+}
+
+impl StatementKind {
+    /// The cluster table that the statement changes, if any.
+    pub fn target(&self) -> Option<&str> {
+        match self {
+            Self::CreateTable { name, .. } | Self::Insert { name, .. } | Self::DropTable { name, .. } => {
+                Some(name)
+            }
+            Self::Query | Self::Describe | Self::ShowTables => None,
+        }
+    }
 }
 
 /// What a statement is planned against.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{
-    ByteCount, FailureKind, FileId, FileLocation, InputFile, JobId, JobMetadata, JobPlan, OutputDestination,
-    OutputReport, RedoneReport, WorkerId,
+    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobMetadata, JobPlan, JobReport,
+    JobState, OutputDestination, OutputReport, RedoneReport, SaveMode, WorkerId,
 };
 
 use super::{ReplicaMove, TableFile, TableVersion};
@@ -40,6 +40,7 @@ pub(crate) enum CatalogCommand {
         name: Option<String>,
         schema: Bytes,
         files: Chunk,
+        mode: SaveMode,
     },
     /// Abandons an upload, or a plan that has only partly arrived.
     Abandon(JobId),
@@ -111,6 +112,22 @@ pub(crate) struct JobCompletion {
     /// The encoded report. It takes the SQL text and about 300 bytes, and in a small cluster 10 to 20 bytes
     /// per worker.
     pub report: Bytes,
+}
+
+impl JobCompletion {
+    /// Turns the completion of a job that succeeded into one that failed.
+    pub(super) fn fail(&mut self, failure: Failure) {
+        self.result = Err(failure.kind);
+        self.output = OutputReport::default();
+        let report = JobReport {
+            state: JobState::Failed,
+            error: Some(failure),
+            output: OutputReport::default(),
+            coverage: None,
+            ..crate::decode_from_log(&self.report)
+        };
+        self.report = crate::encode(&report);
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

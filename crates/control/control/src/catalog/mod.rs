@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_consensus::Membership;
 use tidewater_memory::WorkerBudget;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, WorkerId,
+    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, SaveMode, WorkerId,
 };
 
 pub(crate) use self::command::{CatalogCommand, Chunk, JobCompletion, NewJob};
@@ -97,7 +97,9 @@ impl Catalog {
             CatalogCommand::BeginUpload { id, as_of, copies } => {
                 self.jobs.begin_upload(id, as_of, copies, at)
             }
-            CatalogCommand::Publish { id, name, schema, files } => self.publish(id, name, schema, files),
+            CatalogCommand::Publish { id, name, schema, files, mode } => {
+                self.publish(id, name, mode, schema, files)
+            }
             CatalogCommand::Abandon(id) => {
                 self.jobs.end_upload(id, Err(FailureKind::Cancelled));
                 Ok(())
@@ -215,6 +217,7 @@ impl Catalog {
             job.list_files(&tables);
         }
         self.check_plan(&job.plan)?;
+        self.tables.check_save(job.destination.table.as_deref(), job.destination.mode)?;
         let id = job.id;
         self.jobs.accept(job, self.version)?;
         changes.push(CatalogChange::JobAccepted(id));
@@ -223,13 +226,19 @@ impl Catalog {
 
     /// Only the first end of a job has any effect, so a result is never published twice or after a
     /// cancellation.
-    fn end(&mut self, id: JobId, ending: JobCompletion, changes: &mut Vec<CatalogChange>) {
+    fn end(&mut self, id: JobId, mut ending: JobCompletion, changes: &mut Vec<CatalogChange>) {
+        if let Some(OpenJob { job, .. }) = self.jobs.open(id).filter(|_| ending.result.is_ok())
+            && let Err(conflict) =
+                self.tables.check_save(job.destination.table.as_deref(), job.destination.mode)
+        {
+            ending.fail(Failure::data(conflict.message));
+        }
         let result = ending.result.clone().ok().map(|(schema, last)| (schema, self.jobs.complete(id, last)));
         let Some(job) = self.jobs.end(id, &ending) else { return };
         if let Some((schema, files)) = result {
             let files = files.expect("the staged chunks of an open job are never abandoned");
             let table = TableVersion::new(id, job.destination.replicas, schema, &files, &self.members);
-            self.tables.publish(self.version, job.destination.table, table);
+            self.tables.publish(self.version, job.destination.table, job.destination.mode, table);
         }
         changes.push(CatalogChange::JobEnded(id));
     }
@@ -238,6 +247,7 @@ impl Catalog {
         &mut self,
         id: JobId,
         name: Option<String>,
+        mode: SaveMode,
         schema: Bytes,
         last: Chunk,
     ) -> Result<(), Failure> {
@@ -247,8 +257,14 @@ impl Catalog {
         if name.is_some() {
             self.members.check_replicas(listing::unpack(&files))?;
         }
+        self.tables.check_save(name.as_deref(), mode)?;
         self.jobs.end_upload(id, Ok(()));
-        self.tables.publish(self.version, name, TableVersion::new(id, copies, schema, &files, &self.members));
+        self.tables.publish(
+            self.version,
+            name,
+            mode,
+            TableVersion::new(id, copies, schema, &files, &self.members),
+        );
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! Every version of a table that may still be read, and the locations of its files.
 //!
-//! One log entry publishes a whole version, and after that only the holders of its files change. A version
+//! One log entry publishes a whole version, and after that the holders of its files may change. An insert
+//! adds files to its end, also in one entry, so the files that a reader was given stay where they are. A version
 //! that is replaced, dropped or released is *retired*. New readers cannot find it by name, but its files stay
 //! until the leader, which tracks the readers' leases, purges it.
 
@@ -8,7 +9,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TableManifest, WorkerId};
+use tidewater_types::{ByteCount, Failure, FileId, JobId, SaveMode, StoredFile, TableManifest, WorkerId};
 
 use super::Members;
 use super::listing::{self, MAX_REPLICAS};
@@ -163,7 +164,33 @@ impl Tables {
         ByteCount((names.chain(tables).sum::<usize>() + more_files * size_of::<TableFile>()) as u64)
     }
 
-    pub(super) fn publish(&mut self, version: CatalogVersion, name: Option<String>, mut table: TableVersion) {
+    /// Fails if a save in this mode cannot be published now.
+    pub fn check_save(&self, name: Option<&str>, mode: SaveMode) -> Result<(), Failure> {
+        let Some(name) = name else { return Ok(()) };
+        match (mode, self.named(name)) {
+            (SaveMode::Create, Some(_)) => {
+                Err(Failure::invalid(format!("the table \"{name}\" exists already")))
+            }
+            (SaveMode::Append { version }, current) if current != Some(CatalogVersion(version)) => Err(
+                Failure::invalid(format!("the table \"{name}\" was dropped or replaced during the insert")),
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    /// [`Self::check_save`] must have passed.
+    pub(super) fn publish(
+        &mut self,
+        version: CatalogVersion,
+        name: Option<String>,
+        mode: SaveMode,
+        mut table: TableVersion,
+    ) {
+        if let (Some(_), SaveMode::Append { version }) = (&name, mode) {
+            let target = self.versions.get_mut(&CatalogVersion(version)).expect("a named version exists");
+            target.files = std::mem::take(&mut target.files).into_iter().chain(table.files).collect();
+            return;
+        }
         if let Some(name) = name {
             self.drop_name(&name);
             self.names.insert(name, version);

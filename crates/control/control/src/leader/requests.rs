@@ -113,7 +113,7 @@ impl RequestHandler<'_> {
                 propose(cx, &CatalogCommand::Drop { id: *id, name: name.clone(), as_of: *as_of }, None, None)
             }
             ClientRequest::Upload(upload) => self.upload(cx, upload)?,
-            ClientRequest::Publish { id, name, manifest } => {
+            ClientRequest::Publish { id, name, manifest, .. } => {
                 name.as_deref().map(check_name).transpose()?;
                 check_files(&manifest.files)?;
                 self.publish(cx, *id, manifest, request)?

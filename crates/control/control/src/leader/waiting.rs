@@ -145,12 +145,12 @@ impl PendingRequests {
         };
         for (call_id, wait) in self.take(is_answered) {
             if let WaitFor::ReplicaCheck(.., request) = wait
-                && let ClientRequest::Publish { id, name, manifest } = *request
+                && let ClientRequest::Publish { id, name, manifest, mode } = *request
             {
                 let files = chunked_proposal::last(cx, id, &listing::pack(&manifest.files));
                 let action = propose(
                     cx,
-                    &CatalogCommand::Publish { id, name, schema: manifest.schema, files },
+                    &CatalogCommand::Publish { id, name, schema: manifest.schema, files, mode },
                     None,
                     None,
                 );

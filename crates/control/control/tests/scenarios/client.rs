@@ -8,7 +8,7 @@ use tidewater_control::protocol::{
 use tidewater_control::{CallId, ControlEvent};
 use tidewater_types::{
     ByteCount, Exchange, FileId, FileLocation, InputFile, InputFormat, JobId, JobInput, JobPlan, JobReport,
-    JobState, OutputDestination, StoredFile, TableManifest, WorkerId,
+    JobState, OutputDestination, SaveMode, StoredFile, TableManifest, WorkerId,
 };
 
 use crate::cluster::{SECOND, TestCluster};
@@ -35,7 +35,11 @@ pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
         extension: None,
         physical_plan: Bytes::new(),
         result_schema: Bytes::new(),
-        destination: OutputDestination { table: table.map(String::from), replicas: 3 },
+        destination: OutputDestination {
+            table: table.map(String::from),
+            replicas: 3,
+            mode: SaveMode::Replace,
+        },
         work_factor: 1,
         peak_disk: size,
         estimates: Default::default(),
@@ -135,7 +139,12 @@ impl TestCluster {
     pub fn put(&mut self, name: &str, files: u32) -> TableManifest {
         let (id, manifest) = self.upload(files);
         assert_eq!(
-            self.request(ClientRequest::Publish { id, name: Some(name.into()), manifest: manifest.clone() }),
+            self.request(ClientRequest::Publish {
+                id,
+                name: Some(name.into()),
+                manifest: manifest.clone(),
+                mode: SaveMode::Replace
+            }),
             ClientReply::Done
         );
         manifest

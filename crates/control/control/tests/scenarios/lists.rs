@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_control::protocol::{ClientReply, ClientRequest, JobSubmission, LEASE_DURATION};
-use tidewater_types::{ByteCount, FileLocation, InputFile};
+use tidewater_types::{ByteCount, FileLocation, InputFile, SaveMode};
 
 use crate::client::plan;
 use crate::cluster::{MS, SECOND, TestCluster};
@@ -47,7 +47,12 @@ fn a_long_list_arrives_whole_whenever_its_leader_dies() {
         let mut cluster = TestCluster::new(5);
         let (id, mut manifest) = cluster.upload(4096);
         manifest.files.extend(cluster.upload(4096).1.files);
-        let publish = ClientRequest::Publish { id, name: Some("scans".into()), manifest: manifest.clone() };
+        let publish = ClientRequest::Publish {
+            id,
+            name: Some("scans".into()),
+            manifest: manifest.clone(),
+            mode: SaveMode::Replace,
+        };
         // The retry was planned again, and has a different plan.
         let first = long_submission(&mut cluster, 8000);
         let second = JobSubmission { id: first.id, ..long_submission(&mut cluster, 9000) };

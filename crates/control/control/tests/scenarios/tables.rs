@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use tidewater_control::ControlEvent;
 use tidewater_control::protocol::{ClientReply, ClientRequest, LEASE_DURATION};
+use tidewater_types::{JobId, SaveMode};
 
 use crate::client::{READER, plan};
 use crate::cluster::{SECOND, TestCluster};
@@ -59,7 +60,12 @@ fn an_abandoned_upload_is_collected_and_can_no_longer_be_published() {
     assert_eq!(cluster.files(), 6);
     cluster.run_until(4 * SECOND, |cluster| cluster.files() == 0);
     assert!(matches!(
-        cluster.request(ClientRequest::Publish { id, name: Some("late".into()), manifest }),
+        cluster.request(ClientRequest::Publish {
+            id,
+            name: Some("late".into()),
+            manifest,
+            mode: SaveMode::Replace
+        }),
         ClientReply::Refused(_)
     ));
 }
@@ -70,7 +76,12 @@ fn a_table_with_one_copy_is_not_saved() {
     let (id, mut manifest) = cluster.upload(2);
     manifest.files[1].holders.truncate(1);
     assert!(matches!(
-        cluster.request(ClientRequest::Publish { id, name: Some("frail".into()), manifest }),
+        cluster.request(ClientRequest::Publish {
+            id,
+            name: Some("frail".into()),
+            manifest,
+            mode: SaveMode::Replace
+        }),
         ClientReply::Refused(_)
     ));
 }
@@ -81,7 +92,12 @@ fn an_upload_is_not_saved_on_holders_that_have_just_died() {
     let (id, manifest) = cluster.upload(1);
     cluster.crash_two_holders(manifest.files[0].id);
     assert!(matches!(
-        cluster.request(ClientRequest::Publish { id, name: Some("frail".into()), manifest }),
+        cluster.request(ClientRequest::Publish {
+            id,
+            name: Some("frail".into()),
+            manifest,
+            mode: SaveMode::Replace
+        }),
         ClientReply::Refused(_)
     ));
 }
@@ -135,7 +151,12 @@ fn a_worker_whose_log_lags_keeps_the_files_of_an_upload_that_it_has_not_heard_of
     cluster.run_for(2 * SECOND);
     assert!(cluster.is_fully_replicated(&manifest));
     assert_eq!(
-        cluster.request(ClientRequest::Publish { id, name: Some("scans".into()), manifest }),
+        cluster.request(ClientRequest::Publish {
+            id,
+            name: Some("scans".into()),
+            manifest,
+            mode: SaveMode::Replace
+        }),
         ClientReply::Done
     );
 }
@@ -284,4 +305,40 @@ fn an_unlisted_last_replica_is_listed_again_and_copied() {
     cluster.run_until(30 * SECOND, |cluster| cluster.is_fully_replicated(&table));
     let listed = cluster.open("scans").unwrap().1.files.remove(0).holders;
     assert!(listed.contains(&cluster.id(holders[0])), "{listed:?}");
+}
+
+fn submit_in_mode(cluster: &mut TestCluster, task_ms: u32, mode: SaveMode) -> JobId {
+    let mut plan = plan(2, task_ms, Some("totals"));
+    plan.destination.mode = mode;
+    cluster.submit(plan)
+}
+
+#[test]
+fn concurrent_inserts_all_count_across_an_election() {
+    let mut cluster = TestCluster::new(5);
+    let first = cluster.put("totals", 5);
+    let (version, _) = cluster.open("totals").unwrap();
+    let jobs = [0; 2].map(|_| submit_in_mode(&mut cluster, 1000, SaveMode::Append { version: version.0 }));
+    cluster.restart(cluster.leader().unwrap());
+    let inserted: u64 = jobs.iter().map(|&job| cluster.finish(job).output.rows).sum();
+    cluster.run_for(2 * LEASE_DURATION);
+    let (_, table) = cluster.open("totals").unwrap();
+    assert!(inserted > 0 && table.files.starts_with(&first.files) && cluster.is_fully_replicated(&table));
+    assert_eq!(table.rows(), first.rows() + inserted);
+}
+
+#[test]
+fn a_save_whose_table_has_changed_since_it_was_accepted_fails_and_leaves_nothing() {
+    let mut cluster = TestCluster::new(5);
+    let create = submit_in_mode(&mut cluster, 20_000, SaveMode::Create);
+    cluster.put("totals", 1);
+    let version = cluster.open("totals").unwrap().0.0;
+    let append = submit_in_mode(&mut cluster, 20_000, SaveMode::Append { version });
+    let latest = cluster.put("totals", 2);
+    cluster.run_for(30 * SECOND);
+    for (job, words) in [(create, "exists already"), (append, "dropped or replaced")] {
+        assert!(cluster.report(ClientRequest::Job(job)).error.unwrap().message.contains(words));
+    }
+    cluster.run_until(3 * LEASE_DURATION, |cluster| cluster.files() == 6);
+    assert_eq!(cluster.open("totals").unwrap().1, latest);
 }

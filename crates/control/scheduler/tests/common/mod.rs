@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{
     ByteCount, Exchange, FileId, FileLocation, InputFile, InputFormat, JobInput, JobPlan, Member, MergeLevel,
-    OutputDestination, StoredFile, TaskDescription, TaskOutput, TaskStats, WorkerId,
+    OutputDestination, SaveMode, StoredFile, TaskDescription, TaskOutput, TaskStats, WorkerId,
 };
 
 pub fn member(id: u64, label: u64, slots: u32) -> Member {
@@ -51,7 +51,7 @@ pub fn plan(input: JobInput, exchanges: Vec<Exchange>) -> JobPlan {
         extension: None,
         physical_plan: Bytes::new(),
         result_schema: Bytes::new(),
-        destination: OutputDestination { table: Some("totals".into()), replicas: 3 },
+        destination: OutputDestination { table: Some("totals".into()), replicas: 3, mode: SaveMode::Replace },
         work_factor: 3,
         peak_disk: ByteCount(0),
         estimates: Default::default(),

@@ -38,6 +38,9 @@ pub struct ServeArgs {
     #[arg(long, value_name = "N", env = "TIDEWATER_MAX_QUERIES", default_value_t = 32)]
     #[arg(value_parser = value_parser!(u16).range(1..=256))]
     pub max_queries: u16,
+    /// Refuse CREATE TABLE, INSERT INTO and DROP TABLE
+    #[arg(long, env = "TIDEWATER_READ_ONLY")]
+    pub read_only: bool,
     #[command(flatten)]
     pub planning: PlanningArgs,
     #[command(flatten)]

@@ -89,6 +89,14 @@ impl JobMonitor {
         self.has_unconfirmed_save = true;
     }
 
+    pub fn has_output(&self) -> bool {
+        self.output.is_some()
+    }
+
+    pub fn print_nothing(&mut self) {
+        self.delivery.format = None;
+    }
+
     pub fn expect_no_final_job(&mut self) {
         self.has_final_job = false;
     }

@@ -2,9 +2,10 @@
 
 use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, InputFingerprint, JobIdentity, JobOptions, LocalResult,
-    PlanOverrides, Planner, PlanningTarget, PreparedJob, QueryEnvironment, QueryStep, check_table_names,
+    PlanOverrides, Planner, PlanningTarget, PreparedJob, QueryEnvironment, QueryStep, StatementKind,
+    check_table_names, split_script,
 };
-use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, OutputDestination};
+use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, OutputDestination, SaveMode};
 
 use super::monitor::JobMonitor;
 use super::{ClusterLocation, warn_of_quorum_risk, warn_of_single_replica};
@@ -21,31 +22,61 @@ const PLANNING: &str = "Planning";
 /// One process takes long enough to read this much that the user should know that no worker helps.
 const LARGE_LOCAL_SCAN: ByteCount = ByteCount::mib(10 << 10);
 
+/// Runs each statement of the text in turn, and stops at the first that fails.
 pub async fn run(mut args: RunArgs) -> Result<()> {
     let interrupts = Interrupts::listen()?;
     let name = JobIdentity::new(args.request_id.as_deref());
+    // The options for the result apply to the last statement, but are checked before the first one runs.
     let monitor = interrupts.guard(JobMonitor::new(name.id, std::mem::take(&mut args.delivery))).await?;
-    let mut running = QueryRun { args, name, monitor, temporary: None, is_retry: false };
-    let outcome = running.run(&interrupts).await;
-    running.monitor.finish(outcome)
+    let save = args.save.take();
+    let mut last = QueryRun { args: &args, name, monitor, save, temporary: None, is_retry: false };
+    let outcome = last.run_script(&interrupts).await;
+    last.monitor.finish(outcome)
 }
 
-struct QueryRun {
-    args: RunArgs,
+/// Runs one statement.
+struct QueryRun<'a> {
+    args: &'a RunArgs,
     name: JobIdentity,
     monitor: JobMonitor,
+    /// The table that the statement saves to.
+    save: Option<String>,
     temporary: Option<TemporaryCluster>,
     /// Whether the cluster had accepted this request before.
     is_retry: bool,
 }
 
-impl QueryRun {
-    async fn run(&mut self, interrupts: &Interrupts) -> Result<()> {
+impl QueryRun<'_> {
+    async fn run_script(&mut self, interrupts: &Interrupts) -> Result<()> {
         check_table_names(&self.args.tables)?;
         let sql = match &self.args.file {
             Some(path) => std::fs::read_to_string(path).map_err(invalid_path(path))?,
             None => self.args.sql.clone().unwrap_or_default(),
         };
+        let statements = split_script(&sql)?;
+        let (last, earlier) = statements.split_last().expect("a script has a statement");
+        if !earlier.is_empty() && (self.args.detach || self.name.repeatable) {
+            return Err(
+                Failure::invalid("--detach and --request-id are for one statement, not for several").into()
+            );
+        }
+        for statement in earlier {
+            let name = JobIdentity::new(None);
+            let delivery = DeliveryArgs {
+                format: self.monitor.format(),
+                deadline: self.monitor.deadline(),
+                ..DeliveryArgs::default()
+            };
+            let monitor = JobMonitor::new(name.id, delivery).await?;
+            let mut run =
+                QueryRun { args: self.args, name, monitor, save: None, temporary: None, is_retry: false };
+            let outcome = run.run(statement.to_string(), interrupts).await;
+            run.monitor.finish(outcome)?;
+        }
+        self.run(last.to_string(), interrupts).await
+    }
+
+    async fn run(&mut self, sql: String, interrupts: &Interrupts) -> Result<()> {
         let checking = CheckedQuery::check(sql.clone(), self.environment(), self.planner());
         let query = interrupts
             .guard(async { Ok::<_, Error>(with_spinner("Looking at the input", checking).await) })
@@ -60,6 +91,7 @@ impl QueryRun {
             &self.args.keys,
             self.args.leader_timeout,
         )?;
+        let target = query.as_ref().ok().and_then(|query| query.kind().target()).map(String::from);
         let binding = async {
             let mut query = query?;
             query.bind(Some(&client)).await.map(|()| query)
@@ -68,6 +100,7 @@ impl QueryRun {
             Ok(query) => self.run_query(&client, query, interrupts).await,
             Err(Error::Failed(cause)) if self.name.repeatable && cause.kind != FailureKind::Cancelled => {
                 interrupts.guard(self.recognize_unplanned(&client, &sql, cause)).await?;
+                self.save = self.save.take().or(target);
                 self.run_final_job(&client, None, false, interrupts).await
             }
             Err(error) => Err(error),
@@ -94,7 +127,7 @@ impl QueryRun {
         if !query.has_jobs() && query.explain_mode() == ExplainMode::No {
             self.check_delivery(&query)?;
             let rows = interrupts.guard(query.start_without_cluster(&options)).await?;
-            return interrupts.guard(self.deliver_rows(None, rows)).await;
+            return interrupts.guard(self.deliver_rows(rows)).await;
         }
         let cluster = interrupts.guard(self.temporary.insert(TemporaryCluster::new()?).start(size)).await?;
         let client = Client::new(cluster.addresses(), self.args.leader_timeout.leader_timeout, None);
@@ -130,6 +163,7 @@ impl QueryRun {
         }
         let is_analyzing = explain == ExplainMode::Analyze;
         self.check_delivery(query)?;
+        self.save = query.destination(&options).table;
         if self.name.repeatable {
             let fingerprint = query.fingerprint(&options);
             self.is_retry = interrupts.guard(client.recognize(self.name.id, fingerprint)).await?;
@@ -148,8 +182,15 @@ impl QueryRun {
                     self.monitor.succeed_locally(None);
                     return Ok(());
                 }
-                QueryStep::Rows(rows) => {
-                    return interrupts.guard(self.deliver_rows(Some(client), rows)).await;
+                QueryStep::Rows(rows) => return interrupts.guard(self.deliver_rows(rows)).await,
+                QueryStep::Saved { rows, risk } => {
+                    warn_of_quorum_risk(risk);
+                    return interrupts.guard(self.deliver_saved(client, rows)).await;
+                }
+                QueryStep::Done(outcome) => {
+                    note(outcome);
+                    self.monitor.succeed_locally(None);
+                    return Ok(());
                 }
             }
         }
@@ -158,6 +199,21 @@ impl QueryRun {
 
     fn check_delivery(&mut self, query: &CheckedQuery) -> Result<()> {
         self.monitor.check_schema(&*query.result_schema()?)?;
+        if query.kind().target().is_some() {
+            let is_insert = matches!(query.kind(), StatementKind::Insert { .. });
+            if self.save.is_some() || self.monitor.has_output() {
+                return Err(Failure::invalid(
+                    "--save and --output are for queries, and this statement has no result",
+                )
+                .into());
+            }
+            if is_insert && self.name.repeatable && !query.ends_with_job() {
+                let message = "--request-id cannot keep this INSERT from running twice, because it ends in the client. \
+                               EXPLAIN shows what runs where";
+                return Err(Failure::invalid(message).into());
+            }
+            self.monitor.print_nothing();
+        }
         if !query.ends_with_job() {
             self.monitor.expect_no_final_job();
         }
@@ -199,18 +255,16 @@ impl QueryRun {
         job.with_label(self.args.request_id.clone(), self.monitor.deadline().map(Into::into))
     }
 
-    /// Saves, exports and prints the rows of a statement that ends in the client.
-    async fn deliver_rows(&mut self, client: Option<&Client>, rows: LocalResult) -> Result<()> {
-        let Some((table, client)) = self.args.save.as_ref().zip(client) else {
-            self.monitor.print_unless_exported(Format::Table);
-            return self.monitor.deliver_rows(rows.schema.clone(), rows.batches()).await;
-        };
-        let (manifest, risk) =
-            client.put_rows(table, self.args.replicas.replicas, rows.schema.clone(), rows.batches()).await?;
-        warn_of_quorum_risk(risk);
-        note(format!("Saved as {table}, with {}.", count(manifest.rows(), "row")));
+    async fn deliver_rows(&mut self, rows: LocalResult) -> Result<()> {
+        self.monitor.print_unless_exported(Format::Table);
+        self.monitor.deliver_rows(rows.schema.clone(), rows.batches()).await
+    }
+
+    async fn deliver_saved(&mut self, client: &Client, rows: u64) -> Result<()> {
+        let table = self.save.as_ref().expect("the rows were saved to a table");
+        note(format!("Saved {} to {table}.", count(rows, "row")));
         self.monitor.deliver_table(client, table).await?;
-        self.monitor.succeed_locally(Some(manifest.rows()));
+        self.monitor.succeed_locally(Some(rows));
         Ok(())
     }
 
@@ -230,10 +284,10 @@ impl QueryRun {
             until_second_interrupt(submit(client, self.name, prepared), interrupts).await?;
             return Ok(print(self.name.id)?);
         }
-        if !is_analyzing && self.args.save.is_none() {
+        if !is_analyzing && self.save.is_none() {
             self.monitor.print_unless_exported(Format::Table);
         }
-        if self.args.save.is_some() {
+        if self.save.is_some() {
             self.monitor.expect_save();
         }
         run_job(client, self.name, prepared, &mut self.monitor, interrupts).await?;
@@ -242,7 +296,7 @@ impl QueryRun {
         } else {
             note(summary(self.monitor.report()));
         }
-        match &self.args.save {
+        match &self.save {
             Some(table) => {
                 let copies = self.monitor.report().output.copies;
                 let made = count(copies.into(), "replica");
@@ -305,8 +359,9 @@ impl QueryRun {
             self.args.tuning;
         JobOptions {
             destination: OutputDestination {
-                table: self.args.save.clone(),
+                table: self.save.clone(),
                 replicas: self.args.replicas.replicas,
+                mode: SaveMode::Replace,
             },
             overrides: PlanOverrides {
                 fan_in,

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use tidewater_client::{JobIdentity, ReadTarget};
 use tidewater_datagen::{DatasetSpec, ROLLUP, ResultDigest};
-use tidewater_types::{Failure, OutputDestination};
+use tidewater_types::{Failure, OutputDestination, SaveMode};
 use tokio::task::JoinSet;
 
 use super::connect;
@@ -22,8 +22,12 @@ pub async fn execute(command: ScansCommand) -> Result<()> {
     match command {
         ScansCommand::Write { dir, night } => write(night.into(), &dir).await,
         ScansCommand::Save { name, night, replicas, target } => {
-            save(night.into(), OutputDestination { table: Some(name), replicas: replicas.replicas }, &target)
-                .await
+            save(
+                night.into(),
+                OutputDestination { table: Some(name), replicas: replicas.replicas, mode: SaveMode::Replace },
+                &target,
+            )
+            .await
         }
         ScansCommand::Sql => Ok(print(ROLLUP.trim_end())?),
         ScansCommand::Expect { night } => Ok(print(DatasetSpec::from(night).reference())?),

@@ -45,6 +45,7 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
         client: client.clone(),
         token,
         environment: QueryEnvironment { paths: args.tables, allowed },
+        is_read_only: args.read_only,
         max_queries: args.max_queries,
         planner_limits: args.planning.limits(crate::args::PlanningArgs::GATEWAY_MEMORY),
         describe,

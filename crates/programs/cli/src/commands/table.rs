@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tidewater_client::{OutputLocation, OutputOptions, ReadTarget, TableSummary};
-use tidewater_types::{ByteCount, TableManifest};
+use tidewater_types::{ByteCount, OutputDestination, SaveMode, TableManifest};
 
 use super::{connect, export, print_rows, warn_of_quorum_risk, warn_of_single_replica};
 use crate::args::{ClusterArgs, TableCommand};
@@ -19,7 +19,12 @@ pub async fn execute(command: TableCommand) -> Result<()> {
                 bar.set_length(total.0);
                 bar.inc(size.0);
             };
-            let (manifest, risk) = client.put(&name, &path, replicas.replicas, stored).await?;
+            let destination = OutputDestination {
+                table: Some(name.clone()),
+                replicas: replicas.replicas,
+                mode: SaveMode::Replace,
+            };
+            let (manifest, risk) = client.put(destination, &path, stored).await?;
             drop(bar);
             warn_of_quorum_risk(risk);
             warn_of_single_replica(manifest.files.iter().map(|file| file.holders.len()).min().unwrap_or(0));
@@ -29,8 +34,8 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             let (client, interrupts) = (connect(&target)?, Interrupts::listen()?);
             let snapshot = interrupts.guard(client.open(ReadTarget::Table(name.clone()))).await?;
             let manifest = snapshot.manifest().clone();
-            // The first file's id identifies this version among all versions of all tables, in any cluster.
-            let version = manifest.files.first().map_or("no rows".into(), |file| format!("file {}", file.id));
+            // The last file's id identifies this version among all versions of all tables, in any cluster.
+            let version = manifest.files.last().map_or("no rows".into(), |file| format!("file {}", file.id));
             let owner = format!("table {name}, with {version}");
             let options = OutputOptions { path: dir.clone(), ..OutputOptions::default() };
             let exported = interrupts

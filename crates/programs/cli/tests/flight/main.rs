@@ -29,13 +29,18 @@ fn tables_are_listed_and_read_without_a_job() {
 }
 
 #[test]
+fn tables_are_created_appended_to_and_dropped() {
+    check(3, &[], "reading", "writes");
+}
+
+#[test]
 fn the_example_runs() {
     check(3, &[], "reading", "example");
 }
 
 #[test]
 fn what_is_refused_says_why() {
-    check(3, &[], "reading", "refusals");
+    check(3, &["--read-only"], "reading", "refusals");
 }
 
 #[test]

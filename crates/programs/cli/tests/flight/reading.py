@@ -1,5 +1,6 @@
 """What an analyst does: query, browse the tables, and make mistakes. DuckDB gives the right answers."""
 
+import contextlib
 import datetime
 import subprocess
 import sys
@@ -125,6 +126,32 @@ def tables():
     assert_equal(ask("job", "list"), [])
 
 
+def writes():
+    store_trips()
+    with connect() as connection, connection.cursor() as cursor:
+        cursor.execute("CREATE TABLE cities AS SELECT city, count(*) AS trips FROM trips GROUP BY city")
+        cursor.executemany("INSERT INTO cities VALUES (?, ?)", [("Bergen", 1)])
+        assert_equal(cursor.rowcount, 1)
+        cursor.adbc_statement.set_sql_query("INSERT INTO cities SELECT 'all', count(*) FROM outside")
+        assert_equal(cursor.adbc_statement.execute_update(), 1)
+
+    def insert(number):
+        with connect() as connection:
+            rows(connection, "INSERT INTO cities SELECT ?, count(*) FROM trips WHERE id < 10", [f"copy {number}"])
+
+    def create(_):
+        with connect() as connection, contextlib.suppress(dbapi.ProgrammingError, dbapi.OperationalError):
+            rows(connection, "CREATE TABLE once AS SELECT count(*) FROM trips")
+            return True
+
+    with ThreadPoolExecutor(6) as clients, connect() as connection:
+        list(clients.map(insert, range(6)))
+        assert_equal(list(clients.map(create, range(6))).count(True), 1)
+        assert_equal(rows(connection, "SELECT count(*), sum(trips) FROM cities"), [(12, 100061)])
+        rows(connection, "DROP TABLE cities")
+    assert_equal([table["name"] for table in ask("table", "list")], ["once", "trips"])
+
+
 def refusals():
     with connect() as connection:
         # The folder of the table `outside` is not there yet.
@@ -149,6 +176,7 @@ def refusals():
             ("SELECT count(*) FROM 'outside/0.parquet'", "no table"),
             ("SELECT count(*) FROM other.trips", "tidewater.public"),
             ("DELETE FROM trips", "DELETE FROM"),
+            ("DROP TABLE trips", "read-only"),
             ("SELECT ?", "parameters"),
             (f"SELECT {'é' * 20000} FROM trips", "unknown column"),
         ]:

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::prelude::*;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_rpc::{Connection, Credentials, Dialer, NetErrorKind, PeerIdentity, Service};
-use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TableManifest, WorkerId};
+use tidewater_types::{ByteCount, FileId, JobId, SaveMode, StoredFile, TableManifest, WorkerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -93,7 +93,12 @@ async fn send_oversized_requests(address: &str, client: &Dialer) {
     for files in [20_000, 130_000, 130_000, 130_000, 790_000] {
         let file = StoredFile { id: FileId(1), size: ByteCount(1), rows: 1, holders: vec![WorkerId(1)] };
         let manifest = TableManifest { schema: Default::default(), files: vec![file; files] };
-        let request = ClientRequest::Publish { id: JobId(1), name: Some("t".into()), manifest };
+        let request = ClientRequest::Publish {
+            id: JobId(1),
+            name: Some("t".into()),
+            manifest,
+            mode: SaveMode::Replace,
+        };
         let (address, client) = (address.to_owned(), client.clone());
         let ask = async move || {
             let mut connection = client.connect_to(&address, Service::Client).await?;

@@ -1,6 +1,6 @@
 //! Runs each sqllogictest file in this folder through the binary, on a cluster of its own.
 //!
-//! `CREATE TABLE name AS query` has DuckDB write the query's rows as Parquet.
+//! `CREATE FILE name AS query` has DuckDB write the query's rows as Parquet.
 //! Any other statement goes to `tidewater run`. An error starts with its exit code.
 
 #[path = "../common/mod.rs"]
@@ -27,8 +27,7 @@ impl DB for Tidewater {
     type ColumnType = DefaultColumnType;
 
     fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, Exit> {
-        if let Some((name, rows)) = sql.strip_prefix("CREATE TABLE ").and_then(|rest| rest.split_once(" AS"))
-        {
+        if let Some((name, rows)) = sql.strip_prefix("CREATE FILE ").and_then(|rest| rest.split_once(" AS")) {
             let path = self.cluster.path(&format!("{name}.parquet"));
             common::duckdb(&format!("COPY ({rows}) TO '{path}'"));
             self.tables.push(format!("--table={name}={path}"));
@@ -42,6 +41,9 @@ impl DB for Tidewater {
                 code: outcome.code.unwrap_or(-1),
                 message: outcome.stderr.replace('\n', " "),
             });
+        }
+        if outcome.stdout.is_empty() {
+            return Ok(DBOutput::StatementComplete(0));
         }
         // No value in these files has a comma or a line break.
         let cell = |text: &str| if text.is_empty() { "NULL".into() } else { text.to_owned() };
@@ -76,6 +78,11 @@ fn errors() {
 #[test]
 fn grouping_sets() {
     check("grouping_sets.slt");
+}
+
+#[test]
+fn tables() {
+    check("tables.slt");
 }
 
 #[test]

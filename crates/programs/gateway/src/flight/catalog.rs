@@ -19,8 +19,7 @@ use crate::Gateway;
 const TABLE_TYPE: &str = "TABLE";
 
 /// The JDBC driver throws when it is asked about a feature that is in neither list.
-const SUPPORTED: [SqlInfo; 9] = [
-    SqlInfo::FlightSqlServerReadOnly,
+const SUPPORTED: [SqlInfo; 8] = [
     SqlInfo::FlightSqlServerSql,
     SqlInfo::SqlAllTablesAreSelectable,
     SqlInfo::SqlCatalogAtStart,
@@ -42,7 +41,7 @@ const UNSUPPORTED: [SqlInfo; 8] = [
 ];
 
 pub fn schema(command: Command) -> Result<SchemaRef, Status> {
-    Ok(batch(command, &[])?.schema())
+    Ok(batch(command, &[], false)?.schema())
 }
 
 pub async fn answer(gateway: &Gateway, command: Command) -> Result<RecordBatch, Status> {
@@ -50,7 +49,7 @@ pub async fn answer(gateway: &Gateway, command: Command) -> Result<RecordBatch, 
         Command::CommandGetTables(request) => tables(gateway, request).await?,
         _ => Vec::new(),
     };
-    batch(command, &tables)
+    batch(command, &tables, gateway.is_read_only)
 }
 
 /// The tables whose names match, with their columns if those were asked for.
@@ -82,7 +81,11 @@ async fn tables(gateway: &Gateway, request: &CommandGetTables) -> Result<Vec<(St
     Ok(tables)
 }
 
-fn batch(command: Command, tables: &[(String, SchemaRef)]) -> Result<RecordBatch, Status> {
+fn batch(
+    command: Command,
+    tables: &[(String, SchemaRef)],
+    is_read_only: bool,
+) -> Result<RecordBatch, Status> {
     let built = match command {
         Command::CommandGetCatalogs(request) => {
             let mut builder = request.into_builder();
@@ -101,7 +104,7 @@ fn batch(command: Command, tables: &[(String, SchemaRef)]) -> Result<RecordBatch
         }
         Command::CommandGetTables(request) => list(request, tables),
         Command::CommandGetSqlInfo(request) => {
-            server().and_then(|server| request.into_builder(&server).build())
+            server(is_read_only).and_then(|server| request.into_builder(&server).build())
         }
         Command::CommandGetPrimaryKeys(_) => Ok(no_primary_keys()),
         Command::CommandGetImportedKeys(_)
@@ -120,9 +123,10 @@ fn list(request: CommandGetTables, tables: &[(String, SchemaRef)]) -> Result<Rec
     builder.build()
 }
 
-fn server() -> Result<SqlInfoData, FlightError> {
+fn server(is_read_only: bool) -> Result<SqlInfoData, FlightError> {
     let mut info = SqlInfoDataBuilder::new();
     info.append(SqlInfo::FlightSqlServerName, "Tidewater");
+    info.append(SqlInfo::FlightSqlServerReadOnly, is_read_only);
     info.append(SqlInfo::FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
     info.append(SqlInfo::FlightSqlServerArrowVersion, arrow::ARROW_VERSION);
     info.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);

@@ -11,7 +11,7 @@ use tidewater_client::{
     CheckedQuery, Client, Error, ExplainMode, JobIdentity, JobOptions, LocalResult, Planner, PreparedJob,
     QueryStep, ReadTarget, Result, TableSnapshot,
 };
-use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination};
+use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination, SaveMode};
 use tokio::runtime::Handle;
 
 use crate::Gateway;
@@ -25,6 +25,8 @@ pub enum QueryResult {
     Local(LocalResult, Box<CheckedQuery>),
     /// The text of EXPLAIN.
     Text(String),
+    /// The number of rows that a statement wrote to a table.
+    Updated(u64),
 }
 
 /// Tracks a query's current job, so that the job can be cancelled or released when the query ends.
@@ -38,15 +40,22 @@ pub struct JobGuard {
 async fn bind(gateway: &Gateway, sql: String) -> Result<CheckedQuery> {
     let mut query =
         CheckedQuery::check(sql, gateway.environment.clone(), Planner::new(gateway.planner_limits)).await?;
+    if gateway.is_read_only && query.kind().target().is_some() {
+        return Err(Failure::invalid("this gateway is read-only").into());
+    }
     query.bind(Some(&gateway.client)).await?;
     Ok(query)
 }
 
-/// Returns the columns of a statement's result, and runs nothing.
+/// Returns the columns of a statement's result, and runs nothing. One that changes a table has none, which is
+/// how JDBC recognizes an update.
 pub async fn describe(gateway: &Gateway, sql: String) -> Result<SchemaRef> {
     let query = bind(gateway, sql).await?;
-    let schema =
-        if query.explain_mode() == ExplainMode::No { query.result_schema() } else { Ok(text_schema()) };
+    let schema = match query.explain_mode() {
+        ExplainMode::No if query.kind().target().is_some() => Ok(Schema::empty().into()),
+        ExplainMode::No => query.result_schema(),
+        _ => Ok(text_schema()),
+    };
     query.close().await;
     schema
 }
@@ -62,7 +71,7 @@ pub async fn execute(
     let client = &gateway.client;
     let mut abandoned = std::pin::pin!(abandoned);
     let mut query = cancellable(&mut abandoned, bind(gateway, sql)).await?;
-    let destination = OutputDestination { table: None, replicas: RESULT_REPLICAS };
+    let destination = OutputDestination { table: None, replicas: RESULT_REPLICAS, mode: SaveMode::Replace };
     let options = JobOptions { destination, overrides: Default::default() };
     let explain = query.explain_mode();
     let mut text = Vec::new();
@@ -73,37 +82,49 @@ pub async fn execute(
         query.close().await;
         return Ok(QueryResult::Text(text.concat()));
     }
-    loop {
+    let is_update = query.kind().target().is_some();
+    let written_rows = loop {
         let (prepared, is_final) =
             match cancellable(&mut abandoned, client.advance(&mut query, &options)).await? {
                 QueryStep::IntermediateJob(prepared) => (prepared, false),
                 QueryStep::FinalJob(prepared) => (prepared, true),
+                QueryStep::Saved { rows, .. } => break rows,
+                QueryStep::Done(_) => break 0,
                 QueryStep::Rows(rows) if explain == ExplainMode::No => {
                     return Ok(QueryResult::Local(rows, query.into()));
                 }
                 QueryStep::Rows(rows) => {
                     text.push(cancellable(&mut abandoned, rows.analyze()).await?);
-                    break;
+                    break 0;
                 }
             };
         cancellable(&mut abandoned, async { Ok(()) }).await?;
         job.submit(client, prepared).await?;
         let report = cancellable(&mut abandoned, job.follow(client)).await?;
         match explain {
-            ExplainMode::No if is_final => {
+            ExplainMode::No if is_final && !is_update => {
                 return Ok(QueryResult::Stored(client.open(ReadTarget::Result(job.name.id)).await?.into()));
             }
             ExplainMode::No => {}
             _ => text.push((gateway.describe)(&report)),
         }
         if is_final {
-            break;
+            if is_update {
+                // A saved table is not a result to release.
+                *job = JobGuard::new();
+                client.confirm_save().await?;
+            }
+            break report.output.rows;
         }
         client.add_result(&mut query, job.name.id).await?;
         *job = JobGuard::new();
-    }
+    };
     query.close().await;
-    Ok(QueryResult::Text(text.join("\n")))
+    Ok(if explain == ExplainMode::No {
+        QueryResult::Updated(written_rows)
+    } else {
+        QueryResult::Text(text.join("\n"))
+    })
 }
 
 pub async fn cancellable<T>(
@@ -181,12 +202,17 @@ impl QueryResult {
             Self::Stored(snapshot) => snapshot.schema(),
             Self::Local(rows, _) => rows.schema.clone(),
             Self::Text(_) => text_schema(),
+            Self::Updated(_) => Schema::empty().into(),
         }
     }
 
-    /// Where that is known beforehand.
+    /// The number of rows that the result has or that were written, if that is known.
     pub fn rows(&self) -> Option<u64> {
-        if let Self::Stored(snapshot) = self { Some(snapshot.manifest().rows()) } else { None }
+        match self {
+            Self::Stored(snapshot) => Some(snapshot.manifest().rows()),
+            Self::Updated(rows) => Some(*rows),
+            Self::Local(..) | Self::Text(_) => None,
+        }
     }
 
     /// Blocks while it reads, and holds one batch at a time. A local plan stops at once when `abandoned` ends.
@@ -208,6 +234,7 @@ impl QueryResult {
                 }
                 Ok(())
             }
+            Self::Updated(_) => Ok(()),
             Self::Text(text) => {
                 let lines = Arc::new(StringArray::from_iter_values(text.lines().collect::<Vec<_>>()));
                 emit(RecordBatch::try_new(text_schema(), vec![lines]).map_err(schema_mismatch)?)
@@ -219,7 +246,7 @@ impl QueryResult {
         match self {
             Self::Stored(snapshot) => snapshot.close().await,
             Self::Local(_, query) => query.close().await,
-            Self::Text(_) => {}
+            Self::Text(_) | Self::Updated(_) => {}
         }
     }
 }

@@ -8,7 +8,7 @@
 //! - For a metadata request, the ticket is the request itself (`catalog`).
 //! - A prepared statement's handle contains its text, so only the client stores it (`prepared`).
 //!
-//! Left out: writing, transactions, sessions and Substrait.
+//! Left out: bulk ingestion, transactions, sessions and Substrait.
 
 mod catalog;
 mod execution;
@@ -24,7 +24,7 @@ use arrow::ipc::writer::IpcWriteOptions;
 use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::error::FlightError;
 use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
-use arrow_flight::sql::{Any, Command, ProstMessageExt, TicketStatementQuery};
+use arrow_flight::sql::{Any, Command, DoPutUpdateResult, ProstMessageExt, TicketStatementQuery};
 use arrow_flight::{
     Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo,
     HandshakeRequest, HandshakeResponse, IpcMessage, PollInfo, PutResult, SchemaAsIpc, SchemaResult, Ticket,
@@ -39,6 +39,7 @@ use tonic::service::Routes;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming};
 
+use self::prepared::PutRequest;
 pub use self::queries::QueryRegistry;
 use self::status::{internal, malformed, unsupported};
 use crate::Gateway;
@@ -129,8 +130,14 @@ impl FlightService for Service {
     }
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
-        let bound = prepared::bind(request.into_inner()).await?;
-        Ok(replies([PutResult { app_metadata: bound.encode_to_vec().into() }]))
+        let metadata = match prepared::bind(request.into_inner()).await? {
+            PutRequest::Bound(handle) => handle.encode_to_vec(),
+            PutRequest::Update(sql) => {
+                let record_count = self.queries.update(sql).await?.map_or(-1, |rows| rows as i64);
+                DoPutUpdateResult { record_count }.encode_to_vec()
+            }
+        };
+        Ok(replies([PutResult { app_metadata: metadata.into() }]))
     }
 
     async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {

@@ -53,18 +53,26 @@ pub async fn create(
     })
 }
 
-pub async fn bind(
-    messages: impl Stream<Item = Result<FlightData, Status>>,
-) -> Result<DoPutPreparedStatementResult, Status> {
+/// What a client asks for with `DoPut`.
+pub enum PutRequest {
+    /// It has bound the parameters of a query, and gets this new handle.
+    Bound(DoPutPreparedStatementResult),
+    /// It wants this statement to be run, and gets the number of rows that were written.
+    Update(String),
+}
+
+pub async fn bind(messages: impl Stream<Item = Result<FlightData, Status>>) -> Result<PutRequest, Status> {
     let messages: Vec<_> = timeout(BIND_TIMEOUT, messages.take(MAX_MESSAGES).try_collect())
         .await
         .map_err(|_| Status::deadline_exceeded("the parameters did not arrive"))??;
     let descriptor = messages.first().and_then(|first: &FlightData| first.flight_descriptor.as_ref());
     let command = decode_command(&descriptor.ok_or_else(|| malformed("it has no command"))?.cmd)?;
-    let Command::CommandPreparedStatementQuery(statement) = command else {
-        return Err(unsupported("updates. To store a table, use `tidewater table put` or `run --save`"));
+    let (mut handle, is_update) = match command {
+        Command::CommandStatementUpdate(statement) => return Ok(PutRequest::Update(statement.query)),
+        Command::CommandPreparedStatementQuery(it) => (decode_handle(&it.prepared_statement_handle)?, false),
+        Command::CommandPreparedStatementUpdate(it) => (decode_handle(&it.prepared_statement_handle)?, true),
+        _ => return Err(unsupported("bulk ingestion. To store files as a table, use `tidewater table put`")),
     };
-    let mut handle = handle_of(&statement)?;
     let data = messages.into_iter().filter(|message| !message.data_header.is_empty()).map(Ok);
     let batches: Vec<_> = FlightRecordBatchStream::new_from_flight_data(stream::iter(data))
         .try_collect()
@@ -75,16 +83,18 @@ pub async fn bind(
         [row] => row.columns(),
         _ => return Err(Status::invalid_argument("a query takes one row of parameters")),
     };
-    handle.bound = Some(
-        Placeholders::find(&handle.written)
-            .and_then(|placeholders| placeholders.bind(values))
-            .map_err(status)?,
-    );
-    Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle.encode_to_vec().into()) })
+    let sql = Placeholders::find(&handle.written).and_then(|it| it.bind(values)).map_err(status)?;
+    if is_update {
+        return Ok(PutRequest::Update(sql));
+    }
+    handle.bound = Some(sql);
+    Ok(PutRequest::Bound(DoPutPreparedStatementResult {
+        prepared_statement_handle: Some(handle.encode_to_vec().into()),
+    }))
 }
 
 pub fn sql_of(statement: &CommandPreparedStatementQuery) -> Result<String, Status> {
-    match handle_of(statement)? {
+    match decode_handle(&statement.prepared_statement_handle)? {
         Handle { bound: Some(sql), .. } => Ok(sql),
         Handle { written, .. } => {
             Placeholders::find(&written).and_then(|placeholders| placeholders.bind(&[])).map_err(status)
@@ -92,8 +102,8 @@ pub fn sql_of(statement: &CommandPreparedStatementQuery) -> Result<String, Statu
     }
 }
 
-fn handle_of(statement: &CommandPreparedStatementQuery) -> Result<Handle, Status> {
-    Handle::decode(&*statement.prepared_statement_handle).map_err(malformed)
+fn decode_handle(handle: &[u8]) -> Result<Handle, Status> {
+    Handle::decode(handle).map_err(malformed)
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use futures::{Stream, stream};
+use futures::{Stream, TryStreamExt, stream};
 use parking_lot::Mutex;
 use prost::bytes::Bytes;
 use tidewater_client::{Result, run_blocking};
@@ -101,6 +101,13 @@ impl QueryRegistry {
             }
         });
         offered.await.map_err(internal)?.map_err(status)
+    }
+
+    /// Runs a statement to its end and discards any rows. Returns how many it has or wrote, if that is known.
+    pub async fn update(self: &Arc<Self>, sql: String) -> Result<Option<u64>, Status> {
+        let ReadyResult { ticket, rows, .. } = self.run(sql).await?;
+        self.fetch(&ticket)?.1.try_for_each(async |_| Ok(())).await?;
+        Ok(rows)
     }
 
     /// Dropping the stream ends the query.

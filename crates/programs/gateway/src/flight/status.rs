@@ -33,7 +33,7 @@ pub fn malformed(error: impl Display) -> Status {
 }
 
 pub fn unsupported(what: &str) -> Status {
-    truncated(Code::Unimplemented, format!("the gateway only answers queries, and does not offer {what}"))
+    truncated(Code::Unimplemented, format!("the gateway does not offer {what}"))
 }
 
 pub fn internal(error: impl Display) -> Status {

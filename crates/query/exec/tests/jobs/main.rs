@@ -74,7 +74,7 @@ fn plan(sql: &str, folder: &Path, overrides: PlanOverrides) -> JobPlan {
         workers: &Vec::from_iter((1..=WORKERS).map(member)),
         speeds: Default::default(),
         is_encrypted: false,
-        destination: OutputDestination { table: None, replicas: 1 },
+        destination: OutputDestination { table: None, replicas: 1, mode: Default::default() },
         overrides,
     };
     tidewater_planner::plan(request).unwrap().plan

@@ -1,7 +1,7 @@
-//! Binds values to a statement's placeholders. `?` takes the next value, and `$2` takes the second.
+//! Works on SQL text without parsing it: splits a script into statements, and binds values to placeholders.
 //!
-//! Each becomes a literal in the text, so that the planner, the job's report and EXPLAIN all see one
-//! ordinary statement. The parser's own tokenizer finds them, so none is found in a string or a comment.
+//! Both use the parser's own tokenizer, so they ignore strings and comments. A value becomes a literal in the text,
+//! so that the planner, the job's report and EXPLAIN all see one ordinary statement.
 
 use std::ops::Range;
 
@@ -9,7 +9,7 @@ use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::DataType;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
-use datafusion_sql::sqlparser::tokenizer::{Token, Tokenizer};
+use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use tidewater_types::Failure;
 
 use crate::parse::MAX_SQL_BYTES;
@@ -17,6 +17,40 @@ use crate::parse::MAX_SQL_BYTES;
 /// PostgreSQL has the same limit.
 const MAX_PARAMETERS: usize = 65_535;
 
+/// Splits a script at its semicolons. A text with one statement, or with none, is returned whole.
+pub fn split_script(sql: &str) -> Result<Vec<&str>, Failure> {
+    let mut statements = Vec::new();
+    let mut start = None;
+    for (token, offset) in tokenize(sql)? {
+        match token {
+            Token::Whitespace(_) => {}
+            Token::SemiColon => statements.extend(start.take().map(|start| &sql[start..offset])),
+            _ => start = start.or(Some(offset)),
+        }
+    }
+    statements.extend(start.map(|start| &sql[start..]));
+    Ok(if statements.len() > 1 { statements } else { vec![sql] })
+}
+
+/// Returns each token with its byte offset.
+fn tokenize(sql: &str) -> Result<Vec<(Token, usize)>, Failure> {
+    let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
+    let tokens = tokens.map_err(|error| Failure::invalid(format!("syntax error: {error}")))?;
+    // The tokenizer gives a line and a column, in characters.
+    let locations = sql.char_indices().scan((1, 1), |next, (offset, character)| {
+        let (line, column) = *next;
+        *next = if character == '\n' { (line + 1, 1) } else { (line, column + 1) };
+        Some(((line, column), offset))
+    });
+    let mut locations = locations.peekable();
+    let with_offset = |TokenWithSpan { token, span }| {
+        while locations.next_if(|(at, _)| *at < (span.start.line, span.start.column)).is_some() {}
+        (token, locations.peek().map_or(sql.len(), |(_, offset)| *offset))
+    };
+    Ok(tokens.into_iter().map(with_offset).collect())
+}
+
+/// The placeholders of a statement. `?` takes the next value, and `$2` takes the second.
 pub struct Placeholders<'a> {
     sql: &'a str,
     /// The byte range of each placeholder in the text, and the index of its value.
@@ -25,20 +59,11 @@ pub struct Placeholders<'a> {
 
 impl<'a> Placeholders<'a> {
     pub fn find(sql: &'a str) -> Result<Self, Failure> {
-        let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
-        let tokens = tokens.map_err(|error| Failure::invalid(format!("syntax error: {error}")))?;
-        // Tokens are placed by line and column, in characters.
-        let mut characters = sql.char_indices().scan((1, 1), |next, (offset, character)| {
-            let (line, column) = *next;
-            *next = if character == '\n' { (line + 1, 1) } else { (line, column + 1) };
-            Some(((line, column), offset))
-        });
         let mut positions = Vec::new();
-        for token in &tokens {
-            let Token::Placeholder(text) = &token.token else { continue };
+        for (token, start) in tokenize(sql)? {
+            let Token::Placeholder(text) = token else { continue };
             let number = if text == "?" { Some(positions.len() + 1) } else { text[1..].parse().ok() };
-            let start = characters.find(|(at, _)| *at == (token.span.start.line, token.span.start.column));
-            let (Some(number @ 1..=MAX_PARAMETERS), Some((_, start))) = (number, start) else {
+            let Some(number @ 1..=MAX_PARAMETERS) = number else {
                 return Err(Failure::invalid(format!("{text} is not a parameter: write ? or $1")));
             };
             positions.push((start..start + text.len(), number - 1));
@@ -106,6 +131,12 @@ mod tests {
     use arrow::array::{Int64Array, StringArray};
 
     use super::*;
+
+    #[test]
+    fn a_script_is_split_only_between_statements() {
+        assert_eq!(split_script("a ';é'; -- ;\n;b /* ; */").unwrap(), ["a ';é'", "b /* ; */"]);
+        assert_eq!(split_script("a; -- b").unwrap(), ["a; -- b"]);
+    }
 
     #[test]
     fn values_stay_values() {

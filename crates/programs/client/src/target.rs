@@ -1,0 +1,61 @@
+//! The cluster table that CREATE TABLE, INSERT INTO or DROP TABLE changes.
+
+use tidewater_control::protocol::CatalogVersion;
+use tidewater_sql::{IfExists, StatementKind};
+use tidewater_types::{Failure, SaveMode};
+
+use crate::table_names::{find, find_path};
+use crate::{Client, Result};
+
+pub(crate) struct TargetTable {
+    /// It is spelled as in the catalog, if the table exists in any case.
+    pub name: String,
+    pub version: Option<CatalogVersion>,
+}
+
+impl TargetTable {
+    pub async fn find(name: &str, paths: &[(String, String)], client: Option<&Client>) -> Result<Self> {
+        if let Some(path) = find_path(paths, name)? {
+            let message =
+                format!("\"{name}\" is the files at {path}, and SQL can change only a cluster's own tables");
+            return Err(Failure::invalid(message).into());
+        }
+        let client =
+            client.ok_or_else(|| Failure::invalid("a statement that changes a table needs --cluster"))?;
+        Ok(match find(&client.tables().await?, name, |table| &table.name)? {
+            Some(table) => Self { name: table.name.clone(), version: Some(table.version) },
+            None => Self { name: name.into(), version: None },
+        })
+    }
+
+    pub fn save_mode(&self, kind: &StatementKind) -> SaveMode {
+        match kind {
+            StatementKind::Insert { .. } => SaveMode::Append { version: self.version.unwrap_or_default().0 },
+            StatementKind::CreateTable { if_exists: IfExists::Replace, .. } => SaveMode::Replace,
+            _ => SaveMode::Create,
+        }
+    }
+
+    /// Carries out a statement that needs no rows, and says what happened. Returns `None` if it does need rows.
+    /// The catalog checks again whether the table exists when those are published.
+    pub async fn apply_without_rows(&self, kind: &StatementKind, client: &Client) -> Result<Option<String>> {
+        let name = &self.name;
+        Ok(Some(match (kind, self.version) {
+            (StatementKind::DropTable { must_exist: false, .. }, None) => {
+                format!("There is no table {name} to drop.")
+            }
+            (StatementKind::DropTable { .. }, _) => {
+                client.drop_table(name).await.map(|()| format!("Dropped {name}."))?
+            }
+            (StatementKind::CreateTable { if_exists: IfExists::DoNothing, .. }, Some(_)) => {
+                format!("The table {name} exists, so nothing ran.")
+            }
+            (StatementKind::CreateTable { if_exists: IfExists::Fail, .. }, Some(_)) => {
+                let message =
+                    format!("the table \"{name}\" exists already: use CREATE OR REPLACE TABLE to replace it");
+                return Err(Failure::invalid(message).into());
+            }
+            _ => return Ok(None),
+        }))
+    }
+}
