@@ -11,8 +11,8 @@ Usage: cargo xtask TASK
   bench [ARGS]  Time Tidewater against DuckDB, Spark and other peers. See `cargo xtask bench --help`
   fuzz TARGET [ARGS]
                 Fuzz a target of tools/fuzz for five minutes, guided by coverage. ARGS go to libFuzzer
-  setup         Only install what the tests need: Python packages, Java, an S3 server, systemd, Chromium
-                and Prometheus
+  setup         Only install what the tests need: Python packages, Java, an S3 server, systemd, QEMU,
+                Chromium and Prometheus
   lint          Check the formatting, and run clippy";
 
 type TaskResult = Result<(), String>;
@@ -105,6 +105,9 @@ fn install_for_storage() -> TaskResult {
 fn install_for_deployment() -> TaskResult {
     if !succeeds("systemd-analyze", &["--version"]) {
         apt_install(&["systemd"])?;
+    }
+    if cfg!(target_arch = "x86_64") && !succeeds("qemu-x86_64", &["--version"]) {
+        apt_install(&["qemu-user"])?;
     }
     install("target/airflow-venv", "xtask/airflow-requirements.txt")
 }

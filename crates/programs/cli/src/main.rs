@@ -6,6 +6,8 @@
 
 mod args;
 mod commands;
+#[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]
+mod cpu_check;
 mod error;
 mod generator;
 mod interrupt;

@@ -8,6 +8,8 @@ mod crashes;
 mod identity;
 mod jobs;
 mod pipelines;
+#[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]
+mod processor;
 mod request_ids;
 mod run;
 mod seccomp;
