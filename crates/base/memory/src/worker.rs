@@ -25,6 +25,8 @@ pub struct WorkerBudget {
     pub slots: u32,
     /// The most that one executor may allocate, including the buffers that the worker holds for it.
     pub task: ByteCount,
+    /// Buffers of the connections that tokio-rustls carries. [`WorkerBudget::reserve_for_tls`] takes them from the tasks.
+    pub tls_buffers: ByteCount,
 }
 
 /// The division of [`WorkerBudget::store`].
@@ -73,6 +75,10 @@ impl WorkerBudget {
     /// The catalog must fit one snapshot message, whatever the cap. This is about 1.5 million files.
     pub const MAX_CATALOG_SIZE: ByteCount = ByteCount::mib(56);
 
+    /// The code of TLS, and the keys of all connections.
+    const TLS_BYTES: u64 = 4 << 20;
+    /// This is enough for four connections with each of 1,000 workers.
+    const MAX_TLS_BUFFERS: u64 = 320 << 20;
     /// A worker gets another slot only if every slot then has at least this much.
     const MIN_SHARED_TASK: u64 = 48 << 20;
     /// Beyond this size, memory helps more by keeping runs off the disk than by enlarging a task.
@@ -117,7 +123,7 @@ impl WorkerBudget {
     /// Moves the memory for TLS out of the tasks' budgets, if it is in use. It covers the code and each
     /// connection's state.
     pub fn reserve_for_tls(self, is_encrypted: bool) -> Self {
-        self.take_from_tasks(if is_encrypted { 4 << 20 } else { 0 })
+        self.take_from_tasks(if is_encrypted { Self::TLS_BYTES + self.tls_buffers.0 } else { 0 })
     }
 
     /// Returns the budget for the retry of a task that ran out of memory.
@@ -186,6 +192,7 @@ impl WorkerBudget {
             runs: ByteCount(shared - task * slots),
             slots: slots as u32,
             task: ByteCount(task),
+            tls_buffers: ByteCount((cap / 64).min(Self::MAX_TLS_BUFFERS)),
         }
     }
 }

@@ -13,6 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_sys::PageBuffer;
 use tidewater_types::WorkerId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::contention::grace_expired_under_contention;
@@ -86,7 +87,7 @@ impl Connection {
     /// Sets `TCP_CORK`. While it is on, the kernel holds back a partial packet for up to 200 ms.
     pub fn set_cork(&self, is_on: bool) {
         // This fails only on a broken socket, which the next call reports.
-        let _ = socket2::SockRef::from(&self.stream.tcp).set_tcp_cork(is_on);
+        let _ = socket2::SockRef::from(self.stream.tcp()).set_tcp_cork(is_on);
     }
 
     /// Sends the parts as one frame.
@@ -111,10 +112,10 @@ impl Connection {
         while *sent < size {
             let allowed = self.watchdog.allow(&mut self.sent, size - *sent).await;
             let moved = if allowed == size - *sent {
-                self.watchdog.step(&mut self.sent, self.stream.write(slices)).await?
+                self.watchdog.step(&mut self.sent, self.stream.write_vectored(slices)).await?
             } else {
                 let first = [IoSlice::new(&slices[0][..allowed.min(slices[0].len())])];
-                self.watchdog.step(&mut self.sent, self.stream.write(&first)).await?
+                self.watchdog.step(&mut self.sent, self.stream.write_vectored(&first)).await?
             };
             IoSlice::advance_slices(&mut slices, moved);
             *sent += moved;
@@ -295,7 +296,7 @@ impl Connection {
     async fn read(&mut self, buffer: &mut impl BufMut) -> Result<(), NetError> {
         if self.unread.is_empty() {
             let allowed = self.watchdog.allow(&mut self.received, buffer.remaining_mut()).await;
-            self.watchdog.step(&mut self.received, self.stream.read(buffer.limit(allowed))).await?;
+            self.watchdog.step(&mut self.received, self.stream.read_buf(&mut buffer.limit(allowed))).await?;
         } else {
             let count = self.unread.len().min(buffer.remaining_mut());
             buffer.put_slice(&self.ahead[self.unread.start..][..count]);

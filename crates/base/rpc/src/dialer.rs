@@ -189,8 +189,8 @@ impl Dialer {
     async fn dial(&self, address: &str, hello: Hello) -> Result<(Connection, PeerIdentity), NetError> {
         let Hello { service, to, .. } = hello;
         let hello_exchange = async {
-            let mut stream = Transport::plain(TcpStream::connect(address).await?)?;
-            let listener = hello.connect(&mut stream, self.credentials()).await?;
+            let (stream, listener) =
+                hello.connect(TcpStream::connect(address).await?, self.credentials()).await?;
             Ok((self.wrap(stream, service, listener.worker), listener))
         };
         let mut directory = self.watch_for(service);

@@ -12,16 +12,18 @@ use std::io;
 
 use bytes::{Buf, BufMut};
 use tidewater_types::WorkerId;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 
 use crate::contention::grace_expired_under_contention;
-use crate::socket::Transport;
-use crate::tls::{self, TlsSession};
+use crate::socket::{Side, Transport};
+use crate::tls::StandardSession;
 use crate::{ClusterId, Credentials, NO_WORKER, NetErrorKind, PeerIdentity, Service};
 
 const MAGIC: [u8; 6] = *b"TIDEWR";
 /// Raise this with any change to any message between processes.
-const VERSION: u16 = 8;
+const VERSION: u16 = 9;
 /// A preface is the magic bytes, the version and a kind. The kind is a [`Service`] if the rest of a hello follows,
 /// and otherwise one of the two constants below.
 const PREFACE_BYTES: usize = 9;
@@ -62,7 +64,7 @@ impl Hello {
     }
 
     /// Reads what follows a preface of this kind.
-    async fn read(stream: &mut Transport, kind: u8) -> Result<Self, NetErrorKind> {
+    async fn read(stream: &mut (impl AsyncRead + Unpin), kind: u8) -> Result<Self, NetErrorKind> {
         let service = match kind {
             SECURED => return Err(NetErrorKind::CredentialsRequired),
             FORBIDDEN => return Err(NetErrorKind::Forbidden),
@@ -74,96 +76,107 @@ impl Hello {
         Ok(Self { service, from, to: WorkerId(rest.get_u64_le()) })
     }
 
-    /// Performs the connecting end's half of the exchange, and returns the listener's identity.
+    /// Performs the connecting end's half of the exchange, and also returns the listener's identity.
     pub async fn connect(
         &self,
-        stream: &mut Transport,
+        mut tcp: TcpStream,
         credentials: Option<&Credentials>,
-    ) -> Result<PeerIdentity, NetErrorKind> {
-        if let Some(credentials) = credentials {
-            let mut tls = credentials.client_session()?;
-            tls::send_pending(&mut tls, &mut stream.tcp, &preface(SECURED)).await?;
-            if read_preface(stream).await? != SECURED {
+    ) -> Result<(Transport, PeerIdentity), NetErrorKind> {
+        tcp.set_nodelay(true)?;
+        let transport = if let Some(credentials) = credentials {
+            send(&mut tcp, &preface(SECURED)).await?;
+            if read_preface(&mut tcp).await? != SECURED {
                 return Err(NetErrorKind::PeerHasNoCredentials);
             }
-            tls::handshake(&mut tls, &mut stream.tcp).await?;
-            stream.tls = Some(TlsSession::new(*tls)?);
-        }
-        stream.configure(self.service)?;
-        stream.write_all(&self.encode()).await?;
-        let kind = read_preface(stream).await?;
-        let listener = Self::read(stream, kind).await?.from;
-        self.check(listener).map(|()| listener)
+            Transport::Tls(
+                Box::pin(StandardSession::connect(tcp, credentials, self.service.is_data())).await?,
+            )
+        } else {
+            Transport::Plain(tcp)
+        };
+        let mut transport = transport.configure(self.service, Side::Dialer, credentials)?;
+        send(&mut transport, &self.encode()).await?;
+        let kind = read_preface(&mut transport).await?;
+        let listener = Self::read(&mut transport, kind).await?.from;
+        self.check(listener).map(|()| (transport, listener))
     }
 
-    /// Performs the listener's half of the exchange, and returns the hello of an accepted peer. A TLS handshake
-    /// holds one of `handshake_permits`.
+    /// Performs the listener's half of the exchange, and also returns the peer's hello. A TLS handshake holds one of
+    /// `handshake_permits`.
     pub async fn accept(
-        stream: &mut Transport,
+        mut tcp: TcpStream,
         me: impl Fn() -> PeerIdentity,
         credentials: Option<&Credentials>,
         handshake_permits: &Semaphore,
-    ) -> Result<Self, NetErrorKind> {
-        let answer = || Self { service: Service::Client, from: me(), to: NO_WORKER };
-        let kind = match (read_preface(stream).await, credentials) {
+    ) -> Result<(Transport, Self), NetErrorKind> {
+        tcp.set_nodelay(true)?;
+        let refusal = match (read_preface(&mut tcp).await, credentials) {
             (Ok(SECURED), Some(credentials)) => {
-                // The future is boxed, so that a peer that has sent nothing yet takes little memory.
-                Box::pin(secure(stream, credentials, handshake_permits)).await?;
-                read_preface(stream).await?
+                send(&mut tcp, &preface(SECURED)).await?;
+                tcp.peek(&mut [0]).await?;
+                let _permit = handshake_permits.acquire().await.map_err(io::Error::other)?;
+                let contended = [handshake_permits];
+                return tokio::select! {
+                    biased;
+                    // The future is boxed, so that a peer that has sent nothing yet takes little memory.
+                    accepted = Box::pin(Self::accept_tls(tcp, me, credentials)) => accepted,
+                    () = grace_expired_under_contention(&contended) => Err(NetErrorKind::TooSlow),
+                };
             }
-            (Ok(SECURED), None) => {
-                return refuse(stream, &answer().encode(), NetErrorKind::CredentialsRequired).await;
+            (Ok(SECURED), None) => NetErrorKind::CredentialsRequired,
+            (Ok(_), Some(_)) => NetErrorKind::PeerHasNoCredentials,
+            (Ok(kind), None) => {
+                let hello = Self::read(&mut tcp, kind).await?;
+                return hello.answer(Transport::Plain(tcp), me(), None).await;
             }
-            (Ok(_), Some(_)) => {
-                return refuse(stream, &preface(SECURED), NetErrorKind::PeerHasNoCredentials).await;
-            }
-            (Err(version @ NetErrorKind::VersionMismatch { .. }), Some(_)) => {
-                return refuse(stream, &preface(SECURED), version).await;
-            }
-            (Err(version @ NetErrorKind::VersionMismatch { .. }), None) => {
-                return refuse(stream, &answer().encode(), version).await;
-            }
-            (kind, _) => kind?,
+            (Err(mismatch @ NetErrorKind::VersionMismatch { .. }), _) => mismatch,
+            (Err(error), _) => return Err(error),
         };
-        let (hello, answer) = (Self::read(stream, kind).await?, answer());
+        // The reply shows the peer this worker's version, and whether it uses credentials.
+        match credentials {
+            Some(_) => send(&mut tcp, &preface(SECURED)).await?,
+            None => send(&mut tcp, &Self::of_listener(me()).encode()).await?,
+        }
+        Err(refusal)
+    }
+
+    async fn accept_tls(
+        tcp: TcpStream,
+        me: impl Fn() -> PeerIdentity,
+        credentials: &Credentials,
+    ) -> Result<(Transport, Self), NetErrorKind> {
+        let mut tls = StandardSession::accept(tcp, credentials).await?;
+        let kind = read_preface(&mut tls.stream).await?;
+        let hello = Self::read(&mut tls.stream, kind).await?;
         let is_for_clients = matches!(hello.service, Service::Client | Service::Store | Service::Export)
             && hello.from.worker == NO_WORKER;
-        if !is_for_clients && stream.tls.as_ref().is_some_and(|tls| !tls.is_with_worker) {
-            return refuse(stream, &preface(FORBIDDEN), NetErrorKind::Forbidden).await;
+        if !is_for_clients && !tls.is_peer_a_worker() {
+            send(&mut tls.stream, &preface(FORBIDDEN)).await?;
+            return Err(NetErrorKind::Forbidden);
         }
-        stream.write_all(&answer.encode()).await?;
-        hello.check(answer.from)?;
-        stream.configure(hello.service)?;
-        Ok(hello)
+        hello.answer(Transport::Tls(tls), me(), Some(credentials)).await
+    }
+
+    async fn answer(
+        self,
+        transport: Transport,
+        me: PeerIdentity,
+        credentials: Option<&Credentials>,
+    ) -> Result<(Transport, Self), NetErrorKind> {
+        let mut transport = transport.configure(self.service, Side::Listener, credentials)?;
+        send(&mut transport, &Self::of_listener(me).encode()).await?;
+        self.check(me).map(|()| (transport, self))
+    }
+
+    /// Only the identity matters in a listener's hello.
+    fn of_listener(me: PeerIdentity) -> Self {
+        Self { service: Service::Client, from: me, to: NO_WORKER }
     }
 }
 
-async fn secure(
-    stream: &mut Transport,
-    credentials: &Credentials,
-    handshake_permits: &Semaphore,
-) -> Result<(), NetErrorKind> {
-    stream.wait_for_input().await;
-    let _permit = handshake_permits.acquire().await.map_err(io::Error::other)?;
-    let (mut tls, contended) = (credentials.server_session()?, [handshake_permits]);
-    stream.write_all(&preface(SECURED)).await?;
-    tokio::select! {
-        biased;
-        result = tls::handshake(&mut tls, &mut stream.tcp) => result?,
-        () = grace_expired_under_contention(&contended) => return Err(NetErrorKind::TooSlow),
-    }
-    stream.tls = Some(TlsSession::new(*tls)?);
-    Ok(())
-}
-
-/// Sends a reply from which the peer can tell why it is refused, and returns the error.
-async fn refuse<T>(
-    stream: &mut Transport,
-    reply: &[u8],
-    error_kind: NetErrorKind,
-) -> Result<T, NetErrorKind> {
-    stream.write_all(reply).await?;
-    Err(error_kind)
+async fn send(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
 }
 
 fn preface(kind: u8) -> [u8; PREFACE_BYTES] {
@@ -177,7 +190,7 @@ fn preface(kind: u8) -> [u8; PREFACE_BYTES] {
 
 /// Reads a preface and returns its kind. Another version's preface may be shorter, so the version is checked as
 /// soon as it has arrived.
-async fn read_preface(stream: &mut Transport) -> Result<u8, NetErrorKind> {
+async fn read_preface(stream: &mut (impl AsyncRead + Unpin)) -> Result<u8, NetErrorKind> {
     let validate = |bytes: &[u8]| {
         let Some(prefix) = bytes.get(..PREFACE_BYTES - 1) else { return Ok(()) };
         match prefix.strip_prefix(&MAGIC).ok_or(NetErrorKind::BadProtocol)?.get_u16_le() {
@@ -190,7 +203,7 @@ async fn read_preface(stream: &mut Transport) -> Result<u8, NetErrorKind> {
 
 /// Reads `BYTES` bytes, and calls `validate` with the bytes received so far after each read.
 async fn read_exactly<const BYTES: usize>(
-    stream: &mut Transport,
+    stream: &mut (impl AsyncRead + Unpin),
     validate: impl Fn(&[u8]) -> Result<(), NetErrorKind>,
 ) -> Result<[u8; BYTES], NetErrorKind> {
     let (mut bytes, mut filled) = ([0; BYTES], 0);

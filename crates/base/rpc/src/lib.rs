@@ -35,4 +35,5 @@ pub use error::{NetError, NetErrorKind};
 pub use identity::{ClusterId, NO_WORKER, PeerIdentity, Service};
 pub use limiter::ConnectionLimiter;
 pub use listener::{IncomingConnection, RpcListener};
+pub use tls::MAX_STANDARD_SESSION_BYTES;
 pub use watchdog::IO_TIMEOUT;

@@ -14,7 +14,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::hello::Hello;
-use crate::socket::{DetachedTransport, Transport};
+use crate::socket::Transport;
 use crate::{Connection, Dialer, IO_TIMEOUT, LogThrottle, NetErrorKind, Service};
 
 /// After an election, every worker of the largest cluster may connect at once.
@@ -32,10 +32,10 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 #[derive(Debug)]
 pub struct RpcListener(std::net::TcpListener);
 
-/// A connection that has completed the hello exchange. It belongs to no runtime until it is opened.
+/// A connection that has completed the hello exchange. It can be opened on any runtime.
 #[derive(Debug)]
 pub struct IncomingConnection {
-    stream: DetachedTransport,
+    stream: Transport,
     hello: Hello,
     dialer: Dialer,
 }
@@ -99,13 +99,10 @@ async fn accept_hello(
     dialer: Dialer,
     handshake_permits: &Semaphore,
 ) -> Result<IncomingConnection, NetErrorKind> {
-    let mut stream = Transport::plain(tcp)?;
-    let accepting = timeout(
-        IO_TIMEOUT,
-        Hello::accept(&mut stream, || dialer.identity(), dialer.credentials(), handshake_permits),
-    );
-    let hello = accepting.await.unwrap_or(Err(NetErrorKind::TimedOut(IO_TIMEOUT)))?;
-    Ok(IncomingConnection { stream: stream.detach()?, hello, dialer })
+    let accepting = Hello::accept(tcp, || dialer.identity(), dialer.credentials(), handshake_permits);
+    let (stream, hello) =
+        timeout(IO_TIMEOUT, accepting).await.unwrap_or(Err(NetErrorKind::TimedOut(IO_TIMEOUT)))?;
+    Ok(IncomingConnection { stream, hello, dialer })
 }
 
 impl IncomingConnection {
@@ -118,7 +115,8 @@ impl IncomingConnection {
     }
 
     /// Registers the connection with the current runtime.
-    pub fn open(self) -> io::Result<Connection> {
-        Ok(self.dialer.wrap(self.stream.attach()?, self.hello.service, self.hello.from.worker))
+    pub fn open(mut self) -> io::Result<Connection> {
+        self.stream.move_to_current_runtime()?;
+        Ok(self.dialer.wrap(self.stream, self.hello.service, self.hello.from.worker))
     }
 }

@@ -2,18 +2,20 @@
 //!
 //! Every method is cancellation safe: dropping its future loses no bytes.
 
-use std::future::poll_fn;
 use std::io::{self, IoSlice};
-use std::pin::{Pin, pin};
+use std::os::fd::AsFd;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::BufMut;
 use socket2::SockRef;
-use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::Service;
-use crate::tls::{CONTROL_RECORD_BYTES, DATA_RECORD_BYTES, TlsSession};
+use crate::credentials::SMALL_RECORD_BYTES;
+use crate::tls::StandardSession;
+use crate::tls::compact::{CompactSession, MAX_RECORD_BYTES};
+use crate::{Credentials, Service};
 
 /// Socket buffers count against a cgroup's memory. `TCP_NOTSENT_LOWAT` limits the bytes that wait for a slow peer,
 /// without limiting the bytes in flight to a distant one.
@@ -24,90 +26,135 @@ const UNSENT_OTHER_BYTES: u32 = 16 << 10;
 /// partition lasted. So control connections time out instead, and are opened again.
 const CONTROL_USER_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(crate) struct Transport<Tcp = TcpStream> {
-    pub tcp: Tcp,
-    pub tls: Option<Box<TlsSession>>,
+pub(crate) enum Transport {
+    Plain(TcpStream),
+    Tls(Box<StandardSession>),
+    CompactTls(Box<CompactSession>),
 }
 
-/// A transport that is being moved from one runtime to another.
-pub(crate) type DetachedTransport = Transport<std::net::TcpStream>;
-
-impl DetachedTransport {
-    pub fn attach(self) -> io::Result<Transport> {
-        Ok(Transport { tcp: TcpStream::from_std(self.tcp)?, tls: self.tls })
-    }
+/// The end of a connection that this process has.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Side {
+    Dialer,
+    Listener,
 }
 
 impl Transport {
-    pub fn plain(tcp: TcpStream) -> io::Result<Self> {
-        tcp.set_nodelay(true)?;
-        Ok(Self { tcp, tls: None })
-    }
-
-    pub fn detach(self) -> io::Result<DetachedTransport> {
-        Ok(Transport { tcp: self.tcp.into_std()?, tls: self.tls })
-    }
-
-    pub fn configure(&mut self, service: Service) -> io::Result<()> {
-        if let Some(tls) = &mut self.tls {
-            tls.record_bytes = if service.is_data() { DATA_RECORD_BYTES } else { CONTROL_RECORD_BYTES };
+    pub fn tcp(&self) -> &TcpStream {
+        match self {
+            Self::Plain(tcp) => tcp,
+            Self::Tls(tls) => &tls.stream.get_ref().0.tcp,
+            Self::CompactTls(tls) => &tls.tcp,
         }
-        let socket = SockRef::from(&self.tcp);
+    }
+
+    /// Registers the socket with the current runtime, in place of the one that accepted it.
+    pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        let moved = TcpStream::from_std(self.tcp().as_fd().try_clone_to_owned()?.into())?;
+        match self {
+            Self::Plain(tcp) => *tcp = moved,
+            Self::Tls(tls) => tls.stream.get_mut().0.tcp = moved,
+            Self::CompactTls(tls) => tls.tcp = moved,
+        }
+        Ok(())
+    }
+
+    /// Sets the socket's options, and chooses the TLS record layer. Call it before anything is sent over TLS.
+    pub fn configure(
+        self,
+        service: Service,
+        side: Side,
+        credentials: Option<&Credentials>,
+    ) -> io::Result<Self> {
+        let socket = SockRef::from(self.tcp());
         if service == Service::Control {
             socket.set_tcp_user_timeout(Some(CONTROL_USER_TIMEOUT))?;
         }
-        socket.set_tcp_notsent_lowat(if service.is_data() { UNSENT_DATA_BYTES } else { UNSENT_OTHER_BYTES })
+        socket.set_tcp_notsent_lowat(if service.is_data() {
+            UNSENT_DATA_BYTES
+        } else {
+            UNSENT_OTHER_BYTES
+        })?;
+        let (mut tls, credentials) = match (self, credentials) {
+            (Self::Tls(tls), Some(credentials)) => (tls, credentials),
+            (plain, _) => return Ok(plain),
+        };
+        tls.permit = credentials.standard_sessions.clone().try_acquire_owned().ok();
+        if tls.permit.is_some() {
+            return Ok(Self::Tls(tls));
+        }
+        let max_sent = if service.is_data() { MAX_RECORD_BYTES } else { SMALL_RECORD_BYTES };
+        // A standard listener fixes its record size before it learns the service, so it may send large records.
+        let max_received = if side == Side::Dialer { MAX_RECORD_BYTES } else { max_sent };
+        Ok(Self::CompactTls(tls.into_compact(max_sent, max_received)?.into()))
     }
 
     pub fn is_reusable(&self) -> bool {
-        self.tls.as_ref().is_none_or(|tls| tls.is_reusable())
-    }
-
-    /// Returns 0 only at the end of the stream.
-    pub fn read(&mut self, mut out: impl BufMut) -> impl Future<Output = io::Result<usize>> {
-        poll_fn(move |cx| match &mut self.tls {
-            Some(tls) => tls.poll_read(cx, &mut self.tcp, &mut out),
-            None => pin!(self.tcp.read_buf(&mut out)).poll(cx),
-        })
-    }
-
-    /// Accepts some of the bytes. They are guaranteed to be sent only after the next write or flush.
-    pub fn write(&mut self, parts: &[IoSlice<'_>]) -> impl Future<Output = io::Result<usize>> {
-        poll_fn(move |cx| match &mut self.tls {
-            Some(tls) => tls.poll_write(cx, &mut self.tcp, parts),
-            None => Pin::new(&mut self.tcp).poll_write_vectored(cx, parts),
-        })
-    }
-
-    pub fn flush(&mut self) -> impl Future<Output = io::Result<()>> {
-        poll_fn(move |cx| match &mut self.tls {
-            Some(tls) => tls.poll_flush(cx, &mut self.tcp),
-            None => Ok(()).into(),
-        })
-    }
-
-    pub async fn write_all(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        while !bytes.is_empty() {
-            bytes = &bytes[self.write(&[IoSlice::new(bytes)]).await?..];
+        match self {
+            Self::Plain(_) => true,
+            Self::Tls(tls) => tls.is_idle(),
+            Self::CompactTls(tls) => tls.is_reusable(),
         }
-        self.flush().await
     }
 
     pub async fn writable(&mut self) -> io::Result<()> {
         self.flush().await?;
-        self.tcp.writable().await
+        self.tcp().writable().await
     }
 
     /// Completes when the peer closes the connection or sends anything.
-    pub async fn wait_for_input(&self) {
-        if !self.tls.as_ref().is_some_and(|tls| tls.has_unread()) {
-            let _ = self.tcp.peek(&mut [0]).await;
+    pub async fn wait_for_input(&mut self) {
+        match self {
+            Self::Tls(tls) => drop(tls.stream.fill_buf().await),
+            Self::CompactTls(tls) if tls.has_unread() => {}
+            _ => drop(self.tcp().peek(&mut [0]).await),
         }
     }
 }
 
-impl<Tcp: std::fmt::Debug> std::fmt::Debug for Transport<Tcp> {
+impl AsyncRead for Transport {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        match self.get_mut() {
+            Self::Plain(tcp) => Pin::new(tcp).poll_read(cx, buffer),
+            Self::Tls(tls) => Pin::new(&mut tls.stream).poll_read(cx, buffer),
+            Self::CompactTls(tls) => tls.poll_read(cx, buffer).map_ok(drop),
+        }
+    }
+}
+
+impl AsyncWrite for Transport {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        match self.get_mut() {
+            Self::Plain(tcp) => Pin::new(tcp).poll_write_vectored(cx, parts),
+            Self::Tls(tls) => Pin::new(&mut tls.stream).poll_write_vectored(cx, parts),
+            Self::CompactTls(tls) => tls.poll_write(cx, parts),
+        }
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        match self.get_mut() {
+            Self::Plain(_) => Poll::Ready(Ok(())),
+            Self::Tls(tls) => Pin::new(&mut tls.stream).poll_flush(cx),
+            Self::CompactTls(tls) => tls.poll_flush(cx),
+        }
+    }
+
+    /// A connection is closed by dropping it, so this only flushes.
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.poll_flush(cx)
+    }
+}
+
+impl std::fmt::Debug for Transport {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.tcp.fmt(f)
+        self.tcp().fmt(f)
     }
 }

@@ -43,7 +43,7 @@ use tidewater_control::{ControlEvent, ControlPlane};
 use tidewater_data_folder::{DataFolder, DataFolderError, open_log};
 use tidewater_executor::{ExecutorPool, ExecutorPoolConfig};
 use tidewater_memory::WorkerBudget;
-use tidewater_rpc::{Dialer, PeerIdentity, RpcListener};
+use tidewater_rpc::{Dialer, MAX_STANDARD_SESSION_BYTES, PeerIdentity, RpcListener};
 use tidewater_storage::{ReplicaEvent, ReplicaStore, ReplicaStoreConfig};
 use tidewater_sys::process;
 use tidewater_types::{IoLimits, Member};
@@ -141,8 +141,9 @@ async fn serve(
     data: &Handle,
 ) -> Result<ExitReason, WorkerError> {
     let memory = WorkerBudget::new(me.memory, me.cores).reserve_for_tls(config.credentials.is_some());
-    let dialer =
-        Dialer::with_credentials(PeerIdentity::UNKNOWN, config.network_rate, config.credentials.clone());
+    let max_sessions = memory.tls_buffers.as_usize() / MAX_STANDARD_SESSION_BYTES;
+    let credentials = config.credentials.clone().map(|it| it.with_max_standard_sessions(max_sessions));
+    let dialer = Dialer::with_credentials(PeerIdentity::UNKNOWN, config.network_rate, credentials);
     let (events, received_events) = mpsc::unbounded_channel();
     let unusable = |source| folder.unusable(source);
 

@@ -154,7 +154,7 @@ impl Explanation<'_> {
     }
 
     fn worker_memory(&self) -> String {
-        let WorkerBudget { process, frames, serving, store, runs, slots, task } =
+        let WorkerBudget { process, frames, serving, store, runs, slots, task, .. } =
             WorkerBudget::new(self.worker.memory, self.worker.cores);
         format!(
             "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes, \

@@ -14,7 +14,7 @@
 mod generate;
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -25,8 +25,9 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::version::TLS13;
-use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tidewater_types::Failure;
+use tokio::sync::Semaphore;
 
 pub use generate::generate;
 
@@ -39,15 +40,23 @@ pub const CLIENT_FILE: &str = "client.pem";
 pub const GATEWAY_FILE: &str = "gateway.pem";
 pub const TOKEN_FILE: &str = "token";
 
+/// The record size on connections that carry no bulk data. A record is buffered until it is complete, and a leader may
+/// have an incomplete one from every worker.
+pub(crate) const SMALL_RECORD_BYTES: usize = 2 << 10;
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
 /// The identity of one process, and the authorities that it trusts. Clones share the configuration.
 #[derive(Clone)]
-pub struct Credentials(Arc<Loaded>);
+pub struct Credentials {
+    loaded: Arc<Loaded>,
+    /// Has a permit for each standard TLS session that may still be opened.
+    pub(crate) standard_sessions: Arc<Semaphore>,
+}
 
 struct Loaded {
     folder: PathBuf,
     client_config: Arc<ClientConfig>,
+    small_record_config: Arc<ClientConfig>,
     server_config: Arc<ServerConfig>,
 }
 
@@ -91,35 +100,45 @@ impl Credentials {
                 .with_client_cert_verifier(client_verifier)
                 .with_single_cert(chain, key)?;
             // Session resumption is off, because one worker's ticket is not valid at another.
-            (client_config.resumption, server_config.send_tls13_tickets) = (Resumption::disabled(), 0);
-            (client_config.enable_secret_extraction, server_config.enable_secret_extraction) = (true, true);
+            client_config.resumption = Resumption::disabled();
+            server_config.send_tls13_tickets = 0;
+            client_config.enable_secret_extraction = true;
+            server_config.enable_secret_extraction = true;
+            let mut small_record_config = client_config.clone();
+            small_record_config.max_fragment_size = Some(SMALL_RECORD_BYTES);
             Ok(Loaded {
                 folder: folder.into(),
                 client_config: client_config.into(),
+                small_record_config: small_record_config.into(),
                 server_config: server_config.into(),
             })
         };
-        configure().map(|loaded| Self(loaded.into())).map_err(|error| unusable(&folder.join(name), error))
+        let loaded = configure().map_err(|error| unusable(&folder.join(name), error))?;
+        Ok(Self { loaded: loaded.into(), standard_sessions: Semaphore::new(Semaphore::MAX_PERMITS).into() })
+    }
+
+    /// Limits the connections that tokio-rustls carries at once. Further ones use a record layer that needs less memory.
+    pub fn with_max_standard_sessions(self, sessions: usize) -> Self {
+        Self { standard_sessions: Semaphore::new(sessions).into(), ..self }
     }
 
     pub fn folder(&self) -> &Path {
-        &self.0.folder
+        &self.loaded.folder
     }
 
-    pub(crate) fn client_session(&self) -> io::Result<Box<Connection>> {
-        let tls = ClientConnection::new(self.0.client_config.clone(), worker_name());
-        Ok(Box::new(tls.map_err(io::Error::other)?.into()))
+    pub(crate) fn client_config(&self, is_data: bool) -> Arc<ClientConfig> {
+        Arc::clone(if is_data { &self.loaded.client_config } else { &self.loaded.small_record_config })
     }
 
-    pub(crate) fn server_session(&self) -> io::Result<Box<Connection>> {
-        Ok(Box::new(ServerConnection::new(self.0.server_config.clone()).map_err(io::Error::other)?.into()))
+    pub(crate) fn server_config(&self) -> Arc<ServerConfig> {
+        self.loaded.server_config.clone()
     }
 }
 
 /// The output contains no key.
 impl std::fmt::Debug for Credentials {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "the credentials in {}", self.0.folder.display())
+        write!(f, "the credentials in {}", self.folder().display())
     }
 }
 
@@ -150,7 +169,7 @@ pub(crate) fn is_worker(chain: &[CertificateDer]) -> bool {
     parsed.is_some_and(|certificate| verify_server_name(&certificate, &worker_name()).is_ok())
 }
 
-fn worker_name() -> ServerName<'static> {
+pub(crate) fn worker_name() -> ServerName<'static> {
     WORKER_NAME.try_into().expect("a well-formed name")
 }
 

@@ -20,6 +20,19 @@ fn worker(keys: &Path, worker: u64) -> Dialer {
     Dialer::with_credentials(me, None, Some(Credentials::for_worker(keys).unwrap()))
 }
 
+/// A worker whose sessions all use the compact record layer.
+fn compact_worker(keys: &Path, id: u64) -> Dialer {
+    let standard = worker(keys, id);
+    let credentials = standard.credentials().cloned().map(|it| it.with_max_standard_sessions(0));
+    Dialer::with_credentials(standard.identity(), None, credentials)
+}
+
+type MakeWorker = fn(&Path, u64) -> Dialer;
+
+/// Each end of a connection chooses its own record layer.
+const RECORD_LAYERS: [(MakeWorker, MakeWorker); 4] =
+    [(worker, worker), (worker, compact_worker), (compact_worker, worker), (compact_worker, compact_worker)];
+
 fn client(keys: &Path, claim: PeerIdentity) -> Dialer {
     Dialer::with_credentials(claim, None, Some(Credentials::for_client(keys).unwrap()))
 }
@@ -58,18 +71,30 @@ async fn tap(to: SocketAddr, mut tamper: impl FnMut(usize, &mut [u8]) + Send + '
 
 #[tokio::test]
 async fn frames_of_any_size_arrive_whole() {
+    for (dialer, listener) in RECORD_LAYERS {
+        check_frames_between(dialer, listener).await;
+    }
+}
+
+async fn check_frames_between(dialer: MakeWorker, listener: MakeWorker) {
     let keys = generate();
-    let (_, address) = start(worker(keys.path(), 1), echo);
+    let (_, address) = start(listener(keys.path(), 1), echo);
     for service in [Service::Control, Service::Shuffle] {
-        check_frames(worker(keys.path(), 2).connect_to(&address.to_string(), service).await.unwrap()).await;
+        check_frames(dialer(keys.path(), 2).connect_to(&address.to_string(), service).await.unwrap()).await;
     }
 }
 
 #[tokio::test]
 async fn the_wire_shows_nothing_and_a_changed_bit_ends_the_connection() {
+    for (dialer, listener) in RECORD_LAYERS {
+        check_wire(dialer, listener).await;
+    }
+}
+
+async fn check_wire(dialer: MakeWorker, listener: MakeWorker) {
     let keys = generate();
-    let (_, address) = start(worker(keys.path(), 1), echo);
-    let (caller, seen) = (worker(keys.path(), 2), Arc::new(Mutex::new(Vec::new())));
+    let (_, address) = start(listener(keys.path(), 1), echo);
+    let (caller, seen) = (dialer(keys.path(), 2), Arc::new(Mutex::new(Vec::new())));
     let (noted, frame) = (seen.clone(), b"Larkspur".repeat(1000));
     let watched = tap(address, move |_, bytes| noted.lock().extend_from_slice(bytes)).await;
     let mut connection = caller.connect_to(&watched, Service::Store).await.unwrap();
@@ -159,10 +184,16 @@ async fn a_client_cannot_impersonate_a_worker() {
 
 #[tokio::test]
 async fn unframed_bytes_survive_stalls_at_both_ends() {
+    for (dialer, listener) in RECORD_LAYERS {
+        check_stalls(dialer, listener).await;
+    }
+}
+
+async fn check_stalls(dialer: MakeWorker, listener: MakeWorker) {
     let keys = generate();
     let bytes: Arc<[u8]> = (0..20_000_000).map(|n| (n % 251) as u8).collect();
     let sent = bytes.clone();
-    let (_, address) = start(worker(keys.path(), 1), move |mut connection| {
+    let (_, address) = start(listener(keys.path(), 1), move |mut connection| {
         let sent = sent.clone();
         async move {
             let mut rest = &sent[..];
@@ -174,7 +205,7 @@ async fn unframed_bytes_survive_stalls_at_both_ends() {
         }
     });
     let mut connection =
-        worker(keys.path(), 2).connect_to(&address.to_string(), Service::Store).await.unwrap();
+        dialer(keys.path(), 2).connect_to(&address.to_string(), Service::Store).await.unwrap();
     let mut received = vec![0; bytes.len()];
     for piece in received.chunks_mut(999_983) {
         tokio::time::sleep(Duration::from_millis(10)).await;
