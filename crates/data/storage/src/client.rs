@@ -5,10 +5,8 @@
 //! the first response wins. A holder that was slow is asked last for a while.
 
 use std::collections::HashMap;
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,11 +16,11 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT, Service};
 use tidewater_sys::DirectFile;
-use tidewater_types::{FileId, StoredFile, TaskError, WorkerId};
+use tidewater_types::{FileId, TaskError, WorkerId};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
-use crate::buffers::{BufferPool, run_blocking};
+use crate::buffers::BufferPool;
 use crate::folder::ReplicaMeta;
 use crate::transfer::{BodySource, Digest, StoreRequest, TransferError, receive_response};
 use crate::upload::Upload;
@@ -34,8 +32,6 @@ const FIRST_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time for which a holder that failed or was slow is asked last.
 const DEPRIORITIZE_TIME: Duration = Duration::from_secs(30);
 
-/// A download is requested in pieces, so that switching to another holder repeats little.
-const DOWNLOAD_PIECE_BYTES: u64 = 4 << 20;
 const UPLOAD_BUFFER_BYTES: usize = 3 << 20;
 
 /// A client for remote replicas. Clones share their connections and their list of slow holders.
@@ -73,22 +69,6 @@ impl ReplicaClient {
     /// `runtime` must be the runtime that owns the dialer's connections.
     pub fn new(dialer: Dialer, runtime: Handle) -> Self {
         Self { dialer, runtime, deprioritized: Arc::default() }
-    }
-
-    /// Writes the whole of a stored file to `out`, from its start.
-    pub async fn download(&self, file: &StoredFile, out: &File) -> Result<(), TaskError> {
-        let failed = |error| TaskError::Local(format!("could not write a copy of file {}: {error}", file.id));
-        let out = Arc::new(out.try_clone().map_err(failed)?);
-        let mut piece = Vec::new();
-        for offset in (0..file.size.0).step_by(DOWNLOAD_PIECE_BYTES as usize) {
-            piece.resize(DOWNLOAD_PIECE_BYTES.min(file.size.0 - offset) as usize, 0);
-            self.read(Candidates::new(file.id, &file.holders), offset, &mut piece).await?;
-            let out = out.clone();
-            piece = run_blocking(move || out.write_all_at(&piece, offset).map(|()| piece))
-                .await
-                .map_err(failed)?;
-        }
-        Ok(())
     }
 
     /// Stores a file on all the holders at once, and returns when each has fsynced it. `read_at` fills a

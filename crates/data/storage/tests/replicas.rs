@@ -75,10 +75,7 @@ impl Cluster {
     }
 
     fn download(&self, file: &StoredFile, holders: &[u64]) -> Result<Vec<u8>, TaskError> {
-        let out = tempfile::NamedTempFile::new().unwrap();
-        let file = StoredFile { holders: workers(holders), ..file.clone() };
-        self.runtime.block_on(self.replica_client().download(&file, out.as_file()))?;
-        Ok(fs::read(out.path()).unwrap())
+        read_whole(&self.replica_client(), &StoredFile { holders: workers(holders), ..file.clone() })
     }
 
     fn on_disk(&self, worker: u64) -> Vec<PathBuf> {
@@ -93,6 +90,14 @@ impl Cluster {
         file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
         file.sync_all().unwrap();
     }
+}
+
+fn read_whole(client: &ReplicaClient, file: &StoredFile) -> Result<Vec<u8>, TaskError> {
+    let mut bytes = vec![0; file.size.as_usize()];
+    for (offset, piece) in (0..).step_by(SEGMENT).zip(bytes.chunks_mut(SEGMENT)) {
+        client.read_at(file.id, &file.holders, offset..offset + piece.len() as u64, piece)?;
+    }
+    Ok(bytes)
 }
 
 fn workers(ids: &[u64]) -> Vec<WorkerId> {
@@ -215,11 +220,11 @@ fn a_frozen_holder_is_not_waited_for() {
     let bytes = content(2 * SEGMENT);
     let file = save(&cluster.stores[0], &bytes, &[]).unwrap();
     let file = StoredFile { holders: vec![FROZEN, WorkerId(1)], ..file };
-    let (replica_client, out) = (cluster.replica_client(), tempfile::tempfile().unwrap());
+    let client = cluster.replica_client();
     let before_any_deadline = tidewater_rpc::IO_TIMEOUT - Duration::from_secs(1);
-    let download =
-        async { tokio::time::timeout(before_any_deadline, replica_client.download(&file, &out)).await };
-    cluster.runtime.block_on(download).unwrap().unwrap();
+    let (done, outcome) = mpsc::channel();
+    std::thread::spawn(move || done.send(read_whole(&client, &file)));
+    assert!(outcome.recv_timeout(before_any_deadline).unwrap().unwrap() == bytes);
 }
 
 #[test]
