@@ -24,6 +24,8 @@ use crate::scalar::as_literal;
 pub const SLICE_BYTES: usize = tidewater_memory::TaskBudget::EXPRESSION_SLICE_BYTES;
 /// The longest UTF-8 encoding of a character.
 const MAX_CHARACTER_BYTES: usize = 4;
+/// SHA-512 in hexadecimal digits.
+const MAX_DIGEST_BYTES: usize = 128;
 
 thread_local! {
     /// DataFusion passes an expression nothing but its batch, so the remaining budget is thread-local.
@@ -120,8 +122,9 @@ fn growth_of(function: &str) -> Option<Growth> {
         "replace" => |sizes| (sizes[0] / sizes[1].max(1) + 1) * sizes[2].saturating_sub(sizes[1]),
         // Each byte of the replacement may be written at every position, or stand for the whole match.
         "regexp_replace" => |sizes| (sizes[0] + 1) * sizes[2],
+        "md5" | "sha1" | "sha2" => |_| MAX_DIGEST_BYTES,
         "concat_ws" => |sizes| sizes[0] * sizes.len(),
-        "upper" | "lower" | "initcap" | "encode" => |sizes| 2 * sizes[0],
+        "upper" | "lower" | "initcap" | "encode" | "hex" => |sizes| 2 * sizes[0],
         "translate" => |sizes| (MAX_CHARACTER_BYTES - 1) * sizes[0],
         // `%+` is a whole timestamp.
         "to_char" => |sizes| 20 * sizes[1],

@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use datafusion_common::config::ConfigOptions;
 use datafusion_expr::ScalarUDF;
-use datafusion_functions::{core, datetime, encoding, math, regex, string, unicode};
+use datafusion_functions::{core, crypto, datetime, encoding, math, regex, string, unicode};
+use datafusion_spark::function::{
+    datetime as spark_datetime, hash as spark_hash, math as spark_math, string as spark_string,
+};
 
 use crate::kernels::{self, Kernel};
 
@@ -26,6 +29,7 @@ macro_rules! functions {
 
 const FUNCTIONS: &[(&str, Builder)] = functions! {
     core: coalesce greatest least nullif nvl overlay;
+    crypto: md5;
     datetime: current_date current_time date_bin date_part date_trunc make_date make_time timezone to_char
         to_date to_local_time to_time to_unixtime;
     encoding: decode encode;
@@ -37,6 +41,10 @@ const FUNCTIONS: &[(&str, Builder)] = functions! {
         octet_length repeat replace rtrim split_part starts_with to_hex upper uuid;
     unicode: character_length find_in_set left lpad reverse right rpad strpos substr substr_index
         translate;
+    spark_datetime: last_day next_day;
+    spark_hash: crc32 sha1 sha2;
+    spark_math: expm1 hex hypot rint width_bucket;
+    spark_string: soundex;
     @configured from_unixtime now to_timestamp to_timestamp_micros to_timestamp_millis to_timestamp_nanos
         to_timestamp_seconds
 };

@@ -191,7 +191,12 @@ impl PredicateBuilder<'_> {
             ScalarExpr::Apply(Operation::Cast(to), operands) => {
                 let (from, to) = (self.order_preserving_type(operands.first()?)?, &to.0);
                 let are_both = |is: fn(&DataType) -> bool| is(&from) && is(to);
-                (from == *to || are_both(DataType::is_numeric) || are_both(is_utc_time)).then(|| to.clone())
+                let is_instant = |it: &DataType| matches!(it, DataType::Timestamp(_, Some(_)));
+                (from == *to
+                    || are_both(is_instant)
+                    || are_both(DataType::is_numeric)
+                    || are_both(is_utc_time))
+                .then(|| to.clone())
             }
             _ => None,
         }

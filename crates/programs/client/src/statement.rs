@@ -36,12 +36,19 @@ pub struct QueryEnvironment {
     pub paths: Vec<(String, String)>,
     /// Where those tables' files may be.
     pub allowed: AllowedPaths,
+    /// The zone in which timestamps are read and written. `None` means UTC.
+    pub time_zone: Option<String>,
 }
 
 impl QueryEnvironment {
     /// For a user who may read whatever this process can.
     pub fn unrestricted(paths: Vec<(String, String)>) -> Self {
-        Self { paths, allowed: AllowedPaths::unrestricted() }
+        Self { paths, allowed: AllowedPaths::unrestricted(), time_zone: None }
+    }
+
+    /// The text that identifies a request. The zone changes its meaning as much as the SQL does.
+    fn request_text(&self, sql: &str) -> String {
+        format!("{}{}", self.time_zone.as_deref().unwrap_or_default(), sql.trim())
     }
 }
 
@@ -210,8 +217,13 @@ impl CheckedQuery {
             }
         };
         let tables = self.summary.tables.iter().cloned().zip(self.tables.iter().map(source)).collect();
-        let request =
-            BindRequest { sql: self.sql.clone(), tables, allowed: self.environment.allowed.clone(), listing };
+        let request = BindRequest {
+            sql: self.sql.clone(),
+            tables,
+            allowed: self.environment.allowed.clone(),
+            time_zone: self.environment.time_zone.clone(),
+            listing,
+        };
         self.bound = Some(self.planner.bind(request).await?);
         Ok(())
     }
@@ -257,7 +269,7 @@ impl CheckedQuery {
 
     pub fn fingerprint(&self, options: &JobOptions) -> RequestFingerprint {
         let paths = Vec::from_iter(self.sources().filter_map(|(_, path)| path));
-        fingerprint(&self.sql, &paths, self.input_fingerprint(), options)
+        fingerprint(&self.environment.request_text(&self.sql), &paths, self.input_fingerprint(), options)
     }
 
     /// Plans every job for workers that need not exist, and says what runs where.
@@ -421,8 +433,9 @@ impl Client {
         options: &JobOptions,
         planner: Planner,
     ) -> Result<RequestFingerprint> {
+        let text = environment.request_text(sql);
         let Ok(mut query) = CheckedQuery::parse(sql.into(), environment, planner).await else {
-            return Ok(fingerprint(sql, &[], InputFingerprint::Unreadable, options));
+            return Ok(fingerprint(&text, &[], InputFingerprint::Unreadable, options));
         };
         if query.bind(Some(self)).await.is_ok() {
             let fingerprint = query.fingerprint(options);
@@ -441,6 +454,6 @@ impl Client {
             });
         }
         let paths = Vec::from_iter(query.sources().filter_map(|(_, path)| path));
-        Ok(fingerprint(sql, &paths, combine_inputs(inputs.into_iter()), options))
+        Ok(fingerprint(&text, &paths, combine_inputs(inputs.into_iter()), options))
     }
 }

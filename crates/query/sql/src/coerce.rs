@@ -5,7 +5,8 @@ use datafusion_common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion_expr::Operator;
 
 use crate::rules::{self, Digits, Parameter};
-use crate::typed::{DURATION, TypedExpr, instant};
+use crate::time_zone::{self, instant};
+use crate::typed::{DURATION, TypedExpr};
 use tidewater_expr::kernels::{self, Kernel};
 use tidewater_expr::{Operation, SerializedType};
 
@@ -21,10 +22,15 @@ pub enum OnFailure {
 /// Casts to a type as Spark names it. A timestamp with no zone stands for its TIMESTAMP, not its TIMESTAMP_NTZ.
 pub fn cast(operand: TypedExpr, to: &DataType, on_failure: OnFailure) -> Result<TypedExpr> {
     let DataType::Timestamp(unit, None) = to else { return cast_exactly(operand, to, on_failure) };
-    Ok(cast_exactly(operand, &instant(*unit), on_failure)?.cast(to)?.with_nominal(instant(*unit)))
+    let time = cast_exactly(operand, &instant(*unit), on_failure)?;
+    // In UTC an instant and its local time have the same value, and the result is stored without a zone.
+    Ok(if time_zone::is_utc() { time.cast(to)?.with_nominal(instant(*unit)) } else { time })
 }
 
 pub fn cast_exactly(operand: TypedExpr, to: &DataType, on_failure: OnFailure) -> Result<TypedExpr> {
+    if let Some(in_session) = time_zone::in_session(to) {
+        return cast_exactly(operand, &in_session, on_failure)?.cast(to);
+    }
     let operand = operand.days_as_number();
     let from = &operand.nominal;
     let is_instant = |it: &DataType| matches!(it, DataType::Timestamp(_, Some(_)));

@@ -2,14 +2,16 @@
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use datafusion::functions_window::all_default_window_functions;
 use datafusion_common::config::ConfigOptions;
-use datafusion_common::{DFSchema, Result, TableReference, internal_err, not_impl_err, plan_datafusion_err};
+use datafusion_common::{
+    DFSchema, Result, ScalarValue, TableReference, internal_err, not_impl_err, plan_datafusion_err,
+};
 use datafusion_expr::function::AccumulatorArgs;
 use datafusion_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
-use datafusion_expr::simplify::SimplifyContext;
 use datafusion_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, HigherOrderUDF, LogicalPlan, LogicalTableSource, ScalarUDF,
     Signature, TableSource, Volatility, WindowUDF, create_udf,
@@ -26,6 +28,7 @@ use tidewater_expr::{JobQuery, functions};
 use crate::deferred::DeferredFunctions;
 use crate::names::with_id;
 use crate::statement::TableInfo;
+use crate::time_zone::instant;
 
 /// GROUPING is written like an aggregate, but needs no function of the engine's.
 pub const GROUPING: &str = "grouping";
@@ -34,8 +37,10 @@ pub const GROUPING: &str = "grouping";
 const SYNONYMS: [(&str, &str); 4] =
     [("grouping_id", "grouping"), ("sign", "signum"), ("ceiling", "ceil"), ("regexp_matches", "regexp_like")];
 
-/// The unary operators, and the suffix of `1L`, as functions. Only their names matter, since `dialect` lowers them.
-const UNARY_OPERATORS: [&str; 4] = ["not", "negative", "positive", "long_literal"];
+/// The functions that only `dialect` implements, so that nothing but their names matters here. They include the
+/// unary operators, and the suffix of `1L`.
+const LOWERED_FUNCTIONS: [&str; 7] =
+    ["not", "negative", "positive", "long_literal", "date_add", "pmod", "time_argument"];
 
 /// This field name marks a cast to TIMESTAMP_NTZ, because TIMESTAMP has the same storage type.
 pub const WITHOUT_ZONE: &str = "without zone";
@@ -63,14 +68,15 @@ pub struct Context {
     options: ConfigOptions,
     functions: Vec<Arc<ScalarUDF>>,
     planners: [Arc<dyn ExprPlanner>; 3],
-    /// Holds the one instant that `now()` gives throughout the query.
-    pub clock: SimplifyContext,
+    /// The one instant that `now()` gives throughout the statement.
+    pub now: ScalarValue,
 }
 
 impl Context {
     pub fn new(tables: Vec<TableInfo>) -> Self {
+        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let options = ConfigOptions::default();
-        let unary_operators = UNARY_OPERATORS.map(|name| {
+        let lowered = LOWERED_FUNCTIONS.map(|name| {
             let body = Arc::new(move |_: &[_]| internal_err!("DataFusion does not compute {name}"));
             Arc::new(create_udf(name, Vec::new(), DataType::Null, Volatility::Immutable, body))
         });
@@ -79,14 +85,14 @@ impl Context {
             result_tables: RefCell::default(),
             deferred: RefCell::default(),
             next_id: Cell::new(0),
-            functions: functions::all(&options).into_iter().chain(unary_operators).collect(),
+            functions: functions::all(&options).into_iter().chain(lowered).collect(),
             options,
             planners: [
                 Arc::new(CoreFunctionPlanner::default()),
                 Arc::new(DatetimeFunctionPlanner),
                 Arc::new(UnicodeFunctionPlanner),
             ],
-            clock: SimplifyContext::builder().with_current_time().build(),
+            now: ScalarValue::TimestampMicrosecond(Some(since_1970.as_micros() as i64), Some("UTC".into())),
         }
     }
 
@@ -254,9 +260,7 @@ impl TypePlanner for TypeNames {
     fn plan_type_field(&self, name: &ast::DataType) -> Result<Option<FieldRef>> {
         use ast::TimezoneInfo::{Tz, WithTimeZone};
         let data_type = match name {
-            ast::DataType::Timestamp(None, Tz | WithTimeZone) => {
-                DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))
-            }
+            ast::DataType::Timestamp(None, Tz | WithTimeZone) => instant(TimeUnit::Microsecond),
             ast::DataType::Timestamp(None, _) | ast::DataType::Datetime(None) => {
                 DataType::Timestamp(TimeUnit::Microsecond, None)
             }

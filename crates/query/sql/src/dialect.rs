@@ -17,7 +17,8 @@ use datafusion_expr::{Operator, ScalarUDF};
 use crate::coerce::{self, OnFailure, argument, rewrite_text};
 use crate::operators::{self, binary};
 use crate::rules::{self, Digits, Parameter, TIMESTAMP};
-use crate::typed::{TypedExpr, instant};
+use crate::time_zone::{self, instant};
+use crate::typed::TypedExpr;
 use tidewater_expr::Operation;
 use tidewater_expr::kernels::{self, Kernel};
 
@@ -41,6 +42,27 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
             Ok(TypedExpr { nominal: DataType::Int64, ..value.clone() })
         }
         ("div", [left, right]) => binary(left.clone(), Operator::IntegerDivide, right.clone()),
+        ("pmod", [dividend, divisor]) => positive_modulo(dividend, divisor),
+        // Spark adds days to a date, and DuckDB adds an interval to any time.
+        ("date_add", [time, length]) if coerce::is_length_of_time(&length.storage) => {
+            binary(time.clone(), Operator::Plus, length.clone())
+        }
+        ("date_add", [date, days]) => {
+            binary(argument(date.clone(), Parameter::Date)?, Operator::Plus, days.clone())
+        }
+        ("time_argument", [time]) if time.storage == DataType::Date32 => {
+            coerce::cast(time.clone(), &TIMESTAMP, OnFailure::Error)
+        }
+        ("time_argument", [time]) => Ok(time.clone()),
+        ("strftime_pattern", [pattern]) => rewrite_text(kernels::STRFTIME_PATTERN, pattern.clone()),
+        ("interval_of" | "whole_units_between" | "boundaries_between", [unit, ..]) => {
+            let Some(unit) = unit.value() else {
+                return plan_err!("a unit of time must be a constant, such as DAY");
+            };
+            // An unknown unit is refused before anything runs.
+            kernels::INTERVAL_OF.of_constants(&[unit, 0i64.into()])?;
+            with_datafusion_coercion(function, args)
+        }
         ("nullif", [value, other]) => {
             let is_equal = binary(value.clone(), Operator::Eq, other.clone())?;
             let operands = vec![is_equal, TypedExpr::null(&value.storage)?, value.clone()];
@@ -80,6 +102,7 @@ fn with_datafusion_coercion(function: &ScalarUDF, args: Vec<TypedExpr>) -> Resul
     };
     let keeps_nanoseconds =
         name == "to_timestamp_nanos" || args.iter().any(|it| has_nanoseconds(&it.storage));
+    let gives_utc = gives_utc(name, &args);
     let args = args.into_iter().zip(wanted).map(|(value, field)| value.cast(field.data_type()));
     let result = TypedExpr::call(name, args.collect::<Result<_>>()?)?;
     match result.storage.clone() {
@@ -87,11 +110,25 @@ fn with_datafusion_coercion(function: &ScalarUDF, args: Vec<TypedExpr>) -> Resul
         DataType::Timestamp(unit, zone) => {
             // Nanoseconds end in 2262, and Spark cannot read them.
             let unit = if keeps_nanoseconds { unit } else { unit.min(TimeUnit::Microsecond) };
-            let storage = if zone.is_some() { instant(unit) } else { DataType::Timestamp(unit, None) };
-            Ok(result.cast(&storage)?.with_nominal(instant(unit)))
+            let is_local = matches!(name, "timezone" | "to_local_time");
+            let is_instant = zone.is_some() || !(time_zone::is_utc() || is_local);
+            let result = match zone {
+                None if is_instant && gives_utc => result.cast(&time_zone::utc(unit))?,
+                _ => result,
+            };
+            let storage = if is_instant { instant(unit) } else { DataType::Timestamp(unit, None) };
+            Ok(result.cast(&storage)?.with_nominal(if is_local { storage } else { instant(unit) }))
         }
         _ => Ok(result),
     }
+}
+
+/// Whether the timestamp without a zone that DataFusion's function returns is in UTC, rather than in local time.
+fn gives_utc(name: &str, args: &[TypedExpr]) -> bool {
+    let reads_offset =
+        |pattern: String| ["%z", "%:z", "%#z", "%+", "%s"].iter().any(|field| pattern.contains(field));
+    (name == "from_unixtime" || name.starts_with("to_timestamp"))
+        && (args[0].storage.is_numeric() || args[1..].iter().filter_map(TypedExpr::text).any(reads_offset))
 }
 
 fn has_nanoseconds(data_type: &DataType) -> bool {
@@ -112,6 +149,17 @@ fn coalesce(values: Vec<TypedExpr>) -> Result<TypedExpr> {
     }
     operands.push(last);
     Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal(nominal))
+}
+
+/// Spark's `pmod`, which moves a negative remainder up by the divisor.
+fn positive_modulo(dividend: &TypedExpr, divisor: &TypedExpr) -> Result<TypedExpr> {
+    let modulo = |value| binary(value, Operator::Modulo, divisor.clone());
+    let remainder = modulo(dividend.clone())?;
+    let is_negative = binary(remainder.clone(), Operator::Lt, TypedExpr::constant(0i8)?)?;
+    let [moved, kept] =
+        coerce::unify_pair(modulo(binary(remainder.clone(), Operator::Plus, divisor.clone())?)?, remainder)?;
+    let nominal = kept.nominal.clone();
+    Ok(TypedExpr::apply(Operation::Case, vec![is_negative, moved, kept])?.with_nominal(nominal))
 }
 
 /// `round`, `ceil`, `floor` or `trunc` of a number.
@@ -193,6 +241,15 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
         ("sqrt", [DataType::Float64]) => return TypedExpr::call(kernels::SQUARE_ROOT.name(), args),
         ("ln" | "log" | "log2" | "log10", _) if types.iter().all(DataType::is_floating) => {
             args = args.into_iter().map(|value| value.through(kernels::IF_POSITIVE)).collect::<Result<_>>()?
+        }
+        ("sha2", [_, DataType::Int64]) | ("width_bucket", [_, _, _, DataType::Int64]) => {
+            let count = args.pop().expect("it has arguments");
+            args.push(count.cast(&DataType::Int32)?);
+        }
+        ("to_unixtime", [_, ..]) if !time_zone::is_utc() => {
+            let parse =
+                tidewater_expr::functions::named("to_timestamp", &Default::default()).expect("it is listed");
+            return call(&parse, args)?.cast(&DataType::Int64);
         }
         ("isnan", _) => {
             return with_datafusion_coercion(function, args)?

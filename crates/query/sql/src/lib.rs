@@ -28,6 +28,7 @@ mod query_plan;
 mod rules;
 mod statement;
 mod text;
+mod time_zone;
 mod typed;
 
 use std::panic::resume_unwind;

@@ -13,7 +13,6 @@ use datafusion_common::metadata::FieldMetadata;
 use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion_common::{Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_expr::expr::{Between, BinaryExpr, Case, InList, Like, ScalarFunction};
-use datafusion_expr::simplify::ExprSimplifyResult;
 use datafusion_expr::{Expr, Operator, Volatility};
 
 use crate::coerce::{self, OnFailure};
@@ -22,15 +21,15 @@ use crate::dialect;
 use crate::names::display_name;
 use crate::operators::{binary, negative};
 use crate::parse::MAX_EXPRESSION_DEPTH;
-use crate::typed::{MAX_NODES, TypedExpr, instant};
+use crate::rules::TIMESTAMP;
+use crate::time_zone::{self, instant};
+use crate::typed::{MAX_NODES, TypedExpr};
 use tidewater_expr::compile::root_cause;
 use tidewater_expr::types;
 use tidewater_expr::{ColumnDef, NamedExpr};
 use tidewater_expr::{Operation, SerializedType};
 
 const NOMINAL_TYPE_KEY: &str = "nominal_type";
-/// Functions that read the query's clock.
-const CLOCKS: [&str; 3] = ["now", "current_date", "current_time"];
 
 /// Lowers expressions over one set of columns.
 pub struct ExprLowerer<'a> {
@@ -153,6 +152,9 @@ impl<'a> ExprLowerer<'a> {
             );
         }
         let column = TypedExpr::column(position, storage);
+        if let Some(in_session) = time_zone::in_session(storage) {
+            return column.cast(&in_session);
+        }
         Ok(match self.nominal.get(position) {
             Some(Some(nominal)) => column.with_nominal(nominal.clone()),
             _ => column,
@@ -199,14 +201,13 @@ impl<'a> ExprLowerer<'a> {
                 "{name}() is volatile: work that is done again after a fault must give the same answer"
             );
         }
-        if CLOCKS.contains(&name)
-            && args.is_empty()
-            && let ExprSimplifyResult::Simplified(expr) = func.simplify(Vec::new(), &self.context.clock)?
-        {
-            let reading = self.lower(&expr)?;
-            return if name == "now" { reading.cast(&instant(TimeUnit::Microsecond)) } else { Ok(reading) };
+        let now = || TypedExpr::constant(self.context.now.clone())?.cast(&instant(TimeUnit::Microsecond));
+        match (name, args.len()) {
+            ("now", 0) => now(),
+            ("current_date", 0) => now()?.cast(&DataType::Date32),
+            ("current_time", 0) => now()?.cast(&TIMESTAMP)?.cast(&DataType::Time64(TimeUnit::Nanosecond)),
+            _ => dialect::call(func, self.lower_all(args)?),
         }
-        dialect::call(func, self.lower_all(args)?)
     }
 }
 

@@ -79,6 +79,12 @@ fn classify(statement: ast::Statement) -> Result<(StatementKind, Option<ast::Que
         ast::Statement::ShowTables { show_options, .. } if show_options.to_string().is_empty() => {
             (StatementKind::ShowTables, None)
         }
+        ast::Statement::Set(ast::Set::SetTimeZone { value: ast::Expr::Value(ref value), .. })
+            if let ast::Value::SingleQuotedString(zone) = &value.value =>
+        {
+            crate::time_zone::set(Some(zone))?;
+            (StatementKind::SetTimeZone(zone.clone()), None)
+        }
         ast::Statement::CreateTable(create) => create_table(create)?,
         ast::Statement::Insert(insert) => insert_into(insert)?,
         ast::Statement::Drop { object_type: ast::ObjectType::Table, if_exists, ref names, .. }

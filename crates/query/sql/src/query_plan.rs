@@ -17,7 +17,7 @@ use crate::lower::typed_literal;
 use crate::parse::{ParsedStatement, parse};
 use crate::pushdown::{WorkerQuery, push_down};
 use crate::statement::{PlanningCatalog, StatementKind};
-use crate::{bind, deferred, insert};
+use crate::{bind, deferred, insert, time_zone};
 
 pub struct QueryPlan {
     context: Context,
@@ -36,10 +36,12 @@ pub struct QueryPhase {
 }
 
 impl QueryPlan {
-    /// The calling thread needs a stack of [`crate::PLANNING_STACK_BYTES`], as it does for every other method.
+    /// The calling thread needs a stack of [`crate::PLANNING_STACK_BYTES`], and must also call the other methods,
+    /// because it keeps the time zone.
     pub fn new(sql: &str, catalog: PlanningCatalog) -> Result<Self, Failure> {
         let plan = || {
             let ParsedStatement { summary, query } = parse(sql)?;
+            time_zone::set(catalog.time_zone.as_deref())?;
             let listing = Vec::from_iter(catalog.listing.iter().map(|name| vec![name.clone()]));
             let context = Context::new(catalog.tables);
             let Some(mut query) = query else {

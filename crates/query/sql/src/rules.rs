@@ -128,6 +128,8 @@ pub enum Parameter {
     Number,
     /// A date or a time. A string becomes a TIMESTAMP.
     Time,
+    /// A string or a timestamp becomes a DATE.
+    Date,
     Any,
 }
 
@@ -140,6 +142,7 @@ impl Parameter {
             Self::Integer if is_open || argument.is_numeric() => Some(Int64),
             Self::Double if is_open || argument.is_numeric() => Some(Float64),
             Self::Number if is_open => Some(Float64),
+            Self::Date if is_open || matches!(argument, Timestamp(..)) => Some(Date32),
             Self::Time if is_open => Some(TIMESTAMP),
             _ => None,
         }
@@ -151,8 +154,8 @@ pub fn parameters(function: &str) -> &'static [Parameter] {
     use Parameter::*;
     match function {
         "acos" | "acosh" | "asin" | "asinh" | "atan" | "atan2" | "atanh" | "cbrt" | "cos" | "cosh"
-        | "cot" | "degrees" | "exp" | "isnan" | "ln" | "log" | "log10" | "log2" | "power" | "radians"
-        | "signum" | "sin" | "sinh" | "sqrt" | "tan" | "tanh" => &[Double],
+        | "cot" | "degrees" | "exp" | "expm1" | "hypot" | "rint" | "isnan" | "ln" | "log" | "log10"
+        | "log2" | "power" | "radians" | "signum" | "sin" | "sinh" | "sqrt" | "tan" | "tanh" => &[Double],
         "abs" | "ceil" | "floor" | "nanvl" | "negative" | "positive" => &[Number],
         "round" | "trunc" => &[Number, Integer],
         "chr" | "factorial" | "make_date" => &[Integer],
@@ -160,12 +163,16 @@ pub fn parameters(function: &str) -> &'static [Parameter] {
         "ascii" | "bit_length" | "btrim" | "character_length" | "concat" | "concat_ws" | "contains"
         | "ends_with" | "find_in_set" | "initcap" | "levenshtein" | "lower" | "ltrim" | "octet_length"
         | "regexp_like" | "regexp_replace" | "replace" | "reverse" | "rtrim" | "starts_with" | "strpos"
-        | "translate" | "upper" => &[Text],
-        "left" | "repeat" | "right" | "substr" => &[Text, Integer],
+        | "translate" | "md5" | "sha1" | "crc32" | "soundex" | "upper" => &[Text],
+        "sha2" | "left" | "repeat" | "right" | "substr" => &[Text, Integer],
         "lpad" | "rpad" => &[Text, Integer, Text],
-        "overlay" | "split_part" | "substr_index" => &[Text, Text, Integer],
+        "regexp_extract" | "overlay" | "split_part" | "substr_index" => &[Text, Text, Integer],
         "regexp_count" | "regexp_instr" => &[Text, Text, Any],
         "date_part" | "date_trunc" => &[Any, Time],
+        "last_day" | "next_day" => &[Date, Text],
+        "width_bucket" => &[Double, Double, Double, Integer],
+        "interval_of" => &[Any, Integer],
+        "time_argument" => &[Time],
         "to_char" => &[Time, Any],
         _ => &[Any],
     }

@@ -28,6 +28,8 @@ pub enum StatementKind {
     /// Lists the columns of a table or a query.
     Describe,
     ShowTables,
+    /// Sets the zone for the rest of a script.
+    SetTimeZone(String),
     CreateTable {
         name: String,
         if_exists: IfExists,
@@ -57,7 +59,7 @@ impl StatementKind {
             Self::CreateTable { name, .. } | Self::Insert { name, .. } | Self::DropTable { name, .. } => {
                 Some(name)
             }
-            Self::Query | Self::Describe | Self::ShowTables => None,
+            Self::Query | Self::Describe | Self::ShowTables | Self::SetTimeZone(_) => None,
         }
     }
 }
@@ -69,6 +71,8 @@ pub struct PlanningCatalog {
     pub tables: Vec<TableInfo>,
     /// The names that SHOW TABLES lists.
     pub listing: Vec<String>,
+    /// The session's time zone. `None` means UTC.
+    pub time_zone: Option<String>,
 }
 
 #[derive(Clone, Debug)]

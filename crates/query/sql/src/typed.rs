@@ -21,11 +21,6 @@ use tidewater_expr::{Literal, Operation, ScalarExpr, SerializedType};
 /// Aliases, BETWEEN and COALESCE repeat their operands, so a short text can make a vast expression.
 pub const MAX_NODES: usize = 50_000;
 
-/// Spark's TIMESTAMP, which is an instant. Its TIMESTAMP_NTZ has no zone.
-pub fn instant(unit: TimeUnit) -> DataType {
-    DataType::Timestamp(unit, Some("UTC".into()))
-}
-
 pub const DURATION: DataType = DataType::Duration(TimeUnit::Microsecond);
 
 #[derive(Clone)]

@@ -335,9 +335,10 @@ fn a_save_whose_table_has_changed_since_it_was_accepted_fails_and_leaves_nothing
     let version = cluster.open("totals").unwrap().0.0;
     let append = submit_in_mode(&mut cluster, 20_000, SaveMode::Append { version });
     let latest = cluster.put("totals", 2);
-    cluster.run_for(30 * SECOND);
     for (job, words) in [(create, "exists already"), (append, "dropped or replaced")] {
-        assert!(cluster.report(ClientRequest::Job(job)).error.unwrap().message.contains(words));
+        let mut reports = std::iter::repeat_with(|| cluster.report(ClientRequest::Watch(job))).take(1000);
+        let report = reports.find(|report| report.state.has_ended()).unwrap();
+        assert!(report.error.unwrap().message.contains(words));
     }
     cluster.run_until(3 * LEASE_DURATION, |cluster| cluster.files() == 6);
     assert_eq!(cluster.open("totals").unwrap().1, latest);

@@ -1,7 +1,7 @@
 //! Casts with the semantics of Spark in ANSI mode, where Arrow's differ. All other casts are Arrow's.
 //!
 //! Each conversion gives NULL for a value that it cannot convert, which is what TRY_CAST wants. CAST then
-//! looks for new NULLs. The session's time zone is UTC, so a timestamp's own zone never matters.
+//! looks for new NULLs. An instant is read and written in the zone of its type, which is the session's.
 
 mod numbers;
 mod times;

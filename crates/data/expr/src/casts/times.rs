@@ -43,18 +43,54 @@ fn ticks(times: &ArrayRef) -> Result<Int64Array> {
     Ok(cast(&reinterpret(times, &stored)?, &DataType::Int64)?.as_primitive().clone())
 }
 
+/// Returns the zone of an instant, unless that is UTC.
+fn zone_of(time: &DataType) -> Result<Option<Tz>> {
+    match time {
+        DataType::Timestamp(_, Some(zone)) if &**zone != "UTC" => Ok(Some(zone.parse()?)),
+        _ => Ok(None),
+    }
+}
+
+/// Like [`ticks`], but an instant becomes the local time in its zone.
+fn local_ticks(times: &ArrayRef) -> Result<Int64Array> {
+    let Some(zone) = zone_of(times.data_type())? else { return ticks(times) };
+    let per_second = ticks_per_second(times.data_type());
+    Ok(ticks(times)?.unary_opt(|instant| {
+        let utc = DateTime::from_timestamp(instant.div_euclid(per_second), 0)?.naive_utc();
+        instant
+            .checked_add(i64::from(zone.offset_from_utc_datetime(&utc).fix().local_minus_utc()) * per_second)
+    }))
+}
+
+/// Returns a zone's offset from UTC at a local time. As in Java, a time that the clocks repeat or skip has the
+/// offset from before they changed.
+fn offset_at_local(zone: Tz, local_seconds: i64) -> Option<i64> {
+    let at = |local: NaiveDateTime| zone.offset_from_local_datetime(&local).earliest();
+    let local = DateTime::from_timestamp(local_seconds, 0)?.naive_utc();
+    let offset = at(local).or_else(|| at(local.checked_sub_signed(TimeDelta::days(1))?))?;
+    Some(offset.fix().local_minus_utc().into())
+}
+
 /// Converts between dates and timestamps of any unit. It rounds toward the past.
 pub fn rescale(times: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let per_day =
         |it: &DataType| if *it == DataType::Date32 { 1 } else { SECONDS_PER_DAY * ticks_per_second(it) };
     let old = per_day(times.data_type());
     let new = per_day(to);
-    let ticks = ticks(times)?;
-    let ticks = match old.cmp(&new) {
+    let is_between_instants =
+        matches!((times.data_type(), to), (DataType::Timestamp(_, Some(_)), DataType::Timestamp(_, Some(_))));
+    let ticks = if is_between_instants { ticks(times)? } else { local_ticks(times)? };
+    let mut ticks = match old.cmp(&new) {
         std::cmp::Ordering::Equal => ticks,
         std::cmp::Ordering::Less => ticks.unary_opt(|ticks| ticks.checked_mul(new / old)),
         std::cmp::Ordering::Greater => ticks.unary(|ticks| ticks.div_euclid(old / new)),
     };
+    if let Some(zone) = zone_of(to)?.filter(|_| !is_between_instants) {
+        let per_second = ticks_per_second(to);
+        ticks = ticks.unary_opt(|local| {
+            local.checked_sub(offset_at_local(zone, local.div_euclid(per_second))? * per_second)
+        });
+    }
     match to {
         DataType::Date32 => reinterpret(&cast(&ticks, &DataType::Int32)?, to),
         _ => reinterpret(&ticks, to),
@@ -115,7 +151,7 @@ pub fn time_to_text(times: &ArrayRef, _: &DataType) -> Result<ArrayRef> {
     let has_date = matches!(times.data_type(), DataType::Timestamp(..));
     let places = scale_of(times.data_type()) as usize;
     let per_second = ticks_per_second(times.data_type());
-    format::<Int64Type>(&(Arc::new(ticks(times)?) as ArrayRef), |ticks, out| {
+    format::<Int64Type>(&(Arc::new(local_ticks(times)?) as ArrayRef), |ticks, out| {
         let days = ticks.div_euclid(per_second).div_euclid(SECONDS_PER_DAY);
         if has_date {
             format_date(days, out)?;
@@ -182,6 +218,7 @@ pub fn parse_date(text: &str) -> Option<i32> {
 pub fn text_to_timestamp(text: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let per_second = ticks_per_second(to);
     let is_instant = matches!(to, DataType::Timestamp(_, Some(_)));
+    let zone = zone_of(to)?;
     parse::<Int64Type>(text, to, |text| {
         let mut cursor = Cursor(text);
         let mut seconds = cursor.date(6)? * SECONDS_PER_DAY;
@@ -197,6 +234,8 @@ pub fn text_to_timestamp(text: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         if !cursor.0.is_empty() {
             let offset = zone_offset(cursor.0.trim_start_matches(' '), seconds)?;
             seconds -= if is_instant { offset } else { 0 };
+        } else if let Some(zone) = zone {
+            seconds -= offset_at_local(zone, seconds)?;
         }
         let ticks = i128::from(seconds) * i128::from(per_second);
         (ticks + i128::from(nanoseconds / (NANOSECONDS_PER_SECOND / per_second))).try_into().ok()
@@ -213,12 +252,7 @@ fn zone_offset(zone: &str, local_seconds: i64) -> Option<i64> {
     let offset = offset.unwrap_or(zone);
     let mut cursor = Cursor(offset);
     if !cursor.skip(&['+', '-']) {
-        let zone: Tz = zone.parse().ok()?;
-        let at = |local: NaiveDateTime| zone.offset_from_local_datetime(&local).earliest();
-        let local = DateTime::from_timestamp(local_seconds, 0)?.naive_utc();
-        // A time that the clocks skipped has the offset from before they changed.
-        let offset = at(local).or_else(|| at(local.checked_sub_signed(TimeDelta::days(1))?))?;
-        return Some(offset.fix().local_minus_utc().into());
+        return offset_at_local(zone.parse().ok()?, local_seconds);
     }
     let digits = cursor.digits();
     let number: i64 = digits.parse().ok()?;

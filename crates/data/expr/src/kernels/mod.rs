@@ -3,6 +3,7 @@
 //! A query can call those in [`PUBLIC`] by name. The planner inserts the others.
 //! A plan comes from a client, so every kernel converts its operands and trusts none of their types.
 
+mod dates;
 mod decimal;
 mod numbers;
 mod patterns;
@@ -13,45 +14,58 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringBuilder};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion_common::{Result, ScalarValue};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 
-pub const PUBLIC: [Kernel; 2] = [DIV, INITCAP];
+pub const PUBLIC: [Kernel; 7] =
+    [DIV, INITCAP, REGEXP_EXTRACT, STRFTIME_PATTERN, INTERVAL_OF, WHOLE_UNITS_BETWEEN, BOUNDARIES_BETWEEN];
 
-pub const DIV: Kernel = Kernel::of_numbers("div", 2, |_| DataType::Int64, numbers::quotient);
+pub const DIV: Kernel = Kernel::of_arrays("div", 2, |_| DataType::Int64, numbers::quotient);
 pub const DECIMAL_ADD: Kernel = Kernel::of_decimals("decimal_add", decimal::add);
 pub const DECIMAL_SUBTRACT: Kernel = Kernel::of_decimals("decimal_subtract", decimal::subtract);
 pub const DECIMAL_MULTIPLY: Kernel = Kernel::of_decimals("decimal_multiply", decimal::multiply);
 pub const DECIMAL_DIVIDE: Kernel = Kernel::of_decimals("decimal_divide", decimal::divide);
 pub const DECIMAL_QUOTIENT: Kernel = Kernel::of_decimals("decimal_quotient", decimal::quotient);
 pub const DECIMAL_REMAINDER: Kernel = Kernel::of_decimals("decimal_remainder", decimal::remainder);
-pub const REMAINDER: Kernel = Kernel::of_numbers("remainder", 2, |_| DataType::Float64, numbers::remainder);
-pub const POWER: Kernel = Kernel::of_numbers("java_power", 2, |_| DataType::Float64, numbers::power);
+pub const REMAINDER: Kernel = Kernel::of_arrays("remainder", 2, |_| DataType::Float64, numbers::remainder);
+pub const POWER: Kernel = Kernel::of_arrays("java_power", 2, |_| DataType::Float64, numbers::power);
 pub const SQUARE_ROOT: Kernel =
-    Kernel::of_numbers("square_root", 1, |_| DataType::Float64, numbers::square_root);
+    Kernel::of_arrays("square_root", 1, |_| DataType::Float64, numbers::square_root);
 pub const IF_POSITIVE: Kernel =
-    Kernel::of_numbers("if_positive", 1, |_| DataType::Float64, numbers::if_positive);
-pub const SATURATE: Kernel = Kernel::of_numbers("saturate", 1, |_| DataType::Int64, numbers::saturate);
-pub const DIVIDE: Kernel = Kernel::of_numbers("divide", 2, |_| DataType::Float64, numbers::divide);
-pub const ROUND_FLOAT: Kernel = Kernel::of_numbers("round_float", 2, |_| DataType::Float64, numbers::round);
-pub const INTERVAL_LENGTH: Kernel = Kernel::of_numbers(
+    Kernel::of_arrays("if_positive", 1, |_| DataType::Float64, numbers::if_positive);
+pub const SATURATE: Kernel = Kernel::of_arrays("saturate", 1, |_| DataType::Int64, numbers::saturate);
+pub const DIVIDE: Kernel = Kernel::of_arrays("divide", 2, |_| DataType::Float64, numbers::divide);
+pub const ROUND_FLOAT: Kernel = Kernel::of_arrays("round_float", 2, |_| DataType::Float64, numbers::round);
+pub const INTERVAL_LENGTH: Kernel = Kernel::of_arrays(
     "interval_length",
     1,
     |_| DataType::Duration(TimeUnit::Microsecond),
     numbers::interval_length,
 );
 pub const IN_CALENDAR: Kernel =
-    Kernel::of_numbers("in_calendar", 1, |operands| operands[0].clone(), numbers::in_calendar);
+    Kernel::of_arrays("in_calendar", 1, |operands| operands[0].clone(), numbers::in_calendar);
 pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
 pub const FORMAT_PATTERN: Kernel = Kernel::of_text("format_pattern", patterns::for_formatting);
 pub const PARSE_DATE_PATTERN: Kernel = Kernel::of_text("parse_date_pattern", patterns::for_parsing_dates);
 pub const PARSE_TIME_PATTERN: Kernel = Kernel::of_text("parse_time_pattern", patterns::for_parsing_times);
 pub const REGEX_PATTERN: Kernel = Kernel::of_text("regex_pattern", patterns::regex);
 pub const REPLACEMENT_PATTERN: Kernel = Kernel::of_text("replacement_pattern", patterns::replacement);
+const REGEXP_EXTRACT: Kernel =
+    Kernel::of_arrays("regexp_extract", 3, |_| DataType::Utf8, text::regexp_extract);
+pub const STRFTIME_PATTERN: Kernel = Kernel::of_text("strftime_pattern", patterns::from_duckdb);
+pub const INTERVAL_OF: Kernel = Kernel::of_arrays(
+    "interval_of",
+    2,
+    |_| DataType::Interval(IntervalUnit::MonthDayNano),
+    dates::interval_of,
+);
+const WHOLE_UNITS_BETWEEN: Kernel =
+    Kernel::of_arrays("whole_units_between", 3, |_| DataType::Int64, dates::whole_units_between);
+const BOUNDARIES_BETWEEN: Kernel =
+    Kernel::of_arrays("boundaries_between", 3, |_| DataType::Int64, dates::boundaries_between);
 
-const ALL: [Kernel; 22] = [
-    DIV,
+const PRIVATE: [Kernel; 20] = [
     DECIMAL_ADD,
     DECIMAL_SUBTRACT,
     DECIMAL_MULTIPLY,
@@ -67,7 +81,6 @@ const ALL: [Kernel; 22] = [
     ROUND_FLOAT,
     INTERVAL_LENGTH,
     IN_CALENDAR,
-    INITCAP,
     FORMAT_PATTERN,
     PARSE_DATE_PATTERN,
     PARSE_TIME_PATTERN,
@@ -86,7 +99,7 @@ pub struct Kernel {
 
 #[derive(Clone, Copy, Debug)]
 enum Body {
-    Numbers {
+    Arrays {
         operands: usize,
         result_type: fn(&[DataType]) -> DataType,
         compute: fn(&[ArrayRef]) -> Result<ArrayRef>,
@@ -95,22 +108,22 @@ enum Body {
 }
 
 pub fn named(name: &str) -> Option<Arc<ScalarUDF>> {
-    ALL.into_iter().find(|kernel| kernel.name == name).map(Kernel::function)
+    PUBLIC.into_iter().chain(PRIVATE).find(|kernel| kernel.name == name).map(Kernel::function)
 }
 
 impl Kernel {
-    const fn of_numbers(
+    const fn of_arrays(
         name: &'static str,
         operands: usize,
         result_type: fn(&[DataType]) -> DataType,
         compute: fn(&[ArrayRef]) -> Result<ArrayRef>,
     ) -> Self {
-        Self { name, body: Body::Numbers { operands, result_type, compute } }
+        Self { name, body: Body::Arrays { operands, result_type, compute } }
     }
 
     /// It takes two decimals, and then a NULL of the result's type.
     const fn of_decimals(name: &'static str, compute: fn(&[ArrayRef]) -> Result<ArrayRef>) -> Self {
-        Self::of_numbers(name, 3, |operands| operands[2].clone(), compute)
+        Self::of_arrays(name, 3, |operands| operands[2].clone(), compute)
     }
 
     const fn of_text(name: &'static str, rewrite: Rewrite) -> Self {
@@ -123,7 +136,7 @@ impl Kernel {
 
     pub fn function(self) -> Arc<ScalarUDF> {
         let signature = match self.body {
-            Body::Numbers { operands, .. } => Signature::any(operands, Volatility::Immutable),
+            Body::Arrays { operands, .. } => Signature::any(operands, Volatility::Immutable),
             Body::Text(_) => Signature::string(1, Volatility::Immutable),
         };
         Arc::new(Function { kernel: self, signature }.into())
@@ -137,7 +150,7 @@ impl Kernel {
 
     fn compute(self, operands: &[ArrayRef]) -> Result<ArrayRef> {
         match self.body {
-            Body::Numbers { compute, .. } => compute(operands),
+            Body::Arrays { compute, .. } => compute(operands),
             Body::Text(rewrite) => rewrite_each(&operands[0], rewrite),
         }
     }
@@ -178,7 +191,7 @@ impl ScalarUDFImpl for Function {
 
     fn return_type(&self, operands: &[DataType]) -> Result<DataType> {
         Ok(match self.kernel.body {
-            Body::Numbers { result_type, .. } => result_type(operands),
+            Body::Arrays { result_type, .. } => result_type(operands),
             Body::Text(_) => DataType::Utf8,
         })
     }

@@ -15,6 +15,19 @@ pub fn for_formatting(pattern: &str, out: &mut String) -> Result<()> {
     strftime(pattern, Direction::Format, out)
 }
 
+/// DuckDB's `strftime` and `strptime` spell the fractions of a second differently from `chrono`.
+pub fn from_duckdb(pattern: &str, out: &mut String) -> Result<()> {
+    if !pattern.contains('%') {
+        return exec_err!(
+            "the pattern '{pattern:.100}' has no field. Write it like '%Y-%m-%d', or use date_format"
+        );
+    }
+    let translated =
+        pattern.split("%%").map(|part| part.replace("%f", "%6f").replace("%g", "%3f").replace("%n", "%9f"));
+    out.push_str(&Vec::from_iter(translated).join("%%"));
+    Ok(())
+}
+
 pub fn for_parsing_dates(pattern: &str, out: &mut String) -> Result<()> {
     strftime(pattern, Direction::Parse, out)
 }

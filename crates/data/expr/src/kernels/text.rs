@@ -1,6 +1,50 @@
 //! String functions.
 
-use datafusion_common::Result;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, StringBuilder};
+use arrow::datatypes::{DataType, Int64Type};
+use datafusion_common::{Result, exec_datafusion_err, exec_err};
+use regex::{CaptureLocations, Regex};
+
+use super::convert;
+
+/// Takes the text, the pattern and the number of a group. As in Spark, no match gives an empty string.
+pub fn regexp_extract(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let texts = convert(&operands[0], &DataType::Utf8)?;
+    let patterns = convert(&operands[1], &DataType::Utf8)?;
+    let groups = convert(&operands[2], &DataType::Int64)?;
+    let rows = texts
+        .as_string::<i32>()
+        .iter()
+        .zip(patterns.as_string::<i32>())
+        .zip(groups.as_primitive::<Int64Type>());
+    let mut results = StringBuilder::with_capacity(operands[0].len(), 0);
+    // The evaluator passes the rows of one pattern at a time, so this is compiled once.
+    let mut compiled: Option<(Regex, CaptureLocations)> = None;
+    for row in rows {
+        let ((Some(text), Some(pattern)), Some(group)) = row else {
+            results.append_null();
+            continue;
+        };
+        compiled.take_if(|(regex, _)| regex.as_str() != pattern);
+        if compiled.is_none() {
+            let regex = Regex::new(pattern)
+                .map_err(|_| exec_datafusion_err!("the regular expression '{pattern:.100}' is not valid"))?;
+            let locations = regex.capture_locations();
+            compiled = Some((regex, locations));
+        }
+        let (regex, locations) = compiled.as_mut().expect("it was just compiled");
+        let Some(group) = usize::try_from(group).ok().filter(|&group| group < locations.len()) else {
+            return exec_err!(
+                "the regular expression '{pattern:.100}' has no group {group}. Group 0 is the whole match"
+            );
+        };
+        let found = regex.captures_read(locations, text).and_then(|_| locations.get(group));
+        results.append_value(found.map_or("", |(start, end)| &text[start..end]));
+    }
+    Ok(Arc::new(results.finish()))
+}
 
 /// As in Spark, only a space starts a word.
 pub fn initcap(text: &str, out: &mut String) -> Result<()> {

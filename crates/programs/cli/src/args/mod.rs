@@ -331,7 +331,7 @@ pub struct LeaderTimeout {
     pub leader_timeout: Duration,
 }
 
-#[derive(Clone, Copy, Debug, Args)]
+#[derive(Clone, Debug, Args)]
 pub struct PlanningArgs {
     /// How long planning may take before the query is refused. CSV input adds 1 s for each 10 MiB
     #[arg(long, value_name = "TIME", env = "TIDEWATER_PLANNING_TIMEOUT", default_value = "5m")]
@@ -340,6 +340,9 @@ pub struct PlanningArgs {
     /// The memory limit for planning one query [default: 512MiB in a gateway, and otherwise 8GiB]
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_PLANNING_MEMORY", value_parser = planning_memory)]
     planning_memory: Option<ByteCount>,
+    /// The zone in which SQL reads and writes timestamps, such as Europe/Oslo or +02:00 [default: UTC]
+    #[arg(long, value_name = "ZONE", env = "TIDEWATER_TIME_ZONE", allow_hyphen_values = true)]
+    pub time_zone: Option<String>,
 }
 
 impl PlanningArgs {

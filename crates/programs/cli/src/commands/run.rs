@@ -29,7 +29,8 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
     // The options for the result apply to the last statement, but are checked before the first one runs.
     let monitor = interrupts.guard(JobMonitor::new(name.id, std::mem::take(&mut args.delivery))).await?;
     let save = args.save.take();
-    let mut last = QueryRun { args: &args, name, monitor, save, temporary: None, is_retry: false };
+    let time_zone = args.planning.time_zone.take();
+    let mut last = QueryRun { args: &args, name, monitor, save, time_zone, temporary: None, is_retry: false };
     let outcome = last.run_script(&interrupts).await;
     last.monitor.finish(outcome)
 }
@@ -41,6 +42,7 @@ struct QueryRun<'a> {
     monitor: JobMonitor,
     /// The table that the statement saves to.
     save: Option<String>,
+    time_zone: Option<String>,
     temporary: Option<TemporaryCluster>,
     /// Whether the cluster had accepted this request before.
     is_retry: bool,
@@ -68,9 +70,17 @@ impl QueryRun<'_> {
                 ..DeliveryArgs::default()
             };
             let monitor = JobMonitor::new(name.id, delivery).await?;
-            let mut run =
-                QueryRun { args: self.args, name, monitor, save: None, temporary: None, is_retry: false };
+            let mut run = QueryRun {
+                args: self.args,
+                name,
+                monitor,
+                save: None,
+                time_zone: self.time_zone.take(),
+                temporary: None,
+                is_retry: false,
+            };
             let outcome = run.run(statement.to_string(), interrupts).await;
+            self.time_zone = run.time_zone;
             run.monitor.finish(outcome)?;
         }
         self.run(last.to_string(), interrupts).await
@@ -83,6 +93,11 @@ impl QueryRun<'_> {
             .await?;
         // Invalid SQL is refused without a cluster, but a retry may come when its input has gone.
         let query = if self.name.repeatable && self.args.cluster.is_some() { query } else { Ok(query?) };
+        if let Ok(StatementKind::SetTimeZone(zone)) = query.as_ref().map(CheckedQuery::kind) {
+            self.time_zone = Some(zone.clone());
+            self.monitor.succeed_locally(None);
+            return Ok(());
+        }
         let Some(cluster) = &self.args.cluster else {
             return self.run_without_cluster(query?, interrupts).await;
         };
@@ -347,7 +362,10 @@ impl QueryRun<'_> {
     }
 
     fn environment(&self) -> QueryEnvironment {
-        QueryEnvironment::unrestricted(self.args.tables.clone())
+        QueryEnvironment {
+            time_zone: self.time_zone.clone(),
+            ..QueryEnvironment::unrestricted(self.args.tables.clone())
+        }
     }
 
     fn planner(&self) -> Planner {

@@ -44,7 +44,11 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
     let gateway = Gateway {
         client: client.clone(),
         token,
-        environment: QueryEnvironment { paths: args.tables, allowed },
+        environment: QueryEnvironment {
+            paths: args.tables,
+            allowed,
+            time_zone: args.planning.time_zone.clone(),
+        },
         is_read_only: args.read_only,
         max_queries: args.max_queries,
         planner_limits: args.planning.limits(crate::args::PlanningArgs::GATEWAY_MEMORY),

@@ -37,6 +37,8 @@ extract(day FROM ts - start); extract(hour FROM ts - start); extract(minute FROM
 year(d); quarter(d); month(d); day(ts); hour(ts); minute(ts); extract(week FROM d); extract(doy FROM d)
 date_part('year', ts); date_trunc('week', ts); date_trunc('month', d); date_trunc('hour', ts); make_date(2024, 2, 10 + small)
 to_timestamp(n * 1000000); current_date = CAST(now() AS DATE)
+if(n > 0, s, 'no'); md5(s); sha1(s); len(s); lcase(s); ucase(s); regexp_extract(s, '(l+)(.)', 2); regexp_extract(s, 'l+', 0)
+last_day(d); dayofmonth(d); dayofyear(d); weekofyear(d); second(ts); hex(s); date_add(d, 3)
 """
 
 DUCKDB = r"""
@@ -51,6 +53,10 @@ week(d); extract(isodow FROM d); extract(second FROM ts); extract(second FROM ts
 extract(millisecond FROM ts); extract(epoch FROM ts); extract(epoch FROM ts - start); make_time(1, 2, 3)
 CAST(CAST(ts AS TIME) AS STRING); ts AT TIME ZONE 'America/New_York'
 hour(ts AT TIME ZONE 'America/New_York'); timezone('Asia/Tokyo', CAST(ts AS TIMESTAMPTZ))
+strlen(s); sha256(s); isodow(d); epoch(ts); date_add(ts, INTERVAL 2 HOUR); strptime('05/03/2024 13:04', '%d/%m/%Y %H:%M')
+strftime(ts, '%Y-%m-%d %H:%M:%S.%f %%f'); strftime(d, '%a %-d %b'); strftime(ts, '%g')
+date_diff('day', start, ts); datediff('hour', start, ts); date_diff('month', ts, DATE '2023-01-31'); date_diff('year', start, ts)
+date_diff('quarter', d, DATE '2025-01-01'); date_diff('second', start, ts)
 """
 
 SPARK = r"""
@@ -63,6 +69,29 @@ to_date(loose); to_date(ts); to_date(date_format(d, 'dd/MM/yyyy'), 'dd/MM/yyyy')
 to_timestamp('5 Mar 2024 1:02 PM', 'd MMM yyyy h:mm a'); to_timestamp('2024-03-05 01:02:03.500', 'yyyy-MM-dd HH:mm:ss.SSS')
 to_timestamp('2024-03-05 01:02:03+02:00', 'yyyy-MM-dd HH:mm:ssXXX'); to_timestamp('05/03/2024', 'dd/MM/yyyy')
 digits > 9; CAST(loose AS TIMESTAMP); to_date('2024030513', 'yyyyMMddHH'); CAST(from_unixtime(n * 1000000) AS STRING)
+nvl2(n, s, 'none'); isnull(s); isnotnull(n); nullifzero(n - 7); zeroifnull(n); try_divide(m, n - 7); pmod(n, 3); pmod(x, m); pmod(price, 2)
+expm1(x / 100); hypot(x, m); rint(x); width_bucket(x, -10, 10, 4); hex(n); soundex(s); crc32(s); sha(s); sha2(s, 512)
+startswith(s, 'he'); endswith(s, 'lo'); locate('l', s); rlike(s, 'l+'); regexp_extract(s, '(l+)(x)?'); regexp_extract(s, '(l+)(x)?', 2)
+dayofweek(d); weekday(ts); dayname(d); monthname(ts); next_day(d, 'TU'); last_day(ts); add_months(d, small); add_months('2024-01-31', 1)
+date(ts); date_diff(ts, start); datediff(d, '2024-01-01'); date_add(ts, small); date_sub(d, 40); dateadd(loose, 1)
+date_add(MONTH, m, ts); timestampadd(HOUR, 30, d); dateadd(WEEK, -1, ts); date_diff(DAY, start, ts); timestampdiff(MINUTE, ts, start)
+timestampdiff(MONTH, TIMESTAMP '2023-01-05 06:00:00', ts); timestampdiff(MONTH, ts, TIMESTAMP '2023-01-05 06:00:00'); datediff(YEAR, d, DATE '2030-03-04')
+unix_timestamp(ts); unix_timestamp('05/03/2024', 'dd/MM/yyyy'); unix_seconds(CAST(ts AS TIMESTAMP)); unix_millis(CAST(ts AS TIMESTAMP))
+unix_micros(CAST(ts AS TIMESTAMP)); timestamp_seconds(n); timestamp_millis(n); timestamp_micros(n)
+from_utc_timestamp(CAST(ts AS TIMESTAMP), 'Asia/Tokyo'); to_utc_timestamp(CAST(ts AS TIMESTAMP), 'America/New_York')
+"""
+
+# These run in `ZONE`, where the clocks changed on 10 March and 3 November 2024. `seen` is an instant near those times.
+ZONE = "America/New_York"
+SPARK_IN_ZONE = """
+seen; CAST(seen AS DATE); CAST(seen AS STRING); CAST(seen AS TIMESTAMP_NTZ); hour(seen); day(seen); date_trunc('day', seen)
+date_format(seen, 'yyyy-MM-dd HH:mm xxx'); seen >= '2024-03-10 03:00:00'; seen < DATE '2024-03-10'; seen > ts
+seen + INTERVAL 1 MONTH; date_add(HOUR, 5, seen); timestampdiff(HOUR, ts, seen); datediff(seen, d); unix_timestamp(seen)
+CAST(ts AS TIMESTAMP); CAST(d AS TIMESTAMP); unix_timestamp(d); CAST(loose AS TIMESTAMP); TIMESTAMP '2024-03-10 02:30:00'
+TIMESTAMP '2024-11-03 01:30:00'; CAST('2024-07-01 12:00:00+02:00' AS TIMESTAMP); CAST(from_unixtime(n * 1000000) AS STRING)
+to_timestamp('05/07/2024 13:00', 'dd/MM/yyyy HH:mm'); to_timestamp('2024-03-05 01:02:03+02:00', 'yyyy-MM-dd HH:mm:ssXXX')
+unix_timestamp('05/03/2024', 'dd/MM/yyyy'); timestamp_seconds(n); hour(ts); coalesce(seen, d); from_utc_timestamp(seen, 'Asia/Tokyo')
+current_date = CAST(now() AS DATE); date_trunc('month', d)
 """
 
 # Each is computed for each group of `id % 2`. Sums are held in wider types than Spark's, which must not show.
@@ -128,6 +157,9 @@ REFUSED = {
     "d IN (19787)": "DATE '",
     "coalesce(d, 0)": "DATE '",
     "length(CAST(s AS BINARY))": "binary",
+    "date_diff(s, d, d)": "unit of time",
+    "date_diff(d)": "1 arguments",
+    "strftime(ts, 'yyyy')": "date_format",
     "random()": "volatile",
     "uuid()": "volatile",
 }

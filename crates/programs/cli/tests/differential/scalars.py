@@ -36,6 +36,7 @@ FROM (VALUES
     (5, NULL, 4, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)
 ) AS rows(id, n, m, small, big, price, x, single, s, digits, d, ts, loose, pattern)
 """
+SEEN = "TIMESTAMPTZ '2024-03-10 04:30:00+00' + to_hours(CAST(id // 2 + id % 2 * 5712 AS BIGINT))"
 SPARK_SETTINGS = {
     "spark.sql.session.timeZone": "UTC",
     "spark.local.dir": "spark",
@@ -77,10 +78,10 @@ def select(expression):
     return f"SELECT DISTINCT id, {expression} AS v FROM t"
 
 
-def run(expression):
+def run(expression, *flags):
     """Gives the values, or else the exit code and the message."""
     with tempfile.TemporaryDirectory(dir=".") as folder:
-        command = [harness.BINARY, "run", select(expression), "--table", "t=t.parquet", "--output", folder]
+        command = [harness.BINARY, "run", select(expression), "--table", "t=t.parquet", "--output", folder, *flags]
         done = subprocess.run(command, capture_output=True, text=True, timeout=harness.HANG_TIMEOUT_S)
         return values(pq.read_table(folder)) if done.returncode == 0 else (done.returncode, done.stderr)
 
@@ -94,7 +95,7 @@ def untested_functions(expressions):
 
 def main():
     database = duckdb.connect()
-    database.execute(f"SET TimeZone = 'UTC'; CREATE TABLE t AS {ROWS}; COPY t TO 't.parquet'")
+    database.execute(f"SET TimeZone = 'UTC'; CREATE TABLE t AS SELECT *, {SEEN} AS seen FROM ({ROWS}); COPY t TO 't.parquet'")
     builder = SparkSession.builder.master("local[1]").config(map=SPARK_SETTINGS)
     spark = builder.getOrCreate()
     spark.read.parquet("t.parquet").cache().createTempView("t")
@@ -118,6 +119,11 @@ def main():
             continue
         if not isinstance(ours, list) or len(ours) != len(theirs) or not all(map(is_same, ours, theirs)):
             mismatches.append(f"{case}\n  Tidewater: {ours}\n  {engine}: {theirs}")
+    spark.conf.set("spark.sql.session.timeZone", cases.ZONE)
+    for case in cases.listed(cases.SPARK_IN_ZONE):
+        ours, theirs = run(case, "--time-zone", cases.ZONE), values(engines["Spark"](select(case)))
+        if ours != theirs:
+            mismatches.append(f"{case}, in {cases.ZONE}\n  Tidewater: {ours}\n  Spark: {theirs}")
     for case, words in cases.REFUSED.items():
         outcome = outcomes[case]
         if isinstance(outcome, list) or outcome[0] != 2 or words not in outcome[1]:

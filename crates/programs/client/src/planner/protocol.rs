@@ -55,6 +55,7 @@ pub struct BindRequest {
     pub allowed: AllowedPaths,
     /// The names that SHOW TABLES lists.
     pub listing: Vec<String>,
+    pub time_zone: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

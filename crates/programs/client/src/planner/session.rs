@@ -62,9 +62,9 @@ impl Session {
         request: BindRequest,
         stored_files: Arc<dyn FileOpener>,
     ) -> Result<(Self, BoundStatement), Failure> {
-        let BindRequest { sql, tables, allowed, listing } = request;
+        let BindRequest { sql, tables, allowed, listing, time_zone } = request;
         let mut inputs = Vec::new();
-        let mut catalog = PlanningCatalog { tables: Vec::new(), listing };
+        let mut catalog = PlanningCatalog { tables: Vec::new(), listing, time_zone };
         for (name, source) in tables {
             let input = match source {
                 TableSource::Path(path) => open_path(&path, allowed.clone())?,

@@ -9,7 +9,7 @@ use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use tidewater_client::{
     CheckedQuery, Client, Error, ExplainMode, JobIdentity, JobOptions, LocalResult, Planner, PreparedJob,
-    QueryStep, ReadTarget, Result, TableSnapshot,
+    QueryStep, ReadTarget, Result, StatementKind, TableSnapshot,
 };
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination, SaveMode};
 use tokio::runtime::Handle;
@@ -40,6 +40,9 @@ pub struct JobGuard {
 async fn bind(gateway: &Gateway, sql: String) -> Result<CheckedQuery> {
     let mut query =
         CheckedQuery::check(sql, gateway.environment.clone(), Planner::new(gateway.planner_limits)).await?;
+    if let StatementKind::SetTimeZone(_) = query.kind() {
+        return Err(Failure::invalid("the gateway keeps no sessions: start it with --time-zone").into());
+    }
     if gateway.is_read_only && query.kind().target().is_some() {
         return Err(Failure::invalid("this gateway is read-only").into());
     }

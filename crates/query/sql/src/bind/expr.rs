@@ -219,7 +219,7 @@ impl VisitorMut for BindingVisitor<'_> {
             return ControlFlow::Continue(());
         }
         self.aggregate_depth += usize::from(matches!(expr, ast::Expr::Function(call) if is_aggregate(call)));
-        control_flow(rewrite::before_binding(expr))
+        control_flow(super::macros::expand(expr).and_then(|()| rewrite::before_binding(expr)))
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Self::Break> {

@@ -9,6 +9,7 @@
 
 mod expr;
 mod grouping_sets;
+mod macros;
 mod rewrite;
 mod scope;
 mod select;

@@ -88,11 +88,10 @@ pub fn call_of(name: &str, operands: impl IntoIterator<Item = impl Borrow<ast::E
     })
 }
 
-/// The operator that a call of `xor` or `mod` stands for.
+/// The operator that a call of `xor` stands for.
 fn as_operator(call: &ast::Function) -> Option<ast::Expr> {
     let op = match call.name.to_string().to_lowercase().as_str() {
         "xor" => ast::BinaryOperator::PGBitwiseXor,
-        "mod" => ast::BinaryOperator::Modulo,
         _ => return None,
     };
     let FunctionArguments::List(list) = &call.args else { return None };
@@ -120,15 +119,6 @@ fn rewrite_call(call: &mut ast::Function) -> Result<()> {
             return plan_err!("{call} needs a column or an expression in place of *");
         }
         ("ltrim" | "rtrim", [_, _]) => return plan_err!("{AMBIGUOUS_TRIM}"),
-        // As in Spark, the substring comes first. DataFusion treats `position` as an alias of `strpos`.
-        ("position", [_, _]) => {
-            list.args.swap(0, 1);
-            call.name = vec![Ident::new("strpos")].into();
-        }
-        ("year" | "quarter" | "month" | "week" | "day" | "hour" | "minute", [_]) => {
-            list.args.insert(0, unnamed(ast::Expr::value(ast::Value::SingleQuotedString(name))));
-            call.name = vec![Ident::new("date_part")].into();
-        }
         _ => {}
     }
     Ok(())

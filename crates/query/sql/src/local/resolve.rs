@@ -31,7 +31,7 @@ use crate::lower::{self, ExprLowerer};
 use crate::names::{UniqueNames, column, display_name, without_id};
 use crate::pushdown::{GroupingKeys, RowRange, WorkerQuery, as_aggregate, push_down, reads_other_plans};
 use crate::typed::TypedExpr;
-use crate::{coerce, rules};
+use crate::{coerce, rules, time_zone};
 
 /// A query may run at most this many jobs. Each use of a CTE counts, unless it makes the same job.
 const MAX_JOBS: usize = 64;
@@ -432,7 +432,12 @@ impl<'a> Resolver<'a> {
                 Ok(Value { name: without_id(&alias.name).into(), ..self.value(&alias.expr, columns)? })
             }
             // A bare column may have any type, as long as nothing computes with it.
-            Expr::Column(column) if let Some(value) = columns.get(column) => Ok(value.clone()),
+            Expr::Column(column)
+                if let Some(value) = columns.get(column)
+                    && time_zone::in_session(&value.storage).is_none() =>
+            {
+                Ok(value.clone())
+            }
             _ => {
                 let mut operands = Operands::default();
                 let expr = self.over_operands(expr, columns, &mut operands)?;

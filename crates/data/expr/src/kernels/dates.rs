@@ -1,0 +1,116 @@
+//! Arithmetic on timestamps in a named unit, such as `month`.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::try_binary;
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    TimestampMicrosecondType,
+};
+use arrow::error::ArrowError;
+use chrono::{DateTime, Datelike, NaiveDateTime};
+use datafusion_common::{Result, exec_err};
+
+use super::convert;
+
+const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
+/// 1970 began on a Thursday, and weeks begin on Mondays.
+const DAYS_FROM_MONDAY_TO_1970: i64 = 3;
+
+#[derive(Clone, Copy)]
+enum Unit {
+    Months(i64),
+    Days(i64),
+    Microseconds(i64),
+}
+
+impl Unit {
+    /// The planner allows only a constant, so every row has the same name.
+    fn of(names: &ArrayRef) -> Result<Self> {
+        let names = convert(&names.slice(0, names.len().min(1)), &DataType::Utf8)?;
+        let name = names.as_string::<i32>().iter().next().unwrap_or(Some("day")).unwrap_or("NULL");
+        Ok(match name.to_lowercase().trim_end_matches('s') {
+            "year" => Self::Months(12),
+            "quarter" => Self::Months(3),
+            "month" => Self::Months(1),
+            "week" => Self::Days(7),
+            "day" | "dayofyear" => Self::Days(1),
+            "hour" => Self::Microseconds(3_600_000_000),
+            "minute" => Self::Microseconds(60_000_000),
+            "second" => Self::Microseconds(1_000_000),
+            "millisecond" => Self::Microseconds(1000),
+            "microsecond" => Self::Microseconds(1),
+            _ => return exec_err!("'{name:.40}' is not a unit of time from microsecond to year"),
+        })
+    }
+}
+
+/// Takes a unit and a count.
+pub fn interval_of(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let unit = Unit::of(&operands[0])?;
+    let interval = |count: i64| {
+        Some(match unit {
+            Unit::Months(each) => IntervalMonthDayNano::new(count.checked_mul(each)?.try_into().ok()?, 0, 0),
+            Unit::Days(each) => IntervalMonthDayNano::new(0, count.checked_mul(each)?.try_into().ok()?, 0),
+            Unit::Microseconds(each) => IntervalMonthDayNano::new(0, 0, count.checked_mul(each * 1000)?),
+        })
+    };
+    let counts = convert(&operands[1], &DataType::Int64)?;
+    let counts = counts.as_primitive::<Int64Type>();
+    Ok(Arc::new(
+        counts
+            .try_unary::<_, IntervalMonthDayNanoType, _>(|count| interval(count).ok_or_else(out_of_range))?,
+    ))
+}
+
+/// Takes a unit, a start and an end. Counts the units that have passed completely, as Spark's `timestampdiff` does.
+pub fn whole_units_between(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    between(operands, |unit, start, end| match unit {
+        Unit::Months(each) => {
+            let [start, end] = [calendar(start)?, calendar(end)?];
+            let months = month_number(end) - month_number(start);
+            // The last month is incomplete if the end is earlier in its month than the start was.
+            let order_in_month = (end.day(), end.time()).cmp(&(start.day(), start.time())) as i64;
+            Some((if order_in_month == -months.signum() { months + order_in_month } else { months }) / each)
+        }
+        Unit::Days(each) => Some(end.checked_sub(start)? / (each * MICROSECONDS_PER_DAY)),
+        Unit::Microseconds(each) => Some(end.checked_sub(start)? / each),
+    })
+}
+
+/// Like [`whole_units_between`], but counts how often a new unit begins, as DuckDB's `date_diff` does.
+pub fn boundaries_between(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    between(operands, |unit, start, end| {
+        let number = |time: i64| match unit {
+            Unit::Months(each) => Some(month_number(calendar(time)?).div_euclid(each)),
+            Unit::Days(each) => {
+                Some((time.div_euclid(MICROSECONDS_PER_DAY) + DAYS_FROM_MONDAY_TO_1970).div_euclid(each))
+            }
+            Unit::Microseconds(each) => Some(time.div_euclid(each)),
+        };
+        number(end)?.checked_sub(number(start)?)
+    })
+}
+
+fn between(operands: &[ArrayRef], count: impl Fn(Unit, i64, i64) -> Option<i64>) -> Result<ArrayRef> {
+    let unit = Unit::of(&operands[0])?;
+    let [starts, ends] = [1, 2].map(|at| convert(&operands[at], &TimestampMicrosecondType::DATA_TYPE));
+    let (starts, ends) = (starts?, ends?);
+    let [starts, ends] = [&starts, &ends].map(|times| times.as_primitive::<TimestampMicrosecondType>());
+    Ok(Arc::new(try_binary::<_, _, _, Int64Type>(starts, ends, |start, end| {
+        count(unit, start, end).ok_or_else(out_of_range)
+    })?))
+}
+
+fn calendar(microseconds: i64) -> Option<NaiveDateTime> {
+    DateTime::from_timestamp_micros(microseconds).map(|time| time.naive_utc())
+}
+
+fn month_number(time: NaiveDateTime) -> i64 {
+    i64::from(time.year()) * 12 + i64::from(time.month0())
+}
+
+fn out_of_range() -> ArrowError {
+    ArrowError::ArithmeticOverflow("a time or an interval is out of range".into())
+}

@@ -1,0 +1,50 @@
+//! The session's time zone.
+//!
+//! Spark's TIMESTAMP is an instant, which is read and written in the session's zone. Here that zone is a part of
+//! the Arrow type of every instant in a plan, so the workers need no setting: their casts and functions use the
+//! zone of the type. Nearly every rule of typing may create an instant, so the zone is kept with the planning
+//! thread instead of being passed to each of them.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion_common::{Result, plan_err};
+
+const UTC: &str = "UTC";
+
+thread_local! {
+    static SESSION_ZONE: RefCell<Arc<str>> = RefCell::new(UTC.into());
+}
+
+/// Sets the zone in which this thread plans from now on. `None` means UTC.
+pub fn set(zone: Option<&str>) -> Result<()> {
+    let zone = zone.filter(|zone| !zone.eq_ignore_ascii_case(UTC)).unwrap_or(UTC);
+    if zone.parse::<Tz>().is_err() {
+        return plan_err!(
+            "'{zone:.60}' is not a time zone: give a name such as Europe/Oslo, or an offset such as +02:00"
+        );
+    }
+    SESSION_ZONE.set(zone.into());
+    Ok(())
+}
+
+pub fn is_utc() -> bool {
+    SESSION_ZONE.with_borrow(|zone| &**zone == UTC)
+}
+
+/// Spark's TIMESTAMP. Its TIMESTAMP_NTZ has no zone.
+pub fn instant(unit: TimeUnit) -> DataType {
+    DataType::Timestamp(unit, Some(SESSION_ZONE.with_borrow(Arc::clone)))
+}
+
+pub fn utc(unit: TimeUnit) -> DataType {
+    DataType::Timestamp(unit, Some(UTC.into()))
+}
+
+/// Returns the type that an instant of another zone has in this session, or `None` for any other type.
+pub fn in_session(data_type: &DataType) -> Option<DataType> {
+    let DataType::Timestamp(unit, Some(_)) = data_type else { return None };
+    Some(instant(*unit)).filter(|own| own != data_type)
+}
