@@ -62,4 +62,5 @@ reading. Test: `a_disk_that_containers_with_different_addresses_share_is_counted
 **Checked on real processes.** Eight workers shared one small file system. With 100 MiB free, a job that needed 425 MiB was
 refused with exit code 3, and the message counted the 100 MiB once. When the disk was filled 1 s into a job of 12 s and kept
 full, the job failed with the disk's error after 25 s. With 20 MB kept free it still made some progress, and failed after 43 s.
-The same job succeeded once the space was freed. Each case was run once.
+The same job succeeded once the space was freed. Each case was run once. After [a later fix](bugs-simulator.md) to which workers count
+as failing, the two failures took 52 and 30 s. The rule is checked every 20 s, so one missed check costs that much.

@@ -44,3 +44,8 @@ Workers now report such replicas, and repair lists one again when no listed hold
 disks at once, and two other workers deleted their surplus replicas a moment later, before anyone could know. The checker had
 counted those two as survivors, and so called the loss avoidable. It now discounts a deleted replica, but only if at least two
 others were destroyed in the 2.5 s before, and three would have remained without those losses.
+
+**Two disks that were full one after the other failed a job.** A job fails when most workers keep reporting local errors for 20 s.
+In seeds 90673 and 98773, the only two failures among 100,000, one of three workers had recovered early in that time, and was
+still counted. Now most of the workers that are not excluded must have failed in the last 10 s, and seeds 60,000 to 160,000 all pass. Test:
+`disks_that_are_full_one_after_another_fail_no_job`.

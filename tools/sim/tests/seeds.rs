@@ -73,6 +73,14 @@ fn every_seed_keeps_every_promise() {
     }
 }
 
+/// In these seeds, one of three disks filled up just after another had recovered.
+#[test]
+fn disks_that_are_full_one_after_another_fail_no_job() {
+    for seed in [90_673, 98_773] {
+        check(Scenario::from_seed(seed)).unwrap();
+    }
+}
+
 /// This is the hardest lasting fault, because the leader hears from both ends of a link and declares neither
 /// dead.
 #[test]

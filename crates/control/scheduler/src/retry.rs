@@ -51,7 +51,8 @@ pub enum FailureCause {
 #[derive(Debug)]
 struct FailureWindow {
     since: Duration,
-    workers: BTreeSet<WorkerIdx>,
+    /// The workers that reported errors, each with the time of its latest.
+    workers: BTreeMap<WorkerIdx, Duration>,
     failures: usize,
     /// Tasks that have succeeded for the first time.
     successes: usize,
@@ -93,12 +94,12 @@ impl RetryTracker {
     pub fn record_local_error(&mut self, worker: WorkerIdx, error: &str, now: Duration) {
         let window = self.window.get_or_insert_with(|| FailureWindow {
             since: now,
-            workers: BTreeSet::new(),
+            workers: BTreeMap::new(),
             failures: 0,
             successes: 0,
             last_error: String::new(),
         });
-        window.workers.insert(worker);
+        window.workers.insert(worker, now);
         window.failures += 1;
         error.clone_into(&mut window.last_error);
     }
@@ -114,14 +115,20 @@ impl RetryTracker {
         excluded: impl Iterator<Item = WorkerIdx>,
         now: Duration,
     ) -> Result<(), Failure> {
-        let Some(mut window) = self.window.take_if(|window| now >= window.since + FAILURE_WINDOW) else {
+        let Some(window) = self.window.take_if(|window| now >= window.since + FAILURE_WINDOW) else {
             return Ok(());
         };
         let is_persistent = window.failures >= MAX_FAILURE_RATIO * window.successes.max(window.workers.len());
-        window.workers.extend(excluded);
-        let failing = window.workers.len();
+        // A worker that failed only early in the window may have recovered, and so may one that is excluded. So most
+        // of the workers that still get tasks must be failing now.
+        let excluded: BTreeSet<_> = excluded.collect();
+        let is_still_failing = |&(worker, &at): &(&WorkerIdx, &Duration)| {
+            now < at + FAILURE_WINDOW / 2 && !excluded.contains(worker)
+        };
+        let still_failing = window.workers.iter().filter(is_still_failing).count();
+        let failing = still_failing + excluded.len();
         let members = workers.members().count();
-        if is_persistent && 2 * failing > members {
+        if is_persistent && 2 * still_failing > members.saturating_sub(excluded.len()) {
             let message =
                 format!("tasks keep failing on {failing} of {members} workers: {}", window.last_error);
             return Err(Failure::new(FailureKind::Faults, message));
