@@ -86,6 +86,7 @@ fn setup() -> TaskResult {
     install("target/venv", "xtask/requirements.txt")?;
     install("target/spark-4.1-venv", "xtask/spark-4.1-requirements.txt")?;
     install_for_storage()?;
+    install_lake_jars()?;
     install_for_deployment()?;
     install_for_monitoring()
 }
@@ -100,6 +101,23 @@ fn install_for_storage() -> TaskResult {
     }
     let server = ["s3s-fs", "--version", "0.14.1", "--locked", "--features", "binary"];
     run("cargo", &[&["install", "--root", "target/tools"], &server[..]].concat())
+}
+
+/// Installs the libraries with which Spark writes Delta and Iceberg tables. Spark itself has their other dependencies.
+fn install_lake_jars() -> TaskResult {
+    const JARS: &str = "target/tools/lake-jars";
+    if Path::new(JARS).exists() {
+        return Ok(());
+    }
+    if !succeeds("mvn", &["--version"]) {
+        apt_install(&["maven"])?;
+    }
+    let groups = "-DincludeGroupIds=io.delta,io.unitycatalog,org.apache.iceberg";
+    let output = format!("-DoutputDirectory=../{JARS}");
+    run(
+        "mvn",
+        &["--quiet", "--file", "xtask/lake-jars.pom.xml", "dependency:copy-dependencies", groups, &output],
+    )
 }
 
 fn install_for_deployment() -> TaskResult {

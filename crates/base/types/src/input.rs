@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{ByteCount, Failure, FileId, FileList, ReadOptions, WorkerId, ensure_valid};
@@ -78,8 +79,11 @@ pub struct InputFile {
     /// For text, the sorted offsets at which a split may begin. A record starts at each of them. A Parquet file may
     /// be split anywhere, because a row group belongs to the slice that contains its midpoint.
     pub split_offsets: Vec<u64>,
-    /// The name and the value, as text, of each partition column. A column that is absent is read from the file.
-    pub partition_values: Vec<(String, Option<String>)>,
+    /// The file's partition values, unless they are in its path. This and `deletes` are encoded, so that only the
+    /// task that reads the file pays for decoding them. Empty bytes mean that there are none.
+    pub partition_values: Bytes,
+    /// The file's rows that have been deleted from its table.
+    pub deletes: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,7 +113,13 @@ impl FileLocation {
 
 impl InputFile {
     pub fn new(location: FileLocation, size: ByteCount) -> Self {
-        Self { location, size, split_offsets: Vec::new(), partition_values: Vec::new() }
+        Self {
+            location,
+            size,
+            split_offsets: Vec::new(),
+            partition_values: Bytes::new(),
+            deletes: Bytes::new(),
+        }
     }
 
     /// Returns the workers that have this file on their own disk. The list is empty for an external file.

@@ -44,7 +44,7 @@ pub use load::{LoadMetric, Resource, ResourceProbe, Slowdown, Utilization, Worke
 pub use member::{MIN_WORKERS_FOR_DEDICATED_LEADER, Member};
 pub use plan::{Exchange, JobPlan, MergeLevel, OutputDestination, PlanEstimates, SaveMode, StageKind};
 pub use quorum::QuorumRisk;
-pub use read_options::{CsvOptions, ReadOptions};
+pub use read_options::{ColumnMapping, CsvOptions, ReadOptions};
 pub use report::{
     CoverageReport, ExchangeCoverageReport, ExcludedWorkerReport, HotKey, InputReport, JobMetadata,
     JobReport, JobState, OutputReport, PrunedReport, RedoneReport, ShuffleReport, SlowWorkerReport,

@@ -13,6 +13,20 @@ pub struct ReadOptions {
     /// The columns of a text file whose types the user has stated. Their numbers may have leading zeros.
     pub stated_columns: Vec<String>,
     pub csv: CsvOptions,
+    /// How a lake table's columns are found in its files. A column that is not here is found by its name.
+    pub column_mapping: Vec<ColumnMapping>,
+    /// The version of a lake table that the files belong to, in words.
+    pub snapshot: Option<String>,
+}
+
+/// The identity of a column, which survives its renaming.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnMapping {
+    pub name: String,
+    /// If this is set, it identifies the column in every file that has field ids.
+    pub field_id: Option<i32>,
+    /// The names that the column may have in the other files. If this is `None`, such a file is refused.
+    pub physical_names: Option<Vec<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

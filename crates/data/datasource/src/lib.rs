@@ -14,6 +14,7 @@
 
 mod allowed_paths;
 
+mod deletes;
 mod error;
 mod listing;
 mod merge;
@@ -33,17 +34,20 @@ mod table;
 mod text;
 
 pub use allowed_paths::AllowedPaths;
+pub use deletes::{EqualityDeletes, RowDeletes};
 pub use error::into_client_failure;
 pub use listing::{STARTED_MARKER, SUCCESS_MARKER};
 pub use open::PathOpener;
 pub use parallel::parallel_map_with;
+pub use partition_columns::encode_partition_values;
 pub use prefetch::prefetch_files;
 pub use resolve::{open_files, resolve_table};
 pub use sample::{InputSample, columns_fit_in_memory, sample};
-pub use scan::{SplitScan, scan};
+pub use scan::{SplitScan, scan, scan_file};
 pub use schema::{decode_schema, encode_schema};
 pub use spec::TableSpec;
 pub use stored_list::encode_list;
-pub use table::{DeferredChecks, InputTable, build_input};
+pub use table::{DeferredChecks, FileStatistics, InputTable, build_input};
+pub use text::parse_value;
 pub use tidewater_fileio::{FileOpener, PruningFn, ReadAt, RowFilter, ScanOutput};
 pub use tidewater_parquet::{ResultWriter, WRITER_BYTES_PER_COLUMN, cast_to_schema, max_value_len};

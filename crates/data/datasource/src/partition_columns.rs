@@ -11,7 +11,8 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BinaryArray, DictionaryArray, Int32Array};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, Schema};
-use tidewater_fileio::{Result, ScanError};
+use bytes::Bytes;
+use tidewater_fileio::{Result, ScanError, corrupt};
 use tidewater_types::{Failure, InputFile, PartitionColumns};
 
 use crate::text::{TypeEvidence, parse_stated};
@@ -82,19 +83,35 @@ fn may_be_typed(value: &str) -> bool {
 /// A partition column's value as text, or `None` for NULL.
 type ValueText = Option<String>;
 
+/// Encodes [`InputFile::partition_values`]: the name of each column, and its value as text or `None` for NULL. A
+/// partition column that is left out is read from the file.
+pub fn encode_partition_values(values: &[(&str, Option<String>)]) -> Bytes {
+    if values.is_empty() {
+        return Bytes::new();
+    }
+    postcard::to_stdvec(values).expect("plain data can be encoded").into_boxed_slice().into()
+}
+
 /// Returns, for each wanted column that is a partition column of this file, its value as text.
-pub(crate) fn texts(file: &InputFile, wanted: &Schema, columns: &PartitionColumns) -> Vec<Option<ValueText>> {
-    let in_path = match columns.are_listed || columns.names.is_empty() {
-        true => Vec::new(),
-        false => partition_values(&file.name()).collect(),
+pub(crate) fn texts(
+    file: &InputFile,
+    wanted: &Schema,
+    columns: &PartitionColumns,
+) -> Result<Vec<Option<ValueText>>> {
+    let values: Vec<(String, ValueText)> = if !file.partition_values.is_empty() {
+        postcard::from_bytes(&file.partition_values)
+            .map_err(|_| corrupt("its partition values are invalid"))?
+    } else if columns.are_listed || columns.names.is_empty() {
+        Vec::new()
+    } else {
+        partition_values(&file.name()).collect()
     };
     let text = |name: &String| {
         // If several folders name the column, the innermost one applies.
-        let values = if columns.are_listed { &file.partition_values } else { &in_path };
         let value = values.iter().rfind(|(column, _)| column == name).map(|(_, value)| value.clone());
         if columns.are_listed { value } else { columns.names.contains(name).then(|| value.flatten()) }
     };
-    wanted.fields().iter().map(|field| text(field.name())).collect()
+    Ok(wanted.fields().iter().map(|field| text(field.name())).collect())
 }
 
 /// Parses the result of [`texts`] into arrays of one row.
@@ -137,7 +154,7 @@ mod tests {
         let partitions = PartitionColumns { names: vec!["k".into()], ..PartitionColumns::default() };
         let value = |path| {
             let file = InputFile::new(FileLocation::unversioned(path), ByteCount(0));
-            parse(&texts(&file, &schema, &partitions), &schema).unwrap().remove(0).unwrap()
+            parse(&texts(&file, &schema, &partitions).unwrap(), &schema).unwrap().remove(0).unwrap()
         };
         let show = |path: String| match value(path) {
             null if null.is_null(0) => "NULL".into(),

@@ -105,7 +105,9 @@ pub fn columns_fit_in_memory(
     memory: usize,
     open: &dyn FileOpener,
 ) -> bool {
-    let first = slices_within(table, 0..u64::MAX);
+    let mut first = slices_within(table, 0..u64::MAX);
+    // If deletes do not fit, the task says so in its own words.
+    first.iter_mut().for_each(|(file, _)| file.deletes.clear());
     let mut slices = SliceSequence::new(layout_of(table), first, columns.clone(), ScanMemory::new(memory));
     !slices.next(open).is_err_and(|error| error.is_too_large())
 }

@@ -14,12 +14,14 @@ use tidewater_fileio::{
 use tidewater_memory::MemoryReservation;
 use tidewater_parquet::ParquetSlice;
 use tidewater_types::{
-    Failure, InputFile, InputFormat, JobInput, PartitionColumns, ReadOptions, Split, TaskError,
+    Failure, FileSlice, InputFile, InputFormat, JobInput, PartitionColumns, ReadOptions, Split, TaskError,
 };
 
+use crate::deletes::DeleteFilter;
 use crate::parallel::parallel_map;
 use crate::partition_columns;
 use crate::stored_list::read_split;
+use crate::table::InputTable;
 use crate::text::TextSlice;
 
 /// A small S3 object takes one request to read, so this many are requested concurrently.
@@ -44,6 +46,13 @@ pub fn scan(
         FileLayout { format: input.format, partitions: &input.partition_columns, options: &input.options };
     let slices = SliceSequence::new(layout, slices, columns, ScanMemory::new(memory));
     SplitScan { slices, open, unread_list, _list_memory: None }
+}
+
+/// Reads all of a table's columns from one whole file, as [`scan`] does.
+pub fn scan_file(table: &InputTable, file: InputFile, memory: usize, open: Arc<dyn FileOpener>) -> SplitScan {
+    let whole = vec![FileSlice { file: 0, bytes: 0..file.size.0 }];
+    let size = file.size;
+    scan(&table.input_of([file], size), whole, table.schema.clone(), memory, open)
 }
 
 pub struct SplitScan {
@@ -183,6 +192,8 @@ impl SliceSequence {
                     Some(ScanOutput::Rows(columns)) => {
                         return Ok(Some(ScanOutput::Rows(self.batch(columns)?)));
                     }
+                    // Only a filter may show the caller a batch with no rows, as when all of its rows are deleted.
+                    Some(ScanOutput::Skipped(0)) if filter.is_none() => continue,
                     Some(ScanOutput::Skipped(rows)) => return Ok(Some(ScanOutput::Skipped(rows))),
                     None => {}
                 }
@@ -206,11 +217,12 @@ impl SliceSequence {
         bytes: &Range<u64>,
         open: &dyn FileOpener,
     ) -> Result<Box<dyn SliceReader>> {
-        let texts = partition_columns::texts(file, &self.logical, &self.partitions);
+        let texts = partition_columns::texts(file, &self.logical, &self.partitions)?;
         self.partition_values = partition_columns::parse(&texts, &self.logical)?;
         let fields = self.logical.fields().iter().zip(&self.partition_values);
         let fields = fields.filter(|(_, value)| value.is_none()).map(|(field, _)| field.clone());
         let in_file = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        let deletes = DeleteFilter::load(file, &self.options, open, &self.budget)?;
         let (file, budget) = (self.open_file(file, open)?, &self.budget);
         if self.format != InputFormat::Parquet {
             return Ok(Box::new(TextSlice::open(
@@ -227,17 +239,21 @@ impl SliceSequence {
                 pruning(&interleave(&self.partition_values, bounds, |value| Some(value.clone())))
             }
         });
+        let columns = deletes.as_ref().map_or(in_file.clone(), |deletes| deletes.columns_to_read(&in_file));
         let slice = ParquetSlice::open(
             file,
             bytes,
-            &in_file,
+            &columns,
             &self.options,
             pruning.as_ref().map(|it| it as _),
             budget,
         )?;
         self.pruned_row_groups += slice.pruned_row_groups;
         self.next_footer = self.request_next_footer(open);
-        Ok(Box::new(slice))
+        Ok(match deletes {
+            Some(deletes) => Box::new(deletes.apply(slice, columns, in_file.fields().len())),
+            None => Box::new(slice),
+        })
     }
 
     /// Errors are ignored here. They recur, and are reported, when the scan reaches that file.

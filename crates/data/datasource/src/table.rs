@@ -1,7 +1,10 @@
 //! A table that has been listed, and its conversion to a job's input. This runs in the client.
 
+use std::collections::HashMap;
+use std::fmt::Debug;
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use arrow::datatypes::{Schema, SchemaRef};
 use tidewater_fileio::{FileOpener, PruningFn};
 use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, JobInput, PartitionColumns, ReadOptions};
@@ -19,12 +22,26 @@ pub struct InputTable {
     pub folders: PartitionColumns,
     pub options: ReadOptions,
     pub checks: Arc<DeferredChecks>,
+    pub statistics: Option<Arc<dyn FileStatistics>>,
+}
+
+/// The minimum and maximum values that a table's metadata records for each file.
+pub trait FileStatistics: Debug + Send + Sync {
+    /// Calls `visit` with the name of each file that `is_wanted`, and its bounds of these columns in the form that a
+    /// [`PruningFn`] takes. It may leave out files. The bounds of a million files are not kept in memory, so each
+    /// call reads the metadata again.
+    fn visit(
+        &self,
+        columns: &Schema,
+        is_wanted: &(dyn Fn(&str) -> bool + Sync),
+        visit: &mut dyn FnMut(&str, Vec<Option<ArrayRef>>),
+    ) -> Result<(), Failure>;
 }
 
 /// What was found while a table was opened, and matters only to a query that uses the column or the file.
 #[derive(Debug, Default)]
 pub struct DeferredChecks {
-    /// The columns whose types conflict between files.
+    /// The columns that cannot be read, as when their types conflict between files.
     pub(crate) conflicts: Vec<(String, Failure)>,
     /// The files whose footers could not be read.
     pub(crate) unreadable_files: Vec<(InputFile, Failure)>,
@@ -32,6 +49,13 @@ pub struct DeferredChecks {
     pub(crate) untyped_columns: Vec<String>,
     /// Whether every file is known to have exactly the table's columns.
     pub(crate) has_identical_files: bool,
+}
+
+impl DeferredChecks {
+    /// Fails the queries that use one of these columns.
+    pub fn refusing(columns: Vec<(String, Failure)>) -> Self {
+        Self { conflicts: columns, ..Self::default() }
+    }
 }
 
 impl InputTable {
@@ -43,6 +67,7 @@ impl InputTable {
             folders: PartitionColumns::default(),
             options: ReadOptions::default(),
             checks: Arc::default(),
+            statistics: None,
         }
     }
 
@@ -57,21 +82,50 @@ impl InputTable {
 
     /// Removes the files that `pruning` rules out. It receives the bounds of the `wanted` columns.
     pub fn prune(&mut self, wanted: &Schema, pruning: &PruningFn) {
-        if self.folders.names.is_empty() {
-            return;
+        if !self.folders.names.is_empty() {
+            self.retain(self.matching_partitions(wanted, pruning));
         }
+        if let Some(statistics) = &self.statistics {
+            self.retain(self.matching_statistics(&**statistics, wanted, pruning));
+        }
+    }
+
+    fn matching_partitions(&self, wanted: &Schema, pruning: &PruningFn) -> Vec<bool> {
         // The files of a partition are usually adjacent, so the filter runs once for all of them.
         let mut last = None;
-        let is_kept = self.files.iter().map(|file| {
-            let texts = partition_columns::texts(file, wanted, &self.folders);
+        let may_match = |file| {
+            let Ok(texts) = partition_columns::texts(file, wanted, &self.folders) else { return true };
             if last.as_ref().is_none_or(|(last_texts, _)| *last_texts != texts) {
                 let is_kept =
                     partition_columns::parse(&texts, wanted).map_or(true, |values| pruning(&values));
                 last = Some((texts, is_kept));
             }
             last.as_ref().is_some_and(|(_, is_kept)| *is_kept)
+        };
+        self.files.iter().map(may_match).collect()
+    }
+
+    fn matching_statistics(
+        &self,
+        statistics: &dyn FileStatistics,
+        wanted: &Schema,
+        pruning: &PruningFn,
+    ) -> Vec<bool> {
+        let positions: HashMap<String, usize> = self.files.iter().map(InputFile::name).zip(0..).collect();
+        let mut may_match = vec![true; self.files.len()];
+        // If the metadata cannot be read again, the remaining files are kept, which costs only time.
+        let _ = statistics.visit(wanted, &|name| positions.contains_key(name), &mut |name, bounds| {
+            let position = positions[name];
+            let texts = partition_columns::texts(&self.files[position], wanted, &self.folders);
+            let Ok(values) = texts.and_then(|texts| partition_columns::parse(&texts, wanted)) else { return };
+            let bounds = values.into_iter().zip(bounds).map(|(value, bounds)| value.or(bounds));
+            may_match[position] = pruning(&Vec::from_iter(bounds));
         });
-        let mut is_kept = Vec::from_iter(is_kept).into_iter();
+        may_match
+    }
+
+    fn retain(&mut self, is_kept: Vec<bool>) {
+        let mut is_kept = is_kept.into_iter();
         for pruned in self.files.extract_if(.., |_| is_kept.next() == Some(false)) {
             self.folders.pruned_files += 1;
             self.folders.pruned_bytes += pruned.size;

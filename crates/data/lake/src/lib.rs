@@ -1,3 +1,51 @@
-//! Delta Lake and Iceberg tables.
+//! Delta Lake and Iceberg tables. Only the client and its planner process use this crate.
+//!
+//! [`open_table`] pins one snapshot of a table, and resolves it to what a worker already understands: a list of Parquet
+//! files with their partition values and their deleted rows, and a mapping from columns to field ids. `delta_kernel`
+//! and `iceberg` parse the metadata. No SQL is translated for them: files are pruned by running the query's own filter
+//! on the bounds that the metadata records. Every call blocks.
 
 pub mod delta;
+mod iceberg;
+mod storage;
+
+use std::sync::Arc;
+
+use tidewater_datasource::{FileOpener, InputTable, TableSpec, open_files};
+use tidewater_types::Failure;
+
+/// Opens a table of any kind by its path and options. Whatever is not a lake table is left to [`open_files`].
+pub fn open_table(path: &str, open: &Arc<dyn FileOpener>) -> Result<InputTable, Failure> {
+    let mut spec = TableSpec::parse(path)?;
+    match detect_format(&spec)? {
+        None => open_files(spec, &**open),
+        Some(format) => {
+            spec.take("format");
+            match format {
+                TableFormat::Delta => delta::open_table(spec),
+                TableFormat::Iceberg => iceberg::open_table(spec, open),
+            }
+        }
+    }
+}
+
+enum TableFormat {
+    Delta,
+    Iceberg,
+}
+
+fn detect_format(spec: &TableSpec) -> Result<Option<TableFormat>, Failure> {
+    let path = &spec.path;
+    Ok(match spec.get("format") {
+        Some("delta") => Some(TableFormat::Delta),
+        Some("iceberg") => Some(TableFormat::Iceberg),
+        Some(_) => None,
+        None if spec.get("catalog").is_some() || iceberg::is_metadata_file(path) => {
+            Some(TableFormat::Iceberg)
+        }
+        None if path.starts_with('@') => None,
+        // A table that has both kinds of metadata is a Delta table with a copy for Iceberg's readers (UniForm).
+        None if !storage::first_names(path, delta::LOG_FOLDER)?.is_empty() => Some(TableFormat::Delta),
+        None => iceberg::has_metadata(path)?.then_some(TableFormat::Iceberg),
+    })
+}

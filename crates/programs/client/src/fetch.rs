@@ -5,9 +5,11 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{CatalogVersion, ClientReply, ClientRequest, ReadTarget, ReaderId};
-use tidewater_datasource::{FileOpener, InputTable, cast_to_schema, decode_schema, prefetch_files, scan};
+use tidewater_datasource::{
+    FileOpener, InputTable, cast_to_schema, decode_schema, prefetch_files, scan_file,
+};
 use tidewater_expr::PruningPredicate;
-use tidewater_types::{Failure, FileLocation, FileSlice, InputFile, InputFormat, TableManifest};
+use tidewater_types::{Failure, FileLocation, InputFile, InputFormat, TableManifest};
 
 use crate::error::to_failure;
 use crate::lease::Lease;
@@ -93,12 +95,9 @@ pub(crate) fn read(
     let sieve = sieve.map(Arc::new);
     let open = prefetch_files(&files, open);
     files.into_iter().flat_map(move |file| {
-        let whole = vec![FileSlice { file: 0, bytes: 0..file.size.0 }];
-        let size = file.size;
-        let input = source.input_of([file], size);
         let schema = source.schema.clone();
         let memory = READER_MEMORY.max(READER_MEMORY_PER_COLUMN * schema.fields().len());
-        let mut scan = scan(&input, whole, schema.clone(), memory, open.clone());
+        let mut scan = scan_file(&source, file, memory, open.clone());
         if let Some(sieve) = sieve.clone() {
             scan = scan.with_pruning(Box::new(move |extents| sieve.may_match(extents)));
         }

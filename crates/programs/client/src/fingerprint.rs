@@ -7,6 +7,7 @@ use std::io::ErrorKind;
 use std::path::{self, PathBuf};
 
 use tidewater_control::protocol::{ClientReply, ClientRequest, InputFingerprint, RequestFingerprint};
+use tidewater_datasource::TableSpec;
 use tidewater_planner::PlanOverrides;
 use tidewater_s3::S3Url;
 use tidewater_types::{InputFile, JobId};
@@ -102,6 +103,8 @@ fn normalized(path: &str) -> PathBuf {
 /// Returns whether a path certainly has no files. For a glob, the folder before its first wildcard must be
 /// empty. This blocks.
 pub(crate) fn is_known_empty(path: &str) -> bool {
+    let is_path = |spec: &TableSpec| spec.get("catalog").is_none() && !spec.path.starts_with('@');
+    let Some(TableSpec { path, .. }) = &TableSpec::parse(path).ok().filter(is_path) else { return false };
     let folder = match path.find(WILDCARDS) {
         Some(wildcard) => path[..wildcard].rsplit_once('/').map_or(".", |(folder, _)| folder),
         None => path,

@@ -15,9 +15,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_datasource::{
-    FileOpener, PathOpener, ResultWriter, build_input, encode_schema, resolve_table, scan,
-};
+use tidewater_datasource::{FileOpener, PathOpener, ResultWriter, build_input, encode_schema, scan};
 use tidewater_sys::{CancellationToken, ScratchFile};
 use tidewater_types::{
     ByteCount, InputFile, InputSplits, JobInput, OutputDestination, QuorumRisk, Split, StoredFile,
@@ -92,7 +90,7 @@ impl Client {
         let OutputDestination { table, replicas: copies, mode } = destination;
         let path = path.to_owned();
         let (input, schema, copies_files) = run_blocking(move || {
-            let table = resolve_table(&path)?;
+            let table = tidewater_lake::open_table(&path, &(Arc::new(PathOpener) as _))?;
             // A struct is stored as its fields, which the schema lists after it.
             let fields =
                 table.schema.fields().iter().filter(|it| !matches!(it.data_type(), DataType::Struct(_)));

@@ -177,7 +177,8 @@ fn speeds(speeds: IoLimits) -> String {
 /// The types of the columns that the query reads from CSV or from the names of folders.
 fn inferred_types(input: &JobInput, read: &TableRead) -> Option<String> {
     let inferred = read.columns.fields().iter().filter(|field| {
-        input.format != InputFormat::Parquet || input.partition_columns.names.contains(field.name())
+        input.format != InputFormat::Parquet
+            || (!input.partition_columns.are_listed && input.partition_columns.names.contains(field.name()))
     });
     let types =
         Vec::from_iter(inferred.map(|field| format!("{} {}", field.name(), sql_name(field.data_type()))));
@@ -204,8 +205,12 @@ fn sql_name(data_type: &DataType) -> String {
 fn pruning(input: &JobInput, read: &TableRead) -> Vec<String> {
     let PartitionColumns { names: columns, pruned_files, pruned_bytes, .. } = &*input.partition_columns;
     let mut lines = Vec::new();
-    if !columns.is_empty() {
-        let files = pluralize((pruned_files + input.files.len() as u64) as u32, "file");
+    let files = pluralize((pruned_files + input.files.len() as u64) as u32, "file");
+    if let Some(snapshot) = &input.options.snapshot {
+        lines.push(format!(
+            "It reads {snapshot}, whose partitions and statistics prune {pruned_files} of {files} ({pruned_bytes})."
+        ));
+    } else if !columns.is_empty() {
         let columns = columns.join(", ");
         lines.push(format!(
             "Folders give {columns}, by which the filter prunes {pruned_files} of {files} ({pruned_bytes})."

@@ -7,6 +7,7 @@ use std::io::BufReader;
 use std::path::Path;
 
 use arrow::datatypes::Field;
+use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::Value;
 use tidewater_s3::{S3Error, S3Url};
@@ -15,6 +16,7 @@ use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 use super::folder::unreadable;
 use super::{local, names};
 use crate::parallel::parallel_map_with;
+use crate::partition_columns::encode_partition_values;
 use crate::spec::parse_type;
 
 pub(super) struct ExplicitList {
@@ -77,7 +79,7 @@ pub(super) fn read(path: &str) -> Result<ExplicitList, Failure> {
 }
 
 impl FileEntry {
-    fn partition_values(&self, columns: &[Field]) -> Result<Vec<(String, Option<String>)>, String> {
+    fn partition_values(&self, columns: &[Field]) -> Result<Bytes, String> {
         let value = |column: &Field| {
             let text = match self.partition_values.get(column.name()) {
                 Some(Value::Null) => None,
@@ -93,12 +95,13 @@ impl FileEntry {
                     ));
                 }
             };
-            Ok((column.name().clone(), text))
+            Ok(text)
         };
         if self.partition_values.len() > columns.len() {
             return Err(format!("{} has a value for a column that is not in partition_columns", self.path));
         }
-        columns.iter().map(value).collect()
+        let values = columns.iter().map(|column| Ok((column.name().as_str(), value(column)?)));
+        Ok(encode_partition_values(&values.collect::<Result<Vec<_>, String>>()?))
     }
 
     /// An object whose size is listed costs no request, and its version is not checked.

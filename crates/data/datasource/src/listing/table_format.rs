@@ -17,10 +17,13 @@ pub(super) struct Marker {
     pub required_file: Option<fn(&str) -> bool>,
 }
 
+const DELTA: &str = "a Delta Lake table";
+const ICEBERG: &str = "an Iceberg table";
+
 pub(super) static MARKERS: [Marker; 5] = [
-    Marker { format: "a Delta Lake table", folder: "_delta_log", required_file: None },
+    Marker { format: DELTA, folder: "_delta_log", required_file: None },
     Marker { format: "a Hudi table", folder: ".hoodie", required_file: None },
-    Marker { format: "an Iceberg table", folder: "metadata", required_file: Some(is_iceberg_metadata) },
+    Marker { format: ICEBERG, folder: "metadata", required_file: Some(is_iceberg_metadata) },
     Marker { format: "a Paimon table", folder: "snapshot", required_file: Some(is_paimon_snapshot) },
     Marker {
         format: "the output of Spark Structured Streaming",
@@ -79,8 +82,12 @@ fn is_ducklake_file(name: &str) -> bool {
 }
 
 pub(super) fn refusal(location: impl Display, format: &str) -> Failure {
+    let advice = match [DELTA, ICEBERG].contains(&format) {
+        true => "Give that folder itself as the table's path",
+        false => "The format is not supported, so export its current rows as plain Parquet first",
+    };
     Failure::invalid(format!(
-        "{location} is {format}, which is not supported. Reading its files directly could count rows that \
-         were deleted, overwritten or never committed. Export its current rows as plain Parquet first"
+        "{location} is {format}. Reading its files directly could count rows that were deleted, overwritten or never \
+         committed. {advice}"
     ))
 }

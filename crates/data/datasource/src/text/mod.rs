@@ -29,6 +29,13 @@ use self::rows::TextRows;
 use self::stream::TextStream;
 pub(crate) use self::types::{TypeEvidence, parse_stated};
 
+/// Parses one value of a stated type, as an array of one row.
+pub fn parse_value(text: &str, data_type: &DataType) -> Option<ArrayRef> {
+    parse_stated(BinaryArray::from_iter_values([text]), data_type)
+        .ok()
+        .filter(|it| it.data_type() == data_type)
+}
+
 /// Returns the offsets of rows that are about `spacing` bytes apart. A compressed file has none.
 pub(crate) fn find_split_points(
     file: &OpenFile,

@@ -8,9 +8,12 @@ use delta_kernel::{Engine, KernelError, Snapshot};
 use delta_kernel_default_engine::DefaultEngineBuilder;
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
+use percent_encoding::percent_decode_str;
 use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::{Failure, FailureKind};
 use url::Url;
+
+use crate::storage;
 
 #[derive(Clone)]
 pub(crate) struct DeltaEngine {
@@ -62,6 +65,14 @@ impl DeltaEngine {
             Err(error) if matches!(cause(&error), KernelError::EmptyLog) => Ok(None),
             Err(error) => Err(self.failure(error)),
         }
+    }
+
+    /// Returns the local path or the `s3://` location of a data file, whose path in the log is a URL reference.
+    pub fn locate(&self, path: &str) -> Result<String, Failure> {
+        let invalid =
+            || Failure::data(format!("the Delta table {} lists the invalid path {path}", self.name));
+        let url = self.url.join(path).map_err(|_| invalid())?;
+        storage::normalize(&percent_decode_str(url.as_str()).decode_utf8().map_err(|_| invalid())?)
     }
 
     /// Converts an error. One of the storage has the kind [`FailureKind::Faults`].

@@ -1,8 +1,11 @@
 //! Delta Lake tables, through `delta_kernel`. Every call blocks.
 
 mod engine;
+mod read;
+mod statistics;
 mod write;
 
+pub(crate) use self::read::open_table;
 pub use self::write::{CommitError, CommitOutcome, DataFile, DeltaCommit, DeltaLayout, DeltaWriter};
 
 /// The folder that makes its parent a Delta table.

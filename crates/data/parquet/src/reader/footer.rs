@@ -35,6 +35,8 @@ pub(super) struct RowGroupSelection {
     /// For each wanted leaf, its chunks in the footer's order of row groups.
     pub chunks: Vec<Vec<ColumnChunk>>,
     pub rows: u64,
+    /// The positions of those rows in the file, as ranges in ascending order.
+    pub row_ranges: Vec<Range<u64>>,
     pub pruned_row_groups: u64,
     /// The remaining fields describe the whole file.
     pub file_rows: u64,
@@ -197,7 +199,12 @@ impl RowGroupSelection {
         is_kept: bool,
     ) -> Result<()> {
         self.file_row_groups += 1;
-        self.file_rows = self.file_rows.saturating_add(rows);
+        let first_row = self.file_rows;
+        self.file_rows = first_row.saturating_add(rows);
+        match self.row_ranges.last_mut() {
+            Some(last) if is_kept && last.end == first_row => last.end = self.file_rows,
+            _ => self.row_ranges.extend(is_kept.then_some(first_row..self.file_rows)),
+        }
         self.rows = self.rows.saturating_add(if is_kept { rows } else { 0 });
         for (leaf, kept) in wanted.iter().zip(&mut self.chunks) {
             let metadata = &chunks[leaf.index];

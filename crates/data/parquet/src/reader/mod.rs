@@ -63,6 +63,8 @@ pub struct ParquetSlice {
     batch_rows: usize,
     stats: ScanStats,
     pub pruned_row_groups: u64,
+    /// The positions in the file of the rows that it returns or skips, in that order.
+    pub row_ranges: Vec<Range<u64>>,
 }
 
 impl ParquetSlice {
@@ -90,6 +92,7 @@ impl ParquetSlice {
             rows_left: selection.rows,
             rows_left_in_pass: 0,
             pruned_row_groups: selection.pruned_row_groups,
+            row_ranges: selection.row_ranges,
             batch_rows: (budget.batch / 2 / row_bytes.max(1)).clamp(1, BATCH_ROWS),
             stats: ScanStats {
                 file_bytes: file.size,

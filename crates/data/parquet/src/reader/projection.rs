@@ -119,6 +119,18 @@ fn find_file_column<'a>(
     name: &str,
     options: &ReadOptions,
 ) -> Result<Option<&'a FileColumn>> {
-    let names = columns.iter().map(|column| column.name.as_str());
-    Ok(options.find_column(names, name).map(|position| &columns[position]))
+    let Some(mapping) = options.column_mapping.iter().find(|mapping| mapping.name == name) else {
+        let names = columns.iter().map(|column| column.name.as_str());
+        return Ok(options.find_column(names, name).map(|position| &columns[position]));
+    };
+    // A file whose columns are all lists or maps has no column that could be wanted, with or without ids.
+    let has_ids =
+        columns.iter().any(|it| it.field_id.is_some()) || columns.iter().all(|it| it.leaf.is_none());
+    match (mapping.field_id, &mapping.physical_names) {
+        (Some(id), _) if has_ids => Ok(columns.iter().find(|column| column.field_id == Some(id))),
+        (_, Some(names)) => Ok(columns.iter().find(|column| names.contains(&column.name))),
+        (_, None) => Err(ScanError::InvalidData(
+            "the file has no field ids, and its table has no name mapping to find the column by".into(),
+        )),
+    }
 }

@@ -35,6 +35,8 @@ thread_local! {
 pub struct FileColumn {
     pub name: String,
     pub logical: DataType,
+    /// The id by which table formats identify the column. Only leaves have one here.
+    pub(super) field_id: Option<i32>,
     /// `None` for lists, maps and structs.
     pub(super) leaf: Option<LeafColumn>,
 }
@@ -114,8 +116,10 @@ impl Flattener<'_> {
             // A top-level column whose name has a dot hides a field with the same path.
             if path.len() == 1 || top_level.find(&name).is_none() {
                 let leaf = self.leaves.get(&path[..]).filter(|_| !data_type.is_nested());
+                let info = leaf.map(|(_, leaf)| leaf.self_type().get_basic_info());
                 self.columns.push(FileColumn {
                     name,
+                    field_id: info.filter(|info| info.has_id()).map(|info| info.id()),
                     logical: leaf
                         .map_or(data_type.clone(), |(_, leaf)| logical_type(data_type, leaf, self.root)),
                     leaf: leaf.map(|&(index, leaf)| LeafColumn::new(index, leaf, data_type)),

@@ -167,7 +167,8 @@ pub struct RunArgs {
     /// Read the query from a file
     #[arg(short, long, group = "query")]
     pub file: Option<PathBuf>,
-    /// A Parquet or CSV file, a folder of them or a glob, in s3:// or at a path that every worker can read
+    /// A Parquet, CSV or JSON file, a folder, a glob, or a Delta or Iceberg table, in s3:// or at a path that every
+    /// worker can read. Options follow a #, as in 't=a.csv#header=false&null=NA'
     #[arg(long = "table", value_name = "NAME=PATH", value_parser = named_path)]
     pub tables: Vec<(String, String)>,
     /// Keep the result in the cluster as a table, replacing NAME atomically
@@ -447,7 +448,7 @@ pub enum ClusterCommand {
 
 #[derive(Debug, Subcommand)]
 pub enum TableCommand {
-    /// Store Parquet or CSV files as a table, replacing NAME atomically
+    /// Store files, or the rows of a lake table, as a table, replacing NAME atomically
     #[command(after_help = examples::TABLE_PUT)]
     Put {
         /// The table's name

@@ -30,7 +30,7 @@ pub struct ServeArgs {
     pub token_file: Option<PathBuf>,
     #[command(flatten)]
     pub listener: ListenerArgs,
-    /// Also serve a Parquet or CSV file, a folder of them or a glob, in s3:// or at a path that every worker
+    /// Also serve a file, a folder, a glob or a lake table, in s3:// or at a path that every worker
     /// can read
     #[arg(long = "table", value_name = "NAME=PATH", env = "TIDEWATER_TABLE", value_parser = named_path)]
     pub tables: Vec<(String, String)>,

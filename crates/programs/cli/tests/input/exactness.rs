@@ -30,7 +30,7 @@ open('wide.csv', 'w', encoding='utf-16').write('k,n\na,1\n')
 "#;
     python(script, &[&cluster.path("")]);
     for (name, words) in [
-        ("delta", "is a Delta Lake table"),
+        ("delta", "the Delta table"),
         ("delta/day=1", "is a Delta Lake table"),
         ("json.csv", "it is JSON"),
         ("array.csv", "it is JSON"),

@@ -5,6 +5,7 @@ mod common;
 
 mod delta_output;
 mod export;
+mod lake;
 mod output;
 mod partitions;
 mod proxy;

@@ -26,12 +26,12 @@ for n in range(1001): pathlib.Path(f'buckets/lake/delta/t/{n}.parquet').write_by
     for (folder, format) in
         [("delta", "Delta"), ("iceberg", "Iceberg"), ("hudi", "Hudi"), ("paimon", "Paimon")]
     {
-        for path in
-            ["", "/t", "/t/data", "/t/data/day=1", "/t/data/day=*/*.parquet", "/t/d*", "/**/*.parquet"]
-        {
+        for path in ["", "/t/data", "/t/data/day=1", "/t/data/day=*/*.parquet", "/t/d*", "/**/*.parquet"] {
             let outcome = cluster.run(&["run", COUNT, "--table", &format!("t=s3://lake/{folder}{path}")]);
             outcome.ended_with(2, &format!("s3://lake/{folder}/t is a")).ended_with(2, format);
         }
+        // These roots have no valid metadata.
+        cluster.run(&["run", COUNT, "--table", &format!("t=s3://lake/{folder}/t")]).ended_with(2, format);
         cluster.run(&["table", "put", "t", &format!("s3://lake/{folder}/t/data")]).ended_with(2, format);
         for path in ["t2", "*/a.parquet", "t/data/day=1/a.parquet"] {
             assert_eq!(

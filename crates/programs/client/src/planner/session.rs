@@ -6,10 +6,10 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use tidewater_datasource::{
-    AllowedPaths, FileOpener, InputTable, PathOpener, ReadAt, TableSpec, decode_schema, encode_schema,
-    open_files,
+    AllowedPaths, FileOpener, InputTable, PathOpener, ReadAt, decode_schema, encode_schema,
 };
 use tidewater_expr::{PruningPredicate, TableRead};
+use tidewater_lake::open_table;
 use tidewater_planner::{CostEstimate, PlanRequest, PlannedJob};
 use tidewater_sql::{
     Batches, InputId, LocalInputs, LocalRows, PlanningCatalog, QueryPhase, QueryPlan, TableInfo, WorkerQuery,
@@ -295,7 +295,7 @@ pub fn describe_path(path: &str, allowed: AllowedPaths) -> Result<Bytes, Failure
 
 fn open_path(path: &str, allowed: AllowedPaths) -> Result<Input, Failure> {
     let opener = allowed.wrap(Arc::new(PathOpener));
-    let table = open_files(TableSpec::parse(path)?, &*opener)?;
+    let table = open_table(path, &opener)?;
     Ok(Input { table, opener })
 }
 

@@ -1,0 +1,226 @@
+//! Removes the rows that a lake table has deleted without rewriting their file (merge-on-read).
+//!
+//! The client resolves Delta's deletion vectors and Iceberg's position deletes to one Roaring bitmap of row positions
+//! for each file, so a worker knows neither format. Iceberg's equality deletes depend on the rows' values, so a worker
+//! loads their keys into a hash set, which must fit in the scan's memory.
+
+use std::collections::{HashSet, VecDeque};
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder};
+use arrow::compute::{FilterBuilder, cast};
+use arrow::datatypes::SchemaRef;
+use arrow::row::{RowConverter, Rows, SortField};
+use bytes::Bytes;
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+use tidewater_fileio::{
+    DecodedColumns, FileOpener, OpenFile, ReadPool, Result, RowFilter, ScanError, ScanMemory, ScanOutput,
+    ScanStats, SliceReader, corrupt,
+};
+use tidewater_memory::MemoryReservation;
+use tidewater_parquet::ParquetSlice;
+use tidewater_types::{InputFile, ReadOptions};
+
+use crate::schema::decode_schema;
+
+/// The decoded form of [`InputFile::deletes`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct RowDeletes {
+    /// A `RoaringTreemap` in its portable format, or nothing.
+    positions: Vec<u8>,
+    equality: Vec<EqualityDeletes>,
+}
+
+/// Parquet files of keys. A row that equals one of them, with NULL equal to NULL, is deleted.
+#[derive(Serialize, Deserialize)]
+pub struct EqualityDeletes {
+    /// The key's columns, as [`crate::encode_schema`] encodes them.
+    pub key_schema: Bytes,
+    pub files: Vec<InputFile>,
+}
+
+impl RowDeletes {
+    pub fn encode(mut positions: RoaringTreemap, equality: Vec<EqualityDeletes>) -> Bytes {
+        let mut deletes = Self { positions: Vec::new(), equality };
+        if !positions.is_empty() {
+            positions.optimize();
+            positions.serialize_into(&mut deletes.positions).expect("a vector can be written to");
+        } else if deletes.equality.is_empty() {
+            return Bytes::new();
+        }
+        postcard::to_stdvec(&deletes).expect("plain data can be encoded").into_boxed_slice().into()
+    }
+}
+
+/// What is deleted from one file, ready to be applied.
+pub(crate) struct DeleteFilter {
+    positions: RoaringTreemap,
+    key_sets: Vec<KeySet>,
+    _reserved: MemoryReservation,
+}
+
+impl DeleteFilter {
+    /// Returns `None` if the file has no deletes.
+    pub fn load(
+        file: &InputFile,
+        options: &ReadOptions,
+        open: &dyn FileOpener,
+        budget: &ScanMemory,
+    ) -> Result<Option<Self>> {
+        if file.deletes.is_empty() {
+            return Ok(None);
+        }
+        let reserved = budget.reserve(2 * file.deletes.len(), "a bitmap of deleted rows")?;
+        let RowDeletes { positions, equality } = postcard::from_bytes(&file.deletes).map_err(invalid)?;
+        let positions = match positions.is_empty() {
+            true => RoaringTreemap::new(),
+            false => RoaringTreemap::deserialize_from(&positions[..]).map_err(invalid)?,
+        };
+        let key_sets = equality.iter().map(|deletes| KeySet::load(deletes, options, open, budget));
+        Ok(Some(Self { positions, key_sets: key_sets.collect::<Result<_>>()?, _reserved: reserved }))
+    }
+
+    /// Returns the columns that the file must be read with: the wanted ones, and then the keys that they lack.
+    pub fn columns_to_read(&self, wanted: &SchemaRef) -> SchemaRef {
+        let mut fields = wanted.fields().to_vec();
+        for key in self.key_sets.iter().flat_map(|keys| keys.schema.fields()) {
+            if !fields.iter().any(|field| field.name() == key.name()) {
+                fields.push(key.clone());
+            }
+        }
+        arrow::datatypes::Schema::new(fields).into()
+    }
+
+    /// Wraps a slice that reads [`Self::columns_to_read`]. The result returns the first `wanted` of them.
+    pub fn apply(self, mut slice: ParquetSlice, columns: SchemaRef, wanted: usize) -> impl SliceReader {
+        let row_ranges = std::mem::take(&mut slice.row_ranges).into();
+        LiveRows { slice, columns, wanted, row_ranges, deletes: self }
+    }
+}
+
+fn invalid(error: impl ToString) -> ScanError {
+    corrupt(format!("its deleted rows cannot be applied: {}", error.to_string()))
+}
+
+/// The keys of some equality deletes, in Arrow's row format.
+struct KeySet {
+    schema: SchemaRef,
+    converter: RowConverter,
+    keys: HashSet<Box<[u8]>>,
+    reserved: Vec<MemoryReservation>,
+}
+
+impl KeySet {
+    /// What a key takes beyond its bytes: its allocation, and its entries while the table doubles.
+    const BYTES_PER_KEY: usize = 80;
+
+    fn load(
+        deletes: &EqualityDeletes,
+        options: &ReadOptions,
+        open: &dyn FileOpener,
+        budget: &ScanMemory,
+    ) -> Result<Self> {
+        let schema = decode_schema(&deletes.key_schema).map_err(invalid)?;
+        let fields = schema.fields().iter().map(|field| SortField::new(field.data_type().clone()));
+        let converter = RowConverter::new(fields.collect()).map_err(invalid)?;
+        let mut set = Self { schema, converter, keys: HashSet::new(), reserved: Vec::new() };
+        let pool = ReadPool::default();
+        for file in &deletes.files {
+            // The limit on memory is for the whole set, and a sample must be able to recognize it.
+            let locate = |error: ScanError| {
+                if error.is_too_large() { error } else { error.in_file(&file.name()).into() }
+            };
+            set.add(OpenFile::new(file, open, &pool)?, options, budget).map_err(locate)?;
+        }
+        Ok(set)
+    }
+
+    fn add(&mut self, file: OpenFile, options: &ReadOptions, budget: &ScanMemory) -> Result<()> {
+        let whole = 0..file.size;
+        let mut slice = ParquetSlice::open(file, &whole, &self.schema, options, None, budget)?;
+        while let Some(batch) = slice.next(None)? {
+            let rows = self.encode(batch.unfiltered().arrays.iter())?;
+            let bytes = rows.iter().map(|row| row.data().len() + Self::BYTES_PER_KEY).sum();
+            let total = (self.keys.len() + rows.num_rows()) * (bytes / rows.num_rows());
+            let too_large = |_| budget.too_large(total, "a set of equality deletes");
+            self.reserved.push(budget.reserve(bytes, "").map_err(too_large)?);
+            self.keys.extend(rows.iter().map(|row| row.data().into()));
+        }
+        Ok(())
+    }
+
+    fn encode<'a>(&self, arrays: impl Iterator<Item = &'a ArrayRef>) -> Result<Rows> {
+        let logical = arrays.zip(self.schema.fields()).map(|(array, field)| cast(array, field.data_type()));
+        let logical = logical.collect::<Result<Vec<_>, _>>().map_err(invalid)?;
+        self.converter.convert_columns(&logical).map_err(invalid)
+    }
+}
+
+/// A slice without its deleted rows.
+struct LiveRows {
+    slice: ParquetSlice,
+    columns: SchemaRef,
+    wanted: usize,
+    /// The positions in the file of the rows that the slice has yet to return.
+    row_ranges: VecDeque<Range<u64>>,
+    deletes: DeleteFilter,
+}
+
+impl LiveRows {
+    /// Returns, for each of the slice's next rows, whether its position is not deleted.
+    fn next_positions(&mut self, rows: usize) -> BooleanBufferBuilder {
+        let mut is_live = BooleanBufferBuilder::new(rows);
+        while is_live.len() < rows {
+            let range = self.row_ranges.front_mut().expect("a position for each row");
+            let (first_row, start) = (is_live.len(), range.start);
+            range.start = range.end.min(start + (rows - first_row) as u64);
+            is_live.append_n((range.start - start) as usize, true);
+            let mut deleted = self.deletes.positions.iter();
+            deleted.advance_to(start);
+            for position in deleted.take_while(|&position| position < range.start) {
+                is_live.set_bit(first_row + (position - start) as usize, false);
+            }
+            self.row_ranges.pop_front_if(|range| range.is_empty());
+        }
+        is_live
+    }
+
+    fn remove_deleted(&mut self, DecodedColumns { rows, arrays }: DecodedColumns) -> Result<DecodedColumns> {
+        let mut is_live = self.next_positions(rows);
+        for set in &self.deletes.key_sets {
+            let column = |name| &arrays[self.columns.index_of(name).expect("every key is read")];
+            let keys = set.encode(set.schema.fields().iter().map(|field| column(field.name())))?;
+            for (row, _) in keys.iter().enumerate().filter(|(_, key)| set.keys.contains(key.data())) {
+                is_live.set_bit(row, false);
+            }
+        }
+        let filter = FilterBuilder::new(&BooleanArray::new(is_live.finish(), None)).optimize().build();
+        let arrays = arrays[..self.wanted].iter().map(|array| filter.filter(array));
+        Ok(DecodedColumns {
+            rows: filter.count(),
+            arrays: arrays.collect::<Result<_, _>>().map_err(invalid)?,
+        })
+    }
+}
+
+impl SliceReader for LiveRows {
+    fn next(&mut self, filter: Option<RowFilter>) -> Result<Option<ScanOutput<DecodedColumns>>> {
+        // Without the keys of the rows that a filter skips, their live rows could not be counted.
+        let filter = filter.filter(|_| self.deletes.key_sets.is_empty());
+        Ok(match self.slice.next(filter)? {
+            Some(ScanOutput::Rows(columns)) => Some(match self.remove_deleted(columns)? {
+                DecodedColumns { rows: 0, .. } => ScanOutput::Skipped(0),
+                live => ScanOutput::Rows(live),
+            }),
+            Some(ScanOutput::Skipped(rows)) => {
+                Some(ScanOutput::Skipped(self.next_positions(rows).finish().count_set_bits()))
+            }
+            None => None,
+        })
+    }
+
+    fn stats(&self) -> ScanStats {
+        self.slice.stats()
+    }
+}

@@ -1,0 +1,156 @@
+//! Resolves a version of a Delta table to its files.
+//!
+//! The kernel replays the log, and refuses a table that needs a reader feature that it lacks. The features that are
+//! left to an engine are handled here or by the scan: column mapping, deletion vectors and type widening.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use delta_kernel::engine::arrow_conversion::TryIntoArrow;
+use delta_kernel::scan::StatsOptions;
+use delta_kernel::scan::state::{DvInfo, ScanFile};
+use delta_kernel::schema::{self, PrimitiveType, StructType};
+use delta_kernel::snapshot::SnapshotRef;
+use delta_kernel::table_features::ColumnMappingMode;
+use delta_kernel::{KernelError, Snapshot};
+use tidewater_datasource::{InputTable, RowDeletes, TableSpec, encode_partition_values, parallel_map_with};
+use tidewater_types::{ColumnMapping, Failure, InputFile, InputFormat};
+
+use super::engine::DeltaEngine;
+use super::statistics::DeltaStatistics;
+use crate::storage;
+
+/// A top-level column, or a field of a struct.
+struct Column {
+    field: Field,
+    /// The names on its path in the data files and in the log.
+    physical_path: Vec<String>,
+    field_id: Option<i32>,
+}
+
+pub(crate) fn open_table(mut spec: TableSpec) -> Result<InputTable, Failure> {
+    let version = spec.take_parsed("version", "a number", |value| value.parse().ok())?;
+    spec.finish("a Delta table")?;
+    let table = DeltaEngine::open(&spec.path)?;
+    let snapshot = match version {
+        Some(version) => {
+            let builder = Snapshot::builder_for(table.url.as_str()).at_version(version);
+            builder.build(&*table.engine).map_err(|error| table.failure(error))?
+        }
+        None => table.latest_snapshot()?.ok_or_else(|| spec.invalid("it has no Delta log"))?,
+    };
+    let mode = snapshot.table_configuration().column_mapping_mode();
+    let mut columns = Vec::new();
+    flatten(&snapshot.schema(), mode, None, &mut columns).map_err(|error| table.failure(error))?;
+    let partition_names = snapshot.table_configuration().logical_partition_columns();
+    let is_partition =
+        |column: &&Column| partition_names.iter().any(|it| it.eq_ignore_ascii_case(column.field.name()));
+    let partitions = Vec::from_iter(columns.iter().filter(is_partition));
+
+    let schema = Schema::new(Vec::from_iter(columns.iter().map(|column| column.field.clone())));
+    let mut input =
+        InputTable::new(InputFormat::Parquet, list_files(&table, &snapshot, &partitions)?, schema.into());
+    input.folders.names = partitions.iter().map(|column| column.field.name().clone()).collect();
+    input.folders.are_listed = true;
+    input.options.has_declared_types = true;
+    input.options.ignores_case = true;
+    input.options.snapshot = Some(format!("version {} of a Delta table", snapshot.version()));
+    if mode != ColumnMappingMode::None {
+        input.options.column_mapping = columns.iter().map(|column| column.mapping(mode)).collect();
+    }
+    let paths =
+        columns.into_iter().map(|column| (column.field.name().clone(), column.physical_path)).collect();
+    input.statistics = Some(Arc::new(DeltaStatistics { table, snapshot, paths }));
+    Ok(input)
+}
+
+impl Column {
+    fn mapping(&self, mode: ColumnMappingMode) -> ColumnMapping {
+        let is_by_id = mode == ColumnMappingMode::Id;
+        ColumnMapping {
+            name: self.field.name().clone(),
+            field_id: self.field_id.filter(|_| is_by_id),
+            physical_names: (!is_by_id).then(|| vec![self.physical_path.join(".")]),
+        }
+    }
+}
+
+/// Lists the columns, with the fields of each struct after the struct itself. `parent` is a position in `columns`.
+fn flatten(
+    fields: &StructType,
+    mode: ColumnMappingMode,
+    parent: Option<usize>,
+    columns: &mut Vec<Column>,
+) -> Result<(), KernelError> {
+    for field in fields.fields() {
+        let (name, mut physical_path) = match parent.map(|parent| &columns[parent]) {
+            Some(parent) => {
+                (format!("{}.{}", parent.field.name(), field.name()), parent.physical_path.clone())
+            }
+            None => (field.name().clone(), Vec::new()),
+        };
+        physical_path.push(field.physical_name(mode).into());
+        let field_id = field.column_mapping_id().and_then(|id| id.try_into().ok());
+        columns.push(Column {
+            field: Field::new(name, arrow_type(field.data_type())?, true),
+            physical_path,
+            field_id,
+        });
+        if let schema::DataType::Struct(children) = field.data_type() {
+            flatten(children, mode, Some(columns.len() - 1), columns)?;
+        }
+    }
+    Ok(())
+}
+
+/// A type that cannot be read becomes a list that has its name, which a query may not use.
+fn arrow_type(data_type: &schema::DataType) -> Result<DataType, KernelError> {
+    let unsupported = |name: &str| DataType::List(Field::new(name, DataType::Null, true).into());
+    Ok(match data_type {
+        schema::DataType::Variant(_) => unsupported("variant"),
+        schema::DataType::Primitive(PrimitiveType::IntervalYearMonth | PrimitiveType::IntervalDayTime) => {
+            unsupported("interval")
+        }
+        other => other.try_into_arrow()?,
+    })
+}
+
+fn list_files(
+    table: &DeltaEngine,
+    snapshot: &SnapshotRef,
+    partitions: &[&Column],
+) -> Result<Vec<InputFile>, Failure> {
+    let failed = |error| table.failure(error);
+    let scan = snapshot.clone().scan_builder().with_stats(StatsOptions::none()).without_row_transforms();
+    let scan = scan.build().map_err(failed)?;
+    let mut files = Vec::new();
+    for batch in scan.scan_metadata(&*table.engine).map_err(failed)? {
+        let collect = |listed: &mut Vec<ScanFile>, file| listed.push(file);
+        let listed = batch.and_then(|batch| batch.visit_scan_files(Vec::new(), collect)).map_err(failed)?;
+        let file = |listed: &ScanFile, (): &mut ()| {
+            let value = |column: &Column| listed.partition_values.get(&column.physical_path[0]).cloned();
+            // The protocol takes an empty string for NULL, whatever the type.
+            let values =
+                partitions.iter().map(|it| (it.field.name().as_str(), value(it).filter(|it| !it.is_empty())));
+            Ok(InputFile {
+                partition_values: encode_partition_values(&Vec::from_iter(values)),
+                deletes: read_deletion_vector(table, &listed.dv_info)?,
+                ..storage::data_file(&table.locate(&listed.path)?, listed.size as u64)?
+            })
+        };
+        files.extend(parallel_map_with(&listed, || (), file)?);
+    }
+    files.sort_by_cached_key(InputFile::name);
+    match files.windows(2).find(|pair| pair[0].location == pair[1].location) {
+        Some(pair) => {
+            Err(Failure::data(format!("the Delta table {} lists {} twice", table.name, pair[0].name())))
+        }
+        None => Ok(files),
+    }
+}
+
+fn read_deletion_vector(table: &DeltaEngine, vector: &DvInfo) -> Result<bytes::Bytes, Failure> {
+    let positions =
+        vector.get_row_indexes(&*table.engine, &table.url).map_err(|error| table.failure(error))?;
+    Ok(RowDeletes::encode(positions.into_iter().flatten().collect(), Vec::new()))
+}

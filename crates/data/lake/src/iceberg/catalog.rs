@@ -1,0 +1,103 @@
+//! Loads a table's metadata from a REST catalog, or from a SQL catalog in SQLite.
+//!
+//! Credentials come only from the environment, so that a table's path never holds a secret.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use iceberg::io::MemoryStorageFactory;
+use iceberg::spec::TableMetadataRef;
+use iceberg::{Catalog, CatalogBuilder, ErrorKind, TableIdent};
+use iceberg_catalog_rest::RestCatalogBuilder;
+use rusqlite::{Connection, OpenFlags};
+use tidewater_types::{Failure, FailureKind};
+
+use super::metadata_file;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// The REST client's properties, and the variables that they come from.
+const ENVIRONMENT: [(&str, &str); 4] = [
+    ("token", "TIDEWATER_ICEBERG_TOKEN"),
+    ("credential", "TIDEWATER_ICEBERG_CREDENTIAL"),
+    ("scope", "TIDEWATER_ICEBERG_SCOPE"),
+    ("oauth2-server-uri", "TIDEWATER_ICEBERG_OAUTH2_SERVER_URI"),
+];
+
+/// `name` is like `namespace.table`.
+pub(super) fn load_table(
+    uri: &str,
+    warehouse: Option<String>,
+    name: &str,
+) -> Result<TableMetadataRef, Failure> {
+    let (namespace, table) = name.rsplit_once('.').ok_or_else(|| {
+        Failure::invalid(format!(
+            "{name}: with a catalog, a table's path is its name, such as logistics.scans"
+        ))
+    })?;
+    if uri.starts_with("http://") || uri.starts_with("https://") {
+        return load_from_rest(uri, warehouse, name);
+    }
+    // PyIceberg writes `sqlite:///` before the path, and Spark `jdbc:sqlite:`.
+    let database =
+        ["sqlite:///", "jdbc:sqlite:", "sqlite:"].iter().find_map(|prefix| uri.strip_prefix(prefix));
+    let database = database.ok_or_else(|| {
+        let scheme = uri.split(':').next().unwrap_or_default();
+        Failure::invalid(format!(
+            "a {scheme} catalog is not supported: give a REST catalog's URL, or sqlite:FILE"
+        ))
+    })?;
+    let failed = |error| Failure::invalid(format!("the catalog {database}: {error}"));
+    match &find_in_sqlite(database, warehouse, namespace, table).map_err(failed)?[..] {
+        [location] => Ok(metadata_file::read(location)?.into()),
+        [] => Err(Failure::invalid(format!("the catalog {database} has no table {name}"))),
+        _ => Err(Failure::invalid(format!(
+            "{database} has {name} in several catalogs: choose one with warehouse=NAME"
+        ))),
+    }
+}
+
+/// Returns the metadata locations in the table that Iceberg's JDBC catalog and PyIceberg's SQL catalog share.
+fn find_in_sqlite(
+    database: &str,
+    catalog: Option<String>,
+    namespace: &str,
+    table: &str,
+) -> rusqlite::Result<Vec<String>> {
+    let connection = Connection::open_with_flags(database, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    let mut query = connection.prepare(
+        "SELECT metadata_location FROM iceberg_tables \
+         WHERE catalog_name = coalesce(?1, catalog_name) AND table_namespace = ?2 AND table_name = ?3",
+    )?;
+    query.query_map((catalog, namespace, table), |row| row.get(0))?.collect()
+}
+
+fn load_from_rest(uri: &str, warehouse: Option<String>, name: &str) -> Result<TableMetadataRef, Failure> {
+    let mut properties = HashMap::from([("uri".to_owned(), uri.trim_end_matches('/').to_owned())]);
+    properties.extend(warehouse.map(|warehouse| ("warehouse".into(), warehouse)));
+    properties.extend(
+        ENVIRONMENT.iter().filter_map(|&(key, variable)| Some((key.into(), std::env::var(variable).ok()?))),
+    );
+    // This fails only if a provider has been installed already.
+    let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+    let failure = |kind, error: &dyn ToString| {
+        Failure::new(kind, format!("the catalog {uri} cannot load {name}: {}", error.to_string()))
+    };
+    let unavailable = |error: &dyn ToString| failure(FailureKind::Faults, error);
+    let client =
+        reqwest::Client::builder().timeout(REQUEST_TIMEOUT).build().map_err(|error| unavailable(&error))?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let loaded = runtime.map_err(|error| unavailable(&error))?.block_on(async {
+        // The library wants a storage for the table's files, which are read without it.
+        let builder = RestCatalogBuilder::default()
+            .with_client(client)
+            .with_storage_factory(Arc::new(MemoryStorageFactory));
+        builder.load("rest", properties).await?.load_table(&TableIdent::from_strs(name.split('.'))?).await
+    });
+    loaded.map(|table| table.metadata_ref()).map_err(|error| match error.kind() {
+        ErrorKind::TableNotFound | ErrorKind::NamespaceNotFound => {
+            failure(FailureKind::Invalid, &"it has no such table")
+        }
+        _ => unavailable(&error),
+    })
+}

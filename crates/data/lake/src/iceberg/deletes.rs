@@ -1,0 +1,146 @@
+//! Finds the deletes that apply to each data file, by the rules of the specification's section "Scan Planning".
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use arrow::array::AsArray;
+use arrow::datatypes::{DataType, Field, Int64Type, Schema};
+use bytes::Bytes;
+use iceberg::spec::{DataContentType, DataFile, DataFileFormat, ManifestContentType, Struct};
+use roaring::RoaringTreemap;
+use tidewater_datasource::{
+    EqualityDeletes, FileOpener, InputTable, RowDeletes, cast_to_schema, encode_schema, into_client_failure,
+    parallel_map_with, scan_file,
+};
+use tidewater_types::{Failure, InputFile, InputFormat};
+
+use super::manifests::{Entry, Manifests, parquet_file};
+use super::schema::Columns;
+use crate::storage;
+
+/// The memory of each scan of a position delete file.
+const SCAN_BYTES: usize = 8 << 20;
+const DELETION_VECTOR_MAGIC: [u8; 4] = [0xD1, 0xD3, 0x39, 0x64];
+
+#[derive(Default)]
+pub(super) struct DeleteIndex {
+    /// By the path of the data file, as its manifest writes it.
+    positions: HashMap<String, Vec<PositionDeletes>>,
+    /// By partition spec and partition. Those of an unpartitioned spec have no key, and apply to every partition.
+    equality: HashMap<Option<(i32, Struct)>, Vec<EqualityFile>>,
+}
+
+struct PositionDeletes {
+    sequence_number: i64,
+    rows: RoaringTreemap,
+}
+
+struct EqualityFile {
+    sequence_number: i64,
+    field_ids: Vec<i32>,
+    file: InputFile,
+}
+
+impl DeleteIndex {
+    pub fn read(manifests: &Manifests, open: &Arc<dyn FileOpener>) -> Result<Self, Failure> {
+        let mut files = Vec::new();
+        let own = |entry: Entry| {
+            let partition =
+                (!entry.spec.is_unpartitioned()).then(|| (entry.spec_id, entry.file.partition().clone()));
+            Ok(Some((entry.file.clone(), partition, entry.sequence_number)))
+        };
+        manifests.map_entries(ManifestContentType::Deletes, own, |file| files.push(file))?;
+        let (equality, by_position): (Vec<_>, Vec<_>) =
+            files.into_iter().partition(|(file, ..)| file.content_type() == DataContentType::EqualityDeletes);
+
+        let mut index = Self::default();
+        for (file, partition, sequence_number) in equality {
+            let field_ids = file.equality_ids().unwrap_or_default();
+            let file = EqualityFile { sequence_number, field_ids, file: parquet_file(&file)? };
+            index.equality.entry(partition).or_default().push(file);
+        }
+        let positions = parallel_map_with(
+            &by_position,
+            || (),
+            |(file, ..), ()| match file.file_format() {
+                DataFileFormat::Puffin => read_deletion_vector(file).map(|vector| HashMap::from([vector])),
+                _ => read_position_deletes(parquet_file(file)?, open),
+            },
+        );
+        for (&(_, _, sequence_number), by_path) in by_position.iter().zip(positions?) {
+            for (path, rows) in by_path {
+                index.positions.entry(path).or_default().push(PositionDeletes { sequence_number, rows });
+            }
+        }
+        Ok(index)
+    }
+
+    /// Returns a data file's [`InputFile::deletes`].
+    pub fn for_file(&self, data: &Entry, columns: &Columns) -> Result<Bytes, Failure> {
+        // A deletion vector includes all earlier position deletes, so their union is right with or without one.
+        let positions = self.positions.get(data.file.file_path()).into_iter().flatten();
+        let positions = positions.filter(|deletes| deletes.sequence_number >= data.sequence_number);
+        let positions = positions.fold(RoaringTreemap::new(), |all, deletes| all | &deletes.rows);
+
+        let mut by_key: BTreeMap<&[i32], Vec<InputFile>> = BTreeMap::new();
+        let partitions = [None, Some((data.spec_id, data.file.partition().clone()))];
+        for deletes in partitions.iter().filter_map(|partition| self.equality.get(partition)).flatten() {
+            if deletes.sequence_number > data.sequence_number {
+                by_key.entry(&deletes.field_ids).or_default().push(deletes.file.clone());
+            }
+        }
+        let equality = by_key.into_iter().map(|(field_ids, files)| {
+            let key: Option<Vec<Field>> =
+                field_ids.iter().map(|&id| Some(columns.by_id(id)?.field.clone())).collect();
+            let key = key.filter(|key| !key.is_empty()).ok_or_else(|| {
+                let name = files[0].name();
+                Failure::invalid(format!(
+                    "{name} has equality deletes on a dropped column, which are not supported"
+                ))
+            })?;
+            Ok(EqualityDeletes { key_schema: encode_schema(&Schema::new(key)), files })
+        });
+        Ok(RowDeletes::encode(positions, equality.collect::<Result<_, Failure>>()?))
+    }
+}
+
+/// Returns the deleted positions by the path of their data file.
+fn read_position_deletes(
+    file: InputFile,
+    open: &Arc<dyn FileOpener>,
+) -> Result<HashMap<String, RoaringTreemap>, Failure> {
+    let name = file.name();
+    let invalid = || Failure::data(format!("{name} is not a valid file of position deletes"));
+    let fields =
+        vec![Field::new("file_path", DataType::Utf8, true), Field::new("pos", DataType::Int64, true)];
+    let table = InputTable::new(InputFormat::Parquet, Vec::new(), Schema::new(fields).into());
+    let mut by_path: HashMap<String, RoaringTreemap> = HashMap::new();
+    for batch in scan_file(&table, file, SCAN_BYTES, open.clone()) {
+        let batch = cast_to_schema(&batch.map_err(into_client_failure)?, &table.schema)?;
+        let rows = batch.column(0).as_string::<i32>().iter().zip(batch.column(1).as_primitive::<Int64Type>());
+        let rows = Vec::from_iter(rows);
+        for same_path in rows.chunk_by(|one, next| one.0 == next.0) {
+            let positions = by_path.entry(same_path[0].0.ok_or_else(invalid)?.into()).or_default();
+            for (_, position) in same_path {
+                positions.insert(position.and_then(|it| it.try_into().ok()).ok_or_else(invalid)?);
+            }
+        }
+    }
+    Ok(by_path)
+}
+
+/// Reads a `deletion-vector-v1` blob of a Puffin file: a length, a magic number, a Roaring bitmap and a CRC-32.
+fn read_deletion_vector(file: &DataFile) -> Result<(String, RoaringTreemap), Failure> {
+    let invalid = || Failure::data(format!("{} has an invalid deletion vector", file.file_path()));
+    let (offset, size) = file.content_offset().zip(file.content_size_in_bytes()).ok_or_else(invalid)?;
+    let blob = storage::read(file.file_path(), Some(offset as u64..offset.saturating_add(size) as u64))?;
+    let decode = || {
+        let (length, rest) = blob.split_first_chunk()?;
+        let (body, checksum) = rest.split_last_chunk()?;
+        let is_intact = u32::from_be_bytes(*length) as usize == body.len()
+            && u32::from_be_bytes(*checksum) == crc32fast::hash(body);
+        let bitmap = body.strip_prefix(&DELETION_VECTOR_MAGIC).filter(|_| is_intact)?;
+        file.referenced_data_file().zip(RoaringTreemap::deserialize_from(bitmap).ok())
+    };
+    decode().ok_or_else(invalid)
+}

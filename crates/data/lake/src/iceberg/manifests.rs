@@ -1,0 +1,129 @@
+//! Reads the manifests of a snapshot.
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::Schema;
+use iceberg::spec::{
+    DataFile, DataFileFormat, Manifest, ManifestContentType, ManifestFile, ManifestList, PartitionSpec,
+    SnapshotRef, TableMetadata,
+};
+use tidewater_datasource::{FileStatistics, parallel_map_with};
+use tidewater_types::{Failure, InputFile};
+
+use super::schema::Columns;
+use crate::storage;
+
+/// A decoded manifest is many times as large as its file, so only this many bytes of them are read at once.
+const MAX_CONCURRENT_BYTES: i64 = 16 << 20;
+
+#[derive(Debug)]
+pub(super) struct Manifests {
+    files: Vec<ManifestFile>,
+    pub columns: Columns,
+}
+
+/// A data file or a delete file that is part of the snapshot.
+pub(super) struct Entry<'a> {
+    pub file: &'a DataFile,
+    pub spec_id: i32,
+    pub spec: &'a PartitionSpec,
+    /// A delete applies only to data that is not newer than it.
+    pub sequence_number: i64,
+}
+
+impl Manifests {
+    pub fn of(
+        snapshot: Option<&SnapshotRef>,
+        metadata: &TableMetadata,
+        columns: Columns,
+    ) -> Result<Self, Failure> {
+        let Some(snapshot) = snapshot else { return Ok(Self { files: Vec::new(), columns }) };
+        let location = snapshot.manifest_list();
+        if snapshot.encryption_key_id().is_some() {
+            return Err(encrypted(location));
+        }
+        let list =
+            ManifestList::parse_with_version(&storage::read(location, None)?, metadata.format_version());
+        let files =
+            list.map_err(|error| unreadable(location, &error))?.consume_entries().into_iter().collect();
+        Ok(Self { files, columns })
+    }
+
+    /// Calls `map` concurrently for the entries of the manifests of one kind, and passes its results to `consume`.
+    pub fn map_entries<T: Send>(
+        &self,
+        content: ManifestContentType,
+        map: impl Fn(Entry) -> Result<Option<T>, Failure> + Sync,
+        mut consume: impl FnMut(T),
+    ) -> Result<(), Failure> {
+        let mut manifests = self.files.iter().filter(|manifest| manifest.content == content).peekable();
+        while manifests.peek().is_some() {
+            let mut bytes = 0;
+            let batch = Vec::from_iter(std::iter::from_fn(|| {
+                let next = manifests.next_if(|_| bytes < MAX_CONCURRENT_BYTES)?;
+                bytes = next.manifest_length.saturating_add(bytes);
+                Some(next)
+            }));
+            let mapped = parallel_map_with(&batch, || (), |manifest, ()| map_manifest(manifest, &map))?;
+            mapped.into_iter().flatten().for_each(&mut consume);
+        }
+        Ok(())
+    }
+}
+
+fn map_manifest<T>(
+    listed: &ManifestFile,
+    map: impl Fn(Entry) -> Result<Option<T>, Failure>,
+) -> Result<Vec<T>, Failure> {
+    let location = &listed.manifest_path;
+    if listed.key_metadata.is_some() {
+        return Err(encrypted(location));
+    }
+    let manifest = Manifest::parse_avro(&storage::read(location, None)?)
+        .map_err(|error| unreadable(location, &error))?;
+    let entries = manifest.entries().iter().filter(|entry| entry.is_alive()).map(|entry| Entry {
+        file: entry.data_file(),
+        spec_id: listed.partition_spec_id,
+        spec: manifest.metadata().partition_spec(),
+        sequence_number: entry.sequence_number().unwrap_or(listed.sequence_number),
+    });
+    entries.filter_map(|entry| map(entry).transpose()).collect()
+}
+
+impl FileStatistics for Manifests {
+    fn visit(
+        &self,
+        columns: &Schema,
+        is_wanted: &(dyn Fn(&str) -> bool + Sync),
+        visit: &mut dyn FnMut(&str, Vec<Option<ArrayRef>>),
+    ) -> Result<(), Failure> {
+        let find = |name: &String| self.columns.iter().find(|column| column.field.name() == name);
+        let columns = Vec::from_iter(columns.fields().iter().map(|field| find(field.name())));
+        let bounds = |entry: Entry| {
+            let name = storage::normalize(entry.file.file_path())?;
+            Ok(is_wanted(&name).then(|| (name, columns.iter().map(|it| (*it)?.bounds(entry.file)).collect())))
+        };
+        self.map_entries(ManifestContentType::Data, bounds, |(name, bounds): (String, _)| {
+            visit(&name, bounds)
+        })
+    }
+}
+
+/// Returns a data or delete file, and refuses one that is not plain Parquet.
+pub(super) fn parquet_file(file: &DataFile) -> Result<InputFile, Failure> {
+    let location = file.file_path();
+    match file.file_format() {
+        _ if file.key_metadata().is_some() => Err(encrypted(location)),
+        DataFileFormat::Parquet => storage::data_file(location, file.file_size_in_bytes()),
+        format => Err(Failure::invalid(format!(
+            "{location} is in the {format} format, which is not supported: rewrite the table's files as Parquet"
+        ))),
+    }
+}
+
+fn encrypted(location: &str) -> Failure {
+    Failure::invalid(format!("{location} is encrypted, and Iceberg's encryption is not supported"))
+}
+
+fn unreadable(location: &str, error: &iceberg::Error) -> Failure {
+    Failure::data(format!("{location} is not a valid Iceberg manifest: {error}"))
+}

@@ -1,0 +1,82 @@
+//! Finds and reads an Iceberg table's metadata file without a catalog.
+
+use std::io::Read;
+
+use iceberg::spec::TableMetadata;
+use tidewater_types::Failure;
+
+use crate::storage;
+
+const FOLDER: &str = "metadata";
+const GZIP_MAGIC: &[u8] = b"\x1F\x8B";
+
+pub(crate) fn is_metadata_file(name: &str) -> bool {
+    name.ends_with(".metadata.json") || name.ends_with(".metadata.json.gz")
+}
+
+pub(crate) fn has_metadata(root: &str) -> Result<bool, Failure> {
+    // In S3 only the first names are seen, and those may all be manifests.
+    let is_iceberg = |name: &String| is_metadata_file(name) || name.ends_with("-m0.avro");
+    Ok(storage::first_names(root, FOLDER)?.iter().any(is_iceberg))
+}
+
+/// Returns `path` if it is a metadata file, and otherwise the one with the highest version in that table's folder.
+///
+/// Only a catalog knows which file was committed. Two files of one version mean that a commit has lost a race, or
+/// that the table was dropped and created again, so the choice would be a guess.
+pub(super) fn find(path: &str) -> Result<String, Failure> {
+    if is_metadata_file(path) {
+        return Ok(path.into());
+    }
+    let root = path.trim_end_matches('/');
+    let names = storage::all_names(root, FOLDER)?;
+    let mut versions = Vec::from_iter(names.iter().filter_map(|name| Some((version_of(name)?, name))));
+    versions.sort();
+    match versions[..] {
+        [(first, one), (second, other), ..] | [.., (first, one), (second, other)] if first == second => {
+            Err(Failure::invalid(format!(
+                "the Iceberg table {root} has both {one} and {other}, so its current version is not certain: read it \
+                 through its catalog, or give the path of one metadata file"
+            )))
+        }
+        [.., (_, latest)] => Ok(format!("{root}/{FOLDER}/{latest}")),
+        [] => Err(Failure::invalid(format!("{root}/{FOLDER} has no Iceberg metadata file with a version"))),
+    }
+}
+
+/// Parses `v12.metadata.json` and `00012-UUID.metadata.json`. A bare UUID is a commit that has not been renamed yet.
+fn version_of(name: &str) -> Option<u64> {
+    const UUID_LENGTH: usize = 36;
+    let stem = name.split('.').next().filter(|_| is_metadata_file(name))?;
+    let numbered =
+        || stem.split_once('-').filter(|(_, uuid)| uuid.len() >= UUID_LENGTH).map(|(number, _)| number);
+    stem.strip_prefix('v').or_else(numbered)?.parse().ok()
+}
+
+pub(super) fn read(location: &str) -> Result<TableMetadata, Failure> {
+    let invalid =
+        |error: String| Failure::invalid(format!("{location} is not valid Iceberg metadata: {error}"));
+    let mut json = storage::read(location, None)?;
+    if json.starts_with(GZIP_MAGIC) {
+        let compressed = std::mem::take(&mut json);
+        let decompressed = flate2::read::GzDecoder::new(&compressed[..]).read_to_end(&mut json);
+        decompressed.map_err(|error| invalid(error.to_string()))?;
+    }
+    serde_json::from_slice(&json).map_err(|error| invalid(unsupported_in(&json).unwrap_or(error.to_string())))
+}
+
+/// The library's error does not say what it could not parse, so this looks for what it is known to lack.
+fn unsupported_in(json: &[u8]) -> Option<String> {
+    const MAX_FORMAT_VERSION: u64 = 3;
+    let metadata: serde_json::Value = serde_json::from_slice(json).ok()?;
+    let version = metadata["format-version"].as_u64()?;
+    if version > MAX_FORMAT_VERSION {
+        return Some(format!("format version {version} is not supported"));
+    }
+    let schemas = metadata["schemas"].to_string();
+    let is_used = |name: &&str| schemas.contains(&format!("\"type\":\"{name}"));
+    ["geometry", "geography", "unknown"]
+        .into_iter()
+        .find(is_used)
+        .map(|name| format!("the type {name} is not supported"))
+}

@@ -1,0 +1,101 @@
+//! Resolves a snapshot of an Iceberg table to its files, following the
+//! [table specification](https://iceberg.apache.org/spec/), versions 1 to 3.
+//!
+//! The `iceberg` crate parses the metadata and the manifests. Its own scan planning is not used, because it does not
+//! pass on the files' bounds.
+
+mod catalog;
+mod deletes;
+mod manifests;
+mod metadata_file;
+mod schema;
+
+use std::sync::Arc;
+
+use iceberg::spec::{DataContentType, ManifestContentType, SnapshotRef, TableMetadata, Transform};
+use tidewater_datasource::{DeferredChecks, FileOpener, InputTable, TableSpec, encode_partition_values};
+use tidewater_types::{Failure, InputFile, InputFormat};
+
+use self::deletes::DeleteIndex;
+use self::manifests::{Manifests, parquet_file};
+pub(crate) use self::metadata_file::{has_metadata, is_metadata_file};
+use self::schema::Columns;
+
+pub(crate) fn open_table(mut spec: TableSpec, open: &Arc<dyn FileOpener>) -> Result<InputTable, Failure> {
+    let reference = spec.take("snapshot");
+    let catalog = spec.take("catalog");
+    let warehouse = catalog.as_ref().and_then(|_| spec.take("warehouse"));
+    spec.finish("an Iceberg table")?;
+    let metadata = match catalog {
+        Some(uri) => catalog::load_table(&uri, warehouse, &spec.path)?,
+        None => metadata_file::read(&metadata_file::find(&spec.path)?)?.into(),
+    };
+    let invalid = |error: iceberg::Error| spec.invalid(error.to_string());
+    let (snapshot, schema) = match reference {
+        None => (metadata.current_snapshot(), metadata.current_schema().clone()),
+        Some(reference) => {
+            let missing =
+                || spec.invalid(format!("the Iceberg table has no snapshot, tag or branch {reference}"));
+            let snapshot = find_snapshot(&metadata, &reference).ok_or_else(missing)?;
+            (Some(snapshot), snapshot.schema(&metadata).map_err(invalid)?)
+        }
+    };
+    let columns = Columns::new(&schema, &metadata).map_err(invalid)?;
+    let manifests = Manifests::of(snapshot, &metadata, columns)?;
+    let files = list_files(&manifests, open)?;
+
+    let columns = &manifests.columns;
+    let mut table = InputTable::new(InputFormat::Parquet, files, columns.arrow_schema());
+    let partition_fields = Vec::from_iter(metadata.partition_specs_iter().flat_map(|spec| spec.fields()));
+    let is_partition =
+        |id| partition_fields.iter().any(|it| it.source_id == id && it.transform == Transform::Identity);
+    table.folders.names =
+        columns.iter().filter(|it| is_partition(it.id)).map(|it| it.field.name().clone()).collect();
+    table.folders.are_listed = true;
+    table.options.has_declared_types = true;
+    table.options.column_mapping = columns.iter().map(|column| column.mapping()).collect();
+    table.options.snapshot = Some(match snapshot {
+        Some(snapshot) => format!("snapshot {} of an Iceberg table", snapshot.snapshot_id()),
+        None => "an empty Iceberg table".into(),
+    });
+    let refusal = |name: &String| {
+        let message = format!("column \"{name}\" has an initial default value, which is not supported");
+        (name.clone(), spec.invalid(message))
+    };
+    let with_default = columns.iter().filter(|column| column.has_initial_default);
+    table.checks =
+        DeferredChecks::refusing(with_default.map(|column| refusal(column.field.name())).collect()).into();
+    table.statistics = Some(Arc::new(manifests));
+    Ok(table)
+}
+
+fn find_snapshot<'a>(metadata: &'a TableMetadata, reference: &str) -> Option<&'a SnapshotRef> {
+    metadata.snapshot_for_ref(reference).or_else(|| metadata.snapshot_by_id(reference.parse().ok()?))
+}
+
+fn list_files(manifests: &Manifests, open: &Arc<dyn FileOpener>) -> Result<Vec<InputFile>, Failure> {
+    let deletes = DeleteIndex::read(manifests, open)?;
+    let mut files = Vec::new();
+    let file = |entry: manifests::Entry| {
+        if entry.file.content_type() != DataContentType::Data {
+            return Err(Failure::data(format!(
+                "{} is listed as data, but holds deletes",
+                entry.file.file_path()
+            )));
+        }
+        Ok(Some(InputFile {
+            partition_values: encode_partition_values(
+                &manifests.columns.partition_values(entry.spec, entry.file),
+            ),
+            deletes: deletes.for_file(&entry, &manifests.columns)?,
+            ..parquet_file(entry.file)?
+        }))
+    };
+    manifests.map_entries(ManifestContentType::Data, file, |file| files.push(file))?;
+    files.sort_by_cached_key(InputFile::name);
+    // Iceberg leaves the result undefined if a snapshot lists a file twice.
+    match files.windows(2).find(|pair| pair[0].location == pair[1].location) {
+        Some(pair) => Err(Failure::data(format!("the Iceberg table lists {} twice", pair[0].name()))),
+        None => Ok(files),
+    }
+}

@@ -1,0 +1,177 @@
+//! Converts Iceberg's schemas and values to Arrow's.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, BooleanArray, Decimal128Array, Int32Array, Int64Array, StringArray, new_null_array,
+};
+use arrow::compute::{cast, concat};
+use arrow::datatypes::{DataType, Field, SchemaRef, TimeUnit};
+use arrow::util::display::array_value_to_string;
+use iceberg::spec::{
+    DataFile, Literal, MappedField, NameMapping, NestedField, PartitionSpec, PrimitiveLiteral, PrimitiveType,
+    Schema, StructType, TableMetadata, Transform, Type,
+};
+use tidewater_datasource::parse_value;
+use tidewater_types::ColumnMapping;
+
+/// The table property that says which columns a file without field ids has.
+const NAME_MAPPING: &str = "schema.name-mapping.default";
+
+/// A top-level column, or a field of a struct.
+#[derive(Debug)]
+pub(super) struct Column {
+    pub id: i32,
+    pub field: Field,
+    pub has_initial_default: bool,
+    physical_names: Option<Vec<String>>,
+}
+
+/// A table's columns, with the fields of each struct after the struct itself.
+#[derive(Debug)]
+pub(super) struct Columns(Vec<Column>);
+
+impl Columns {
+    pub fn new(schema: &Schema, metadata: &TableMetadata) -> iceberg::Result<Self> {
+        let mut columns = Self(Vec::new());
+        columns.add(schema.as_struct(), "");
+        if let Some(mapping) = metadata.properties().get(NAME_MAPPING) {
+            columns.0.iter_mut().for_each(|column| column.physical_names = Some(Vec::new()));
+            mapping.parse::<NameMapping>()?.fields().iter().for_each(|field| columns.add_names(field, ""));
+        }
+        Ok(columns)
+    }
+
+    fn add(&mut self, fields: &StructType, prefix: &str) {
+        for field in fields.fields() {
+            let name = format!("{prefix}{}", field.name);
+            self.0.push(Column {
+                id: field.id,
+                field: arrow_field(field).with_name(&name),
+                has_initial_default: field.initial_default.is_some(),
+                physical_names: None,
+            });
+            if let Type::Struct(children) = &*field.field_type {
+                self.add(children, &format!("{name}."));
+            }
+        }
+    }
+
+    fn add_names(&mut self, mapped: &MappedField, prefix: &str) {
+        for name in mapped.names() {
+            let column = self.0.iter_mut().find(|column| Some(column.id) == mapped.field_id());
+            if let Some(names) = column.and_then(|column| column.physical_names.as_mut()) {
+                names.push(format!("{prefix}{name}"));
+            }
+            mapped.fields().iter().for_each(|field| self.add_names(field, &format!("{prefix}{name}.")));
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Column> {
+        self.0.iter()
+    }
+
+    pub fn by_id(&self, id: i32) -> Option<&Column> {
+        self.0.iter().find(|column| column.id == id)
+    }
+
+    pub fn arrow_schema(&self) -> SchemaRef {
+        arrow::datatypes::Schema::new(Vec::from_iter(self.0.iter().map(|column| column.field.clone()))).into()
+    }
+
+    /// Returns a file's values of the columns that partition it unchanged. A file that was imported from a Hive table
+    /// does not have these columns itself. A value that has no exact text is left to be read from the file.
+    pub fn partition_values(&self, spec: &PartitionSpec, file: &DataFile) -> Vec<(&str, Option<String>)> {
+        let identities = spec.fields().iter().zip(file.partition().iter());
+        let identities = identities.filter(|(field, _)| field.transform == Transform::Identity);
+        let values = identities.filter_map(|(partition_field, value)| {
+            let field = &self.by_id(partition_field.source_id)?.field;
+            let text = match value {
+                None => None,
+                Some(Literal::Primitive(literal)) => {
+                    Some(exact_text(&arrow_value(literal, field.data_type())?)?)
+                }
+                Some(_) => return None,
+            };
+            Some((field.name().as_str(), text))
+        });
+        values.collect()
+    }
+}
+
+impl Column {
+    pub fn mapping(&self) -> ColumnMapping {
+        let name = self.field.name().clone();
+        ColumnMapping { name, field_id: Some(self.id), physical_names: self.physical_names.clone() }
+    }
+
+    /// Returns a file's bounds of this column, in the form that a filter is pruned with.
+    pub fn bounds(&self, file: &DataFile) -> Option<ArrayRef> {
+        let data_type = self.field.data_type();
+        let min = arrow_value(file.lower_bounds().get(&self.id)?.literal(), data_type)?;
+        let max = arrow_value(file.upper_bounds().get(&self.id)?.literal(), data_type)?;
+        let may_have_nulls =
+            file.null_value_counts().get(&self.id) != Some(&0) || self.field.name().contains('.');
+        concat(&[&min, &max, &new_null_array(data_type, may_have_nulls.into())]).ok()
+    }
+}
+
+fn exact_text(value: &ArrayRef) -> Option<String> {
+    let text = array_value_to_string(value, 0).ok()?;
+    (*parse_value(&text, value.data_type())? == **value).then_some(text)
+}
+
+/// Converts a value, which may have been written before its column's type was promoted. Floats are left out, because
+/// their bounds ignore NaN, and so is a date that has been promoted to a timestamp.
+fn arrow_value(literal: &PrimitiveLiteral, data_type: &DataType) -> Option<ArrayRef> {
+    use DataType::*;
+    let value: ArrayRef = match (literal, data_type) {
+        (&PrimitiveLiteral::Boolean(value), Boolean) => Arc::new(BooleanArray::from(vec![value])),
+        (&PrimitiveLiteral::Int(value), Int32 | Int64 | Date32) => Arc::new(Int32Array::from(vec![value])),
+        (&PrimitiveLiteral::Long(value), Int64 | Time64(_) | Timestamp(..)) => {
+            Arc::new(Int64Array::from(vec![value]))
+        }
+        (&PrimitiveLiteral::Int128(value), Decimal128(..)) => {
+            Arc::new(Decimal128Array::from(vec![value]).with_data_type(data_type.clone()))
+        }
+        (PrimitiveLiteral::String(value), Utf8) => Arc::new(StringArray::from(vec![value.as_str()])),
+        _ => return None,
+    };
+    cast(&value, data_type).ok()
+}
+
+fn arrow_field(field: &NestedField) -> Field {
+    let data_type = match &*field.field_type {
+        Type::Primitive(primitive) => arrow_type(primitive),
+        Type::Struct(fields) => DataType::Struct(fields.fields().iter().map(|it| arrow_field(it)).collect()),
+        Type::List(list) => DataType::List(arrow_field(&list.element_field).into()),
+        Type::Map(map) => {
+            let entries =
+                vec![arrow_field(&map.key_field).with_nullable(false), arrow_field(&map.value_field)];
+            DataType::Map(Field::new_struct("entries", entries, false).into(), false)
+        }
+        // A query may not use a list.
+        Type::Variant(_) => DataType::List(Field::new("variant", DataType::Null, true).into()),
+    };
+    Field::new(&field.name, data_type, true)
+}
+
+fn arrow_type(primitive: &PrimitiveType) -> DataType {
+    let utc = || Some("UTC".into());
+    match *primitive {
+        PrimitiveType::Boolean => DataType::Boolean,
+        PrimitiveType::Int => DataType::Int32,
+        PrimitiveType::Long => DataType::Int64,
+        PrimitiveType::Float => DataType::Float32,
+        PrimitiveType::Double => DataType::Float64,
+        PrimitiveType::Decimal { precision, scale } => DataType::Decimal128(precision as u8, scale as i8),
+        PrimitiveType::Date => DataType::Date32,
+        PrimitiveType::Time => DataType::Time64(TimeUnit::Microsecond),
+        PrimitiveType::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
+        PrimitiveType::Timestamptz => DataType::Timestamp(TimeUnit::Microsecond, utc()),
+        PrimitiveType::TimestampNs => DataType::Timestamp(TimeUnit::Nanosecond, None),
+        PrimitiveType::TimestamptzNs => DataType::Timestamp(TimeUnit::Nanosecond, utc()),
+        PrimitiveType::String => DataType::Utf8,
+        PrimitiveType::Uuid | PrimitiveType::Fixed(_) | PrimitiveType::Binary => DataType::Binary,
+    }
+}

@@ -1,0 +1,76 @@
+//! Reads a table's metadata files, on a local disk or in S3.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path;
+
+use tidewater_s3::{S3Error, S3ErrorKind, S3Url};
+use tidewater_types::{ByteCount, Failure, FileLocation, InputFile};
+
+/// Converts a location as table formats write it to a local path or an `s3://` location. Nothing is unescaped.
+pub(crate) fn normalize(location: &str) -> Result<String, Failure> {
+    match location.split_once(':').filter(|(scheme, rest)| rest.starts_with('/') && !scheme.contains('/')) {
+        Some(("s3" | "s3a" | "s3n", rest)) => Ok(format!("s3:{rest}")),
+        Some(("file", rest)) if !rest.starts_with("//") || rest.starts_with("///") => {
+            Ok(format!("/{}", rest.trim_start_matches('/')))
+        }
+        Some(_) => {
+            Err(Failure::invalid(format!("{location} is not supported: a table must be on a disk or in S3")))
+        }
+        // Workers do not share the client's working folder.
+        None => match path::absolute(location) {
+            Ok(path) => Ok(path.to_string_lossy().into()),
+            Err(error) => Err(unreadable(location, &error)),
+        },
+    }
+}
+
+/// Returns a file that a table's metadata lists. Such a file is never rewritten.
+pub(crate) fn data_file(location: &str, size: u64) -> Result<InputFile, Failure> {
+    Ok(InputFile::new(FileLocation::unversioned(normalize(location)?), ByteCount(size)))
+}
+
+/// Reads a range of a file, or all of it.
+pub(crate) fn read(location: &str, range: Option<Range<u64>>) -> Result<Vec<u8>, Failure> {
+    let path = normalize(location)?;
+    let buffer_for = |size: u64| match range.unwrap_or(0..size) {
+        Range { start, end } if start <= end && end <= size => Ok((start, vec![0; (end - start) as usize])),
+        _ => Err(Failure::data(format!("{path} is shorter than its table's metadata says"))),
+    };
+    if let Some(url) = S3Url::parse(&path)? {
+        let object = url.head().map_err(S3Error::into_client_failure)?;
+        let (offset, mut bytes) = buffer_for(object.size)?;
+        return object.read(offset, &mut bytes).map(|()| bytes).map_err(S3Error::into_client_failure);
+    }
+    let failed = |error| unreadable(&path, &error);
+    let file = File::open(&path).map_err(failed)?;
+    let (offset, mut bytes) = buffer_for(file.metadata().map_err(failed)?.len())?;
+    file.read_exact_at(&mut bytes, offset).map(|()| bytes).map_err(failed)
+}
+
+/// Returns some of the names in a subfolder of `root`, or none if it does not exist or may not be listed.
+pub(crate) fn first_names(root: &str, folder: &str) -> Result<Vec<String>, Failure> {
+    let Some(url) = S3Url::parse(root)? else { return Ok(all_names(root, folder).unwrap_or_default()) };
+    match url.list_children(&format!("{}/", url.join(folder).key())) {
+        Ok(listing) => Ok(listing.names),
+        Err(error) if error.kind == S3ErrorKind::Unavailable => Err(error.into_client_failure()),
+        Err(_) => Ok(Vec::new()),
+    }
+}
+
+/// Returns the names of the files in a subfolder of `root`.
+pub(crate) fn all_names(root: &str, folder: &str) -> Result<Vec<String>, Failure> {
+    if let Some(url) = S3Url::parse(root)? {
+        let listed = url.join(folder).list().map_err(S3Error::into_client_failure)?;
+        return Ok(listed.iter().map(|object| object.url.name().into()).collect());
+    }
+    let path = format!("{root}/{folder}");
+    let names =
+        |entries: fs::ReadDir| entries.map(|it| Ok(it?.file_name().to_string_lossy().into())).collect();
+    fs::read_dir(&path).and_then(names).map_err(|error| unreadable(&path, &error))
+}
+
+fn unreadable(path: &str, error: &std::io::Error) -> Failure {
+    Failure::invalid(format!("cannot read {path}: {error}"))
+}

@@ -1,0 +1,38 @@
+//! Delta and Iceberg tables that their own libraries have written. The checks are in the Python files.
+
+use std::process::Command;
+
+use crate::common::{Cluster, Running, check_workers, in_repository};
+use crate::server::Server;
+
+#[test]
+fn delta_tables_from_spark_give_the_answers_of_spark() {
+    check_with_spark("check_delta");
+}
+
+#[test]
+fn iceberg_tables_from_spark_give_the_answers_of_spark() {
+    check_with_spark("check_iceberg");
+}
+
+fn check_with_spark(function: &str) {
+    let jars = in_repository("target/tools/lake-jars");
+    assert!(jars.exists(), "the tests need Delta's and Iceberg's jars: run `cargo xtask setup`");
+    let cluster = Cluster::start(2);
+    // Neither library supports a later Spark.
+    let usual = cluster.python("storage", &format!("import lake_spark; lake_spark.{function}()"));
+    let mut python = Command::new(in_repository("target/spark-4.1-venv/bin/python"));
+    python.args(usual.get_args()).current_dir(cluster.path("")).env("LAKE_JARS", jars);
+    python.envs(usual.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    Running::start(&mut python).wait().succeeded();
+    check_workers(&cluster);
+}
+
+#[test]
+fn tables_from_deltalake_and_pyiceberg_are_read_from_disk_from_s3_and_through_catalogs() {
+    let server = Server::start();
+    let cluster = server.cluster(2);
+    let mut python = cluster.python("storage", "import lake_python");
+    Running::start(python.env("PLAIN_ENDPOINT", server.plain_endpoint())).wait().succeeded();
+    check_workers(&cluster);
+}
