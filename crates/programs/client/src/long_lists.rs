@@ -32,6 +32,8 @@ impl Client {
                 continue;
             }
             let (list, snapshot) = self.store_list(input.clone()).await?;
+            // The leader fills in the stored file, as it does for any table that a job reads.
+            input.files = Default::default();
             input.stored_list = Some(list);
             *read = Some(snapshot.version);
             snapshots.push(snapshot);
