@@ -11,10 +11,10 @@ use tidewater_control::protocol::{
 };
 use tidewater_types::{ByteCount, Failure, JobId, JobState, SaveMode, StoredFile, TableManifest, WorkerId};
 
-use crate::engine::Reachability;
 use crate::event::{Call, SimEvent};
 use crate::executor::Sim;
 use crate::history::ChangeId;
+use crate::process::Reachability;
 use crate::workload::{self, COPIES, Content, FILE_SIZE};
 use crate::{InjectedBug, Invariant, Poison};
 

@@ -21,6 +21,7 @@ use tidewater_types::{
 use crate::event::{Operation, Pid};
 use crate::executor::Sim;
 use crate::machine::{Activity, Run};
+use crate::process::Reachability;
 use crate::workload::{self, Content};
 use crate::world::{SLOWDOWN, World};
 use crate::{InjectedBug, meters, poison, slow};
@@ -32,28 +33,7 @@ const LOSS_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL: Duration = Duration::from_millis(100);
 const SCRUB_EVERY_MS: u64 = 20_000;
 
-pub enum Reachability {
-    Open(usize),
-    Silent,
-    Refused,
-}
-
 impl World {
-    /// Returns what happens when a machine, or a client if `from` is `None`, requests data from a worker.
-    pub fn reachability(&self, from: Option<usize>, worker: WorkerId) -> Reachability {
-        let Some(&to) = self.machine_of.get(&worker) else { return Reachability::Refused };
-        let machine = &self.machines[to];
-        let is_cut = from.is_some_and(|from| self.network.is_cut(from, to) || self.network.is_cut(to, from));
-        match &machine.process {
-            _ if is_cut || machine.is_off => Reachability::Silent,
-            Some(process) if process.paused.is_some() => Reachability::Silent,
-            Some(process) if process.control.consensus().id() != Some(worker) => Reachability::Refused,
-            Some(_) if machine.hung > 0 => Reachability::Silent,
-            Some(_) => Reachability::Open(to),
-            None => Reachability::Refused,
-        }
-    }
-
     /// Returns whether the replica is intact. Its holder learns of corruption only through such a read.
     fn read_copy(&mut self, at: usize, file: FileId) -> bool {
         let is_intact = self.has_intact_replica(at, file);

@@ -19,7 +19,28 @@ use crate::{InjectedBug, Invariant};
 /// How long the kernel may leave unsynced data in memory.
 const WRITE_BACK: Duration = Duration::from_secs(30);
 
+pub enum Reachability {
+    Open(usize),
+    Silent,
+    Refused,
+}
+
 impl World {
+    /// Returns what happens when a machine, or a client if `from` is `None`, requests data from a worker.
+    pub fn reachability(&self, from: Option<usize>, worker: WorkerId) -> Reachability {
+        let Some(&to) = self.machine_of.get(&worker) else { return Reachability::Refused };
+        let machine = &self.machines[to];
+        let is_cut = from.is_some_and(|from| self.network.is_cut(from, to) || self.network.is_cut(to, from));
+        match &machine.process {
+            _ if is_cut || machine.is_off => Reachability::Silent,
+            Some(process) if process.paused.is_some() => Reachability::Silent,
+            Some(process) if process.control.consensus().id() != Some(worker) => Reachability::Refused,
+            Some(_) if machine.hung > 0 => Reachability::Silent,
+            Some(_) => Reachability::Open(to),
+            None => Reachability::Refused,
+        }
+    }
+
     /// Advances to the next event. Returns the task that it wakes, if any, and whether that task's process is
     /// gone.
     pub fn step(&mut self) -> Option<(SimTaskId, bool)> {
