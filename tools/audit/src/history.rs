@@ -145,6 +145,18 @@ pub enum Operation {
     Status,
 }
 
+/// The operators through which a query reaches the rollup's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum QueryForm {
+    Plain,
+    StringsAndDoubles,
+    /// A union, joins and a second aggregation.
+    Pipeline,
+    /// Aggregate functions other than sums and extremes.
+    Aggregates,
+}
+
 /// One submission of the rollup.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RollupRequest {
@@ -154,12 +166,9 @@ pub struct RollupRequest {
     /// The table to replace. Without one, the result is exported.
     pub save: Option<String>,
     pub detach: bool,
-    /// Whether the query reaches the rollup's answer through string keys and sums of doubles.
-    #[serde(default)]
-    pub has_strings_and_doubles: bool,
-    /// Whether the query reaches the rollup's answer through a union, joins and a second aggregation.
-    #[serde(default)]
-    pub is_pipeline: bool,
+    pub form: QueryForm,
+    /// Whether the export is partitioned.
+    pub is_partitioned: bool,
     /// The fingerprint of the right answer.
     pub expected: String,
 }

@@ -75,6 +75,9 @@ pub fn check(history: &[HistoryEvent]) -> CheckReport {
     }
     calls.sort_by_key(|call| call.began);
     for call in &calls {
+        if let (Operation::Run(run), true) = (&call.operation, call.succeeded()) {
+            report.count(format!("rollups of the form {:?}", run.form), 1);
+        }
         report.count(format!("{}: {:?}", call.name(), call.exit), 1);
         for worker in &call.workers {
             report.check_memory(call.ended, &worker.address, worker.peak_rss_bytes, worker.memory_bytes);

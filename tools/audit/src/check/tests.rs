@@ -4,8 +4,8 @@
 use super::Promise::*;
 use super::*;
 use crate::history::{
-    Exit, Fault, Interface, ObservedJob, ObservedRows, ObservedState, Operation, RollupRequest, WorkerEntry,
-    WriteId,
+    Exit, Fault, Interface, ObservedJob, ObservedRows, ObservedState, Operation, QueryForm, RollupRequest,
+    WorkerEntry, WriteId,
 };
 
 const RIGHT: &str = "the reference";
@@ -39,8 +39,8 @@ fn save(during: (u64, u64), request: u32, submission: u32, code: i32) -> Recorde
         reads_shared: false,
         save,
         detach: false,
-        has_strings_and_doubles: false,
-        is_pipeline: false,
+        form: QueryForm::Plain,
+        is_partitioned: false,
         expected: RIGHT.into(),
     };
     let state =

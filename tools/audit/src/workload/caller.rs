@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::content;
 use super::services::{BUCKET, Bucket, Gateway, ServiceOptions};
+use super::{content, queries};
 use crate::history::{
     Exit, HistoryEvent, Interface, Millis, ObservedJob, ObservedState, Operation, RecordedCall, Recorder,
     RollupRequest, WorkerEntry, WriteId, now,
@@ -24,6 +24,8 @@ use crate::wait_until;
 pub const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
 /// No call may last longer. The documented bound on a job is far longer, but these jobs are small.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(150);
+
+const NUMBERS_PER_FILE: i64 = 20_000;
 
 /// How to reach a cluster.
 #[derive(Clone, Debug)]
@@ -59,6 +61,8 @@ pub struct CallRecorder {
     gateway: Option<Gateway>,
     bucket: Option<Bucket>,
     pub history: Recorder,
+    /// The size of each file of an upload, in rows.
+    pub(super) numbers_per_file: i64,
     /// The next number for a request or a call.
     next: AtomicU32,
     /// The start time of each call that has not ended.
@@ -81,6 +85,7 @@ impl CallRecorder {
             gateway,
             bucket,
             history,
+            numbers_per_file: NUMBERS_PER_FILE,
             next: AtomicU32::new(1),
             open,
             latest_job,
@@ -129,7 +134,7 @@ impl CallRecorder {
 
     pub fn put(&self, table: &str, kill_after: Option<Duration>) -> io::Result<RecordedCall> {
         let (write_id, folder) = (self.new_write_id(), self.folder()?);
-        let expected = content::write_numbers(write_id, folder.path())?;
+        let expected = content::write_numbers(write_id, self.numbers_per_file, folder.path())?;
         let arguments = ["table", "put", table, &folder.path().to_string_lossy()];
         self.call(Operation::Put { table: table.into(), write_id, expected }, &arguments, kill_after)
     }
@@ -147,7 +152,7 @@ impl CallRecorder {
         flags: &[String],
         kill_after: Option<Duration>,
     ) -> io::Result<RecordedCall> {
-        let sql = content::tagged_rollup(run);
+        let sql = queries::tagged_rollup(run);
         // The previous submission has ended, and must not share a millisecond with this one.
         std::thread::sleep(Duration::from_millis(1));
         self.submissions.lock().insert((run.write_id.request, now()), run.write_id.submission);
@@ -161,6 +166,9 @@ impl CallRecorder {
         let mut arguments = vec!["run", &sql];
         arguments.extend(run.save.as_deref().map_or(["--output", &output], |table| ["--save", table]));
         arguments.extend(if run.detach { &["--detach"][..] } else { &["--report", "report"] });
+        if run.is_partitioned {
+            arguments.extend(["--partition-by", queries::PARTITION_COLUMN]);
+        }
         arguments.extend(flags.iter().map(String::as_str));
         self.call_by(interface, Operation::Run(run.clone()), &arguments, kill_after)
     }

@@ -159,10 +159,9 @@ impl<'a> Client<'a> {
         let write_id = self.workload.caller.new_write_id();
         let input = self.workload.inputs.choose(&mut self.random).expect("there are inputs");
         let plans = if self.workload.load.merge_on_reducers { &MERGING_PLANS } else { &PLANS };
-        // Each option uses a different bit of the request's number, so that all combinations occur.
-        let has_strings_and_doubles =
-            self.workload.load.strings_and_doubles && (write_id.request / 4).is_multiple_of(2);
-        let is_pipeline = self.workload.load.pipelines && write_id.request % 4 != 3;
+        let form = self.workload.load.query_form(write_id.request);
+        let is_partitioned =
+            self.workload.load.exports && save.is_none() && (write_id.request / 2).is_multiple_of(2);
         let plan = plans.choose(&mut self.random).expect("there are plans");
         let mut flags: Vec<String> =
             plan.iter().map(|&flag| flag.into()).chain(input.flags.clone()).collect();
@@ -172,15 +171,8 @@ impl<'a> Client<'a> {
             flags.extend(["--request-id".into(), format!("{}-{}", self.workload.name, write_id.request)]);
         }
         let (reads_shared, expected) = (!input.flags.is_empty(), input.expected.clone());
-        let run = RollupRequest {
-            write_id,
-            reads_shared,
-            save,
-            detach: false,
-            has_strings_and_doubles,
-            is_pipeline,
-            expected,
-        };
+        let run =
+            RollupRequest { write_id, reads_shared, save, detach: false, form, is_partitioned, expected };
         PendingRequest { interface: Interface::Command, run, flags, job: None, has_ended: false }
     }
 

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
@@ -12,70 +12,15 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use tidewater_datagen::{DatasetSpec, ROLLUP, ResultDigest};
+use tidewater_datagen::{DatasetSpec, ResultDigest};
 
-use super::INPUT_TABLE;
-use crate::history::{Millis, ObservedRows, RollupRequest, WriteId};
+use crate::history::{Millis, ObservedRows, WriteId};
 
 /// A table of numbers has several files, so that a reader could get a mixture.
 const NUMBER_FILES: i64 = 4;
-const NUMBERS_PER_FILE: i64 = 20_000;
-
-/// Has the same answer as [`ROLLUP`]. The weights' sums are exact as doubles, and the charges' are within far
-/// less than half a cent.
-const ROLLUP_OF_STRINGS_AND_DOUBLES: &str = "
-    SELECT route_id, depot, CAST(substr(customer, 10) AS BIGINT) AS customer_id,
-           GROUPING(route_id, depot, customer) AS level,
-           count(*) AS scans,
-           CAST(sum(weight) * 1024 AS BIGINT) AS weight_g,
-           CAST(round(sum(price), 2) AS DECIMAL(18, 2)) AS charge,
-           min(scanned_at) AS first_scan,
-           max(scanned_at) AS last_scan,
-           count(DISTINCT shipment) AS shipments
-    FROM (SELECT route_id, depot, scanned_at,
-                 'customer-' || CAST(customer_id AS VARCHAR) AS customer,
-                 'SHP-' || CAST(shipment_id AS VARCHAR) AS shipment,
-                 CAST(weight_g AS DOUBLE) / 1024 AS weight,
-                 CAST(charge AS DOUBLE) AS price
-          FROM scans)
-    GROUP BY GROUPING SETS ((route_id), (depot), (customer))";
-
-/// Has the same answer as [`ROLLUP`]. The first semi join drops scans if its dimension lacks any split, since most
-/// customers are rare. The left join finds no match, so it must keep each group exactly once.
-const ROLLUP_AS_PIPELINE: &str = "
-    SELECT route_id, depot, customer_id,
-           GROUPING(route_id, depot, customer_id) AS level,
-           sum(scans) AS scans,
-           sum(weight_g) AS weight_g,
-           sum(charge) AS charge,
-           min(first_scan) AS first_scan,
-           max(last_scan) AS last_scan,
-           count(DISTINCT shipment_id) AS shipments
-    FROM (SELECT shipment_id, route_id, depot, customer_id, count(*) AS scans, sum(weight_g) AS weight_g,
-                 sum(charge) AS charge, min(scanned_at) AS first_scan, max(scanned_at) AS last_scan
-          FROM (SELECT * FROM scans WHERE charge < 20 UNION ALL SELECT * FROM scans WHERE charge >= 20)
-          WHERE customer_id IN (SELECT customer_id FROM scans)
-          GROUP BY shipment_id, route_id, depot, customer_id)
-    LEFT JOIN (SELECT shipment_id AS light_shipment FROM scans WHERE weight_g < 60) ON shipment_id = -1 - light_shipment
-    WHERE light_shipment IS NULL AND depot IN (SELECT depot FROM scans)
-    GROUP BY GROUPING SETS ((route_id), (depot), (customer_id))";
 
 /// Returns the number of a request's submission that was in progress at a given time.
 pub type SubmissionAt<'a> = &'a dyn Fn(u32, Millis) -> u32;
-
-/// A request id is refused with different SQL, so the text cannot identify the submission. The rows carry the
-/// time at which the job was planned instead, which falls within exactly one submission.
-pub fn tagged_rollup(run: &RollupRequest) -> String {
-    let request = run.write_id.request;
-    let rollup = match (run.is_pipeline, run.has_strings_and_doubles) {
-        (true, _) => ROLLUP_AS_PIPELINE,
-        (false, true) => ROLLUP_OF_STRINGS_AND_DOUBLES,
-        (false, false) => ROLLUP,
-    };
-    rollup
-        .replacen("SELECT", &format!("SELECT {request} AS request, now() AS planned,"), 1)
-        .replace("FROM scans", &format!("FROM {INPUT_TABLE}"))
-}
 
 /// Writes the scans, and returns the fingerprint of their rollup.
 pub fn write_dataset(night: &DatasetSpec, folder: &Path) -> io::Result<String> {
@@ -88,12 +33,12 @@ pub fn write_dataset(night: &DatasetSpec, folder: &Path) -> io::Result<String> {
     Ok(night.reference().to_string())
 }
 
-/// Writes a small table, and returns its fingerprint.
-pub fn write_numbers(write_id: WriteId, folder: &Path) -> io::Result<String> {
-    let constant = |value: u32| Arc::new(Int64Array::from_value(value.into(), NUMBERS_PER_FILE as usize));
+/// Writes a table of numbers, and returns its fingerprint.
+pub fn write_numbers(write_id: WriteId, numbers_per_file: i64, folder: &Path) -> io::Result<String> {
+    let constant = |value: u32| Arc::new(Int64Array::from_value(value.into(), numbers_per_file as usize));
     let mut digest = ResultDigest::default();
     for file in 0..NUMBER_FILES {
-        let numbers = Int64Array::from_iter_values(file * NUMBERS_PER_FILE..(file + 1) * NUMBERS_PER_FILE);
+        let numbers = Int64Array::from_iter_values(file * numbers_per_file..(file + 1) * numbers_per_file);
         digest = digest + digest_of_numbers(&numbers);
         let columns: [(_, ArrayRef); 3] = [
             ("request", constant(write_id.request)),
@@ -127,6 +72,15 @@ pub fn read_export(folder: &Path, submission_at: SubmissionAt) -> Option<Observe
         .then(|| try_read(folder, &["_STARTED", "_SUCCESS"], submission_at).unwrap_or_else(unreadable))
 }
 
+fn files_under(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        files.extend(if path.is_dir() { files_under(&path)? } else { vec![path] });
+    }
+    Ok(files)
+}
+
 fn unreadable(error: impl Display) -> ObservedRows {
     ObservedRows { fingerprint: format!("unreadable: {error}"), ..ObservedRows::default() }
 }
@@ -137,8 +91,7 @@ fn try_read(
     submission_at: SubmissionAt,
 ) -> Result<ObservedRows, Box<dyn std::error::Error>> {
     let (mut content, mut digest) = (ObservedRows::default(), ResultDigest::default());
-    for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
+    for path in files_under(folder)? {
         if marks.iter().any(|mark| path.ends_with(mark)) {
             continue;
         }

@@ -10,7 +10,8 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::{INPUT_TABLE, Workload};
+use super::Workload;
+use super::queries::INPUT_TABLE;
 use crate::history::{Exit, Operation, RecordedCall};
 
 const OUT_OF_MEMORY: &str = "of memory that a task may use";

@@ -10,6 +10,7 @@ mod caller;
 mod client;
 mod content;
 mod hostile;
+mod queries;
 mod services;
 
 use std::collections::BTreeSet;
@@ -26,14 +27,16 @@ use tidewater_datagen::DatasetSpec;
 
 pub use self::caller::{CALL_TIMEOUT, CallRecorder, ClusterTarget, LEADER_TIMEOUT};
 use self::client::Client;
+use self::queries::INPUT_TABLE;
 pub use self::services::{BUCKET, ServiceOptions};
-use crate::history::{Interface, now};
+use crate::history::{Interface, QueryForm, now};
 
 /// These tables are replaced constantly, while they are being read.
 const HOT_TABLES: usize = 2;
 /// These tables are seldom replaced, so that each version has to survive several faults.
 const COLD_TABLES: usize = 24;
-const INPUT_TABLE: &str = "audit_scans";
+/// This makes a table too large for a client to export by itself.
+const NUMBERS_PER_LARGE_FILE: i64 = 150_000;
 const FILES_PER_INPUT: u64 = 8;
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 pub const DEFAULT_COPIES: usize = 3;
@@ -58,6 +61,12 @@ pub struct WorkloadOptions {
     /// Make three rollups in four use a union, joins and a second aggregation, in a way that gives the same answer
     #[arg(long)]
     pub pipelines: bool,
+    /// Make the remaining rollups use other aggregate functions, in a way that gives the same answer
+    #[arg(long)]
+    pub aggregates: bool,
+    /// Partition half of the rollups' exports, and upload tables that are large enough for the workers to export
+    #[arg(long)]
+    pub exports: bool,
     /// Add a client whose queries crash or never end, and in a soak test, kill executors too. The program
     /// must be a test build
     #[arg(long)]
@@ -65,6 +74,19 @@ pub struct WorkloadOptions {
 }
 
 impl WorkloadOptions {
+    /// Each option uses different bits of the request's number, so that all forms occur.
+    fn query_form(&self, request: u32) -> QueryForm {
+        if self.pipelines && request % 4 != 3 {
+            QueryForm::Pipeline
+        } else if self.strings_and_doubles && (request / 4).is_multiple_of(2) {
+            QueryForm::StringsAndDoubles
+        } else if self.aggregates {
+            QueryForm::Aggregates
+        } else {
+            QueryForm::Plain
+        }
+    }
+
     /// Writes the shared input, which is the same on every machine, and returns its rollup's fingerprint.
     pub fn write_shared(&self, folder: &Path) -> io::Result<String> {
         self.write_dataset(1, folder)
@@ -101,7 +123,10 @@ impl Workload {
     /// Creates two inputs. One is a cluster table. The other is written to `shared`, where every worker must
     /// find it, so a job that reads it has no excuse for failing while a minority is down. With S3, an export
     /// of the first is a third input.
-    pub fn prepare(caller: CallRecorder, load: WorkloadOptions, shared: &Path) -> io::Result<Self> {
+    pub fn prepare(mut caller: CallRecorder, load: WorkloadOptions, shared: &Path) -> io::Result<Self> {
+        if load.exports {
+            caller.numbers_per_file = NUMBERS_PER_LARGE_FILE;
+        }
         let folder = caller.folder()?;
         let stored = Input { flags: Vec::new(), expected: load.write_dataset(0, folder.path())? };
         caller.run_checked(&["table", "put", INPUT_TABLE, &folder.path().to_string_lossy()])?;

@@ -175,3 +175,14 @@ fn joins_unions_and_nested_aggregations_run_while_workers_and_executors_die() {
     ];
     check_with(&layout(5), WorkloadOptions { pipelines: true, ..LOAD }, &episodes);
 }
+
+#[test]
+fn other_aggregates_and_exports_by_the_workers_survive_faults_in_a_cgroup_of_the_cap() {
+    let load = WorkloadOptions { aggregates: true, exports: true, ..LOAD };
+    let episodes = [
+        Episode::of_leader(&[Kill, KillExecutors]),
+        Episode::of_followers(&[Pause, FlipBits]),
+        briefly(Episode::of_leader(&[PowerLoss; 2])),
+    ];
+    check_with(&TestbedOptions { cgroups: true, ..layout(5) }, load, &episodes);
+}

@@ -20,6 +20,8 @@ const LOAD: WorkloadOptions = WorkloadOptions {
     merge_on_reducers: false,
     strings_and_doubles: false,
     pipelines: false,
+    aggregates: false,
+    exports: false,
     hostile: false,
 };
 
