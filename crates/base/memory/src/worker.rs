@@ -27,6 +27,9 @@ pub struct WorkerBudget {
     pub task: ByteCount,
     /// Buffers of the connections that tokio-rustls carries. [`WorkerBudget::reserve_for_tls`] takes them from the tasks.
     pub tls_buffers: ByteCount,
+    /// Whether `process` is too small for all the code that the worker and its executors may ever have run, so that they
+    /// must unmap code from time to time.
+    pub must_unmap_code: bool,
 }
 
 /// The division of [`WorkerBudget::store`].
@@ -79,6 +82,10 @@ impl WorkerBudget {
     const TLS_BYTES: u64 = 6 << 20;
     /// This is enough for four connections with each of 1,000 workers.
     const MAX_TLS_BUFFERS: u64 = 320 << 20;
+    /// Enough for the resident code of a worker, and of executors that have evaluated every kind of expression.
+    const ALL_CODE_BYTES: u64 = 32 << 20;
+    /// A smaller cap cannot spare [`Self::ALL_CODE_BYTES`].
+    const MIN_CAP_FOR_ALL_CODE: u64 = 2 << 30;
     /// A worker gets another slot only if every slot then has at least this much.
     const MIN_SHARED_TASK: u64 = 48 << 20;
     /// Beyond this size, memory helps more by keeping runs off the disk than by enlarging a task.
@@ -171,8 +178,9 @@ impl WorkerBudget {
 
     pub fn new(cap: ByteCount, cores: u32) -> Self {
         let cap = cap.max(Self::MIN_CAP).0;
+        let must_unmap_code = cap < Self::MIN_CAP_FOR_ALL_CODE;
         // The catalog and the connections grow with the cap.
-        let process = (8 << 20) + cap / 48;
+        let process = (8 << 20) + cap / 48 + if must_unmap_code { 0 } else { Self::ALL_CODE_BYTES };
         let frames = Self::max_catalog_size(ByteCount(cap)) + Self::CLIENT_FRAMES + ByteCount::mib(1);
         // Four slots read through at most 32 buffers at once.
         let serving = (cap / 32).min((cap / 128).max(u64::from(cores.max(4)) * (8 << 20))).min(128 << 20);
@@ -192,6 +200,7 @@ impl WorkerBudget {
             runs: ByteCount(shared - task * slots),
             slots: slots as u32,
             task: ByteCount(task),
+            must_unmap_code,
             tls_buffers: ByteCount((cap / 64).min(Self::MAX_TLS_BUFFERS)),
         }
     }

@@ -1,7 +1,10 @@
 //! Resource limits, scheduling priorities and usage statistics of processes.
 
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
+
+use crate::{align_down, align_up};
 
 /// Configures the C allocator. Call it before any thread is started.
 ///
@@ -168,29 +171,48 @@ pub fn raise_open_file_limit() {
     }
 }
 
-/// Unmaps the pages of code and constants that have been used so far. They stay in the page cache,
-/// and those that are needed again come back for the price of a minor fault.
+/// Unmaps the pages of code and constants that have been used so far. They stay in the page cache, and a minor fault
+/// maps again those that are still needed.
 ///
-/// The kernel maps 64 KiB around each fault and never takes any back, so without this a worker's
-/// resident size counts all the code of every stage that it has ever run.
+/// The kernel maps at least 64 KiB around each fault, and unmaps nothing while the machine has free memory. A process's
+/// resident size therefore includes all code that it has ever run. This lowers that figure, by which the memory cap is
+/// judged, but frees no memory. Only workers with a small cap need it: see `journal/position-independence.md`.
 pub fn release_program_text() {
-    unsafe extern "C" fn release(object: *mut libc::dl_phdr_info, _: usize, _: *mut libc::c_void) -> i32 {
-        // SAFETY: the loader passes a live description of a loaded object, with its headers.
-        let (base, headers) = unsafe {
-            (
-                (*object).dlpi_addr,
-                std::slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum.into()),
-            )
-        };
-        for segment in headers.iter().filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W == 0)
-        {
-            let start = crate::align_up(base + segment.p_vaddr);
-            let length = crate::align_down(base + segment.p_vaddr + segment.p_filesz).saturating_sub(start);
-            // SAFETY: these pages were never writable, so the file gives the same bytes again.
+    for segment in loaded_segments() {
+        if segment.kind == libc::PT_LOAD && !segment.is_writable {
+            let start = align_up(segment.file_backed.start);
+            let length = align_down(segment.file_backed.end).saturating_sub(start);
+            // SAFETY: these pages were never writable, so the file supplies the same bytes again.
             unsafe { libc::madvise(start as *mut _, length as usize, libc::MADV_DONTNEED) };
         }
+    }
+}
+
+struct Segment {
+    kind: u32,
+    is_writable: bool,
+    file_backed: Range<u64>,
+}
+
+/// Returns the ELF segments of the program and of its shared libraries.
+fn loaded_segments() -> Vec<Segment> {
+    unsafe extern "C" fn collect(object: *mut libc::dl_phdr_info, _: usize, out: *mut libc::c_void) -> i32 {
+        // SAFETY: the loader passes a live description of an object, and `out` is the vector below.
+        let (object, out) = unsafe { (&*object, &mut *out.cast::<Vec<Segment>>()) };
+        // SAFETY: the description includes the object's program headers.
+        let headers = unsafe { std::slice::from_raw_parts(object.dlpi_phdr, object.dlpi_phnum.into()) };
+        out.extend(headers.iter().map(|header| {
+            let start = object.dlpi_addr + header.p_vaddr;
+            Segment {
+                kind: header.p_type,
+                is_writable: header.p_flags & libc::PF_W != 0,
+                file_backed: start..start + header.p_filesz,
+            }
+        }));
         0
     }
-    // SAFETY: the callback uses only what it is given, and does not unwind.
-    unsafe { libc::dl_iterate_phdr(Some(release), std::ptr::null_mut()) };
+    let mut segments: Vec<Segment> = Vec::new();
+    // SAFETY: the callback uses only its arguments, and does not unwind.
+    unsafe { libc::dl_iterate_phdr(Some(collect), (&raw mut segments).cast()) };
+    segments
 }

@@ -200,8 +200,10 @@ async fn serve(
         crash_notes,
     );
 
-    // Starting up runs several megabytes of code that a worker never needs again.
-    process::release_program_text();
+    if memory.must_unmap_code {
+        // Starting up runs several MiB of code that a worker never needs again.
+        process::release_program_text();
+    }
     let listening = tokio::spawn(listener.serve(dialer, move |incoming| server.admit(incoming)));
     tokio::select! {
         exit_reason = driver.run(received_events, inbound) => {

@@ -32,6 +32,9 @@ const MAX_QUEUED: usize = 128;
 /// A request takes about this many times its encoded size while it is decoded and copied into the log.
 const REQUEST_GROWTH: usize = 8;
 
+/// A larger frame is rare, so a small worker can afford to unmap its code to make room for one.
+const HUGE_FRAME_BYTES: usize = 256 << 10;
+
 // A snapshot holds the catalog's tables, the open jobs' plans, and under 1 MiB of other state.
 const _: () = assert!(
     WorkerBudget::MAX_CATALOG_SIZE.0 + WorkerBudget::CLIENT_FRAMES.0 + (1 << 20)
@@ -59,6 +62,7 @@ pub(crate) struct Server {
     client_data_limiter: ConnectionLimiter,
     frame_memory_bytes: usize,
     cap: ByteCount,
+    must_unmap_code: bool,
     /// One permit for each byte, shared by all connections. A client must first get the same number from one of the
     /// next two semaphores, which are smaller, so some memory always remains for peers.
     frame_memory: Semaphore,
@@ -76,7 +80,8 @@ impl Server {
         data_runtime: Handle,
     ) -> (&'static Self, mpsc::Receiver<Box<Inbound>>) {
         let (inbound, queued) = mpsc::channel(MAX_QUEUED);
-        let frame_memory = WorkerBudget::new(cap, 1).frames.as_usize();
+        let budget = WorkerBudget::new(cap, 1);
+        let frame_memory = budget.frames.as_usize();
         let limits = ConnectionLimits::for_cap(cap);
         let server = Self {
             inbound,
@@ -90,6 +95,7 @@ impl Server {
             client_data_limiter: ConnectionLimiter::new(limits.client_data),
             frame_memory_bytes: frame_memory,
             cap,
+            must_unmap_code: budget.must_unmap_code,
             frame_memory: Semaphore::new(frame_memory),
             request_memory: Semaphore::new(MAX_MESSAGE_BYTES),
             reply_memory: Semaphore::new(WorkerBudget::CLIENT_REPLIES.as_usize()),
@@ -122,7 +128,7 @@ impl Server {
             connection.next_length(MAX_CONSENSUS_MESSAGE_BYTES.min(self.frame_memory_bytes)).await?
         {
             let frame_memory = connection.reserve_memory(&self.frame_memory, size).await?;
-            make_way_for(size);
+            self.make_room_for(size);
             let frame = connection.receive_reserved(size, &[&self.frame_memory]).await?;
             let call =
                 ControlMessage::decode(frame).map(|message| Box::new(Inbound::Peer(message, frame_memory)));
@@ -166,7 +172,7 @@ impl Server {
             connection.reserve_memory(&self.request_memory, decoded_size.min(MAX_MESSAGE_BYTES)).await?;
         let _frame_memory =
             connection.reserve_memory(&self.frame_memory, decoded_size.min(MAX_MESSAGE_BYTES)).await?;
-        make_way_for(size);
+        self.make_room_for(size);
         let frame = connection.receive_reserved(size, &[&self.request_memory, &self.frame_memory]).await?;
         // A valid request is mostly strings and long integers, so it has at most one value for every two bytes.
         let decode_limit = ByteCount((2 * REQUEST_GROWTH * size.max(SMALL_FRAME_BYTES)) as u64);
@@ -199,12 +205,11 @@ impl Server {
         }
         Ok(reply.map(|reply| postcard::to_stdvec(&reply).expect("plain data")))
     }
-}
 
-/// A frame this large is rare, and the code that has been run and left behind is some megabytes.
-fn make_way_for(frame_bytes: usize) {
-    if frame_bytes > 256 << 10 {
-        process::release_program_text();
+    fn make_room_for(&self, frame_bytes: usize) {
+        if self.must_unmap_code && frame_bytes > HUGE_FRAME_BYTES {
+            process::release_program_text();
+        }
     }
 }
 

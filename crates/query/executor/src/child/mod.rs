@@ -86,7 +86,9 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
             // Spare pages count against the limit like any others, so they need no memory of their own.
             page_ceilings.retain(|&(job, ..), _| job == task.job);
             retain_free_pages(limit.as_usize(), page_ceilings.get(&(task.job, task.stage, limit)).copied());
-            process::release_program_text();
+            if memory.must_unmap_code {
+                process::release_program_text();
+            }
         }
         if is_new_plan {
             // Drop the old plan first, so that two are never held at once.
