@@ -1,12 +1,15 @@
-//! Links the binary at a fixed address.
+//! Links the program at a fixed address, unless the feature `pie` is on.
 //!
-//! A position-independent one has the loader read and patch the tables of everything that is linked
-//! in, the SQL planner's too, and those pages count against each worker's cap. See
-//! journal/fixed-address-binary.md.
+//! In a position-independent executable (PIE), the loader patches the tables of everything that is linked in, including
+//! the SQL planner's. That takes about 5 MiB in a worker and in each of its executors, which a worker of 64 MiB cannot
+//! spare. See `docs/security.md` and `journal/position-independence.md`.
+
+use std::env;
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
-    if std::env::var("CARGO_CFG_TARGET_ENV").is_ok_and(|libc| libc == "gnu") {
+    let is_glibc = env::var("CARGO_CFG_TARGET_ENV").is_ok_and(|libc| libc == "gnu");
+    if is_glibc && env::var_os("CARGO_FEATURE_PIE").is_none() {
         println!("cargo::rustc-link-arg-bins=-no-pie");
     }
 }

@@ -133,6 +133,13 @@ impl WorkerBudget {
         self.take_from_tasks(if is_encrypted { Self::TLS_BYTES + self.tls_buffers.0 } else { 0 })
     }
 
+    /// Moves the memory for relocated tables out of the tasks' budgets. The worker and each executor have their own.
+    pub fn reserve_for_relocations(self, bytes_per_process: u64) -> Self {
+        /// The `process` budget includes this much for the shared libraries.
+        const FREE_BYTES: u64 = 256 << 10;
+        self.take_from_tasks(bytes_per_process.saturating_sub(FREE_BYTES) * u64::from(self.slots + 1))
+    }
+
     /// Returns the budget for the retry of a task that ran out of memory.
     pub fn reduced_task(&self) -> ByteCount {
         ByteCount(self.task.0 / 2)

@@ -188,9 +188,17 @@ pub fn release_program_text() {
     }
 }
 
+/// Returns the bytes of tables that the loader has patched in this process, because the program or a library is at a
+/// random address. Those pages are private, whereas they are shared and mostly never read at a fixed address.
+pub fn relocated_bytes() -> u64 {
+    let tables = loaded_segments().into_iter().filter(|it| it.kind == libc::PT_GNU_RELRO && it.is_relocated);
+    tables.map(|it| it.file_backed.end - it.file_backed.start).sum()
+}
+
 struct Segment {
     kind: u32,
     is_writable: bool,
+    is_relocated: bool,
     file_backed: Range<u64>,
 }
 
@@ -206,6 +214,7 @@ fn loaded_segments() -> Vec<Segment> {
             Segment {
                 kind: header.p_type,
                 is_writable: header.p_flags & libc::PF_W != 0,
+                is_relocated: object.dlpi_addr != 0,
                 file_backed: start..start + header.p_filesz,
             }
         }));

@@ -140,7 +140,9 @@ async fn serve(
     listener: RpcListener,
     data: &Handle,
 ) -> Result<ExitReason, WorkerError> {
-    let memory = WorkerBudget::new(me.memory, me.cores).reserve_for_tls(config.credentials.is_some());
+    let memory = WorkerBudget::new(me.memory, me.cores)
+        .reserve_for_tls(config.credentials.is_some())
+        .reserve_for_relocations(process::relocated_bytes());
     let max_sessions = memory.tls_buffers.as_usize() / MAX_STANDARD_SESSION_BYTES;
     let credentials = config.credentials.clone().map(|it| it.with_max_standard_sessions(max_sessions));
     let dialer = Dialer::with_credentials(PeerIdentity::UNKNOWN, config.network_rate, credentials);
