@@ -7,7 +7,8 @@ COPY .cargo .cargo
 COPY xtask xtask
 COPY crates crates
 COPY tools tools
-RUN cargo build --release --locked --bin tidewater
+# Position independence costs 5 MiB for each process, which matters only to tiny workers. See docs/security.md.
+RUN cargo build --release --locked --bin tidewater --features pie
 
 FROM debian:bookworm-slim
 # S3 is reached over TLS.
