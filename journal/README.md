@@ -81,6 +81,7 @@ Older entries use some words that the [glossary](../docs/glossary.md) has since 
 | [Keeping a task's pages for the next task](spare-pages.md) | Keep a free list within the executor's limit | `486f1fa` |
 | [Thirty-two tasks in one process](many-slots.md) | Reuse the pages of finished tasks. **Partly superseded** by [executor-processes.md](executor-processes.md) | `c671a7a` |
 | [One binary, linked at a fixed address](fixed-address-binary.md) | It saves each worker 5 MiB | `a1a7109` |
+| [Position independence and resident code](position-independence.md) | The fixed address and the unmapping of code stay, but only for small workers | |
 
 ## Reading input
 
@@ -159,7 +160,8 @@ Older entries use some words that the [glossary](../docs/glossary.md) has since 
 | [Running tasks in child processes](executor-processes.md) | Each slot has a process under `RLIMIT_DATA`, and the worker keeps the network and the runs | `b90be49` |
 | [Planning in a child process](planner-process.md) | Each query gets a process, which a timeout or a cancellation kills | `72bd581` |
 | [One port and plain frames](network.md) | Connections keep no buffers, and time out only on a lack of progress | `9ce7f7b` |
-| [Encryption in little memory](encryption.md) | rustls does the handshake, and only its ciphers are kept afterwards | `19aed7e` |
+| [Encryption in little memory](encryption.md) | rustls does the handshake, and only its ciphers are kept afterwards. Partly superseded by the next entry | `19aed7e` |
+| [tokio-rustls wherever it fits](standard-tls.md) | Our own record layer carries only the connections that a small worker has no buffers for | |
 | [Who is trusted with what](trust.md) | Each role has a key, and everything from a client is validated | `40a11b4` |
 | [Addresses of two clusters](cluster-identity.md) | Compare all the addresses before the first request | `f803f7e` |
 | [Identifying a local cluster's processes](local-cluster-processes.md) | Each process holds a lock, instead of writing a pid file | `8a5ff81` |
