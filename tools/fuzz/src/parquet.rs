@@ -117,7 +117,7 @@ fn open(path: &Path) -> Result<InputTable, String> {
     if source.format != InputFormat::Parquet {
         return Err("it is not a Parquet file".into());
     }
-    let own_columns = source.schema.fields().len() - source.folders.names.len();
+    let own_columns = source.schema.fields().len() - source.partition_columns.names.len();
     source.schema = Arc::new(source.schema.project(&Vec::from_iter(0..own_columns)).expect("a prefix"));
     Ok(source)
 }

@@ -71,8 +71,8 @@ pub fn open_files(mut spec: TableSpec, open: &dyn FileOpener) -> Result<InputTab
     inferred.apply_stated_types(stated, format, &spec)?;
 
     let mut table = InputTable::new(format, files, Arc::new(Schema::new(inferred.fields)));
-    table.folders.names = partition_names;
-    table.folders.are_listed = are_values_listed;
+    table.partition_columns.names = partition_names;
+    table.partition_columns.are_listed = are_values_listed;
     table.options = inferred.options;
     table.checks = Arc::new(inferred.checks);
     Ok(table)

@@ -113,7 +113,7 @@ pub fn columns_fit_in_memory(
 }
 
 fn layout_of(table: &InputTable) -> FileLayout<'_> {
-    FileLayout { format: table.format, partitions: &table.folders, options: &table.options }
+    FileLayout { format: table.format, partitions: &table.partition_columns, options: &table.options }
 }
 
 struct Stratum {

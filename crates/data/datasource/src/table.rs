@@ -19,7 +19,7 @@ pub struct InputTable {
     pub files: Vec<InputFile>,
     /// Each field of a struct follows the struct, under a name like `address.city`.
     pub schema: SchemaRef,
-    pub folders: PartitionColumns,
+    pub partition_columns: PartitionColumns,
     pub options: ReadOptions,
     pub checks: Arc<DeferredChecks>,
     pub statistics: Option<Arc<dyn FileStatistics>>,
@@ -64,7 +64,7 @@ impl InputTable {
             format,
             files,
             schema,
-            folders: PartitionColumns::default(),
+            partition_columns: PartitionColumns::default(),
             options: ReadOptions::default(),
             checks: Arc::default(),
             statistics: None,
@@ -77,12 +77,12 @@ impl InputTable {
 
     /// Whether each file is a Parquet file that holds its rows of the table as they are, so that it can be copied.
     pub fn has_self_contained_files(&self) -> bool {
-        self.checks.has_identical_files && self.folders.names.is_empty()
+        self.checks.has_identical_files && self.partition_columns.names.is_empty()
     }
 
     /// Removes the files that `pruning` rules out. It receives the bounds of the `wanted` columns.
     pub fn prune(&mut self, wanted: &Schema, pruning: &PruningFn) {
-        if !self.folders.names.is_empty() {
+        if !self.partition_columns.names.is_empty() {
             self.retain(self.matching_partitions(wanted, pruning));
         }
         if let Some(statistics) = &self.statistics {
@@ -94,7 +94,9 @@ impl InputTable {
         // The files of a partition are usually adjacent, so the filter runs once for all of them.
         let mut last = None;
         let may_match = |file| {
-            let Ok(texts) = partition_columns::texts(file, wanted, &self.folders) else { return true };
+            let Ok(texts) = partition_columns::texts(file, wanted, &self.partition_columns) else {
+                return true;
+            };
             if last.as_ref().is_none_or(|(last_texts, _)| *last_texts != texts) {
                 let is_kept =
                     partition_columns::parse(&texts, wanted).map_or(true, |values| pruning(&values));
@@ -116,7 +118,7 @@ impl InputTable {
         // If the metadata cannot be read again, the remaining files are kept, which costs only time.
         let _ = statistics.visit(wanted, &|name| positions.contains_key(name), &mut |name, bounds| {
             let position = positions[name];
-            let texts = partition_columns::texts(&self.files[position], wanted, &self.folders);
+            let texts = partition_columns::texts(&self.files[position], wanted, &self.partition_columns);
             let Ok(values) = texts.and_then(|texts| partition_columns::parse(&texts, wanted)) else { return };
             let bounds = values.into_iter().zip(bounds).map(|(value, bounds)| value.or(bounds));
             may_match[position] = pruning(&Vec::from_iter(bounds));
@@ -127,8 +129,8 @@ impl InputTable {
     fn retain(&mut self, is_kept: Vec<bool>) {
         let mut is_kept = is_kept.into_iter();
         for pruned in self.files.extract_if(.., |_| is_kept.next() == Some(false)) {
-            self.folders.pruned_files += 1;
-            self.folders.pruned_bytes += pruned.size;
+            self.partition_columns.pruned_files += 1;
+            self.partition_columns.pruned_bytes += pruned.size;
         }
     }
 
@@ -159,7 +161,7 @@ impl InputTable {
     /// Returns a job's input with these of the table's files.
     pub fn input_of(&self, files: impl IntoIterator<Item = InputFile>, split_size: ByteCount) -> JobInput {
         JobInput {
-            partition_columns: self.folders.clone().into(),
+            partition_columns: self.partition_columns.clone().into(),
             options: self.options.clone().into(),
             ..JobInput::new(self.format, files.into_iter().collect(), split_size)
         }

@@ -50,8 +50,8 @@ pub(crate) fn open_table(mut spec: TableSpec) -> Result<InputTable, Failure> {
     let schema = Schema::new(Vec::from_iter(columns.iter().map(|column| column.field.clone())));
     let mut input =
         InputTable::new(InputFormat::Parquet, list_files(&table, &snapshot, &partitions)?, schema.into());
-    input.folders.names = partitions.iter().map(|column| column.field.name().clone()).collect();
-    input.folders.are_listed = true;
+    input.partition_columns.names = partitions.iter().map(|column| column.field.name().clone()).collect();
+    input.partition_columns.are_listed = true;
     input.options.has_declared_types = true;
     input.options.ignores_case = true;
     input.options.snapshot = Some(format!("version {} of a Delta table", snapshot.version()));

@@ -49,9 +49,9 @@ pub(crate) fn open_table(mut spec: TableSpec, open: &Arc<dyn FileOpener>) -> Res
     let partition_fields = Vec::from_iter(metadata.partition_specs_iter().flat_map(|spec| spec.fields()));
     let is_partition =
         |id| partition_fields.iter().any(|it| it.source_id == id && it.transform == Transform::Identity);
-    table.folders.names =
+    table.partition_columns.names =
         columns.iter().filter(|it| is_partition(it.id)).map(|it| it.field.name().clone()).collect();
-    table.folders.are_listed = true;
+    table.partition_columns.are_listed = true;
     table.options.has_declared_types = true;
     table.options.column_mapping = columns.iter().map(|column| column.mapping()).collect();
     table.options.snapshot = Some(match snapshot {
