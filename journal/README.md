@@ -99,7 +99,11 @@ Older entries use some words that the [glossary](../docs/glossary.md) has since 
 | [Reading S3 in 64 MiB](reading-s3.md) | Download large ranges, and stage them on disk | `5074da3` |
 | [Splitting one huge CSV file](cutting-csv.md) | The client tracks its quotes from the start. **Partly superseded** by [lossless-csv-types.md](lossless-csv-types.md) | `7a74232` |
 | [Inferring CSV types without changing values](lossless-csv-types.md) | One lossless parser for each type serves both inference and the scan | `3e759d5` |
-| [Input that cannot be read correctly](refusing-input.md) | Refuse unsupported formats and unknown files before the job starts | `ec88c97` |
+| [Input that cannot be read correctly](refusing-input.md) | Refuse unsupported formats and unknown files before the job starts. **Partly superseded** by [text-formats.md](text-formats.md) and [lake-tables.md](lake-tables.md) | `ec88c97` |
+| [Schemas that change](changing-schemas.md) | Merge a sample of the footers by name, and let workers convert each file exactly or fail | |
+| [CSV dialects, compression and JSON lines](text-formats.md) | Options follow the path, and JSON shares CSV's parsers | |
+| [A million input files](a-million-files.md) | Store a long list as an unnamed table, indexed by split | |
+| [Delta and Iceberg tables](lake-tables.md) | The client resolves a snapshot to files and bitmaps, and prunes with the query's own filter | |
 
 ## Writing output
 
@@ -134,7 +138,7 @@ Older entries use some words that the [glossary](../docs/glossary.md) has since 
 |---|---|---|
 | [How the leader and its workers communicate](sessions.md) | Each direction is one channel of numbered messages | `8d7be58` |
 | [The leader at a thousand workers](a-thousand-workers.md) | Keep log entries small, and lengthen timeouts while the leader is behind | `bc223c1` |
-| [Long lists of files](long-lists.md) | Pack them, and send them in paced chunks | `8412629` |
+| [Long lists of files](long-lists.md) | Pack them, and send them in paced chunks. **Partly superseded** by [a-million-files.md](a-million-files.md) | `8412629` |
 | [Never running a job twice](running-once.md) | Remember a fixed number of request ids, and refuse what may have been forgotten | `8d7be58` |
 | [A request id that is reused for another request](reused-request-ids.md) | Keep digests of the request, and not of the plan | `d1022ef` |
 | [What SIGTERM should do](stopping.md) | Keep serving until no job needs the worker, within a grace period | `4bf19e2` |
