@@ -52,7 +52,8 @@ pub fn open(input: &[u8]) {
 pub fn scan(input: &[u8]) {
     let mut file = tempfile::NamedTempFile::new().expect("a temporary file");
     file.write_all(input).expect("room on the disk");
-    let Ok(source) = resolve_table(&file.path().to_string_lossy()) else { return };
+    let options = if input.starts_with(b"{") { "#format=json" } else { "" };
+    let Ok(source) = resolve_table(&format!("{}{options}", file.path().display())) else { return };
     let Ok(input) = build_input(&source, ByteCount::mib(1), &PathOpener) else { return };
     let split = InputSplits::new(&input).get(&input, 0);
     let batches = tidewater_datasource::scan(&input, split, source.schema.clone(), 0, Arc::new(PathOpener));
@@ -63,7 +64,7 @@ pub fn scan(input: &[u8]) {
 }
 
 /// Returns a file for each type in each of its encodings. The files cycle through the codecs and the page
-/// versions.
+/// versions. There are also files of CSV, plain and compressed, and of JSON.
 pub fn files() -> Vec<Vec<u8>> {
     use {DataType::*, Encoding::*};
     let numbers = [Int8, UInt32, Int64, Decimal128(9, 2), Timestamp(TimeUnit::Millisecond, None)];
@@ -101,5 +102,10 @@ pub fn files() -> Vec<Vec<u8>> {
             files.push(writer.write(&rows).and_then(|()| writer.into_inner()).expect("a file"));
         }
     }
+    let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    let gzip = gzip.write_all(&files[0]).and_then(|()| gzip.finish());
+    let zstd = zstd::encode_all(&files[0][..], 0);
+    files.extend([gzip, zstd].map(|compressed| compressed.expect("a vector can be written to")));
+    files.push(br#"{"n": 1.5, "to": {"city": "Troms\u00f8", "days": ["2027-01-01"]}, "s": null}"#.to_vec());
     files
 }
