@@ -21,5 +21,16 @@ Opaque states grow inside a table. Setting aside the worst case for every step w
 sets would then have held all the memory in reserves. Instead the heap grows on demand, and a step is short enough that it can pass
 the limit by only an eighth.
 
-Variance and correlation should be sums of derived columns, and `bool_and` and `any_value` minima. None was built yet. An exact median
-has no bounded state, so it cannot be written behind this interface alone: it must first group by its value.
+## Variance and correlation
+
+| Option | Outcome |
+|---|---|
+| Welford's or Chan's updates, as in Spark and DuckDB | On paper: accurate, but the last bits depend on the order of the merges, so two attempts could disagree |
+| Exact sums of `x` and of the rounded `x * x` | On paper: deterministic, but rounding the squares loses the whole variance of values such as 10^9 + 1 and 10^9 + 2 |
+| **Exact sums of `x`, of the rounded square and of its rounding error** | Chosen. A fused multiply-add gives the error exactly, so the textbook formula can be evaluated in long integers and rounded once |
+
+It needed no new kind of state. The price is three sums of floats for a variance and eight for a correlation. `bool_and`, `bool_or` and
+`any_value` are minima and maxima, and `count_if` counts a derived column. `count(DISTINCT (a, b))` is no new aggregate at all: a scalar
+function encodes the pair as one binary value.
+
+An exact median has no bounded state, so it cannot be written behind this interface alone: it must first group by its value.

@@ -12,7 +12,7 @@ use crate::extremes::{MAX_STRING, MIN_STRING, StringExtremes};
 use crate::key::{DictionaryRemap, fill_nulls, null_flags, valid_where};
 use crate::merge::{MergeOp, Opaque};
 use crate::ordinal::{self, StorageClass};
-use crate::sum::Sum;
+use crate::sum::{FloatSums, Sum};
 
 /// What a group keeps of one input. Every state skips the rows in which its input is NULL.
 #[derive(Clone, Copy, Debug)]
@@ -206,6 +206,13 @@ impl CompleteGroups<'_> {
     pub fn mean(&self, input: Input) -> ArrayRef {
         let (sum, limbs) = self.limbs(input);
         sum.mean(limbs, &self.count(input))
+    }
+
+    /// Returns a declared [`State::Sum`] of floats without rounding it.
+    pub fn float_sums(&self, input: Input) -> FloatSums {
+        let (sum, limbs) = self.limbs(input);
+        assert_eq!(sum, Sum::Float, "the input is not a float");
+        FloatSums::new(limbs, self.groups)
     }
 
     pub fn min(&self, input: Input) -> ArrayRef {

@@ -52,6 +52,8 @@ pub fn arguments_of(
         logical(argument).unwrap_or_else(|| argument.clone()),
     ) {
         (ParameterType::Any, storage) => Ok(storage),
+        (ParameterType::Boolean, DataType::Boolean) => Ok(DataType::Boolean),
+        (ParameterType::Boolean, _) => plan_err!("{call} needs a condition, but its argument is {argument}"),
         (ParameterType::Number, DataType::Boolean) => Ok(DataType::UInt8),
         (ParameterType::Number, storage) if storage.is_numeric() => Ok(storage),
         (ParameterType::Number, _) => plan_err!("{call} needs a number, but its argument is {argument}"),

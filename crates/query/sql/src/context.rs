@@ -39,8 +39,17 @@ const SYNONYMS: [(&str, &str); 4] =
 
 /// The functions that only `dialect` implements, so that nothing but their names matters here. They include the
 /// unary operators, and the suffix of `1L`.
-const LOWERED_FUNCTIONS: [&str; 7] =
-    ["not", "negative", "positive", "long_literal", "date_add", "pmod", "time_argument"];
+const LOWERED_FUNCTIONS: [&str; 9] = [
+    "not",
+    "negative",
+    "positive",
+    "long_literal",
+    "date_add",
+    "pmod",
+    "time_argument",
+    "tuple",
+    "tuple_without_nulls",
+];
 
 /// This field name marks a cast to TIMESTAMP_NTZ, because TIMESTAMP has the same storage type.
 pub const WITHOUT_ZONE: &str = "without zone";

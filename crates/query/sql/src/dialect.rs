@@ -54,6 +54,8 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
             coerce::cast(time.clone(), &TIMESTAMP, OnFailure::Error)
         }
         ("time_argument", [time]) => Ok(time.clone()),
+        ("tuple", [_, _, ..]) => tuple(args),
+        ("tuple_without_nulls", [_, _, ..]) => tuple_without_nulls(args),
         ("strftime_pattern", [pattern]) => rewrite_text(kernels::STRFTIME_PATTERN, pattern.clone()),
         ("interval_of" | "whole_units_between" | "boundaries_between", [unit, ..]) => {
             let Some(unit) = unit.value() else {
@@ -90,6 +92,24 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
         }
         _ => call_with_corrections(function, args),
     }
+}
+
+/// Makes one value of several, such that two results are equal exactly when no field is distinct.
+fn tuple(fields: Vec<TypedExpr>) -> Result<TypedExpr> {
+    let mut fields = fields.into_iter().map(TypedExpr::comparable);
+    let first = fields.next().expect("a tuple has fields")?;
+    fields.try_fold(first, |earlier, field| TypedExpr::call(kernels::PAIR.name(), vec![earlier, field?]))
+}
+
+/// Like [`tuple`], but the result is NULL if any field is.
+fn tuple_without_nulls(fields: Vec<TypedExpr>) -> Result<TypedExpr> {
+    let mut operands = Vec::new();
+    for field in &fields {
+        operands.push(TypedExpr::apply(Operation::IsNull, vec![field.clone()])?);
+        operands.push(TypedExpr::null(&DataType::Binary)?);
+    }
+    operands.push(tuple(fields)?);
+    TypedExpr::apply(Operation::Case, operands)
 }
 
 /// Adds the casts that the function's own signature asks for.

@@ -244,7 +244,7 @@ fn refusals_explain_the_reason() {
             ("SELECT sum(depot) FROM t", "needs a number"),
             ("SELECT sum(*) FROM t", "in place of *"),
             ("SELECT median(i) FROM t", "median"),
-            ("SELECT count(DISTINCT i, low) FROM t", "one argument"),
+            ("SELECT sum(DISTINCT i, low) FROM t", "one argument"),
             ("SELECT GROUPING(low) FROM t GROUP BY i", "not in GROUP BY"),
             ("SELECT count(*) FROM t GROUP BY 2", "not a position"),
             ("SELECT count(*) FROM t GROUP BY CUBE (i, i, i, i, i, i, i, i, i, i, i, i, i)", "4096"),

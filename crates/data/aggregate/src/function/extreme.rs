@@ -1,4 +1,4 @@
-//! `min` and `max`.
+//! `min` and `max`. `any_value` is another name for `min`, because every attempt of a task must make the same choice.
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
@@ -13,7 +13,7 @@ pub struct Min;
 
 impl AggregateFunction for Min {
     fn names(&self) -> &'static [&'static str] {
-        &["min"]
+        &["min", "any_value"]
     }
 
     fn parameters(&self) -> &'static [ParameterType] {

@@ -15,8 +15,10 @@
 
 mod approx_count_distinct;
 mod arg_extreme;
+mod boolean;
 mod count;
 mod extreme;
+mod moments;
 pub mod registry;
 mod sum;
 
@@ -50,6 +52,7 @@ pub trait AggregateFunction: Sync {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ParameterType {
     Any,
+    Boolean,
     /// The planner casts a boolean to a number.
     Number,
 }

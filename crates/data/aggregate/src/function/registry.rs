@@ -7,6 +7,8 @@ use std::ops::Deref;
 use arrow::datatypes::{DataType, Field};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use super::boolean::BooleanAggregate;
+use super::moments::{Moment, Rows};
 use super::{AggregateFunction, ParameterType, approx_count_distinct, arg_extreme, count, extreme, sum};
 use crate::state::{Input, State};
 
@@ -14,10 +16,20 @@ static FUNCTIONS: &[&dyn AggregateFunction] = &[
     &approx_count_distinct::ApproxCountDistinct,
     &arg_extreme::ArgExtreme::Max,
     &arg_extreme::ArgExtreme::Min,
+    &BooleanAggregate::And,
+    &BooleanAggregate::CountIf,
+    &BooleanAggregate::Or,
     &count::Count,
     &count::CountRows,
     &extreme::Max,
     &extreme::Min,
+    &Moment::Correlation,
+    &Moment::Covariance(Rows::Population),
+    &Moment::Covariance(Rows::Sample),
+    &Moment::StandardDeviation(Rows::Population),
+    &Moment::StandardDeviation(Rows::Sample),
+    &Moment::Variance(Rows::Population),
+    &Moment::Variance(Rows::Sample),
     &sum::Avg,
     &sum::Sum,
 ];
@@ -134,6 +146,7 @@ impl AggregateExpr {
         let fits = |(&at, parameter): (&usize, &ParameterType)| {
             arguments.get(at).is_some_and(|field| match parameter {
                 ParameterType::Any => true,
+                ParameterType::Boolean => *field.data_type() == DataType::Boolean,
                 ParameterType::Number => field.data_type().is_numeric(),
             })
         };

@@ -19,6 +19,7 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, i256};
 use num_bigint::{BigInt, BigUint, Sign};
 use tidewater_types::Failure;
 
+pub use self::float::UNIT as FLOAT_UNIT_EXPONENT;
 use self::float::unless_zero;
 use crate::ColumnVector;
 use crate::key::{fill_nulls, valid_where};
@@ -142,6 +143,24 @@ impl Sum {
         };
         let means = counts.iter().enumerate().map(mean).collect();
         Arc::new(Float64Array::new(means, valid_where(counts.len(), |row| counts[row] > 0)))
+    }
+}
+
+/// The finished sums of floats in some groups.
+pub struct FloatSums(Limbs);
+
+impl FloatSums {
+    pub fn new(vectors: &[ColumnVector], groups: usize) -> Self {
+        Self(Limbs::new(Sum::Float, vectors, groups))
+    }
+
+    /// Returns a group's sum in units of the smallest double, or `None` if it is not finite.
+    pub fn exact(&self, group: usize) -> Option<BigInt> {
+        let sum = self.0.big(group, 0);
+        match self.0.outliers.string(group) {
+            [] => Some(sum),
+            state => Some(sum + outliers::total(state).ok()?),
+        }
     }
 }
 
@@ -308,7 +327,7 @@ fn nearest_double(integer: i128) -> f64 {
 }
 
 /// The double nearest to `dividend / divisor * 2^exponent`.
-fn divide(dividend: BigInt, divisor: BigUint, exponent: i64) -> f64 {
+pub fn divide(dividend: BigInt, divisor: BigUint, exponent: i64) -> f64 {
     let (sign, dividend) = dividend.into_parts();
     // The quotient has about 100 bits, so its last can be the sticky bit for the remainder.
     let shift = 100 + divisor.bits() as i64 - dividend.bits() as i64;

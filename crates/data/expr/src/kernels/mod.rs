@@ -8,6 +8,7 @@ mod decimal;
 mod numbers;
 mod patterns;
 mod text;
+mod tuple;
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -45,6 +46,7 @@ pub const INTERVAL_LENGTH: Kernel = Kernel::of_arrays(
 );
 pub const IN_CALENDAR: Kernel =
     Kernel::of_arrays("in_calendar", 1, |operands| operands[0].clone(), numbers::in_calendar);
+pub const PAIR: Kernel = Kernel::of_arrays("pair", 2, |_| DataType::Binary, tuple::encode);
 pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
 pub const FORMAT_PATTERN: Kernel = Kernel::of_text("format_pattern", patterns::for_formatting);
 pub const PARSE_DATE_PATTERN: Kernel = Kernel::of_text("parse_date_pattern", patterns::for_parsing_dates);
@@ -65,7 +67,8 @@ const WHOLE_UNITS_BETWEEN: Kernel =
 const BOUNDARIES_BETWEEN: Kernel =
     Kernel::of_arrays("boundaries_between", 3, |_| DataType::Int64, dates::boundaries_between);
 
-const PRIVATE: [Kernel; 20] = [
+const PRIVATE: [Kernel; 21] = [
+    PAIR,
     DECIMAL_ADD,
     DECIMAL_SUBTRACT,
     DECIMAL_MULTIPLY,

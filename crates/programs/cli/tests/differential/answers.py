@@ -37,11 +37,34 @@ def exact_total(values, kind):
     return Fraction(sum(top << (FLOAT_SCALE.bit_length() - bottom.bit_length()) for top, bottom in ratios), FLOAT_SCALE)
 
 
+def square(value):
+    """The square of a float, which is exact unless it underflows."""
+    rounded = Fraction(value * value)
+    return rounded + Fraction(float(Fraction(value) ** 2 - rounded))
+
+
+def variance(values, is_sample):
+    count, values = len(values), list(map(float, values))
+    if count == is_sample:
+        return None
+    if not all(math.isfinite(value * value) for value in values):
+        return NAN
+    counts = Counter(values)
+    squares = sum(square(value) * repeats for value, repeats in counts.items())
+    total = sum(Fraction(value) * repeats for value, repeats in counts.items())
+    try:
+        return max(float((count * squares - total**2) / (count * (count - is_sample))), 0.0)
+    except OverflowError:
+        return math.inf
+
+
 def exact(values, function, is_distinct, kind):
-    """A sum or an average: computed in fractions, and rounded once."""
+    """A sum, an average or a variance: computed in fractions, and rounded once."""
     values = [value for value in values or [] if value is not None]
     if not values:
         return None
+    if function in ("var_samp", "var_pop"):
+        return variance(values, function == "var_samp")
     if is_distinct:
         values = list(set(values))
     if types.is_floating(kind) and (odd := [value for value in values if not math.isfinite(value)]):

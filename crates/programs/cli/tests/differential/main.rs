@@ -38,7 +38,7 @@ fn division_and_our_other_own_scalars_agree_with_duckdb() {
 }
 
 #[test]
-fn aggregates_with_two_arguments_or_a_sketch_agree_with_duckdb() {
+fn the_less_common_aggregates_agree_with_duckdb() {
     check_chosen_seeds("run.py", "60", &["FunctionGenerator"]);
 }
 

@@ -202,14 +202,27 @@ class DialectGenerator(Generator):
 
 
 class FunctionGenerator(Generator):
-    """Also uses the aggregates that have several arguments or an opaque state."""
+    """Also uses the aggregates that have several arguments, a derived input or an opaque state."""
 
     def aggregate(self):
-        if self.chance(0.4):
+        if self.chance(0.2):
             return super().aggregate()
         value, order = self.term().sql, self.term().sql
         condition = self.condition(1) if self.chance(0.2) else None
         only = f" FILTER (WHERE {condition})" if condition else ""
+        if self.chance(0.25):
+            sql = f"{self.random.choice(['bool_and', 'bool_or'])}({self.condition(1)}){only}"
+            test = self.condition(1)
+            counted = Output(f"count_if({test}){only}", f"count(CASE WHEN {test} THEN 1 END){only}")
+            return self.random.choice([Output(sql), counted, Output(f"any_value({value}){only}", f"min({value}){only}")])
+        if self.chance(0.25):
+            both = f"CASE WHEN ({value}) IS NOT NULL AND ({order}) IS NOT NULL THEN ({value}, {order}) END"
+            complete = Output(f"count(DISTINCT {value}, {order}){only}", f"count(DISTINCT {both}){only}")
+            return self.random.choice([Output(f"count(DISTINCT ({value}, {order})){only}"), complete])
+        numbers = [column for column in self.columns if types.is_integer(column.type) or types.is_floating(column.type)]
+        if numbers and self.chance(0.35):
+            function, term = self.random.choice(["var_samp", "var_pop"]), self.term(numbers)
+            return Output(f"{function}({term.sql}){only}", f"list({term.sql}){only}", (function, False, term.type))
         if self.chance(0.3):
             # A sketch is exact while it is small.
             return Output(f"least(approx_count_distinct({value}){only}, 100)", f"least(count(DISTINCT {value}){only}, 100)")

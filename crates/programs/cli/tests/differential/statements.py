@@ -39,6 +39,16 @@ SELECT * EXCLUDE (staff), staff * 2 AS staff FROM depots
 
 SELECT count(*) AS n
 
+SELECT depot, stddev(weight), stddev_pop(charge), variance(km), var_pop(id + 1000000), covar_samp(weight, km + weight),
+covar_pop(charge, charge - weight), corr(id, id * weight), corr(km, -km) FILTER (WHERE route > 3) FROM scans GROUP BY ROLLUP (depot)
+
+SELECT stddev(weight), stddev_pop(weight), corr(id, weight), bool_or(id > 0), any_value(depot) FROM scans WHERE id < 0
+
+SELECT depot, route, stddev(n) OVER w, var_pop(c) OVER w, corr(w, w + c) OVER w, count_if(n > 124) OVER w, bool_and(n > 124) OVER w
+FROM {TOTALS} WINDOW w AS (PARTITION BY depot)
+
+SELECT day, count(DISTINCT (depot, weight, route)), count(DISTINCT (depot, 1)), count_if(id % 2 = 0), bool_and(weight > 0) FROM scans GROUP BY 1
+
 SELECT a, sum(b) FROM (VALUES (1, 2.5), (1, 3), (2, NULL)) v(a, b) GROUP BY ROLLUP (a)
 
 SELECT depot, sum(weight) AS w, rank() OVER (ORDER BY sum(weight) DESC) AS place FROM scans GROUP BY depot

@@ -6,9 +6,11 @@
 use std::ops::ControlFlow;
 
 use datafusion_common::{Result, plan_err};
-use datafusion_sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
+use datafusion_sql::sqlparser::ast::{self, FunctionArguments};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::parser::Parser;
+
+use super::rewrite::plain_arguments;
 
 /// A function's names, its number of arguments, and its definition.
 type Macro = (&'static [&'static str], usize, &'static str);
@@ -144,9 +146,5 @@ fn plain_call(expr: &ast::Expr) -> Option<(String, Vec<ast::Expr>)> {
     {
         return None;
     }
-    let argument = |argument: &FunctionArg| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr.clone()),
-        _ => None,
-    };
-    Some((name, list.args.iter().map(argument).collect::<Option<_>>()?))
+    Some((name, plain_arguments(list)?))
 }

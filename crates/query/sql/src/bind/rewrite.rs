@@ -4,7 +4,9 @@
 use std::borrow::Borrow;
 
 use datafusion_common::{Result, plan_err};
-use datafusion_sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident};
+use datafusion_sql::sqlparser::ast::{
+    self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
+};
 
 const AMBIGUOUS_TRIM: &str = "Spark and DuckDB take the two arguments of trim, ltrim and rtrim in opposite orders: \
                               write TRIM(BOTH 'x' FROM s), or LEADING or TRAILING in place of BOTH";
@@ -16,8 +18,42 @@ pub fn before_binding(expr: &mut ast::Expr) -> Result<()> {
             plan_err!("^ is XOR in Spark and a power in DuckDB: write xor(a, b) or power(a, b) for {expr}")
         }
         ast::Expr::Trim { trim_characters: Some(_), .. } => plan_err!("{AMBIGUOUS_TRIM}"),
+        ast::Expr::Function(call) => {
+            combine_counted_values(call);
+            Ok(())
+        }
         _ => Ok(()),
     }
+}
+
+/// Gives a count of distinct combinations a single argument. As in Spark, `count(DISTINCT (a, b))` counts those with
+/// a NULL too, and `count(DISTINCT a, b)` does not.
+fn combine_counted_values(call: &mut ast::Function) {
+    let name = call.name.to_string().to_lowercase();
+    let FunctionArguments::List(list) = &mut call.args else { return };
+    let is_distinct_count = name == "count" && list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+    if !is_distinct_count && name != "approx_count_distinct" {
+        return;
+    }
+    let combined = match plain_arguments(list).as_deref() {
+        Some([ast::Expr::Tuple(fields)]) => call_of("tuple", fields),
+        Some(values @ [_, _, ..]) if is_distinct_count => call_of("tuple_without_nulls", values),
+        _ => return,
+    };
+    list.args = vec![unnamed(combined)];
+}
+
+/// Returns the arguments of a call, unless one is named or is `*`.
+pub fn plain_arguments(list: &ast::FunctionArgumentList) -> Option<Vec<ast::Expr>> {
+    let plain = |argument: &FunctionArg| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr.clone()),
+        _ => None,
+    };
+    list.args.iter().map(plain).collect()
+}
+
+fn unnamed(expr: ast::Expr) -> FunctionArg {
+    FunctionArg::Unnamed(FunctionArgExpr::Expr(expr))
 }
 
 /// Rewrites a node whose children are bound.
@@ -108,7 +144,6 @@ fn as_operator(call: &ast::Function) -> Option<ast::Expr> {
 fn rewrite_call(call: &mut ast::Function) -> Result<()> {
     let name = call.name.to_string().to_lowercase();
     let FunctionArguments::List(list) = &mut call.args else { return Ok(()) };
-    let unnamed = |expr| FunctionArg::Unnamed(FunctionArgExpr::Expr(expr));
     match (name.as_str(), list.args.as_slice()) {
         ("count", [] | [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)])
             if list.duplicate_treatment.is_none() =>

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
 use datafusion::functions_aggregate::all_default_aggregate_functions;
 use datafusion_common::{Result, not_impl_datafusion_err};
-use datafusion_expr::{AggregateUDF, Expr, WindowUDF, cast};
+use datafusion_expr::{AggregateUDF, Expr, WindowUDF, cast, lit, when};
 use tidewater_aggregate::AggregateFunctionRef;
 use tidewater_expr::types;
 
@@ -23,6 +23,15 @@ pub struct TypedCall {
 
 /// Returns DataFusion's version of an aggregate function, or of GROUPING.
 pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, TypedCall)> {
+    if let ("count_if", [condition]) = (name, arguments) {
+        types::arguments_of(
+            AggregateFunctionRef::named(name).expect("it is listed"),
+            name,
+            std::slice::from_ref(&condition.storage),
+        )?;
+        let expr = when(condition.expr.clone(), lit(true)).end()?;
+        return aggregate("count", &[Value { expr, ..condition.clone() }]);
+    }
     let function = AggregateFunctionRef::named(name);
     let is_named =
         |it: &Arc<AggregateUDF>| function.map_or(it.name() == name, |ours| ours.names().contains(&it.name()));
@@ -47,7 +56,7 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
             ("sum", DataType::Decimal128(_, scale)) => {
                 cast(argument, DataType::Decimal256(DECIMAL256_MAX_PRECISION, *scale))
             }
-            ("avg", _) => cast(argument, DataType::Float64),
+            (_, DataType::Float64) => cast(argument, DataType::Float64),
             _ => argument,
         })
     };

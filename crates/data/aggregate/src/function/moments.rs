@@ -1,0 +1,192 @@
+//! Variance, standard deviation, covariance and correlation, from exact sums of values and of their products.
+//!
+//! The textbook formula `n * sum(x * y) - sum(x) * sum(y)` is known for cancelling every significant digit, but only
+//! because its sums are rounded. Here they are not. A product of two doubles is exactly the sum of two others (the
+//! rounded product, and the error that a fused multiply-add finds), and sums of doubles are [exact](crate::sum). The
+//! formula is evaluated in long integers and rounded once. Unlike with Welford's updates, the result therefore does
+//! not depend on the order of the rows.
+//!
+//! The arguments are first converted to doubles, as in Spark. A product that overflows a double gives NaN.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Float64Array};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{DataType, Float64Type};
+use num_bigint::{BigInt, BigUint, Sign};
+use tidewater_types::Failure;
+
+use super::{AggregateFunction, ParameterType};
+use crate::state::{Argument, CompleteGroups, Derived, Input, State};
+use crate::sum::{FLOAT_UNIT_EXPONENT, FloatSums, divide};
+
+/// The inputs that give the co-moment of two arguments, or of one with itself.
+struct Terms {
+    left: &'static Derived,
+    right: &'static Derived,
+    rounded_product: Derived,
+    product_error: Derived,
+}
+
+static X: Derived = Derived { data_type: DataType::Float64, compute: |arguments| value(arguments, 0) };
+static Y: Derived = Derived { data_type: DataType::Float64, compute: |arguments| value(arguments, 1) };
+static XX: Terms = Terms::of::<0, 0>(&X, &X);
+static XY: Terms = Terms::of::<0, 1>(&X, &Y);
+static YY: Terms = Terms::of::<1, 1>(&Y, &Y);
+
+/// Whether the rows are a sample, so that the divisor is one less than their number.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rows {
+    Sample,
+    Population,
+}
+
+#[derive(Clone, Copy)]
+pub enum Moment {
+    Variance(Rows),
+    StandardDeviation(Rows),
+    Covariance(Rows),
+    Correlation,
+}
+
+impl Moment {
+    fn terms(self) -> Vec<&'static Terms> {
+        match self {
+            Self::Variance(_) | Self::StandardDeviation(_) => vec![&XX],
+            Self::Covariance(_) => vec![&XY],
+            Self::Correlation => vec![&XY, &XX, &YY],
+        }
+    }
+
+    /// The result for a group of `count` rows. `co_moments` has one entry for each of [`Self::terms`].
+    fn result(self, count: u64, co_moments: &[CoMoments], group: usize) -> Option<f64> {
+        let lost_degrees = match self {
+            Self::Variance(rows) | Self::StandardDeviation(rows) | Self::Covariance(rows) => {
+                u64::from(rows == Rows::Sample)
+            }
+            Self::Correlation => 1,
+        };
+        if count <= lost_degrees {
+            return None;
+        }
+        let exact = co_moments.iter().map(|co_moments| co_moments.of_group(group, count));
+        let Some(exact) = exact.collect::<Option<Vec<_>>>() else { return Some(f64::NAN) };
+        let covariance = || {
+            let divisor = BigUint::from(count) * (count - lost_degrees);
+            divide(exact[0].clone(), divisor, 2 * FLOAT_UNIT_EXPONENT)
+        };
+        // A variance can be negative only if squares have underflowed.
+        let variance = || if exact[0].sign() == Sign::Plus { covariance() } else { 0.0 };
+        match self {
+            Self::Variance(_) => Some(variance()),
+            Self::StandardDeviation(_) => Some(variance().sqrt()),
+            Self::Covariance(_) => Some(covariance()),
+            Self::Correlation => correlation(&exact[0], &exact[1], &exact[2]),
+        }
+    }
+}
+
+impl AggregateFunction for Moment {
+    fn names(&self) -> &'static [&'static str] {
+        match self {
+            Self::Variance(Rows::Sample) => &["var_samp", "variance", "var"],
+            Self::Variance(Rows::Population) => &["var_pop"],
+            Self::StandardDeviation(Rows::Sample) => &["stddev_samp", "stddev", "std"],
+            Self::StandardDeviation(Rows::Population) => &["stddev_pop"],
+            Self::Covariance(Rows::Sample) => &["covar_samp"],
+            Self::Covariance(Rows::Population) => &["covar_pop"],
+            Self::Correlation => &["corr"],
+        }
+    }
+
+    fn parameters(&self) -> &'static [ParameterType] {
+        match self {
+            Self::Variance(_) | Self::StandardDeviation(_) => &[ParameterType::Number],
+            Self::Covariance(_) | Self::Correlation => &[ParameterType::Number; 2],
+        }
+    }
+
+    fn result_type(&self, _: &[DataType]) -> DataType {
+        DataType::Float64
+    }
+
+    fn states(&self, _: &[DataType]) -> Vec<State> {
+        self.terms().into_iter().flat_map(Terms::inputs).map(State::Sum).collect()
+    }
+
+    fn finish(&self, groups: &CompleteGroups) -> Result<ArrayRef, Failure> {
+        let sums_of = |terms: &'static Terms| CoMoments(terms.inputs().map(|input| groups.float_sums(input)));
+        let co_moments = Vec::from_iter(self.terms().into_iter().map(sums_of));
+        let counts = groups.count(Input::Derived(&X));
+        let result = |(group, &count): (usize, &i64)| self.result(count as u64, &co_moments, group);
+        Ok(Arc::new(Float64Array::from_iter(counts.iter().enumerate().map(result))))
+    }
+}
+
+impl Terms {
+    const fn of<const LEFT: usize, const RIGHT: usize>(
+        left: &'static Derived,
+        right: &'static Derived,
+    ) -> Self {
+        let rounded_product = Derived {
+            data_type: DataType::Float64,
+            compute: |arguments| combine(arguments, [LEFT, RIGHT], |x, y| x * y),
+        };
+        let product_error = Derived {
+            data_type: DataType::Float64,
+            compute: |arguments| combine(arguments, [LEFT, RIGHT], |x, y| x.mul_add(y, -(x * y))),
+        };
+        Self { left, right, rounded_product, product_error }
+    }
+
+    fn inputs(&'static self) -> [Input; 4] {
+        [self.left, self.right, &self.rounded_product, &self.product_error].map(Input::Derived)
+    }
+}
+
+/// The sums of [`Terms::inputs`] in some groups.
+struct CoMoments([FloatSums; 4]);
+
+impl CoMoments {
+    /// Returns `n * sum(x * y) - sum(x) * sum(y)` in units of the square of the smallest double, or `None` if a sum is
+    /// not finite.
+    fn of_group(&self, group: usize, count: u64) -> Option<BigInt> {
+        let [left, right, rounded_products, errors] = self.0.each_ref().map(|sums| sums.exact(group));
+        let products = (rounded_products? + errors?) << -FLOAT_UNIT_EXPONENT;
+        Some(products * count - left? * right?)
+    }
+}
+
+/// It is NULL if either argument is constant. Dividing the squares keeps it within -1 and 1.
+fn correlation(xy: &BigInt, xx: &BigInt, yy: &BigInt) -> Option<f64> {
+    if xx.sign() != Sign::Plus || yy.sign() != Sign::Plus {
+        return None;
+    }
+    let magnitude = divide(xy * xy, xx.magnitude() * yy.magnitude(), 0).min(1.0).sqrt();
+    Some(if xy.sign() == Sign::Minus { -magnitude } else { magnitude })
+}
+
+fn value(arguments: &[Argument], position: usize) -> Result<ArrayRef, Failure> {
+    combine(arguments, [position; 2], |value, _| value)
+}
+
+/// Applies an operation to two of the arguments, as doubles. The result is NULL where any argument at all is.
+fn combine(
+    arguments: &[Argument],
+    positions: [usize; 2],
+    operation: impl Fn(f64, f64) -> f64,
+) -> Result<ArrayRef, Failure> {
+    let left = doubles(arguments[positions[0]])?;
+    let right = if positions[0] == positions[1] { left.clone() } else { doubles(arguments[positions[1]])? };
+    let nulls = arguments
+        .iter()
+        .fold(None, |nulls, argument| NullBuffer::union(nulls.as_ref(), argument.array.nulls()));
+    let results = left.values().iter().zip(right.values()).map(|(&left, &right)| operation(left, right));
+    Ok(Arc::new(Float64Array::new(results.collect(), nulls)))
+}
+
+fn doubles(Argument { field, array }: Argument) -> Result<Float64Array, Failure> {
+    let converted = arrow::compute::cast(array, &DataType::Float64)
+        .map_err(|error| Failure::internal(format!("{} is not a number: {error}", field.name())))?;
+    Ok(converted.as_primitive::<Float64Type>().clone())
+}
