@@ -1,14 +1,15 @@
 //! The hash table of a broadcast join: one dimension's rows, indexed by key.
 //!
-//! Keys are compared as bytes, in Arrow's row format. The rows that share a key form a linked list. A row with a NULL
-//! in its key matches nothing, so it is not stored.
+//! A single key of up to 64 bits is stored in its hash table entry, so a lookup misses the cache only once. Any other
+//! key is compared as bytes, in Arrow's row format. The rows that share a key form a linked list. A row with a NULL in
+//! its key matches nothing, so it is not stored.
 
 use std::hash::BuildHasher;
 
 use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, new_empty_array};
 use arrow::buffer::NullBuffer;
 use arrow::compute::{cast, concat, filter_record_batch};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{ArrowNativeType, DataType, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, Rows, SortField};
 use hashbrown::{DefaultHashBuilder, HashTable};
@@ -39,9 +40,15 @@ struct KeyIndex {
 }
 
 struct KeyEntry {
-    start: u32,
-    end: u32,
+    /// The two halves of a key that is a word. For any other key, its start and its end in `key_bytes`.
+    key: [u32; 2],
     first_row: u32,
+}
+
+/// The keys of a batch. A join without keys has the same word in every row.
+enum EncodedKeys {
+    Words(Vec<u64>),
+    Bytes(Rows),
 }
 
 pub(super) struct JoinTableBuilder {
@@ -92,47 +99,88 @@ impl JoinTable {
     /// The first row for each of `count` keys, or [`NO_ROW`].
     pub(super) fn first_rows(&self, count: usize, keys: &[ArrayRef]) -> Result<Vec<u32>, Failure> {
         let KeyIndex { entries, hasher, key_bytes, .. } = &self.index;
-        let encoded = self.index.encode(keys)?;
-        let first_row = |row| {
-            let key = key_at(encoded.as_ref(), row);
-            let found = entries.find(hasher.hash_one(key), |entry| entry.key(key_bytes) == key);
-            found.map_or(NO_ROW, |entry| entry.first_row)
+        let first_row = |entry: Option<&KeyEntry>| entry.map_or(NO_ROW, |entry| entry.first_row);
+        let mut rows: Vec<u32> = match self.index.encode(count, keys)? {
+            EncodedKeys::Words(words) => words
+                .into_iter()
+                .map(|word| first_row(entries.find(hasher.hash_one(word), |entry| entry.word() == word)))
+                .collect(),
+            EncodedKeys::Bytes(keys) => keys
+                .iter()
+                .map(|key| key.data())
+                .map(|key| {
+                    first_row(entries.find(hasher.hash_one(key), |entry| entry.bytes(key_bytes) == key))
+                })
+                .collect(),
         };
-        Ok((0..count).map(first_row).collect())
+        if let Some(nulls) = key_nulls(keys) {
+            (!nulls.inner()).set_indices().for_each(|row| rows[row] = NO_ROW);
+        }
+        Ok(rows)
     }
 }
 
 impl KeyIndex {
-    /// Returns `None` for a join without keys.
-    fn encode(&self, keys: &[ArrayRef]) -> Result<Option<Rows>, Failure> {
+    fn encode(&self, count: usize, keys: &[ArrayRef]) -> Result<EncodedKeys, Failure> {
         let logical = keys.iter().zip(&self.types).map(|(key, data_type)| cast(key, data_type));
         let logical = logical.collect::<Result<Vec<_>, _>>().map_err(join_failure)?;
-        (!keys.is_empty()).then(|| self.converter.convert_columns(&logical)).transpose().map_err(join_failure)
+        Ok(match &logical[..] {
+            [] => EncodedKeys::Words(vec![0; count]),
+            [key] if key.data_type().primitive_width() == Some(4) => EncodedKeys::Words(words::<u32>(key)),
+            [key] if key.data_type().primitive_width() == Some(8) => EncodedKeys::Words(words::<u64>(key)),
+            _ => EncodedKeys::Bytes(self.converter.convert_columns(&logical).map_err(join_failure)?),
+        })
     }
 
-    /// Returns the head of the key's list of rows, which is [`NO_ROW`] for a new key.
-    fn first_row_mut(&mut self, key: &[u8]) -> &mut u32 {
+    /// Returns the head of the list of rows for one of `keys`. It is [`NO_ROW`] for a new key.
+    fn first_row_mut(&mut self, keys: &EncodedKeys, row: usize) -> &mut u32 {
         let Self { entries, hasher, key_bytes, .. } = self;
-        let is_equal = |entry: &KeyEntry| entry.key(key_bytes) == key;
-        let entry =
-            entries.entry(hasher.hash_one(key), is_equal, |entry| hasher.hash_one(entry.key(key_bytes)));
-        let entry = entry.or_insert_with(|| {
-            let start = key_bytes.len() as u32;
-            key_bytes.extend_from_slice(key);
-            KeyEntry { start, end: key_bytes.len() as u32, first_row: NO_ROW }
-        });
+        let entry = match keys {
+            EncodedKeys::Words(words) => {
+                let word = words[row];
+                let entry = entries.entry(
+                    hasher.hash_one(word),
+                    |it| it.word() == word,
+                    |it| hasher.hash_one(it.word()),
+                );
+                entry.or_insert(KeyEntry { key: [word as u32, (word >> 32) as u32], first_row: NO_ROW })
+            }
+            EncodedKeys::Bytes(keys) => {
+                let key = keys.row(row).data();
+                let is_equal = |entry: &KeyEntry| entry.bytes(key_bytes) == key;
+                let entry =
+                    entries.entry(hasher.hash_one(key), is_equal, |it| hasher.hash_one(it.bytes(key_bytes)));
+                entry.or_insert_with(|| {
+                    let start = key_bytes.len() as u32;
+                    key_bytes.extend_from_slice(key);
+                    KeyEntry { key: [start, key_bytes.len() as u32], first_row: NO_ROW }
+                })
+            }
+        };
         &mut entry.into_mut().first_row
     }
 }
 
 impl KeyEntry {
-    fn key<'a>(&self, key_bytes: &'a [u8]) -> &'a [u8] {
-        &key_bytes[self.start as usize..self.end as usize]
+    fn word(&self) -> u64 {
+        u64::from(self.key[0]) | u64::from(self.key[1]) << 32
+    }
+
+    fn bytes<'a>(&self, key_bytes: &'a [u8]) -> &'a [u8] {
+        &key_bytes[self.key[0] as usize..self.key[1] as usize]
     }
 }
 
-fn key_at(keys: Option<&Rows>, row: usize) -> &[u8] {
-    keys.map_or(&[], |keys| keys.row(row).data())
+/// The bits of an array whose values are as wide as `T`. The SQL front end has normalised any floats.
+fn words<T: ArrowNativeType + Into<u64>>(array: &dyn Array) -> Vec<u64> {
+    array.to_data().buffer::<T>(0)[..array.len()].iter().map(|&bits| bits.into()).collect()
+}
+
+/// Returns which rows have no NULL in any key, or `None` if that is true of all.
+fn key_nulls(keys: &[ArrayRef]) -> Option<NullBuffer> {
+    let nulls =
+        keys.iter().fold(None, |all, key| NullBuffer::union(all.as_ref(), key.logical_nulls().as_ref()));
+    nulls.filter(|nulls| nulls.null_count() > 0)
 }
 
 impl JoinTableBuilder {
@@ -177,9 +225,9 @@ impl JoinTableBuilder {
         let batch = self.without_null_keys(cast_to_schema(batch, &self.schema)?)?;
         let (keys, payload) = batch.columns().split_at(self.table.index.types.len());
         let JoinTable { index, next, .. } = &mut self.table;
-        let encoded = index.encode(keys)?;
+        let encoded = index.encode(batch.num_rows(), keys)?;
         for row in 0..batch.num_rows() {
-            let first_row = index.first_row_mut(key_at(encoded.as_ref(), row));
+            let first_row = index.first_row_mut(&encoded, row);
             if !self.is_key_set || *first_row == NO_ROW {
                 next.push(std::mem::replace(first_row, next.len() as u32));
             }
@@ -189,9 +237,7 @@ impl JoinTableBuilder {
 
     fn without_null_keys(&mut self, batch: RecordBatch) -> Result<RecordBatch, Failure> {
         let keys = &batch.columns()[..self.table.index.types.len()];
-        let nulls =
-            keys.iter().fold(None, |all, key| NullBuffer::union(all.as_ref(), key.logical_nulls().as_ref()));
-        let Some(nulls) = nulls.filter(|nulls| nulls.null_count() > 0) else { return Ok(batch) };
+        let Some(nulls) = key_nulls(keys) else { return Ok(batch) };
         self.table.has_null_key = true;
         filter_record_batch(&batch, &BooleanArray::new(nulls.into_inner(), None)).map_err(join_failure)
     }
