@@ -22,9 +22,7 @@ mod protocol;
 mod worker;
 
 pub use child::{ExecutorAllocator, Extension, main};
+pub use protocol::ARGUMENT;
 pub use tidewater_exec::WorkerServices;
 pub use tidewater_shuffle::AttemptHandle;
 pub use worker::{ExecutorPool, ExecutorPoolConfig, MemoryUsage, ResourceUsage, SlotMemory, TaskSlot};
-
-/// When this is the program's only argument, the program must call [`main`].
-pub const ARGUMENT: &str = "executor";

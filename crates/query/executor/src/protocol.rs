@@ -15,6 +15,9 @@ use tidewater_shuffle::RunSegment;
 use tidewater_sys::{ALIGN, DISK_METER_BYTES};
 use tidewater_types::{ByteCount, FileId, InputFile, TaskDescription, TaskError, TaskStats, WorkerId};
 
+/// When this is the program's only argument, the program must call [`crate::main`].
+pub const ARGUMENT: &str = "executor";
+
 #[derive(Serialize, Deserialize)]
 pub struct ExecutorSetup {
     /// The worker's memory plan when it holds no job's plan.

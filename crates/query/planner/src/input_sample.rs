@@ -104,12 +104,11 @@ impl Sampler<'_> {
         if pipeline.operators.is_empty() {
             return Ok(input);
         }
-        let output = run(&PipelineEvaluator::new(pipeline, &self.rows.dimensions, self.dimensions)?, &input);
+        let output = run(&self.dimensions.evaluator(pipeline, self.rows)?, &input);
         if output.rows() > 0 || !input.is_partial() {
             return Ok(output);
         }
-        let output =
-            run(&PipelineEvaluator::unfiltered(pipeline, &self.rows.dimensions, self.dimensions)?, &input);
+        let output = run(&self.dimensions.unfiltered_evaluator(pipeline, self.rows)?, &input);
         Ok(RowSample { total_rows: output.total_rows * DEFAULT_SELECTIVITY, ignores_filter: true, ..output })
     }
 }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use tidewater_datasource::{FileOpener, SplitScan};
 use tidewater_expr::{Pipeline, RowPlan, TableRead};
-use tidewater_types::{InputSplits, JobInput, Split, TaskError};
+use tidewater_types::{Failure, InputSplits, JobInput, Split, TaskError};
 
-use super::PipelineEvaluator;
+use super::evaluator::PipelineEvaluator;
 use super::join_table::{JoinTable, JoinTableBuilder};
 
 /// Where a job's dimensions are read from.
@@ -54,7 +54,21 @@ impl DimensionTables {
         on_progress: &mut OnProgress,
     ) -> Result<PipelineEvaluator, TaskError> {
         pipeline.joins().try_for_each(|join| self.load(join.dimension, side, on_progress))?;
-        Ok(PipelineEvaluator::new(pipeline, &side.rows.dimensions, self)?)
+        Ok(self.evaluator(pipeline, side.rows)?)
+    }
+
+    /// Each dimension that the pipeline joins must be loaded.
+    pub fn evaluator(&self, pipeline: &Pipeline, rows: &RowPlan) -> Result<PipelineEvaluator, Failure> {
+        PipelineEvaluator::new(pipeline, &rows.dimensions, &self.0)
+    }
+
+    /// Like [`Self::evaluator`], but it drops no rows. A planner uses it if the real pipeline rejects its whole sample.
+    pub fn unfiltered_evaluator(
+        &self,
+        pipeline: &Pipeline,
+        rows: &RowPlan,
+    ) -> Result<PipelineEvaluator, Failure> {
+        PipelineEvaluator::unfiltered(pipeline, &rows.dimensions, &self.0)
     }
 
     /// Does nothing if the dimension is loaded already.

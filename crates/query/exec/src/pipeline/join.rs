@@ -18,8 +18,8 @@ use tidewater_expr::{ColumnDef, Dimension, Join, JoinKind, RowEvaluator};
 use tidewater_record::BATCH_BYTES;
 use tidewater_types::{Failure, TaskError};
 
+use super::batch::{RowSink, batch_of};
 use super::join_table::{JoinTable, NO_ROW, join_failure};
-use super::{RowSink, batch_of};
 
 /// A piece of output has at most as many rows as a batch from a scan.
 const MAX_PAIRS: usize = 4096;

@@ -16,7 +16,7 @@ use tidewater_record::{BucketBuffer, RowDecoder};
 use tidewater_run::{Buckets, Run, RunBuilder};
 use tidewater_types::{Failure, TaskError};
 
-use super::ReduceContext;
+use super::context::ReduceContext;
 use super::external_aggregate::ExternalHashAggregate;
 use crate::reader::ShuffleReader;
 use crate::services::InputStats;

@@ -9,7 +9,7 @@ use tidewater_record::RowDecoder;
 use tidewater_run::{Buckets, RunBuilder};
 use tidewater_types::{Failure, TaskError};
 
-use super::ReduceContext;
+use super::context::ReduceContext;
 use crate::context::CombinerRole;
 use crate::writer::PartitionWriter;
 

@@ -4,7 +4,7 @@ use tidewater_aggregate::RecordKind;
 use tidewater_expr::{GroupEvaluator, ResultRows, RowEvaluator};
 use tidewater_types::{TaskError, TaskStats};
 
-use super::ReduceContext;
+use super::context::ReduceContext;
 use super::external_aggregate::ExternalHashAggregate;
 use super::order::SortWriter;
 use super::result::ResultSink;

@@ -1,20 +1,17 @@
 //! The reduce tasks, each of which reads one range from all the runs of an exchange.
 
+mod context;
 mod distinct;
 mod external_aggregate;
 mod group;
 mod order;
 mod result;
 
-use std::ops::Range;
-
-use tidewater_memory::OperatorBudgets;
 use tidewater_physical_plan::ExchangeKind;
 use tidewater_types::{Fragment, TaskError, TaskStats};
 
+use self::context::ReduceContext;
 use crate::context::TaskContext;
-use crate::reader::ShuffleReader;
-use crate::services::InputStats;
 
 pub fn run(attempt: &TaskContext, exchange: usize) -> Result<TaskStats, TaskError> {
     let aggregation = attempt.aggregation;
@@ -36,24 +33,4 @@ pub fn run(attempt: &TaskContext, exchange: usize) -> Result<TaskStats, TaskErro
         ExchangeKind::Order => order::run(reduce),
     }?;
     Ok(stats)
-}
-
-#[derive(Clone, Copy)]
-struct ReduceContext<'a> {
-    attempt: &'a TaskContext<'a>,
-    exchange: usize,
-    budget: OperatorBudgets,
-    input: &'a InputStats,
-}
-
-impl<'a> ReduceContext<'a> {
-    /// The range's buckets, joined into spans of up to `bytes`. Each span is finished before the next.
-    fn spans(&self, bytes: usize) -> Vec<Range<u32>> {
-        tidewater_run::coalesce_buckets(self.input.buckets.start, &self.input.packed_sizes, bytes as u64)
-    }
-
-    fn read(&self, spans: &[Range<u32>]) -> Result<ShuffleReader<'a>, TaskError> {
-        let level = self.attempt.aggregation.shapes[self.exchange].merges.len();
-        ShuffleReader::new(self.attempt, self.exchange, level, spans, self.budget.input)
-    }
 }

@@ -8,7 +8,7 @@ use tidewater_expr::ResultRows;
 use tidewater_sort::ExternalSorter;
 use tidewater_types::{Failure, TaskError};
 
-use super::ReduceContext;
+use super::context::ReduceContext;
 use super::result::ResultSink;
 use crate::context::OutputSink;
 use crate::writer::PartitionWriter;

@@ -4,7 +4,7 @@ use arrow::array::RecordBatch;
 use tidewater_datasource::ResultWriter;
 use tidewater_types::TaskError;
 
-use super::ReduceContext;
+use super::context::ReduceContext;
 use crate::services::ResultFile;
 
 /// A file ends after about this many row groups, or sooner if its footer would not fit in memory.

@@ -16,7 +16,7 @@ use tidewater_types::{ByteCount, JobPlan, StageId, TaskDescription, TaskError, T
 
 use super::memory::MemoryMonitor;
 use super::usage::{Registration, UsageMonitor};
-use crate::protocol::{ExecutorCall, ExecutorSetup, Launch, LaunchTask, SharedLayout};
+use crate::protocol::{ARGUMENT, ExecutorCall, ExecutorSetup, Launch, LaunchTask, SharedLayout};
 
 /// How often a wait for the executor is interrupted to check on it.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -67,7 +67,7 @@ impl Executor {
     ) -> io::Result<Self> {
         std::fs::create_dir_all(&setup.temp_dir)?;
         let (shared, shared_file) = SharedMemory::create(SharedLayout::new(&setup.memory).transfers.end)?;
-        let (mut command, socket, stderr) = child::command(crate::ARGUMENT)?;
+        let (mut command, socket, stderr) = child::command(ARGUMENT)?;
         socket.set_read_timeout(Some(WATCH_INTERVAL))?;
         socket.set_write_timeout(Some(WATCH_INTERVAL))?;
         let child =

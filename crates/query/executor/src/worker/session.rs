@@ -16,7 +16,7 @@ use tidewater_types::{
     Coverage, Failure, FileLocation, InputFile, StoredFile, TaskDescription, TaskError, TaskStats,
 };
 
-use super::ExecutorPool;
+use super::pool::ExecutorPool;
 use crate::protocol::{Delivery, ExecutorCall, SharedLayout};
 
 /// What an attempt produced: a run, or in the last stage the result's files.

@@ -1,0 +1,30 @@
+//! What every kind of reduce task knows about its input.
+
+use std::ops::Range;
+
+use tidewater_memory::OperatorBudgets;
+use tidewater_types::TaskError;
+
+use crate::context::TaskContext;
+use crate::reader::ShuffleReader;
+use crate::services::InputStats;
+
+#[derive(Clone, Copy)]
+pub struct ReduceContext<'a> {
+    pub attempt: &'a TaskContext<'a>,
+    pub exchange: usize,
+    pub budget: OperatorBudgets,
+    pub input: &'a InputStats,
+}
+
+impl<'a> ReduceContext<'a> {
+    /// The range's buckets, joined into spans of up to `bytes`. Each span is finished before the next.
+    pub fn spans(&self, bytes: usize) -> Vec<Range<u32>> {
+        tidewater_run::coalesce_buckets(self.input.buckets.start, &self.input.packed_sizes, bytes as u64)
+    }
+
+    pub fn read(&self, spans: &[Range<u32>]) -> Result<ShuffleReader<'a>, TaskError> {
+        let level = self.attempt.aggregation.shapes[self.exchange].merges.len();
+        ShuffleReader::new(self.attempt, self.exchange, level, spans, self.budget.input)
+    }
+}

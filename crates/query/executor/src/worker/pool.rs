@@ -1,0 +1,115 @@
+//! The state that all of a worker's slots share: its runs, its memory and its monitors.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_datasource::AllowedPaths;
+use tidewater_memory::WorkerBudget;
+use tidewater_rpc::{Connection, Dialer};
+use tidewater_run::RunMemory;
+use tidewater_shuffle::{RunStore, ShuffleService};
+use tidewater_storage::ReplicaStore;
+use tidewater_types::{AttemptId, ByteCount, JobId};
+use tokio::runtime::Handle;
+
+use super::memory::MemoryMonitor;
+use super::memory::MemoryUsage;
+use super::permits::SlotMemory;
+use super::usage::ResourceUsage;
+use super::usage::UsageMonitor;
+
+/// Expressions are decoded and evaluated by recursion, on an executor's main thread.
+const MAX_STACK_BYTES: u64 = 4 << 20;
+
+pub struct ExecutorPoolConfig {
+    /// The folder for runs. Its contents are removed at start, because runs do not outlive their worker's process.
+    pub folder: PathBuf,
+    pub memory: WorkerBudget,
+    pub store: Arc<ReplicaStore>,
+    /// The paths that plans may read, besides cluster tables.
+    pub allowed: AllowedPaths,
+    pub dialer: Dialer,
+    /// The runtime that carries data.
+    pub runtime: Handle,
+}
+
+/// The state that all of a worker's slots share.
+pub struct ExecutorPool {
+    pub(super) folder: PathBuf,
+    pub(super) memory: WorkerBudget,
+    pub(super) slot_memory: SlotMemory,
+    pub(super) run_memory: RunMemory,
+    pub(super) store: Arc<ReplicaStore>,
+    pub(super) allowed: AllowedPaths,
+    pub(super) shuffle: ShuffleService,
+    pub(super) runtime: Handle,
+    pub(super) monitor: Arc<MemoryMonitor>,
+    pub(super) usage_monitor: Arc<UsageMonitor>,
+    /// Held while a run is added or a job is dropped. A job's attempts are cancelled before it is dropped,
+    /// so none of them can add a run afterwards.
+    pub(super) sealing: Mutex<()>,
+    /// The size of all the plans that the worker held when it last started an attempt.
+    pub(super) plans: Mutex<ByteCount>,
+}
+
+impl ExecutorPool {
+    pub fn new(config: ExecutorPoolConfig) -> io::Result<Arc<Self>> {
+        let ExecutorPoolConfig { folder, memory, store, allowed, dialer, runtime } = config;
+        // Executors inherit this. If they set it themselves, the runtime would not recognise a stack overflow.
+        tidewater_sys::process::limit_main_stack(MAX_STACK_BYTES)?;
+        if folder.exists() {
+            std::fs::remove_dir_all(&folder)?;
+        }
+        std::fs::create_dir_all(&folder)?;
+        Ok(Arc::new(Self {
+            memory,
+            slot_memory: SlotMemory::new(memory.slots),
+            run_memory: RunMemory::with_background_eviction(memory.runs.as_usize())?,
+            store,
+            allowed: allowed.deny(&folder),
+            shuffle: ShuffleService::new(RunStore::new(memory.serving.as_usize()), dialer, runtime.clone()),
+            runtime,
+            folder,
+            monitor: Arc::default(),
+            usage_monitor: Arc::default(),
+            sealing: Mutex::default(),
+            plans: Mutex::default(),
+        }))
+    }
+
+    /// Answers a connection for [`tidewater_rpc::Service::Shuffle`] until it ends.
+    pub async fn serve(&self, connection: Connection) {
+        self.shuffle.runs().serve(connection).await;
+    }
+
+    /// Deletes one attempt's run. This method blocks.
+    pub fn drop_run(&self, job: JobId, attempt: AttemptId) {
+        self.shuffle.runs().remove(job, |held| held == attempt);
+    }
+
+    /// Deletes a job's runs. The caller must cancel the job's attempts first. This method blocks.
+    pub fn drop_job(&self, job: JobId) {
+        drop(self.sealing.lock());
+        self.shuffle.drop_job(job);
+    }
+
+    pub fn shuffle(&self) -> &ShuffleService {
+        &self.shuffle
+    }
+
+    pub fn slot_memory(&self) -> &SlotMemory {
+        &self.slot_memory
+    }
+
+    /// The resources that the worker and its executors have used since the last call.
+    pub fn take_usage(&self) -> ResourceUsage {
+        self.usage_monitor.take()
+    }
+
+    /// The memory of the worker and its executors together.
+    pub fn memory_usage(&self) -> MemoryUsage {
+        self.monitor.measure()
+    }
+}

@@ -1,0 +1,233 @@
+//! One slot, which runs attempts in its executor and retries those that run out of memory.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tidewater_memory::WorkerBudget;
+use tidewater_shuffle::{AttemptHandle, StoredRun};
+use tidewater_sys::{CancellationToken, PagePoolReservation};
+use tidewater_types::{ByteCount, Failure, JobPlan, TaskDescription, TaskError, TaskOutput};
+
+use super::permits::MemoryPermit;
+use super::pool::ExecutorPool;
+use super::process::{Executor, ExecutorLoss};
+use super::session::{AttemptOutput, AttemptSession, TableFileReader};
+use crate::protocol::ExecutorSetup;
+
+/// Starting an executor takes only milliseconds, so an idle one is stopped after this long to free its memory.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often an idle slot checks whether its memory has been claimed.
+const CLAIM_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a task that wants the whole worker's memory waits for the other slots' tasks, and holds up new ones.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
+/// The runs' memory is borrowed in this many steps, between which the task can be cancelled.
+const LOAN_STEPS: usize = 32;
+
+/// Runs one attempt at a time. Its executor is started on demand, and dies with the thread that started it.
+pub struct TaskSlot {
+    worker: Arc<ExecutorPool>,
+    number: u32,
+    executor: Option<Executor>,
+    /// This permit is held whenever there is an executor, and is dropped after it.
+    permit: Option<MemoryPermit>,
+    idle_since: Instant,
+}
+
+impl TaskSlot {
+    pub fn new(worker: Arc<ExecutorPool>, number: u32) -> Self {
+        Self { worker, number, executor: None, permit: None, idle_since: Instant::now() }
+    }
+
+    /// Call this while the slot has no attempt. It returns how soon to call it again, or `None` once the slot has
+    /// released its memory.
+    pub fn poll_idle(&mut self) -> Option<Duration> {
+        if self.idle_since.elapsed() >= IDLE_TIMEOUT || self.worker.slot_memory.is_claimed() {
+            self.release_memory();
+        }
+        self.permit.as_ref().map(|_| CLAIM_CHECK_INTERVAL)
+    }
+
+    fn release_memory(&mut self) {
+        self.executor = None;
+        self.permit = None;
+    }
+
+    /// Runs one attempt. Its run is served from then on, until it is dropped. `plans` is the size of all
+    /// the plans that this worker holds.
+    pub fn run(
+        &mut self,
+        plan: &Arc<JobPlan>,
+        plans: ByteCount,
+        task: &TaskDescription,
+        handle: &AttemptHandle,
+    ) -> Result<TaskOutput, TaskError> {
+        *self.worker.plans.lock() = plans;
+        let output = self.compute(plan, self.worker.memory.reserve_for_plans(plans), task, handle);
+        self.idle_since = Instant::now();
+        self.seal(plan, task, output?, &handle.cancel)
+    }
+
+    /// A task that runs out of memory is tried again with smaller buffers, and then with the whole worker's memory.
+    fn compute(
+        &mut self,
+        plan: &Arc<JobPlan>,
+        memory: WorkerBudget,
+        task: &TaskDescription,
+        handle: &AttemptHandle,
+    ) -> Result<AttemptOutput, TaskError> {
+        let TaskDescription { job, attempt, .. } = task;
+        self.acquire_own_share(&handle.cancel)?;
+        let mut limit = memory.task;
+        let mut outcome = self.launch(plan, task, memory.task, limit, handle);
+        if let Err(ExecutorLoss::OutOfMemory) = outcome {
+            // The planner's estimates were too low, or an earlier task left something in the executor.
+            tracing::warn!(%job, %attempt, %limit, "a task ran out of memory, and is retried with smaller buffers");
+            outcome = self.launch(plan, task, memory.reduced_task(), limit, handle);
+        }
+        if matches!(outcome, Err(ExecutorLoss::OutOfMemory)) && memory.has_memory_to_lend() {
+            let _loans;
+            (limit, _loans) = self.claim_whole_worker(memory, &handle.cancel)?;
+            tracing::warn!(%job, %attempt, %limit, "a task ran out of memory again, and gets all that the worker has");
+            outcome = self.launch(plan, task, memory.reduced_task(), limit, handle);
+            self.release_memory();
+        }
+        outcome.map_err(|loss| to_task_error(loss, limit))?
+    }
+
+    fn acquire_own_share(&mut self, cancel: &CancellationToken) -> Result<(), TaskError> {
+        if self.permit.is_none() || self.worker.slot_memory.is_claimed() {
+            self.release_memory();
+            self.permit = Some(self.worker.shuffle.block_on(self.worker.slot_memory.own_share(), cancel)?);
+        }
+        Ok(())
+    }
+
+    /// Takes the other slots' memory if their tasks end soon enough, and as much of the runs' as can be evicted.
+    /// Returns the total, and the loans from the runs.
+    fn claim_whole_worker(
+        &mut self,
+        memory: WorkerBudget,
+        cancel: &CancellationToken,
+    ) -> Result<(ByteCount, Vec<PagePoolReservation>), TaskError> {
+        // Release first, because two slots that each kept their share would deadlock.
+        self.release_memory();
+        let ExecutorPool { slot_memory, run_memory, shuffle, .. } = &*self.worker;
+        let claim = async {
+            match tokio::time::timeout(CLAIM_TIMEOUT, slot_memory.claim(memory.slots)).await {
+                Ok(all) => all,
+                Err(_) => slot_memory.own_share().await,
+            }
+        };
+        let slots = self.permit.insert(shuffle.block_on(claim, cancel)?).num_permits();
+        let step = memory.runs.as_usize() / LOAN_STEPS;
+        let borrow = |_| (!cancel.is_cancelled()).then(|| run_memory.reclaim(step)).flatten();
+        let loans: Vec<_> = (0..LOAN_STEPS).map_while(borrow).collect();
+        Ok((ByteCount(memory.task.0 * slots as u64 + (step * loans.len()) as u64), loans))
+    }
+
+    fn launch(
+        &mut self,
+        plan: &Arc<JobPlan>,
+        task: &TaskDescription,
+        budget: ByteCount,
+        limit: ByteCount,
+        handle: &AttemptHandle,
+    ) -> Result<Result<AttemptOutput, TaskError>, ExecutorLoss> {
+        let cancel = &handle.cancel;
+        if cancel.is_cancelled() {
+            return Err(ExecutorLoss::Cancelled);
+        }
+        let mut executor = self.take_executor()?;
+        let worker = &*self.worker;
+        let mut session = AttemptSession::new(worker, task, handle, executor.shared_memory().clone());
+        match executor.run(plan, task, budget, limit, cancel, |call| session.answer(call)) {
+            Ok(finished) => {
+                let output = session.finish(finished);
+                // After a failure, one of the task's threads may still be making calls.
+                self.executor = (output.is_ok() && !executor.is_bloated()).then_some(executor);
+                Ok(output)
+            }
+            Err(loss) => {
+                // Kill the executor first, so that it cannot create the run's file after the session removes it.
+                drop(executor);
+                Err(loss)
+            }
+        }
+    }
+
+    fn take_executor(&mut self) -> Result<Executor, ExecutorLoss> {
+        if let Some(executor) = self.executor.take().and_then(Executor::if_alive) {
+            return Ok(executor);
+        }
+        let worker = &*self.worker;
+        let temp_dir = worker.folder.join(format!("slot-{}", self.number));
+        let setup = ExecutorSetup { memory: worker.memory, allowed: worker.allowed.clone(), temp_dir };
+        Executor::start(&setup, worker.monitor.clone(), &worker.usage_monitor)
+            .map_err(ExecutorLoss::NotStarted)
+    }
+
+    /// Runs a client's encoded export task, and returns the encoded outcome.
+    pub fn export(&mut self, task: Bytes, cancel: &CancellationToken) -> Result<Vec<u8>, TaskError> {
+        self.acquire_own_share(cancel)?;
+        self.executor.take_if(|executor| executor.has_run_tasks());
+        let limit = self.worker.memory.reserve_for_plans(*self.worker.plans.lock()).task;
+        let outcome = self.take_executor().and_then(|mut executor| {
+            let files = TableFileReader::new(&self.worker, executor.shared_memory().clone(), cancel);
+            let outcome = executor.export(task, limit, cancel, |call| files.answer(call))?;
+            self.executor = (outcome.is_ok() && !executor.is_bloated()).then_some(executor);
+            Ok(outcome)
+        });
+        self.idle_since = Instant::now();
+        outcome.map_err(|loss| to_task_error(loss, limit))?
+    }
+
+    fn seal(
+        &self,
+        plan: &JobPlan,
+        task: &TaskDescription,
+        output: AttemptOutput,
+        cancel: &CancellationToken,
+    ) -> Result<TaskOutput, TaskError> {
+        let AttemptOutput { covers, run, files, mut stats } = output;
+        // Evictions belong to no task, so each is reported by the job's next attempt to end.
+        stats.spilled_bytes += ByteCount(self.worker.run_memory.take_evicted_bytes(task.job));
+        if let Some(run) = run {
+            stats.run_bytes = ByteCount(run.bytes());
+            let covers = task.output_coverage(plan.stage(task.stage), &covers);
+            let _sealing = self.worker.sealing.lock();
+            if cancel.is_cancelled() {
+                return Err(TaskError::Cancelled);
+            }
+            self.worker.shuffle.runs().insert(
+                task.job,
+                task.attempt,
+                StoredRun { run, stage: task.stage, coverage: covers },
+            );
+        }
+        Ok(TaskOutput::new(task, covers, files, stats))
+    }
+}
+
+/// Classifies the loss of an executor as a possible fault of the task or of this machine.
+fn to_task_error(loss: ExecutorLoss, limit: ByteCount) -> TaskError {
+    match loss {
+        ExecutorLoss::Cancelled => TaskError::Cancelled,
+        ExecutorLoss::NotStarted(error) => {
+            TaskError::Local(format!("could not start a process for the task: {error}"))
+        }
+        ExecutorLoss::Killed => {
+            TaskError::Local("the task's process was killed by the system or an operator".into())
+        }
+        ExecutorLoss::OutOfMemory => TaskError::Crashed(Failure::data(format!(
+            "it needs more than the {limit} of memory that a task may use: give the workers more memory, \
+             or simplify the query"
+        ))),
+        ExecutorLoss::Crashed(cause) => TaskError::Crashed(Failure::internal(format!("it crashed: {cause}"))),
+        ExecutorLoss::Stalled(cpu_time) => TaskError::Fatal(Failure::data(format!(
+            "a task computed for {} s without finishing one batch of rows, and was stopped: an expression \
+             in the query is too slow on these values",
+            cpu_time.as_secs()
+        ))),
+    }
+}
