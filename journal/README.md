@@ -62,6 +62,8 @@ Older entries use some words that the [glossary](../docs/glossary.md) has since 
 |---|---|---|
 | [How much of DataFusion to use](sql-planning.md) | Plan in the client, and evaluate one expression at a time. **Partly superseded** by [whole-statements.md](whole-statements.md) | `26ea282` |
 | [Planning whole statements](whole-statements.md) | DataFusion plans the relations, our rules type the expressions, and the client runs what lies above the jobs | |
+| [Joins, unions and nested aggregations](joins-and-chains.md) | Make the chain of stages longer, let each executor scan and cache a dimension, and refuse one that does not fit | |
+| [The sample data generator](generator-extension.md) | Run it as an extension of the executor, and not as a variant of the plan | |
 | [The session's time zone](time-zones.md) | Put the zone into the type of each instant | |
 | [INSERT INTO](inserting-rows.md) | Add the files to the table's current version, and check the save's mode at its commit | |
 | [Spark's arithmetic, casts and comparisons](spark-semantics.md) | Use our own type tables, and test them against Spark with random expressions | |
