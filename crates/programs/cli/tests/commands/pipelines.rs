@@ -15,6 +15,11 @@ const PIPELINE: &str = "
     GROUP BY region ORDER BY region";
 const TABLES: [&str; 4] = ["scans", "late", "weights", "depots"];
 
+/// The links are slow enough that each exchange lasts longer than a report is old, however fast the machine is.
+fn slow_cluster() -> Cluster {
+    Cluster::with_options(&["--workers", "5", "--memory", "64MiB", "--network-rate", "15MB"], Vec::new())
+}
+
 /// Stores the tables of [`PIPELINE`] in the cluster, and returns DuckDB's answer.
 fn store_tables(cluster: &Cluster) -> Vec<String> {
     let scans = cluster.path("scans");
@@ -43,14 +48,14 @@ fn stage<'a>(report: &'a Value, name: &str) -> Option<&'a Value> {
     report["stages"].as_array()?.iter().find(|stage| stage["name"] == name)
 }
 
-/// Submits the pipeline, and returns its id as soon as a task of this stage is running.
+/// Submits the pipeline, and returns its id as soon as this stage has started.
 fn submit_until_stage(cluster: &Cluster, name: &str) -> String {
     let job =
         cluster.run(&["run", PIPELINE, "--save", "totals", "--detach"]).succeeded().stdout.trim().to_owned();
     eventually("the stage to start", || {
         let report = cluster.run_json(&["job", "show", &job]);
         assert!(["queued", "running"].map(Value::from).contains(&report["state"]), "{report}");
-        stage(&report, name).filter(|stage| stage["running"].as_u64() > Some(0)).map(drop)
+        stage(&report, name).filter(|stage| stage["running"] != 0 || stage["done"] != 0).map(drop)
     });
     job
 }
@@ -70,7 +75,7 @@ fn check_result(cluster: &Cluster, job: &str, expected: &[String]) -> Value {
 
 #[test]
 fn a_pipeline_is_exact_whichever_stage_loses_a_worker() {
-    let cluster = Cluster::start(5);
+    let cluster = slow_cluster();
     let expected = store_tables(&cluster);
     for (name, kills_leader) in [("map", false), ("group", true), ("distinct 2", false)] {
         let victim = cluster.workers().into_iter().find(|worker| worker.leader == kills_leader).unwrap();
@@ -78,6 +83,8 @@ fn a_pipeline_is_exact_whichever_stage_loses_a_worker() {
         victim.kill();
         let report = check_result(&cluster, &job, &expected);
         assert!(stage(&report, "group 2").is_some(), "{report}");
+        let lost = report["redone"]["lost_workers"].as_array().unwrap();
+        assert!(kills_leader || lost.contains(&victim.id.into()), "{report}");
         cluster.up();
         check_workers(&cluster);
     }
@@ -85,11 +92,11 @@ fn a_pipeline_is_exact_whichever_stage_loses_a_worker() {
 
 #[test]
 fn recomputed_tasks_join_the_version_of_a_dimension_that_the_job_began_with() {
-    let cluster = Cluster::start(5);
+    let cluster = slow_cluster();
     let expected = store_tables(&cluster);
     let victim = cluster.workers().into_iter().find(|worker| !worker.leader).unwrap();
     let job = submit_until_stage(&cluster, "map");
-    // The job cannot end while this worker holds runs and has not been given up, so both changes fall within it.
+    // This worker's tasks are redone only once it has been silent for a while, and so after both changes.
     victim.signal(Signal::STOP);
     cluster.run(&["table", "drop", "weights"]).succeeded();
     cluster.run(&["table", "put", "depots", &cluster.path("weights")]).succeeded();
