@@ -13,18 +13,15 @@ use arrow::array::{
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Int32Type};
-use tidewater_datasource::max_value_len;
 use tidewater_expr::{ColumnDef, Dimension, Join, JoinKind, RowEvaluator};
 use tidewater_record::BATCH_BYTES;
 use tidewater_types::{Failure, TaskError};
 
-use super::batch::{RowSink, batch_of};
+use super::batch::{RowSink, RowSizes, batch_of};
 use super::join_table::{JoinTable, NO_ROW, join_failure};
 
 /// A piece of output has at most as many rows as a batch from a scan.
 const MAX_PAIRS: usize = 4096;
-/// The size that is assumed for a value other than a string.
-const VALUE_BYTES: usize = 8;
 /// Some operators visit a whole dictionary for each batch, so a larger one costs more than it saves.
 const MAX_DICTIONARY_VALUES: usize = 16 << 10;
 
@@ -145,7 +142,7 @@ impl HashJoin {
         Ok(dictionary.keys().iter().map(|key| key.map_or(NO_ROW, |key| by_value[key as usize])).collect())
     }
 
-    /// Visits all pairs of rows with equal keys. It always visits at least one piece, which may be empty.
+    /// Visits all pairs of rows with equal keys, in pieces of about [`BATCH_BYTES`]. The last piece may be empty.
     fn for_each_piece(
         &self,
         batch: &RecordBatch,
@@ -153,17 +150,21 @@ impl HashJoin {
         keeps_unmatched: bool,
         mut visit: impl FnMut(&Pairs) -> Result<(), TaskError>,
     ) -> Result<(), TaskError> {
-        let max_pairs = self.max_pairs(batch);
         let has_unique_keys = self.table.has_unique_keys();
+        // Input rows that are not repeated take no more than their batch does.
+        let input_sizes = if has_unique_keys { RowSizes::default() } else { RowSizes::of(batch.columns()) };
         let mut pairs = Pairs::default();
+        let mut bytes = 0;
         for (input, &first_row) in (0..).zip(first_rows).filter(|&(_, &row)| keeps_unmatched || row != NO_ROW)
         {
             let mut row = first_row;
             loop {
-                if pairs.input.len() == max_pairs {
+                if pairs.input.len() == MAX_PAIRS || bytes >= BATCH_BYTES {
+                    bytes = 0;
                     visit(&std::mem::take(&mut pairs))?;
                 }
                 pairs.push(input, row);
+                bytes += input_sizes.bytes(input as usize) + self.table.payload_bytes(row);
                 row = if has_unique_keys || row == NO_ROW { NO_ROW } else { self.table.next_row(row) };
                 if row == NO_ROW {
                     break;
@@ -171,16 +172,6 @@ impl HashJoin {
             }
         }
         visit(&pairs)
-    }
-
-    /// The number of pairs whose rows add about [`BATCH_BYTES`] to the input batch, even if all are as long as can be.
-    fn max_pairs(&self, batch: &RecordBatch) -> usize {
-        let mut row_bytes = self.table.max_row_bytes() + VALUE_BYTES * self.table.payload().len();
-        if !self.table.has_unique_keys() {
-            row_bytes +=
-                batch.columns().iter().map(|column| VALUE_BYTES + max_value_len(column)).sum::<usize>();
-        }
-        (BATCH_BYTES / row_bytes.max(1)).clamp(1, MAX_PAIRS)
     }
 
     fn joined(&self, batch: &RecordBatch, pairs: &Pairs) -> Result<RecordBatch, Failure> {

@@ -13,9 +13,11 @@ use arrow::datatypes::{ArrowNativeType, DataType, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, Rows, SortField};
 use hashbrown::{DefaultHashBuilder, HashTable};
-use tidewater_datasource::{cast_to_schema, max_value_len};
+use tidewater_datasource::cast_to_schema;
 use tidewater_expr::{Dimension, schema_of};
 use tidewater_types::Failure;
+
+use super::batch::RowSizes;
 
 /// The end of a list of rows.
 pub(super) const NO_ROW: u32 = u32::MAX;
@@ -25,7 +27,7 @@ pub struct JoinTable {
     /// For each row, the next row with the same key.
     next: Vec<u32>,
     payload: Vec<ArrayRef>,
-    max_row_bytes: usize,
+    row_sizes: RowSizes,
     has_null_key: bool,
 }
 
@@ -75,9 +77,9 @@ impl JoinTable {
             + payload
     }
 
-    /// An upper bound on the bytes of one row's strings.
-    pub fn max_row_bytes(&self) -> usize {
-        self.max_row_bytes
+    /// An upper bound on the size of a row's payload. It is zero for [`NO_ROW`].
+    pub(super) fn payload_bytes(&self, row: u32) -> usize {
+        if row == NO_ROW { 0 } else { self.row_sizes.bytes(row as usize) }
     }
 
     pub(super) fn has_unique_keys(&self) -> bool {
@@ -199,7 +201,7 @@ impl JoinTableBuilder {
                 index,
                 next: Vec::new(),
                 payload: Vec::new(),
-                max_row_bytes: 0,
+                row_sizes: RowSizes::default(),
                 has_null_key: false,
             },
             schema: schema_of(dimension.keys.iter().chain(&dimension.payload)),
@@ -248,7 +250,7 @@ impl JoinTableBuilder {
         table.next.shrink_to_fit();
         table.payload =
             self.pieces.into_iter().map(|pieces| concatenate(&pieces)).collect::<Result<_, _>>()?;
-        table.max_row_bytes = table.payload.iter().map(|column| max_value_len(column)).sum();
+        table.row_sizes = RowSizes::of(&table.payload);
         Ok(table)
     }
 }
