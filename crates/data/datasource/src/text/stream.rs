@@ -18,10 +18,13 @@ const ZSTD_MAGIC: &[u8] = b"\x28\xB5\x2F\xFD";
 /// `pzstd` starts a file with a skippable frame.
 const ZSTD_SKIPPABLE_MAGIC: &[u8] = b"\x50\x2A\x4D\x18";
 const BUFFER_BYTES: usize = 64 << 10;
+const COMPRESSED_READ_BYTES: usize = 512 << 10;
 /// What a decompressor needs besides its window.
 const DECODER_BYTES: usize = 512 << 10;
 /// The window of zstd's default level, 2 MiB. A later frame may need it even if the first does not.
 const MIN_ZSTD_WINDOW_LOG: u32 = 21;
+/// The client must decompress a file's first rows, and has no memory for a larger window.
+const MAX_ZSTD_WINDOW_LOG: u32 = 24;
 /// The read buffer for a file's first lines, and for counting lines.
 pub(super) const SMALL_READ_BYTES: usize = 128 << 10;
 
@@ -53,7 +56,12 @@ impl TextStream {
         let start = if bytes.start == 0 { reader.fill(MAX_LOOKAHEAD)? } else { &[] };
         let source =
             match [GZIP_MAGIC, ZSTD_MAGIC, ZSTD_SKIPPABLE_MAGIC].iter().any(|it| start.starts_with(it)) {
-                true => Source::Compressed(Decompressor::new(reader, budget)?),
+                true => {
+                    // Decompression is slower than the disk, and its window needs the memory more than read-ahead does.
+                    drop(reader);
+                    let reader = file.reader_at(bytes.clone(), memory.min(COMPRESSED_READ_BYTES), budget)?;
+                    Source::Compressed(Decompressor::new(reader, budget)?)
+                }
                 false => Source::Plain(reader.into()),
             };
         let mut stream = Self { file: file.clone(), source, position: bytes.start };
@@ -141,6 +149,11 @@ impl Decompressor {
     fn new(mut reader: RangeReader, budget: &ScanMemory) -> Result<Self> {
         let start = reader.fill(MAX_LOOKAHEAD)?;
         let window_log = (!start.starts_with(GZIP_MAGIC)).then(|| zstd_window_log(start));
+        if window_log > Some(MAX_ZSTD_WINDOW_LOG) {
+            return Err(ScanError::Unsupported(
+                "a zstd window of over 16 MiB, as --long and --ultra use,".into(),
+            ));
+        }
         let window = window_log.map_or(0, |log| 1 << log);
         let reserved = budget.reserve(window + DECODER_BYTES, "a compressed file's window")?;
         let input = IoAdapter { reader, error: None };
@@ -188,7 +201,7 @@ impl Decoder {
 /// Returns the base 2 logarithm of the first frame's window, rounded up (RFC 8878, section 3.1.1.1).
 fn zstd_window_log(start: &[u8]) -> u32 {
     const SINGLE_SEGMENT: u8 = 0x20;
-    const MAX_WINDOW_LOG: u32 = 31;
+
     let window = match *start {
         _ if !start.starts_with(ZSTD_MAGIC) => 0,
         [_, _, _, _, flags, descriptor, ..] if flags & SINGLE_SEGMENT == 0 => {
@@ -196,5 +209,5 @@ fn zstd_window_log(start: &[u8]) -> u32 {
         }
         _ => zstd::zstd_safe::get_frame_content_size(start).ok().flatten().unwrap_or(0),
     };
-    (u64::BITS - window.saturating_sub(1).leading_zeros()).clamp(MIN_ZSTD_WINDOW_LOG, MAX_WINDOW_LOG)
+    (u64::BITS - window.saturating_sub(1).leading_zeros()).max(MIN_ZSTD_WINDOW_LOG)
 }

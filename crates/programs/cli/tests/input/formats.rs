@@ -187,6 +187,10 @@ for name, options in [('a.csv.gz', 'COMPRESSION gzip'), ('a.tsv.zst', "COMPRESSI
                       ('a.jsonl', 'FORMAT json'), ('a.json.gz', 'FORMAT json, COMPRESSION gzip'),
                       ('bare.txt', "FORMAT csv, HEADER false, DELIMITER '|', NULL 'NA'")]:
     duckdb.sql(f"COPY rows TO '{name}' ({options})")
+# The frame's header asks for the 4 MiB window of zstd's levels 9 to 16.
+with open('a.tsv.zst', 'r+b') as file:
+    assert file.read(5)[4] & 0x20 == 0
+    file.write(bytes([(22 - 10) << 3]))
 "#;
     write(&cluster, "in", script);
     let sql = "SELECT flag, word, count(small), sum(big), max(cents)::DECIMAL(9, 2), min(day), max(moment) FROM t \
