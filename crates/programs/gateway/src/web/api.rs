@@ -5,6 +5,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE};
@@ -27,8 +28,12 @@ const CACHE_LIFETIME: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct OverviewCache(Mutex<Option<(Instant, Json)>>);
 
-pub async fn overview(State(poller): State<Arc<ClusterPoller>>, headers: HeaderMap) -> Response {
-    let mut latest = poller.overview.0.lock();
+pub async fn overview(
+    State(poller): State<Arc<ClusterPoller>>,
+    Extension(cache): Extension<Arc<OverviewCache>>,
+    headers: HeaderMap,
+) -> Response {
+    let mut latest = cache.0.lock();
     latest.take_if(|(made, _)| made.elapsed() > CACHE_LIFETIME);
     let (_, json) = latest.get_or_insert_with(|| (Instant::now(), Json::new(&describe(&poller.view()))));
     json.clone().respond(&headers)

@@ -5,13 +5,11 @@
 //! current ones.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -22,7 +20,6 @@ use serde::Serialize;
 use tidewater_client::{TableSummary, WorkerState, WorkerStatus};
 use tidewater_types::{FailureKind, JobReport, JobState};
 
-use super::poller::ClusterPoller;
 use super::view::{ClusterView, JobView, WorkerHealth};
 
 type Labels = Vec<(&'static str, String)>;
@@ -118,16 +115,16 @@ impl JobCounters {
     }
 }
 
-pub async fn scrape(State(poller): State<Arc<ClusterPoller>>) -> Result<impl IntoResponse, StatusCode> {
-    let (view, mut registry, mut text) = (poller.view(), Registry::with_prefix("tidewater"), String::new());
+pub fn render(view: &ClusterView, counters: &JobCounters) -> Result<Response, StatusCode> {
+    let (mut registry, mut text) = (Registry::with_prefix("tidewater"), String::new());
     let answers = [(vec![], view.is_current().into())];
     gauge(&mut registry, "leader_answers", "Whether a leader, and so a majority, has just answered", answers);
-    poller.counters.register(&mut registry);
+    counters.register(&mut registry);
     if view.is_current() {
-        register_view(&mut registry, &view);
+        register_view(&mut registry, view);
     }
     prometheus_text::encode(&mut text, &registry).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
-    Ok(([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], text))
+    Ok(([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], text).into_response())
 }
 
 fn register_view(registry: &mut Registry, view: &ClusterView) {

@@ -21,8 +21,9 @@ use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
 };
 use axum::http::{HeaderValue, StatusCode};
+use axum::response::Response;
 use axum::routing::{get, post};
-use axum::{Router, middleware};
+use axum::{Extension, Router, middleware};
 use tower_http::limit::RequestBodyLimitLayer;
 use tower_http::set_header::SetResponseHeaderLayer;
 use tower_http::timeout::TimeoutLayer;
@@ -66,9 +67,9 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
     });
     let header = |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
     files
-        .route("/api/overview", get(api::overview))
+        .route("/api/overview", get(api::overview).layer(Extension(Arc::<api::OverviewCache>::default())))
         .route("/api/jobs/{id}", get(api::job))
-        .route("/metrics", get(metrics::scrape))
+        .route("/metrics", get(scrape))
         .route(auth::SIGN_OUT, post(auth::sign_out))
         .fallback((StatusCode::NOT_FOUND, "there is nothing here: the page is at /\n"))
         // Whatever is routed above this line needs the token, and only the probes are below it.
@@ -82,6 +83,10 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .layer(header(REFERRER_POLICY, "same-origin"))
         .layer(header(CACHE_CONTROL, "no-store"))
         .with_state(ClusterPoller::start(gateway.client.clone()))
+}
+
+async fn scrape(State(poller): State<Arc<ClusterPoller>>) -> Result<Response, StatusCode> {
+    metrics::render(&poller.view(), &poller.counters)
 }
 
 /// This route needs no token, so its response must not reveal any address.

@@ -15,7 +15,6 @@ use tidewater_client::{Client, JobSummary, Result};
 use tidewater_types::JobState;
 use tokio::time::sleep;
 
-use super::api::OverviewCache;
 use super::metrics::JobCounters;
 use super::view::{ClusterView, JobView};
 
@@ -31,17 +30,11 @@ pub struct ClusterPoller {
     client: Client,
     view: Mutex<Arc<ClusterView>>,
     pub counters: JobCounters,
-    pub overview: OverviewCache,
 }
 
 impl ClusterPoller {
     pub fn start(client: Client) -> Arc<Self> {
-        let poller = Arc::new(Self {
-            client,
-            view: Mutex::default(),
-            counters: JobCounters::default(),
-            overview: OverviewCache::default(),
-        });
+        let poller = Arc::new(Self { client, view: Mutex::default(), counters: JobCounters::default() });
         let task = poller.clone();
         tokio::spawn(async move { tokio::join!(task.poll_leader(), task.probe_workers_without_leader()) });
         poller
