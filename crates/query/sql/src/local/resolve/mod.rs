@@ -4,34 +4,34 @@
 //! result is a leaf. Every node above the leaves is built again with real types. Its columns correspond to those
 //! of the untyped node by position, and have names that are unique in the whole plan.
 
+mod expressions;
+
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::datasource::provider_as_source;
-use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion_common::{
     DFSchema, DFSchemaRef, JoinConstraint, JoinType, Result, ScalarValue, internal_err, not_impl_err,
     plan_err,
 };
-use datafusion_expr::expr::{AggregateFunction, Exists, InSubquery, SetComparison, Sort, WindowFunction};
+use datafusion_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion_expr::utils::{conjunction, split_conjunction};
 use datafusion_expr::{
-    Aggregate, BinaryExpr, Distinct, DistinctOn, Expr, ExprSchemable, Filter, GroupingSet, Join, LogicalPlan,
-    LogicalPlanBuilder, Operator, Subquery, Union, Values, Window, WindowFunctionDefinition, binary_expr,
-    lit,
+    Aggregate, Distinct, DistinctOn, Expr, ExprSchemable, Filter, GroupingSet, Join, LogicalPlan,
+    LogicalPlanBuilder, Union, Values, Window, WindowFunctionDefinition, lit,
 };
 use tidewater_expr::ScalarExpr;
 
+use self::expressions::comparable;
 use super::LocalPlan;
 use super::functions::{self, TypedCall};
 use super::input::{InputId, InputProvider};
-use super::scalar::{Operands, Value};
+use super::scalar::Value;
 use crate::context::Context;
 use crate::lower::{self, ExprLowerer};
-use crate::names::{UniqueNames, column, display_name, without_id};
+use crate::names::{UniqueNames, column};
 use crate::pushdown::{GroupingKeys, RowRange, WorkerQuery, as_aggregate, push_down, reads_other_plans};
-use crate::typed::TypedExpr;
-use crate::{coerce, rules, time_zone};
+use crate::{coerce, rules};
 
 /// A query may run at most this many jobs. Each use of a CTE counts, unless it makes the same job.
 const MAX_JOBS: usize = 64;
@@ -391,171 +391,6 @@ impl<'a> Resolver<'a> {
         let results = cast_results(results, &plan)?;
         self.project(plan, [input.values, results].concat())
     }
-
-    fn call_filter(&mut self, filter: Option<&Expr>, columns: &Columns) -> Result<Option<Box<Expr>>> {
-        filter.map(|filter| Ok(self.condition(filter, columns, false)?.into())).transpose()
-    }
-
-    fn values<'e>(
-        &mut self,
-        exprs: impl IntoIterator<Item = &'e Expr>,
-        columns: &Columns,
-    ) -> Result<Vec<Value>> {
-        exprs.into_iter().map(|expr| self.value(expr, columns)).collect()
-    }
-
-    /// Resolves expressions that are compared for equality or order.
-    fn keys<'e>(
-        &mut self,
-        exprs: impl IntoIterator<Item = &'e Expr>,
-        columns: &Columns,
-    ) -> Result<Vec<Value>> {
-        self.values(exprs, columns)?.iter().map(comparable).collect()
-    }
-
-    fn sort_keys(&mut self, order: &[Sort], columns: &Columns) -> Result<Vec<Sort>> {
-        let keys = self.keys(order.iter().map(|key| &key.expr), columns)?;
-        Ok(order.iter().zip(keys).map(|(key, value)| key.with_expr(value.expr)).collect())
-    }
-
-    /// As on the workers, rows that tie are ordered by their columns, so that every run gives the same order.
-    fn sort_keys_without_ties(&mut self, order: &[Sort], columns: &Columns) -> Result<Vec<Sort>> {
-        let sortable =
-            columns.values.iter().filter(|value| !value.storage.is_nested() && !value.storage.is_null());
-        let tie_breakers = sortable.map(|value| value.expr.clone().sort(true, false));
-        Ok(self.sort_keys(order, columns)?.into_iter().chain(tie_breakers).collect())
-    }
-
-    fn value(&mut self, expr: &Expr, columns: &Columns) -> Result<Value> {
-        match expr {
-            Expr::Alias(alias) => {
-                Ok(Value { name: without_id(&alias.name).into(), ..self.value(&alias.expr, columns)? })
-            }
-            // A bare column may have any type, as long as nothing computes with it.
-            Expr::Column(column)
-                if let Some(value) = columns.get(column)
-                    && time_zone::in_session(&value.storage).is_none() =>
-            {
-                Ok(value.clone())
-            }
-            _ => {
-                let mut operands = Operands::default();
-                let expr = self.over_operands(expr, columns, &mut operands)?;
-                operands.wrap(operands.lowerer(self.context).typed(&expr)?, &display_name(&expr))
-            }
-        }
-    }
-
-    /// Resolves a condition. The optimizer must see the conjuncts that it can turn into joins: subqueries,
-    /// references to an enclosing query, and equalities if `is_join`. The others stay together in one function, in
-    /// which an earlier one guards a later one.
-    fn condition(&mut self, condition: &Expr, columns: &Columns, is_join: bool) -> Result<Expr> {
-        let is_join_key = |it: &Expr| {
-            matches!(it, Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::IsNotDistinctFrom, right })
-                if (left.any_column_refs() || left.contains_outer()) && (right.any_column_refs() || right.contains_outer()))
-        };
-        let (visible, opaque): (Vec<_>, Vec<_>) = split_conjunction(condition)
-            .into_iter()
-            .partition(|it| reads_other_plans(it) || is_join && is_join_key(it));
-        let mut conjuncts = Vec::new();
-        for conjunct in conjunction(opaque.into_iter().cloned()).iter().chain(visible) {
-            conjuncts.push(match conjunct {
-                Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_join_key(conjunct) => {
-                    let [left, right] =
-                        Value::compared(self.value(left, columns)?, self.value(right, columns)?)?;
-                    binary_expr(left.expr, *op, right.expr)
-                }
-                _ => self.value(conjunct, columns)?.map(coerce::condition)?.expr,
-            });
-        }
-        Ok(conjunction(conjuncts).expect("a condition has a conjunct"))
-    }
-
-    /// Replaces the columns and subqueries in an expression by columns of `operands`.
-    fn over_operands(&mut self, expr: &Expr, columns: &Columns, operands: &mut Operands) -> Result<Expr> {
-        let replaced = expr.clone().transform_down(|node| {
-            Ok(match self.operand(&node, columns)? {
-                Some(value) => Transformed::new(operands.column_for(value), true, TreeNodeRecursion::Jump),
-                None => Transformed::no(node),
-            })
-        });
-        replaced.data()
-    }
-
-    fn operand(&mut self, node: &Expr, columns: &Columns) -> Result<Option<Value>> {
-        let test = |expr, name: &str| Value {
-            expr,
-            name: name.into(),
-            storage: DataType::Boolean,
-            nominal: DataType::Boolean,
-        };
-        Ok(Some(match node {
-            Expr::Column(column) => match columns.get(column) {
-                Some(value) => value.clone(),
-                None => return internal_err!("the plan has no column {column}"),
-            },
-            Expr::OuterReferenceColumn(_, column) => {
-                match self.outer.iter().rev().find_map(|outer| outer.get(column)) {
-                    Some(value) => outer_reference(value),
-                    None => return not_impl_err!("a reference to an enclosing query in this position"),
-                }
-            }
-            Expr::ScalarSubquery(subquery) => {
-                let Resolved { plan, mut values } = self.subquery(subquery, columns)?;
-                Value { expr: Expr::ScalarSubquery(as_subquery(plan)), ..values.remove(0) }
-            }
-            Expr::Exists(Exists { subquery, negated }) => {
-                let subquery = as_subquery(self.subquery(subquery, columns)?.plan);
-                test(Expr::Exists(Exists { subquery, negated: *negated }), "EXISTS (subquery)")
-            }
-            Expr::InSubquery(InSubquery { expr, subquery, negated }) => {
-                let (expr, subquery) = self.compared_with_subquery(expr, subquery, columns)?;
-                test(Expr::InSubquery(InSubquery { expr, subquery, negated: *negated }), "IN (subquery)")
-            }
-            Expr::SetComparison(comparison) => {
-                let (expr, subquery) =
-                    self.compared_with_subquery(&comparison.expr, &comparison.subquery, columns)?;
-                test(
-                    Expr::SetComparison(SetComparison { expr, subquery, ..comparison.clone() }),
-                    "ANY or ALL (subquery)",
-                )
-            }
-            _ => return Ok(None),
-        }))
-    }
-
-    fn subquery(&mut self, subquery: &Subquery, columns: &Columns) -> Result<Resolved> {
-        self.outer.push(columns.clone());
-        let Resolved { plan, values } = self.node(&subquery.subquery)?;
-        self.outer.pop();
-        self.project(plan, values)
-    }
-
-    fn compared_with_subquery(
-        &mut self,
-        left: &Expr,
-        subquery: &Subquery,
-        columns: &Columns,
-    ) -> Result<(Box<Expr>, Subquery)> {
-        let Resolved { plan, mut values } = self.subquery(subquery, columns)?;
-        let [left, right] = Value::compared(self.value(left, columns)?, values.remove(0))?;
-        Ok((left.expr.into(), as_subquery(self.project(plan, vec![right])?.plan)))
-    }
-}
-
-fn as_subquery(plan: LogicalPlan) -> Subquery {
-    Subquery { outer_ref_columns: plan.all_out_ref_exprs(), subquery: plan.into(), spans: Default::default() }
-}
-
-fn outer_reference(value: &Value) -> Value {
-    let Expr::Column(column) = &value.expr else { return value.clone() };
-    let field = Field::new(&column.name, value.storage.clone(), true);
-    Value { expr: Expr::OuterReferenceColumn(field.into(), column.clone()), ..value.clone() }
-}
-
-/// Normalizes floats. The value keeps its nominal type.
-fn comparable(value: &Value) -> Result<Value> {
-    Ok(Value { nominal: value.nominal.clone(), ..value.map(TypedExpr::comparable)? })
 }
 
 fn null_value() -> Value {
