@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod client_memory;
 mod cluster;
 mod crashes;
 mod identity;

@@ -21,6 +21,7 @@ use datafusion::optimizer::Optimizer;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use datafusion::prelude::SessionConfig;
+use datafusion_common::tree_node::TreeNodeRecursion;
 use datafusion_common::{DataFusionError, Result};
 use datafusion_expr::LogicalPlan;
 use futures::StreamExt;
@@ -35,6 +36,9 @@ pub(crate) use self::resolve::Resolver;
 /// These rules evaluate an expression for rows that a filter or a CASE would have kept from it, where it may fail.
 const UNSAFE_RULES: [&str; 4] =
     ["push_down_filter", "common_sub_expression_eliminate", "FilterPushdown", "FilterPushdown(Post)"];
+/// The sorts set aside a third of the memory for their encoded keys. To break ties, a key includes every column, so it is
+/// larger than DataFusion expects, and with its default of 10 MB a sort fails when it has to spill.
+const MERGE_SHARE_DIVISOR: usize = 3;
 /// A long list of columns is cut off at this length in EXPLAIN.
 const MAX_EXPLAIN_LINE_CHARS: usize = 300;
 
@@ -79,14 +83,26 @@ impl LocalPlan {
         Ok(text.lines().map(line).collect())
     }
 
+    /// Counts the nodes that may sort.
+    fn sorts(&self) -> Result<usize> {
+        let mut sorts = 0;
+        self.plan.apply_with_subqueries(|node| {
+            sorts += usize::from(matches!(node, LogicalPlan::Sort(_) | LogicalPlan::Window(_)));
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        Ok(sorts)
+    }
+
     fn prepare(
         &self,
         inputs: Arc<dyn LocalInputs>,
         memory: ByteCount,
     ) -> Result<(Runtime, SessionState, Arc<dyn ExecutionPlan>)> {
         // One partition keeps the rows of a table in their order.
-        let config =
-            SessionConfig::new().with_target_partitions(1).with_extension(Arc::new(InputsExtension(inputs)));
+        let config = SessionConfig::new()
+            .with_target_partitions(1)
+            .with_sort_spill_reservation_bytes(memory.0 as usize / MERGE_SHARE_DIVISOR / self.sorts()?.max(1))
+            .with_extension(Arc::new(InputsExtension(inputs)));
         let pool = Arc::new(FairSpillPool::new(memory.0 as usize));
         let mut rules = Optimizer::new().rules;
         rules.retain(|rule| !UNSAFE_RULES.contains(&rule.name()));

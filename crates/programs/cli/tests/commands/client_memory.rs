@@ -1,0 +1,28 @@
+//! The memory limit of the part of a query that runs in the client.
+
+use crate::common::{Cluster, Outcome, duckdb};
+
+/// Runs a query over about 140 MB of rows, when its operators may reserve 128 MiB.
+fn run_in_little_memory(cluster: &Cluster, sql: &str) -> Outcome {
+    let input = cluster.path("rows.parquet");
+    duckdb(&format!("COPY (SELECT i, hash(i)::VARCHAR AS s FROM range(4500000) AS r(i)) TO '{input}'"));
+    let (table, output) = (format!("--table=t={input}"), cluster.path("output"));
+    cluster.run(&["run", sql, &table, "--output", &output, "--planning-memory=256MiB"])
+}
+
+#[test]
+fn a_sort_that_does_not_fit_spills() {
+    let cluster = Cluster::start(1);
+    run_in_little_memory(&cluster, "SELECT i, s FROM t ORDER BY s").succeeded();
+    let output = format!("'{}/*.parquet'", cluster.path("output"));
+    let pairs = format!("SELECT i, s < lag(s) OVER () AS is_out_of_order FROM {output}");
+    let check = "count(DISTINCT i) = 4500000 AND count(*) = 4500000 AND NOT bool_or(is_out_of_order)";
+    assert_eq!(duckdb(&format!("SELECT {check} FROM ({pairs})")), duckdb("SELECT true"));
+}
+
+#[test]
+fn a_join_that_does_not_fit_is_refused() {
+    let cluster = Cluster::start(1);
+    let sql = "SELECT a.i, b.s FROM t AS a FULL JOIN t AS b ON a.s = b.s";
+    run_in_little_memory(&cluster, sql).ended_with(3, "raise --planning-memory");
+}
