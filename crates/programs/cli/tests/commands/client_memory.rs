@@ -13,7 +13,7 @@ fn run_in_little_memory(cluster: &Cluster, sql: &str) -> Outcome {
 #[test]
 fn a_sort_that_does_not_fit_spills() {
     let cluster = Cluster::start(1);
-    run_in_little_memory(&cluster, "SELECT i, s FROM t ORDER BY s").succeeded();
+    run_in_little_memory(&cluster, "SELECT i, s FROM t ORDER BY s, s || s").succeeded();
     let output = format!("'{}/*.parquet'", cluster.path("output"));
     let pairs = format!("SELECT i, s < lag(s) OVER () AS is_out_of_order FROM {output}");
     let check = "count(DISTINCT i) = 4500000 AND count(*) = 4500000 AND NOT bool_or(is_out_of_order)";

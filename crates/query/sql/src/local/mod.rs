@@ -36,8 +36,10 @@ pub(crate) use self::resolve::Resolver;
 /// These rules evaluate an expression for rows that a filter or a CASE would have kept from it, where it may fail.
 const UNSAFE_RULES: [&str; 4] =
     ["push_down_filter", "common_sub_expression_eliminate", "FilterPushdown", "FilterPushdown(Post)"];
-/// The sorts set aside a third of the memory for their encoded keys. To break ties, a key includes every column, so it is
-/// larger than DataFusion expects, and with its default of 10 MB a sort fails when it has to spill.
+/// Up to this size, a sort orders its rows as one batch. Otherwise it merges its batches by encoded keys, which include
+/// every column to break ties, and may not fit. The rows count twice, so a column stays within Arrow's 2 GiB.
+const SORT_IN_PLACE_BYTES: usize = 4 << 30;
+/// The sorts set aside a third of the memory for the encoded keys of their merges.
 const MERGE_SHARE_DIVISOR: usize = 3;
 /// A long list of columns is cut off at this length in EXPLAIN.
 const MAX_EXPLAIN_LINE_CHARS: usize = 300;
@@ -102,6 +104,7 @@ impl LocalPlan {
         let config = SessionConfig::new()
             .with_target_partitions(1)
             .with_sort_spill_reservation_bytes(memory.0 as usize / MERGE_SHARE_DIVISOR / self.sorts()?.max(1))
+            .with_sort_in_place_threshold_bytes(SORT_IN_PLACE_BYTES)
             .with_extension(Arc::new(InputsExtension(inputs)));
         let pool = Arc::new(FairSpillPool::new(memory.0 as usize));
         let mut rules = Optimizer::new().rules;
