@@ -99,7 +99,7 @@ fn worker(worker: &WorkerStatus, view: &ClusterView) -> Value {
     json!({
         "id": member.id.to_string(),
         "address": member.address,
-        "label": member.failure_domain,
+        "failure_domain": member.failure_domain,
         "health": WorkerHealth::of(worker),
         "slow": worker.slowness.map(|it| json!({"resource": it.metric.resource(), "relative_rate": it.relative_rate()})),
         "excluded": worker.exclusion.as_ref().map(|it| json!({"job": it.job.to_string(), "reason": it.reason, "ended_s_ago": it.ago.as_secs()})),

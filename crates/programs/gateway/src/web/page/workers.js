@@ -84,7 +84,7 @@ function details(worker, cluster) {
     : worker.health === 'slow' ? `slow ${worker.slow.resource}, ${percent(worker.slow.relative_rate)} of the others’ rate`
     : worker.id === cluster.leader && !cluster.isStale ? `leader, term ${cluster.term}` : worker.health;
   return h('div.details',
-    h('p', h('b', worker.id), h('span.badge', { class: worker.health }, state), h('code', worker.address), h('small', worker.label)),
+    h('p', h('b', worker.id), h('span.badge', { class: worker.health }, state), h('code', worker.address), h('small', worker.failure_domain)),
     worker.excluded && h('p.reason', exclusion(worker)),
     isMeasured(worker) && worker.health !== 'down' ? facts('gauges', [
       ['Memory', [meter(SCALES.Memory.share(worker)), `${bytes(worker.rss_bytes)} of ${bytes(worker.memory_bytes)}`], `peak ${bytes(worker.peak_rss_bytes)}`],
