@@ -170,12 +170,13 @@ spec:
       containers:
         - name: gateway
           image: tidewater:0.1.0
-          args: [serve, --config=/etc/tidewater/settings/tidewater.toml]
+          # Each query may take 512 MiB in a child process, so seven and the gateway itself fit in the limit below.
+          args: [serve, --config=/etc/tidewater/settings/tidewater.toml, --max-queries=7]
           envFrom:
             - secretRef: {name: tidewater-s3, optional: true}
           resources:
-            requests: {cpu: 500m, memory: 2Gi}
-            limits: {memory: 2Gi}
+            requests: {cpu: 500m, memory: 4Gi}
+            limits: {memory: 4Gi}
           ports:
             - {name: flight, containerPort: 7441}
             - {name: web, containerPort: 7442}
