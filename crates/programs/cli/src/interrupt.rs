@@ -1,5 +1,8 @@
 //! Handles Ctrl-C. The first press asks for a clean stop, and the second exits immediately.
 
+use std::io;
+
+use rustix::process::{Signal, getpid, kill_process};
 use tidewater_types::{Failure, FailureKind};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -19,6 +22,14 @@ impl Interrupts {
             }
         });
         Ok(Self(counted))
+    }
+
+    /// Makes the end of standard input count as one press.
+    pub fn raise_at_end_of_input(&self) {
+        std::thread::spawn(|| {
+            let _ = io::copy(&mut io::stdin(), &mut io::sink());
+            let _ = kill_process(getpid(), Signal::INT);
+        });
     }
 
     /// Waits until Ctrl-C has been pressed this many times in total.

@@ -179,6 +179,9 @@ pub struct RunArgs {
     /// Print the job's id once it is accepted, and do not wait. See `job wait`
     #[arg(long, requires = "cluster", conflicts_with_all = ["output", "report"])]
     pub detach: bool,
+    /// Cancel the query when standard input closes, so that it cannot outlive the program that started it
+    #[arg(long, conflicts_with = "detach")]
+    pub cancel_on_eof: bool,
     /// Make retries idempotent: the same ID gives the same job. It is refused with other SQL, input or
     /// options
     #[arg(long, value_name = "ID")]

@@ -25,6 +25,9 @@ const LARGE_LOCAL_SCAN: ByteCount = ByteCount::mib(10 << 10);
 /// Runs each statement of the text in turn, and stops at the first that fails.
 pub async fn run(mut args: RunArgs) -> Result<()> {
     let interrupts = Interrupts::listen()?;
+    if args.cancel_on_eof {
+        interrupts.raise_at_end_of_input();
+    }
     let name = JobIdentity::new(args.request_id.as_deref());
     // The options for the result apply to the last statement, but are checked before the first one runs.
     let monitor = interrupts.guard(JobMonitor::new(name.id, std::mem::take(&mut args.delivery))).await?;
