@@ -39,8 +39,10 @@ impl AllowedPaths {
     }
 
     /// Each prefix is a folder or an `s3://` URL, and matches whole names: `/data` does not allow `/database`.
+    /// `s3://*` allows every bucket.
     pub fn only(prefixes: &[String]) -> Result<Self, Failure> {
         let parse = |prefix: &String| match prefix.strip_prefix(S3_SCHEME).map(Path::new) {
+            Some(key) if key == Path::new("*") => Ok(Prefix::Objects(PathBuf::new())),
             Some(key) if key.file_name().is_some() && has_no_parent_component(key) => {
                 Ok(Prefix::Objects(key.into()))
             }
