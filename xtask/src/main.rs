@@ -1,5 +1,7 @@
 //! The project's development tasks, run as `cargo xtask TASK`.
 
+mod spark;
+
 use std::path::Path;
 use std::process::{Command, ExitCode};
 use std::{env, fs};
@@ -7,12 +9,15 @@ use std::{env, fs};
 const USAGE: &str = "\
 Usage: cargo xtask TASK
 
-  test [ARGS]   Install what the tests need, and run them all. ARGS go to `cargo test`
+  test [ARGS]   Install what the tests need, and run them all. With ARGS, run only `cargo test ARGS`
+  spark         Build the jars of the Spark plug-in, in target/spark
+  spark test [ARGS]
+                Build them, and test them with PySpark. ARGS go to pytest
   bench [ARGS]  Time Tidewater against DuckDB, Spark and other peers. See `cargo xtask bench --help`
   fuzz TARGET [ARGS]
                 Fuzz a target of tools/fuzz for five minutes, guided by coverage. ARGS go to libFuzzer
-  setup         Only install what the tests need: Python packages, Java, an S3 server, systemd, QEMU,
-                Chromium and Prometheus
+  setup         Only install what the tests need: Python packages, Java, Maven, an S3 server, systemd,
+                QEMU, Chromium and Prometheus
   lint          Check the formatting, and run clippy";
 
 type TaskResult = Result<(), String>;
@@ -26,6 +31,10 @@ fn main() -> ExitCode {
         ["bench", ref rest @ ..] => bench(&root, &started_in, rest),
         ["test", ref rest @ ..] => test(rest),
         ["fuzz", target, ref rest @ ..] => fuzz(target, rest),
+        ["spark"] => {
+            build().and_then(|()| spark::build_jars(Path::new("target/release/tidewater")).map(drop))
+        }
+        ["spark", "test", ref rest @ ..] => setup().and_then(|()| build()).and_then(|()| spark::test(rest)),
         ["setup"] => setup(),
         ["lint"] => lint(),
         _ => Err(USAGE.into()),
@@ -42,7 +51,12 @@ fn main() -> ExitCode {
 fn test(arguments: &[&str]) -> TaskResult {
     setup()?;
     let test = ["test", "--release", "--config=.cargo/checks.toml", "--workspace", "--no-fail-fast"];
-    run("cargo", &[&test, arguments].concat())
+    let outcome = run("cargo", &[&test, arguments].concat());
+    if arguments.is_empty() { outcome.and(spark::test(&[])) } else { outcome }
+}
+
+fn build() -> TaskResult {
+    run("cargo", &["build", "--release"])
 }
 
 /// Paths among the arguments are relative to where the command was typed.
@@ -86,6 +100,7 @@ fn setup() -> TaskResult {
     install("target/venv", "xtask/requirements.txt")?;
     install("target/spark-4.1-venv", "xtask/spark-4.1-requirements.txt")?;
     install_for_storage()?;
+    spark::install()?;
     install_lake_jars()?;
     install_for_deployment()?;
     install_for_monitoring()
@@ -108,9 +123,6 @@ fn install_lake_jars() -> TaskResult {
     const JARS: &str = "target/tools/lake-jars";
     if Path::new(JARS).exists() {
         return Ok(());
-    }
-    if !succeeds("mvn", &["--version"]) {
-        apt_install(&["maven"])?;
     }
     let groups = "-DincludeGroupIds=io.delta,io.unitycatalog,org.apache.iceberg";
     let output = format!("-DoutputDirectory=../{JARS}");

@@ -1,0 +1,153 @@
+package tidewater.spark.cluster
+
+import java.nio.file.Files
+import java.util.concurrent.{Executors, TimeUnit}
+
+import scala.annotation.tailrec
+import scala.collection.mutable
+import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
+import scala.util.{Failure, Success, Try}
+
+import com.fasterxml.jackson.databind.ObjectMapper
+import org.apache.spark.{SparkConf, TidewaterInternals}
+import org.slf4j.LoggerFactory
+
+import tidewater.spark.TidewaterException
+
+/**
+ * The driver's view of the workers that run beside the executors.
+ *
+ * The first worker to register founds the cluster, and the others join it. When an executor is lost, its worker is
+ * removed from the cluster, so that losses over a long application do not add up to a majority. If a majority is lost
+ * all the same, a new *generation* begins: every worker starts again with an empty folder and a new port. The cluster
+ * holds nothing that cannot be computed again.
+ */
+private final class EmbeddedCluster(conf: SparkConf) {
+  import EmbeddedCluster._
+
+  private val binary = Binary(conf)
+  private val credentials = TidewaterInternals.createPrivateFolder(conf).resolve("credentials")
+  binary.run("credentials", "new", credentials.toString)
+  private val workerCredentials =
+    Seq("ca.pem", "node.pem").map(name => name -> Files.readString(credentials.resolve(name))).toMap
+  private val repairs = Executors.newSingleThreadScheduledExecutor { work =>
+    val thread = new Thread(work, "tidewater-repairs")
+    thread.setDaemon(true)
+    thread
+  }
+
+  // This object's lock guards the rest, and is never held while a command runs.
+  private val executors = mutable.Set.empty[String]
+  /** The address of each executor's worker in this generation, oldest first. */
+  private val workers = mutable.LinkedHashMap.empty[String, String]
+  private var generation = 0
+  private var losses = 0
+  /** The executors and workers that a query has already waited for. */
+  private var awaited: Option[Snapshot] = None
+
+  def currentGeneration: Int = synchronized(generation)
+
+  def addExecutor(id: String): Unit = synchronized(executors += id)
+
+  def removeExecutor(id: String): Unit = synchronized {
+    executors -= id
+    removeWorker(id)
+  }
+
+  def register(executorId: String, address: String): Assignment = synchronized {
+    removeWorker(executorId)
+    val peers = workers.values.take(MaxSeeds).toList
+    workers(executorId) = address
+    Assignment(generation, peers, workerCredentials)
+  }
+
+  /** Waits until every executor's worker has joined. After `timeout`, the workers that have joined must do. */
+  def connect(timeout: FiniteDuration, checkCancelled: () => Unit): Connection = {
+    val deadline = timeout.fromNow
+    @tailrec def await(): Snapshot = {
+      checkCancelled()
+      val state = snapshot
+      if (synchronized(awaited).contains(state) || isComplete(state) || deadline.isOverdue()) state
+      else {
+        Thread.sleep(PollInterval.toMillis)
+        await()
+      }
+    }
+    val state = await()
+    if (state.addresses.isEmpty) throw new TidewaterException(s"No executor has started a worker within $timeout.")
+    synchronized { awaited = Some(state) }
+    new Connection {
+      override def arguments: Seq[String] = argumentsFor(state)
+      override def isEmbedded: Boolean = true
+      override def hasLostWorkers: Boolean = snapshot.losses != state.losses
+      override def isReplaced: Boolean = currentGeneration != state.generation
+    }
+  }
+
+  def stop(): Unit = repairs.shutdownNow()
+
+  private def snapshot = synchronized(Snapshot(generation, losses, executors.size, workers.values.toList))
+
+  private def isComplete(state: Snapshot): Boolean =
+    state.addresses.size >= state.executors.max(1) && members(state, 1.second).toOption.exists { members =>
+      state.addresses.toSet.subsetOf(members.filter(_.isUp).map(_.address).toSet)
+    }
+
+  private def removeWorker(executorId: String): Unit = if (workers.remove(executorId).nonEmpty) {
+    losses += 1
+    if (workers.isEmpty) startGeneration(generation) else scheduleRepair(Duration.Zero)
+  }
+
+  private def startGeneration(after: Int): Unit = synchronized {
+    if (generation == after) {
+      generation += 1
+      losses += 1
+      workers.clear()
+    }
+  }
+
+  private def scheduleRepair(delay: FiniteDuration): Unit =
+    Try(repairs.schedule((() => repair()): Runnable, delay.toMillis, TimeUnit.MILLISECONDS))
+
+  private def repair(): Unit = {
+    val state = snapshot
+    if (state.addresses.isEmpty) return
+    members(state, MajorityTimeout) match {
+      case Failure(error) =>
+        log.warn(s"Tidewater's workers have lost their majority, and found a new cluster. ${error.getMessage}")
+        startGeneration(state.generation)
+      case Success(members) =>
+        val registered = snapshot.addresses.toSet
+        val lost = members.filterNot(member => registered(member.address))
+        // A worker can be removed only once the leader has declared it dead, so this looks again until none is left.
+        lost.filterNot(_.isUp).foreach(member => Try(run(state, MajorityTimeout, "remove", member.id)))
+        if (lost.nonEmpty && currentGeneration == state.generation) scheduleRepair(RepairInterval)
+    }
+  }
+
+  private def members(state: Snapshot, timeout: FiniteDuration): Try[Seq[Member]] = Try {
+    new ObjectMapper().readTree(run(state, timeout, "status", "--json")).path("workers").asScala.toSeq.map { worker =>
+      Member(worker.path("id").asText, worker.path("address").asText, worker.path("state").asText == "up")
+    }
+  }
+
+  private def run(state: Snapshot, timeout: FiniteDuration, command: String*): String =
+    binary.run(Seq("cluster") ++ command ++ argumentsFor(state) :+ s"--leader-timeout=${timeout.toSeconds}s": _*)
+
+  private def argumentsFor(state: Snapshot) =
+    Seq(s"--cluster=${state.addresses.take(MaxSeeds).mkString(",")}", s"--credentials=$credentials")
+}
+
+private object EmbeddedCluster {
+  private final case class Snapshot(generation: Int, losses: Int, executors: Int, addresses: Seq[String])
+
+  private final case class Member(id: String, address: String, isUp: Boolean)
+
+  private val log = LoggerFactory.getLogger(classOf[EmbeddedCluster])
+  /** The number of addresses that a client or a new worker is given. Any one that is alive is enough. */
+  private val MaxSeeds = 8
+  private val MajorityTimeout = 15.seconds
+  private val PollInterval = 100.millis
+  private val RepairInterval = 1.second
+}

@@ -1,0 +1,84 @@
+package tidewater.spark.execution
+
+import scala.jdk.CollectionConverters._
+
+import com.fasterxml.jackson.databind.JsonNode
+import org.apache.hadoop.fs.Path
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute}
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import org.apache.spark.sql.execution.{LeafExecNode, SQLExecution}
+import org.apache.spark.sql.execution.metric.{SQLMetric, SQLMetrics}
+
+import tidewater.spark.{Settings, TidewaterException}
+import tidewater.spark.plan.{AggregationJob, PushDownAggregates}
+
+/** Runs a job when an action first needs its rows. Spark's tasks then read the result from the staging folder. */
+final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: AggregationJob) extends LeafExecNode {
+  import TidewaterAggregateExec._
+
+  override lazy val metrics: Map[String, SQLMetric] = ReportedMetrics.map { metric =>
+    val create = if (metric.isSize) SQLMetrics.createSizeMetric(_, _, -1) else SQLMetrics.createMetric _
+    metric.key -> create(sparkContext, metric.description)
+  }.toMap + (Fallbacks -> SQLMetrics.createMetric(sparkContext, "number of fallbacks to Spark"))
+
+  override protected def doExecute(): RDD[InternalRow] = new DeferredRDD(sparkContext, () => runOrFallBack())
+
+  override def simpleString(maxFields: Int): String = s"$nodeName $job"
+
+  override protected def stringArgs: Iterator[Any] = Iterator(job)
+
+  private def runOrFallBack(): RDD[InternalRow] =
+    try {
+      StagingArea(session).withFolder { folder =>
+        val (result, report) = new JobRunner(session, job, folder).run()
+        post(ReportedMetrics.map(metric => metric.key -> metric.read(report)))
+        toRdd(job.finish(read(result)))
+      }
+    } catch {
+      case failure: TidewaterException if Settings(session).mayFallBack =>
+        logWarning(s"Falling back to Spark for an aggregation. ${failure.getMessage}")
+        post(Seq(Fallbacks -> 1L))
+        toRdd(job.original)
+    }
+
+  private def read(result: Path): LogicalPlan = {
+    // The session's settings for its own input must not apply to these files.
+    val options =
+      Map("datetimeRebaseMode" -> "CORRECTED", "ignoreMissingFiles" -> "false", "ignoreCorruptFiles" -> "false")
+    val reader = session.read.schema(DataTypeUtils.fromAttributes(job.resultColumns)).options(options)
+    val files = reader.parquet(result.toString).queryExecution.analyzed
+    Project(files.output.zip(job.resultColumns).map { case (read, as) => Alias(read, as.name)(as.exprId) }, files)
+  }
+
+  private def toRdd(plan: LogicalPlan): RDD[InternalRow] = {
+    val execution = session.sessionState.executePlan(plan)
+    PushDownAggregates.suspended(execution.executedPlan)
+    execution.toRdd
+  }
+
+  private def post(values: Seq[(String, Long)]): Unit = {
+    values.foreach { case (key, value) => metrics(key).set(value) }
+    val execution = sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY)
+    SQLMetrics.postDriverMetricUpdates(sparkContext, execution, values.map { case (key, _) => metrics(key) })
+  }
+}
+
+private object TidewaterAggregateExec {
+  final case class ReportedMetric(key: String, description: String, isSize: Boolean, read: JsonNode => Long)
+
+  val Fallbacks = "numFallbacks"
+
+  val ReportedMetrics: Seq[ReportedMetric] = Seq(
+    ReportedMetric("numInputRows", "number of input rows", isSize = false, _.at("/input/rows").asLong),
+    ReportedMetric("inputSize", "input size", isSize = true, _.at("/input/bytes").asLong),
+    ReportedMetric("numOutputRows", "number of output rows", isSize = false, _.at("/output/rows").asLong),
+    ReportedMetric("outputSize", "output size", isSize = true, _.at("/output/bytes").asLong),
+    ReportedMetric("shuffleSize", "shuffle size", isSize = true, _.at("/shuffle/bytes").asLong),
+    ReportedMetric("spillSize", "spill size", isSize = true, spilledBytes),
+    ReportedMetric("numRedoneTasks", "number of recomputed tasks", isSize = false, _.at("/redone/tasks").asLong))
+
+  private def spilledBytes(report: JsonNode) = report.path("workers").asScala.map(_.path("spilled_bytes").asLong).sum
+}

@@ -1,0 +1,84 @@
+package tidewater.spark.plan
+
+import scala.collection.mutable
+
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan}
+import org.apache.spark.sql.execution.datasources.LogicalRelation
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
+
+import tidewater.spark.Unsupported
+import tidewater.spark.scan.{FileList, TableScan}
+
+/**
+ * The rows below an aggregation: projections and filters over one table.
+ *
+ * Spark plans them as it would for itself, and its physical plan is what is translated. So Spark, Delta and Iceberg
+ * choose the files, and a filter that they apply in full, such as one on partition columns, may be any expression.
+ */
+final class JobInput(plan: LogicalPlan, session: SparkSession) {
+  private val physical: SparkPlan = {
+    val state = session.sessionState
+    state.planner.plan(ReturnAnswer(state.optimizer.execute(JobInput.simplify(plan)))).next()
+  }
+  private val scan = TableScan(physical.collectLeaves().head)
+  private val conditions = mutable.Buffer.empty[String]
+
+  /** Translates expressions over the output of `plan`. */
+  val translator: ExpressionTranslator = renamed(plan.output.zip(physical.output), translate(physical))
+
+  def whereClause: String = if (conditions.isEmpty) "" else conditions.mkString(" WHERE ", " AND ", "")
+
+  /** The files, with the columns that the translated expressions have used so far. */
+  def fileList: FileList = scan.fileList
+
+  private def translate(node: SparkPlan): ExpressionTranslator = node match {
+    case ProjectExec(columns, child) =>
+      val values = columns.map {
+        case alias: Alias => alias.toAttribute -> alias.child
+        case column => column.toAttribute -> column
+      }
+      renamed(values, translate(child))
+    case FilterExec(condition, child) =>
+      Unsupported.when(condition.exists(JobInput.matchesZeroOrNaN), "Spark's own filter may skip -0 or NaN")
+      val below = translate(child)
+      conditions += below.sql(condition)
+      below
+    case _ if node.children.isEmpty => new ExpressionTranslator(scan.column)
+    case _ => throw Unsupported(s"its input has the operator ${node.nodeName}")
+  }
+
+  private def renamed(columns: Seq[(Attribute, Expression)], below: ExpressionTranslator) = {
+    val values = AttributeMap(columns)
+    val translated = mutable.Map.empty[ExprId, String]
+    new ExpressionTranslator(column => translated.getOrElseUpdate(column.exprId, below.sql(values(column))))
+  }
+}
+
+private object JobInput {
+
+  /** In SQL -0 equals 0 and NaN equals itself, but not in the filters by which Spark skips parts of a Parquet file. */
+  def matchesZeroOrNaN(condition: Expression): Boolean = condition match {
+    case _: EqualTo | _: EqualNullSafe | _: In | _: GreaterThanOrEqual | _: LessThanOrEqual =>
+      condition.children.exists(_.isInstanceOf[Attribute]) && condition.children.exists {
+        case Literal(value: Number, dataType) =>
+          ExpressionTranslator.isFloat(dataType) && (value.doubleValue == 0 || value.doubleValue.isNaN)
+        case _ => false
+      }
+    case _ => false
+  }
+
+  /** Checks the plan's shape, and drops any repartitioning, which no allowed expression or function can observe. */
+  def simplify(plan: LogicalPlan): LogicalPlan = {
+    Unsupported.when(plan.expressions.exists(SubqueryExpression.hasSubquery), "its input has a subquery")
+    plan match {
+      case _: Project | _: Filter => plan.mapChildren(simplify)
+      case _: RepartitionOperation | _: RebalancePartitions => simplify(plan.children.head)
+      case _: LogicalRelation | _: DataSourceV2Relation => plan
+      case _: PushedAggregate => throw Unsupported("its input is another aggregation")
+      case _ => throw Unsupported(s"its input is a ${plan.nodeName}, and not a scan of files")
+    }
+  }
+}

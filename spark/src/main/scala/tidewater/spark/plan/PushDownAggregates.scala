@@ -1,0 +1,141 @@
+package tidewater.spark.plan
+
+import scala.util.control.NonFatal
+
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
+import org.apache.spark.sql.catalyst.optimizer.DecimalAggregates
+import org.apache.spark.sql.catalyst.planning.PhysicalAggregation
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+import org.apache.spark.sql.catalyst.trees.TreePattern.AGGREGATE
+
+import tidewater.spark.{Settings, Unsupported}
+import tidewater.spark.cluster.Cluster
+
+/**
+ * Replaces each aggregation that Tidewater can run with a [[PushedAggregate]], and tags the others with the reason.
+ *
+ * The rule runs before the cost-based optimizer. By then Spark has pruned columns and pushed down filters, but has not
+ * yet rewritten several DISTINCT aggregates into two aggregations.
+ */
+final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] {
+  import PushDownAggregates._
+
+  override def apply(plan: LogicalPlan): LogicalPlan = plan match {
+    // Spark must see the aggregation to turn this into a join. The rule gets its turn after that.
+    case Subquery(_, true) => plan
+    case _ if isSuspended.get || plan.isStreaming || !plan.containsPattern(AGGREGATE) => plan
+    case _ if !Settings(session).isEnabled => plan
+    case _ =>
+      pinDeltaSnapshots(plan).transformUpWithPruning(_.containsPattern(AGGREGATE)) { case aggregate: Aggregate =>
+        try pushDown(aggregate)
+        catch {
+          case Unsupported(reason) => decline(aggregate, reason)
+          case error if NonFatal(error) || error.isInstanceOf[LinkageError] =>
+            logWarning("Tidewater could not translate an aggregation, so Spark runs it", error)
+            decline(aggregate, s"it could not be translated: $error")
+        }
+      }
+  }
+
+  /** Delta gives all scans of a table one snapshot, in a rule that may come after this one and must see them all. */
+  private def pinDeltaSnapshots(plan: LogicalPlan): LogicalPlan =
+    session.sessionState.optimizer.preCBORules
+      .filter(_.ruleName == "org.apache.spark.sql.delta.stats.PrepareDeltaScan")
+      .foldLeft(plan)((plan, rule) => rule(plan))
+
+  private def decline(aggregate: Aggregate, reason: String): Aggregate = {
+    val tagged = aggregate.copy()
+    tagged.copyTagsFrom(aggregate)
+    tagged.setTagValue(DeclineReason, reason)
+    tagged
+  }
+
+  /** Only the keys and the functions are pushed down. Spark computes any expression over them, in a projection. */
+  private def pushDown(aggregate: Aggregate): LogicalPlan = {
+    Cluster.checkConfigured(session)
+    val Some((namedKeys, calls, results, child)) = PhysicalAggregation.unapply(aggregate): @unchecked
+    val keys = namedKeys.map {
+      case alias: Alias => alias.child
+      case key => key
+    }
+    val columns = (keys ++ calls).map(value => Alias(value, value.sql.take(MaxNameLength))())
+    val leaf = PushedAggregate(columns.map(_.toAttribute), translate(Aggregate(keys, columns, child), calls))
+    val replacements = AttributeMap((namedKeys.map(_.toAttribute) ++ calls.map(_.resultAttribute)).zip(leaf.output))
+    val projections = results.zip(aggregate.output).map { case (result, output) =>
+      val value = result match {
+        case alias: Alias => alias.child
+        case other => other
+      }
+      val rewritten = value.transformUp { case column: Attribute => replacements.getOrElse(column, column) }
+      Alias(rewritten, output.name)(output.exprId, output.qualifier, Some(output.metadata))
+    }
+    val project = Project(projections, leaf)
+    Unsupported.when(project.missingInput.nonEmpty, "its result reads a column that is not a key")
+    project
+  }
+
+  private def translate(aggregate: Aggregate, calls: Seq[AggregateExpression]): AggregationJob = {
+    val keys = aggregate.groupingExpressions
+    val (expand, keyFilters) = findExpand(aggregate.child).unzip
+    val input = new JobInput(expand.fold(aggregate.child)(_.child), session)
+    val select = new SelectList
+    val sets = GroupByClause(keys, expand, input.translator, select)
+    val arguments = expand.fold(input.translator) { expand =>
+      new ExpressionTranslator(column => input.translator.sql(GroupByClause.commonValue(column, expand)))
+    }
+    val functions = calls.map(rewriteDecimals(_).transformUp { case call: AggregateExpression =>
+      FunctionTranslator.translate(call, arguments, select)
+    })
+    val filters = sets.resultFilter ++ keyFilters.toSeq.flatten.map(overResult(_, keys, sets))
+    Unsupported.when(select.attributes.isEmpty, "it has neither keys nor functions")
+    val outputs = (sets.values ++ functions).map(Alias(_, "value")())
+    new AggregationJob(
+      s"SELECT ${select.sql} FROM t${input.whereClause}${sets.sql}",
+      input.fileList,
+      select.attributes,
+      result => Project(outputs, filters.foldLeft(result)((rows, condition) => Filter(condition, rows))),
+      aggregate)
+  }
+
+  /** Finds the `Expand` of grouping sets, and the conditions that Spark has moved from HAVING to just above it. */
+  private def findExpand(plan: LogicalPlan): Option[(Expand, Seq[Expression])] = plan match {
+    case expand: Expand => Some(expand -> Nil)
+    case Project(columns, child) if columns.forall(_.isInstanceOf[Attribute]) => findExpand(child)
+    case Filter(condition, child) => findExpand(child).map { case (expand, more) => expand -> (more :+ condition) }
+    case _ => None
+  }
+
+  private def overResult(condition: Expression, keys: Seq[Expression], sets: GroupByClause): Expression = {
+    Unsupported.when(!condition.deterministic || SubqueryExpression.hasSubquery(condition), "it filters its sets")
+    condition.transformUp { case column: Attribute =>
+      val index = keys.indexWhere(_.semanticEquals(column))
+      // The result has -0 as 0, which the condition could tell apart.
+      Unsupported.when(index < 0 || ExpressionTranslator.isFloat(column.dataType), "it filters its sets")
+      sets.values(index)
+    }
+  }
+
+  /** Spark applies this rule later, and it changes how an average of decimals is rounded. */
+  private def rewriteDecimals(call: AggregateExpression): Expression =
+    if (conf.optimizerExcludedRules.exists(_.contains(DecimalAggregates.ruleName))) call
+    else DecimalAggregates(Aggregate(Nil, Seq(Alias(call, "value")()), OneRowRelation())).expressions.head.children.head
+}
+
+object PushDownAggregates {
+  val DeclineReason: TreeNodeTag[String] = TreeNodeTag("tidewater.declineReason")
+
+  private val MaxNameLength = 100
+  private val isSuspended = ThreadLocal.withInitial[Boolean](() => false)
+
+  /** Plans a query without this rule. */
+  def suspended[T](plan: => T): T = {
+    val previous = isSuspended.get
+    isSuspended.set(true)
+    try plan
+    finally isSuspended.set(previous)
+  }
+}

@@ -1,0 +1,46 @@
+package tidewater.spark.plan
+
+import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap}
+import org.apache.spark.sql.catalyst.plans.logical._
+
+import tidewater.spark.scan.FileList
+
+/**
+ * An aggregation as Tidewater runs it.
+ *
+ * @param sql           the query, over a table `t`
+ * @param files         that table
+ * @param resultColumns the columns of the query's result
+ * @param finish        computes the aggregation's output from a plan that has those columns
+ * @param original      the same aggregation as Spark runs it
+ */
+final class AggregationJob(
+    val sql: String,
+    val files: FileList,
+    val resultColumns: Seq[Attribute],
+    val finish: LogicalPlan => LogicalPlan,
+    val original: Aggregate) {
+
+  /** Equality lets Spark reuse an exchange or a subquery that a query has twice. */
+  override def equals(other: Any): Boolean = other match {
+    case job: AggregationJob => job.original.sameResult(original)
+    case _ => false
+  }
+
+  override def hashCode: Int = sql.hashCode
+
+  override def toString: String = s"$sql, over ${files.files.size} files"
+}
+
+/** The logical operator for a job. It is a leaf, so that no later rule changes what was translated. */
+final case class PushedAggregate(output: Seq[Attribute], job: AggregationJob)
+    extends LeafNode
+    with MultiInstanceRelation {
+
+  override def newInstance(): LogicalPlan = copy(output = output.map(_.newInstance()))
+
+  override def maxRows: Option[Long] = job.original.maxRows
+
+  override def computeStats(): Statistics = job.original.stats.copy(attributeStats = AttributeMap(Nil))
+}

@@ -1,0 +1,81 @@
+package tidewater.spark.scan
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+
+import org.apache.hadoop.fs.Path
+import org.apache.iceberg.{BaseTable, FileFormat, FileScanTask, ScanTaskGroup, Table, TableProperties}
+import org.apache.iceberg.types.Type.TypeID
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.execution.datasources.v2.BatchScanExec
+
+import tidewater.spark.{SqlValues, Unsupported}
+
+/**
+ * A scan of an Iceberg table. This class is loaded only if Iceberg is on the class path.
+ *
+ * Iceberg finds a column in a file by its id, and Tidewater by its name. They agree if the table's history has never
+ * given the id another name, or the name another id.
+ */
+private final class IcebergScan(scan: BatchScanExec) extends TableScan {
+  private val table = IcebergScan.get(scan.table, "table").asInstanceOf[Table]
+  private val schemas = table.schemas.asScala
+  private val stored = mutable.LinkedHashSet.empty[Column]
+
+  Unsupported.when(!table.isInstanceOf[BaseTable], "it reads an Iceberg table's metadata")
+  Unsupported.when(schemas.keys.map(_.intValue).max >= schemas.size, "the Iceberg table has expired old schemas")
+  Unsupported.when(
+    table.properties.containsKey(TableProperties.DEFAULT_NAME_MAPPING),
+    "the Iceberg table has imported files, with a name mapping")
+
+  override def column(attribute: Attribute): String = {
+    val name = attribute.name
+    val fields = schemas.values.flatMap(_.columns.asScala)
+    val ids = fields.filter(_.name.equalsIgnoreCase(name)).map(_.fieldId).toSet
+    val versions = fields.filter(field => ids(field.fieldId))
+    Unsupported.when(ids.isEmpty, s"the column $name is not stored in the files")
+    Unsupported.when(ids.size > 1 || versions.exists(_.name != name), s"the column $name was renamed or replaced")
+    Unsupported.when(versions.exists(_.initialDefault != null), s"the column $name has a default value")
+    Unsupported.when(
+      versions.exists(field => !IcebergScan.Types(field.`type`.typeId)),
+      s"the Iceberg type of $name is not supported")
+    stored += TableScan.storedColumn(attribute)
+    SqlValues.quoteName(name)
+  }
+
+  override def fileList: FileList = {
+    val groups = scan.inputPartitions.map(IcebergScan.get(_, "taskGroup").asInstanceOf[ScanTaskGroup[_]])
+    val tasks = groups.flatMap(_.tasks.asScala).map {
+      case task: FileScanTask => task
+      case _ => throw Unsupported("it reads an Iceberg table's changes")
+    }
+    Unsupported.when(tasks.exists(!_.deletes.isEmpty), "the Iceberg table has delete files or deletion vectors")
+    // Iceberg divides a large file among several tasks, which together cover all of its rows.
+    val files = tasks.groupBy(_.file.location).toSeq.sortBy(_._1).map { case (location, parts) =>
+      val file = parts.head.file
+      Unsupported.when(file.format != FileFormat.PARQUET || file.keyMetadata != null, s"$location is not plain Parquet")
+      Unsupported.when(parts.map(_.length).sum > file.fileSizeInBytes, "it reads a file twice")
+      val path = new Path(location)
+      val qualified = if (path.toUri.getScheme != null) path else IcebergScan.qualify(path, scan)
+      DataFile(FileList.location(qualified), file.fileSizeInBytes)
+    }
+    FileList(stored.toSeq, Nil, files)
+  }
+}
+
+private object IcebergScan {
+  private val Types = {
+    import TypeID._
+    Set(BOOLEAN, INTEGER, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIMESTAMP, STRING, BINARY)
+  }
+
+  /** Iceberg's classes for Spark are not public, and differ between versions of Spark. */
+  private def get(target: AnyRef, getter: String): AnyRef = {
+    val method = target.getClass.getMethod(getter)
+    method.setAccessible(true)
+    method.invoke(target)
+  }
+
+  private def qualify(path: Path, scan: BatchScanExec): Path =
+    path.getFileSystem(scan.session.sparkContext.hadoopConfiguration).makeQualified(path)
+}

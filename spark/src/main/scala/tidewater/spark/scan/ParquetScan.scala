@@ -1,0 +1,92 @@
+package tidewater.spark.scan
+
+import scala.collection.mutable
+
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Attribute, FileSourceMetadataAttribute}
+import org.apache.spark.sql.catalyst.util.ResolveDefaultColumns
+import org.apache.spark.sql.execution.FileSourceScanExec
+import org.apache.spark.sql.execution.datasources.parquet.{ParquetFileFormat, ParquetOptions}
+import org.apache.spark.sql.types.{DateType, Decimal, DecimalType, StructField, TimestampType}
+
+import tidewater.spark.{SqlValues, Unsupported}
+
+/** A scan of Parquet files, which a folder, a catalog or a Delta table's log has listed. */
+private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
+  private val relation = scan.relation
+  private val stored = mutable.LinkedHashSet.empty[Column]
+  /** The columns by their index in the partition schema. */
+  private val partitioned = mutable.LinkedHashMap.empty[Int, Column]
+
+  checkFormat()
+
+  override def column(attribute: Attribute): String = {
+    val column = relation.partitionSchema.fieldNames.indexWhere(_.equalsIgnoreCase(attribute.name)) match {
+      case -1 =>
+        checkStored(attribute)
+        val column = TableScan.storedColumn(attribute)
+        stored += column
+        column
+      // Under its own name, Tidewater would prefer a column that the files also have. Spark prefers the partition's.
+      case index => partitioned.getOrElseUpdate(index, Column(s"__p$index", SqlValues.typeName(attribute.dataType)))
+    }
+    SqlValues.quoteName(column.name)
+  }
+
+  override def fileList: FileList = {
+    val files = relation.location.listFiles(scan.partitionFilters, scan.dataFilters).flatMap { partition =>
+      val values = partitioned.keys.toSeq.map(partitionValue(partition.values, _))
+      partition.files.map { file =>
+        Unsupported.when(file.metadata.keys.exists(_.startsWith("row_index_filter")), ParquetScan.HasDeletions)
+        DataFile(FileList.location(file.getPath), file.getLen, values)
+      }
+    }
+    FileList(stored.toSeq, partitioned.values.toSeq, files)
+  }
+
+  private def partitionValue(values: InternalRow, index: Int): String = {
+    val dataType = relation.partitionSchema(index).dataType
+    (values.get(index, dataType), dataType) match {
+      case (null, _) => null
+      // Spark reads the folder `price=2` of a DECIMAL(4, 2) column as 0.02.
+      case (value: Decimal, decimal: DecimalType) if value.scale != decimal.scale =>
+        throw Unsupported(s"the partition value $value does not have the scale of its column")
+      case (value, _) => SqlValues.text(value, dataType)
+    }
+  }
+
+  private def checkFormat(): Unit = {
+    val format = relation.fileFormat
+    if (format.getClass.getName == "org.apache.spark.sql.delta.DeltaParquetFileFormat") {
+      val mapping = format.getClass.getMethod("columnMappingMode").invoke(format)
+      Unsupported.when(mapping.toString != "NoMapping", "the Delta table has column mapping")
+      Unsupported.when(scan.output.exists(_.name == "__delta_internal_is_row_deleted"), ParquetScan.HasDeletions)
+    } else {
+      Unsupported.when(format.getClass != classOf[ParquetFileFormat], s"its files are $format, and not Parquet")
+    }
+    Unsupported.when(scan.conf.parquetFieldIdReadEnabled && scan.requiredSchema.exists(hasId), "it reads by field id")
+    Unsupported.when(scan.dataFilters.exists(_.references.exists(isMetadata)), "it filters by the files' metadata")
+  }
+
+  private def checkStored(attribute: Attribute): Unit = {
+    val field = relation.dataSchema.find(_.name.equalsIgnoreCase(attribute.name)).filterNot(_ => isMetadata(attribute))
+    Unsupported.when(field.isEmpty, s"the column ${attribute.name} is not stored in the files")
+    Unsupported.when(
+      field.exists(_.metadata.contains(ResolveDefaultColumns.EXISTS_DEFAULT_COLUMN_METADATA_KEY)),
+      s"the column ${attribute.name} has a default value")
+    if (attribute.dataType == DateType || attribute.dataType == TimestampType) {
+      val options = new ParquetOptions(relation.options, scan.conf)
+      val modes = Seq(options.datetimeRebaseModeInRead, options.int96RebaseModeInRead)
+      Unsupported.when(modes.exists(_.toString != "CORRECTED"), "a rebase mode for reading is not CORRECTED")
+      Unsupported.when(scan.conf.isParquetINT96TimestampConversion, "INT96 timestamps are converted")
+    }
+  }
+
+  private def hasId(field: StructField) = field.metadata.contains("parquet.field.id")
+
+  private def isMetadata(attribute: Attribute) = FileSourceMetadataAttribute.isValid(attribute.metadata)
+}
+
+private object ParquetScan {
+  val HasDeletions = "the Delta table has deletion vectors"
+}

@@ -1,0 +1,37 @@
+package tidewater.spark.scan
+
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.execution.{FileSourceScanExec, SparkPlan}
+import org.apache.spark.sql.execution.datasources.v2.BatchScanExec
+
+import tidewater.spark.{SqlValues, Unsupported}
+
+/** A scan that Spark has planned, and whose files Tidewater would read as Spark does. */
+trait TableScan {
+
+  /** Returns the SQL that reads a column, and adds the column to [[fileList]]. */
+  def column(attribute: Attribute): String
+
+  def fileList: FileList
+}
+
+object TableScan {
+  def apply(scan: SparkPlan): TableScan = {
+    Unsupported.when(scan.conf.caseSensitiveAnalysis, "spark.sql.caseSensitive is on")
+    scan match {
+      case files: FileSourceScanExec => new ParquetScan(files)
+      case batch: BatchScanExec if batch.scan.getClass.getName.startsWith("org.apache.iceberg.") =>
+        new IcebergScan(batch)
+      case _ => throw Unsupported(s"its input, ${scan.nodeName}, is not a Parquet, Delta or Iceberg table")
+    }
+  }
+
+  /** A column that Tidewater finds in each file by its name. */
+  private[scan] def storedColumn(attribute: Attribute): Column = {
+    val name = attribute.name
+    // A dot would also match a field of a struct, and the two engines fold the case of other alphabets differently.
+    val isAmbiguous = name.contains('.') || name.exists(it => it > '\u007f' && it.toUpper != it.toLower)
+    Unsupported.when(isAmbiguous || name.startsWith("__"), s"the column name `$name` is not supported")
+    Column(name, SqlValues.typeName(attribute.dataType))
+  }
+}

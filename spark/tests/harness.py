@@ -1,0 +1,104 @@
+"""What the plug-in's tests share."""
+
+import json
+import os
+import subprocess
+import time
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from pyspark.sql import functions
+
+HANG_TIMEOUT_S = 180
+ROLLUP = """
+    SELECT route_id, depot, customer_id, grouping_id(route_id, depot, customer_id) AS level, count(*) AS scans,
+           sum(weight_g) AS weight_g, sum(charge) AS charge, min(scanned_at) AS first_scan,
+           max(scanned_at) AS last_scan, count(DISTINCT shipment_id) AS shipments
+    FROM scans GROUP BY GROUPING SETS ((route_id), (depot), (customer_id))"""
+
+
+class StandingCluster:
+    """A local cluster of three workers, which requires credentials."""
+
+    def __init__(self, binary, folder):
+        self.binary, self.folder = binary, folder
+        subprocess.run([binary, "credentials", "new", folder / "keys"], check=True, capture_output=True)
+        self.start()
+        addresses = ",".join(worker["address"] for worker in self.json("cluster", "status")["workers"])
+        self.settings = {"spark.tidewater.cluster": addresses, "spark.tidewater.credentials": str(folder / "keys")}
+
+    def start(self, *options):
+        self.run("cluster", "up", "--workers=3", "--cores=1", f"--credentials={self.folder / 'keys'}", *options)
+
+    def run(self, *arguments):
+        command = [self.binary, *arguments, f"--cluster={self.folder / 'cluster'}"]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def json(self, *arguments):
+        return json.loads(self.run(*arguments, "--json"))
+
+
+@contextmanager
+def configured(spark, settings):
+    before = {name: spark.conf.get(name, None) for name in settings}
+    for name, value in settings.items():
+        spark.conf.set(name, value)
+    try:
+        yield
+    finally:
+        for name, value in before.items():
+            spark.conf.unset(name) if value is None else spark.conf.set(name, value)
+
+
+def plan_of(frame):
+    return frame._jdf.queryExecution().executedPlan().toString()
+
+
+def rows_of(frame):
+    """Sorted rows of Spark's own text for each value, in which -0 differs from 0 and any date can be written."""
+    frame = frame.toDF(*(f"c{index}" for index in range(len(frame.columns))))
+    text = [functions.hex(name) if kind == "binary" else frame[name].cast("string") for name, kind in frame.dtypes]
+    return sorted(map(tuple, frame.select(text).collect()), key=repr)
+
+
+def without_plugin(spark, work):
+    with configured(spark, {"spark.tidewater.enabled": "false"}):
+        return work()
+
+
+def check(spark, query, declined=None):
+    """Asserts that SQL, or a function that makes a DataFrame, gives Spark's answer and runs where it should."""
+    make = query if callable(query) else lambda: spark.sql(query)
+    plan = plan_of(make())
+    if declined is None:
+        assert "TidewaterAggregate" in plan, plan
+    else:
+        assert "Tidewater" not in plan and "NotPushedDown" in plan and declined in plan, plan
+    assert rows_of(make()) == without_plugin(spark, lambda: rows_of(make()))
+
+
+def eventually(what, condition):
+    deadline = time.monotonic() + HANG_TIMEOUT_S
+    while not (outcome := condition()):
+        assert time.monotonic() < deadline, f"timed out waiting for {what}"
+        time.sleep(0.05)
+    return outcome
+
+
+def descendants(pid):
+    """The command line of each living descendant of a process, by its id."""
+    found = {}
+    for children in Path(f"/proc/{pid}/task").glob("*/children"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            for child in map(int, children.read_text().split()):
+                found |= {child: Path(f"/proc/{child}/cmdline").read_text().split("\0")} | descendants(child)
+    return {child: command for child, command in found.items() if command != [""]}
+
+
+def write_scans(binary, folder, rows, copies=1):
+    """Writes a file of sample scans. Links to it make an input that takes long to read and no space."""
+    subprocess.run([binary, "scans", "write", folder, f"--rows={rows}"], check=True, capture_output=True)
+    [original] = folder.iterdir()
+    for copy in range(1, copies):
+        os.link(original, folder / f"copy-{copy}.parquet")
+    return str(folder)

@@ -1,0 +1,141 @@
+"""The plug-in never changes an answer. Every query here runs with it on and off, on a standing cluster."""
+
+from collections import Counter
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyspark.sql import functions
+
+from harness import check, configured, plan_of, rows_of, without_plugin
+from random_queries import TEMPLATES, Generator, write_table
+
+
+@pytest.fixture(scope="module")
+def spark(start_spark, cluster, tmp_path_factory):
+    session = start_spark("local[2]", cluster.settings)
+    folder = str(tmp_path_factory.mktemp("table"))
+    write_table(folder)
+    session.read.parquet(folder).createTempView("t")
+    yield session
+    session.stop()
+
+
+def outcome(spark, sql):
+    """The schema and the rows, or else the error."""
+    frame = spark.sql(sql)
+    try:
+        return frame.schema, rows_of(frame)
+    except Exception as error:
+        return "Tidewater failed" if "TidewaterException" in str(error) else "Spark failed", str(error)[:500]
+
+
+def test_random_queries_give_sparks_answers(spark, request):
+    first, count = request.config.getoption("--seed"), request.config.getoption("--queries")
+    ways, differences = Counter(), []
+    # The two versions of Spark get different queries.
+    for seed in range(first, first + count):
+        generator = Generator(f"{spark.version[:3]} {seed}")
+        sql, settings = generator.query(), generator.settings()
+        # By these files' statistics, Spark skips row groups in which only a NaN passes the filter.
+        settings["spark.sql.parquet.filterPushdown"] = str("special" not in sql)
+        with configured(spark, settings):
+            expected = without_plugin(spark, lambda: outcome(spark, sql))
+            way = "pushed down" if "TidewaterAggregate" in plan_of(spark.sql(sql)) else "declined"
+            actual = outcome(spark, sql)
+            if actual[0] == "Tidewater failed":
+                way = "failed in both" if expected[0] == "Spark failed" else "fell back"
+                print(f"Seed {seed} {way}: {actual[1]}")
+                with configured(spark, {"spark.tidewater.fallback": "true"}):
+                    actual = outcome(spark, sql)
+        ways[way] += 1
+        # A query may have several errors, and either engine may meet any of them first.
+        if actual != expected and not actual[0] == expected[0] == "Spark failed":
+            differences.append(seed)
+            print(f"Seed {seed} differs, with {settings}: {sql}\n  Spark: {expected[1]}\n  Plug-in: {actual[1]}")
+    print(dict(ways))
+    assert differences == []
+    assert ways["pushed down"] >= count * 0.6 and ways["fell back"] <= count * 0.1, ways
+
+
+@pytest.mark.parametrize("kind", TEMPLATES)
+def test_every_allowed_expression_is_pushed_down_and_agrees_on_every_row(spark, request, kind):
+    generator = Generator(request.config.getoption("--seed"), has_extremes=False)
+    values = [f"min({generator.fill(template, 1)})" for template in TEMPLATES[kind] for _ in range(2)]
+    with configured(spark, {"spark.sql.codegen.wholeStage": "false"}):
+        check(spark, f"SELECT id, {', '.join(values)} FROM t GROUP BY id")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(*), sum(n), avg(price), max(s) FROM t WHERE n > 1000",
+        "SELECT s, count(*) FROM t WHERE n > 1000 GROUP BY ROLLUP(s)",
+        "SELECT 'all', count(*) FROM t WHERE n > 1000 GROUP BY 1",
+        "SELECT flag, avg(price), avg(charge), avg(rate), sum(price), avg(DISTINCT price), avg(n) FROM t GROUP BY 1",
+        "SELECT d, f, special, min(d), max(d), min(f), count(DISTINCT special), count(DISTINCT s) FROM t GROUP BY ALL",
+        "SELECT x_dt, x_ts, bytes, max(x_wide), min(x_big), sum(x_n) FROM t GROUP BY ALL",
+        "SELECT s, sum(n) FROM t WHERE upper(city) RLIKE 'O.*' GROUP BY s",
+        "SELECT id, (SELECT count(*) FROM t b WHERE b.n = a.id) FROM t a",
+        "SELECT id FROM t WHERE n > (SELECT avg(n) FROM t) AND s IN (SELECT max(s) FROM t GROUP BY n)",
+        "WITH g AS (SELECT n, count(*) c FROM t GROUP BY n) SELECT * FROM g a JOIN g b ON a.n = b.c",
+        "SELECT c, stddev(n) > 0 FROM (SELECT n, count(DISTINCT s) c FROM t GROUP BY n) GROUP BY c",
+    ],
+)
+def test_cases_in_which_the_engines_differ_on_their_own(spark, sql):
+    check(spark, sql)
+
+
+def test_a_sum_overflows_as_in_spark(spark):
+    with pytest.raises(Exception, match="ARITHMETIC_OVERFLOW"):
+        spark.sql("SELECT sum(x_big) FROM t").collect()
+    with configured(spark, {"spark.sql.ansi.enabled": "false"}):
+        check(spark, "SELECT flag, sum(x_big) FROM t GROUP BY flag")
+
+
+def test_dataframes_are_pushed_down(spark):
+    doubled = functions.udf(lambda value: value * 2, "long", useArrow=False)
+    distinct = functions.count_distinct
+    check(spark, lambda: spark.table("t").cube("flag", "city").agg(doubled(distinct("s")), distinct("n")))
+    check(spark, lambda: spark.table("t").repartition("id").where("n > 0").select("s", "day").distinct())
+
+
+@pytest.mark.parametrize(
+    "sql, settings, reason",
+    [
+        ("SELECT stddev(n) > 0 FROM t", {}, "stddev"),
+        ("SELECT count(DISTINCT s COLLATE UTF8_LCASE) FROM t", {}, "UTF8_LCASE"),
+        ("SELECT date(ts), count(*) FROM t GROUP BY 1", {"spark.sql.session.timeZone": "Europe/Oslo"}, "Europe/Oslo"),
+        ("SELECT max(x_n * 2) FROM t", {"spark.sql.ansi.enabled": "false"}, "ansi.enabled is off"),
+        ("SELECT s, count(*) FROM t GROUP BY GROUPING SETS ((s), (s))", {}, "repeats a grouping set"),
+        ("SELECT count(*) FROM t a JOIN t b USING (id)", {}, "its input is a Join"),
+        ("SELECT count(*) FROM t WHERE d = 0", {}, "may skip -0"),
+        ("SELECT max(dt) FROM t", {"spark.sql.parquet.datetimeRebaseModeInRead": "LEGACY"}, "rebase mode"),
+        ("SELECT count(*) FROM t WHERE city = 'nowhere'", {}, "no files"),
+    ],
+)
+def test_explain_says_why_an_aggregation_stays_in_spark(spark, sql, settings, reason):
+    with configured(spark, settings):
+        check(spark, sql, declined=reason)
+
+
+def test_files_are_read_by_sparks_schema_and_partition_values(spark, tmp_path):
+    files = {
+        "p=1.50/at=2027-01-01 06%3A30%3A00/a": {"K": pa.array([1, 2], pa.int32()), "p": [7, 8]},
+        "p=-2.00/at=__HIVE_DEFAULT_PARTITION__/b c%d#e": {"v": ["x", "y"], "k": [2, 2**40]},
+    }
+    for name, columns in files.items():
+        (tmp_path / name).parent.mkdir(parents=True)
+        pq.write_table(pa.table(columns), tmp_path / name)
+    table = spark.read.schema("k long, v string, absent int, p decimal(4, 2), at timestamp").parquet(str(tmp_path))
+    check(spark, lambda: table.groupBy("p", "at", "v", "absent").sum("k"))
+    check(spark, lambda: table.groupBy("_metadata.file_name").count(), declined="is not supported")
+    rescaled = spark.read.schema("k long, p decimal(5, 3)").parquet(str(tmp_path))
+    check(spark, lambda: rescaled.groupBy("p").count(), declined="the scale of its column")
+
+
+def test_what_tidewater_cannot_read_falls_back(spark, tmp_path):
+    pq.write_table(pa.table({"s": [b"\xff", b"\xfe", b"a"]}), tmp_path / "invalid-utf-8.parquet")
+    table = spark.read.schema("s string").parquet(str(tmp_path))
+    with configured(spark, {"spark.tidewater.fallback": "true"}):
+        check(spark, lambda: table.groupBy("s").count().select(functions.hex("s"), "count"))

@@ -1,0 +1,72 @@
+"""Delta and Iceberg tables, on a worker that the plug-in starts. Both formats exist only for Spark 4.1."""
+
+import pyspark
+import pytest
+
+from harness import check
+
+pytestmark = pytest.mark.skipif(not pyspark.__version__.startswith("4.1"), reason="needs Spark 4.1")
+
+ROWS = """SELECT id, id % 3 AS day, concat('d', id % 5) AS depot, CAST(id / 4 AS DECIMAL(9, 2)) AS charge,
+                 timestamp_seconds(id * 3600) AS at FROM range(0, 200, 1, 1)"""
+QUERY = "SELECT day, depot, count(DISTINCT id), avg(charge), max(at) FROM {} GROUP BY ROLLUP(day, depot)"
+
+
+@pytest.fixture(scope="module")
+def spark(start_spark, tmp_path_factory):
+    extensions = [
+        "tidewater.spark.TidewaterExtensions",
+        "io.delta.sql.DeltaSparkSessionExtension",
+        "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions",
+    ]
+    settings = {
+        "spark.plugins": "tidewater.spark.TidewaterPlugin",
+        "spark.sql.extensions": ",".join(extensions),
+        "spark.sql.catalog.spark_catalog": "org.apache.spark.sql.delta.catalog.DeltaCatalog",
+        "spark.databricks.delta.snapshotPartitions": "1",
+        "spark.sql.catalog.ice": "org.apache.iceberg.spark.SparkCatalog",
+        "spark.sql.catalog.ice.type": "hadoop",
+        "spark.sql.catalog.ice.warehouse": str(tmp_path_factory.mktemp("iceberg")),
+    }
+    session = start_spark("local[2]", settings)
+    yield session
+    session.stop()
+
+
+def test_delta_tables_are_read_at_their_snapshot(spark):
+    spark.sql(f"CREATE TABLE scans USING delta PARTITIONED BY (day) AS {ROWS}")
+    spark.sql("DELETE FROM scans WHERE id < 20")
+    check(spark, QUERY.format("scans WHERE day > 0 AND id < 150"))
+    check(spark, QUERY.format("scans VERSION AS OF 0"))
+
+    spark.sql("ALTER TABLE scans SET TBLPROPERTIES (delta.enableDeletionVectors = true)")
+    spark.sql("DELETE FROM scans WHERE id = 100")
+    check(spark, QUERY.format("scans"), declined="deletion vectors")
+
+
+def test_a_delta_table_with_column_mapping_stays_in_spark(spark):
+    spark.sql(f"CREATE TABLE mapped USING delta TBLPROPERTIES (delta.columnMapping.mode = 'name') AS {ROWS}")
+    check(spark, QUERY.format("mapped"), declined="column mapping")
+
+
+def test_iceberg_tables_are_read_at_their_snapshot(spark):
+    # Small splits make Iceberg divide each file among several tasks.
+    sizes = "'read.split.target-size' = 1000, 'write.parquet.row-group-size-bytes' = 100"
+    spark.sql(f"CREATE TABLE ice.scans USING iceberg TBLPROPERTIES ({sizes}) AS {ROWS}")
+    spark.sql("ALTER TABLE ice.scans CREATE TAG first")
+    spark.sql("ALTER TABLE ice.scans ADD PARTITION FIELD day")
+    spark.sql("ALTER TABLE ice.scans ADD COLUMN added INT")
+    spark.sql(f"INSERT INTO ice.scans SELECT *, 7 FROM ({ROWS})")
+    spark.sql("DELETE FROM ice.scans WHERE id = 20")
+    check(spark, QUERY.format("ice.scans WHERE day > 0 AND id < 150"))
+    check(spark, QUERY.format("ice.scans VERSION AS OF 'first'"))
+    check(spark, "SELECT added, count(*) FROM ice.scans GROUP BY 1")
+    check(spark, "SELECT content, sum(record_count) FROM ice.scans.files GROUP BY 1", declined="metadata")
+
+    spark.sql("ALTER TABLE ice.scans DROP COLUMN added")
+    spark.sql("ALTER TABLE ice.scans ADD COLUMN added INT")
+    check(spark, "SELECT added, count(*) FROM ice.scans GROUP BY 1", declined="renamed or replaced")
+
+    spark.sql("ALTER TABLE ice.scans SET TBLPROPERTIES ('write.delete.mode' = 'merge-on-read')")
+    spark.sql("DELETE FROM ice.scans WHERE id = 100")
+    check(spark, QUERY.format("ice.scans"), declined="delete files")
