@@ -79,7 +79,7 @@ impl WorkerBudget {
     pub const MAX_CATALOG_SIZE: ByteCount = ByteCount::mib(56);
 
     /// The code of TLS, and the keys of all connections.
-    const TLS_BYTES: u64 = 6 << 20;
+    const TLS_BYTES: u64 = 8 << 20;
     /// This is enough for four connections with each of 1,000 workers.
     const MAX_TLS_BUFFERS: u64 = 320 << 20;
     /// Enough for the resident code of a worker, and of executors that have evaluated every kind of expression.
