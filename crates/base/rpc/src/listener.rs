@@ -63,7 +63,8 @@ impl RpcListener {
         admit: impl Fn(IncomingConnection) + Send + Sync + 'static,
     ) -> io::Result<()> {
         let listener = TcpListener::from_std(self.0)?;
-        let (admit, handshake_permits) = (Arc::new(admit), Arc::new(Semaphore::new(MAX_HANDSHAKES)));
+        let admit = Arc::new(admit);
+        let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKES));
         let mut pending = VecDeque::<JoinHandle<()>>::new();
         loop {
             let (stream, caller) = match listener.accept().await {
@@ -78,8 +79,9 @@ impl RpcListener {
             if pending.len() == MAX_PENDING_HELLOS {
                 pending.pop_front().inspect(|oldest| oldest.abort());
             }
-            let (dialer, admit, handshake_permits) =
-                (dialer.clone(), admit.clone(), handshake_permits.clone());
+            let dialer = dialer.clone();
+            let admit = admit.clone();
+            let handshake_permits = handshake_permits.clone();
             pending.push_back(tokio::spawn(async move {
                 static WARNING: LogThrottle = LogThrottle::new();
                 match accept_hello(stream, dialer, &handshake_permits).await {

@@ -120,7 +120,8 @@ impl Slab {
 
     /// Allocates a buffer if enough of the slab is left. The space is not reused when the buffer is dropped.
     pub fn allocate(&self, bytes: usize) -> Option<PageBuffer> {
-        let ((whole, used), len) = (&*self.0, whole_pages(bytes));
+        let (whole, used) = &*self.0;
+        let len = whole_pages(bytes);
         let at =
             used.fetch_update(Relaxed, Relaxed, |at| Some(at + len).filter(|&end| end <= whole.len)).ok()?;
         // SAFETY: within the mapping, which the buffer keeps alive, and apart from every other buffer.

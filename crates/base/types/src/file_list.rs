@@ -94,7 +94,9 @@ impl FileList {
 
     /// Builds the restart points. It decodes every entry once, so later reads cannot fail.
     fn index(packed: Bytes, max_unpacked_bytes: usize) -> Option<Self> {
-        let (mut list, mut cursor, mut unpacked) = (Self::default(), Cursor::default(), 0);
+        let mut list = Self::default();
+        let mut cursor = Cursor::default();
+        let mut unpacked = 0;
         while cursor.offset < packed.len() {
             cursor.advance(&packed)?;
             unpacked = Some(unpacked + cursor.entry.len()).filter(|&bytes| bytes <= max_unpacked_bytes)?;
@@ -111,7 +113,8 @@ impl FileList {
 
 impl FromIterator<InputFile> for FileList {
     fn from_iter<T: IntoIterator<Item = InputFile>>(files: T) -> Self {
-        let (mut packed, mut before) = (Vec::new(), Vec::new());
+        let mut packed = Vec::new();
+        let mut before = Vec::new();
         for file in files {
             let entry = append(Vec::new(), &file);
             let is_same = |at: usize| before.get(at) == entry.get(at);

@@ -191,7 +191,9 @@ impl InputSplits {
         }
         let target = input.split_size.0.max(1);
         let mut groups: Vec<FileGroup> = Vec::new();
-        let (mut count, mut filled, mut holders) = (0u32, 0, Vec::new());
+        let mut count = 0u32;
+        let mut filled = 0;
+        let mut holders = Vec::new();
         for (index, file) in (0..).zip(input.files.iter()) {
             let splits = match input.format {
                 InputFormat::Parquet => {

@@ -208,7 +208,8 @@ mod tests {
 
     /// The writes of a one-worker cluster that commits some commands and takes a snapshot or two.
     fn writes() -> Vec<LogWrite> {
-        let (address, label) = ("here".to_owned(), "here".to_owned());
+        let address = "here".to_owned();
+        let label = "here".to_owned();
         let me =
             Member { id: WorkerId(0), address, failure_domain: label, memory: ByteCount::mib(64), cores: 1 };
         let config =

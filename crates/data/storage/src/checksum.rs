@@ -114,7 +114,8 @@ impl ChecksumReader {
     /// As [`DirectFile::read`]. A page that fails its check is [`io::ErrorKind::InvalidData`].
     pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
         let first = align_down(bytes.start);
-        let (mut offset, mut pages) = (first, &mut buffer[..DirectFile::buffer_len_for(&bytes)]);
+        let mut offset = first;
+        let mut pages = &mut buffer[..DirectFile::buffer_len_for(&bytes)];
         while !pages.is_empty() {
             let (piece, rest) = pages.split_at_mut(within_segment(offset, pages.len()));
             self.file.read(physical_offset(offset)..physical_offset(offset) + piece.len() as u64, piece)?;

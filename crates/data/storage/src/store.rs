@@ -156,8 +156,8 @@ impl ReplicaStore {
         loop {
             let (mut connection, meta) =
                 self.replica_client.first_to_answer(&mut candidates, 0..file.size.0).await?;
-            let (replicas, meta) =
-                (self.replicas.clone(), ReplicaMeta { id: file.id, size: file.size, ..meta });
+            let replicas = self.replicas.clone();
+            let meta = ReplicaMeta { id: file.id, size: file.size, ..meta };
             let receiving = async {
                 let (temp, writer) = run_blocking(move || replicas.create_temp(meta.id)).await?;
                 commit_or_discard(
@@ -211,7 +211,8 @@ impl ReplicaStore {
         bytes: Range<u64>,
     ) -> Result<(), TransferError> {
         let _permit = self.permit().await?;
-        let (replicas, status) = (self.replicas.clone(), self.replicas.find(id));
+        let replicas = self.replicas.clone();
+        let status = self.replicas.find(id);
         let opened = match status {
             Some(ReplicaStatus { meta, .. }) => {
                 run_blocking(move || Ok((replicas.read(meta, 1)?, meta))).await
@@ -252,7 +253,8 @@ impl ReplicaStore {
             if !is_last && !bytes.is_multiple_of(ALIGN as u64) {
                 return Err(TransferError::Peer("a section ends inside a page".into()));
             }
-            let (_permit, replicas) = (self.permit().await?, self.replicas.clone());
+            let _permit = self.permit().await?;
+            let replicas = self.replicas.clone();
             run_blocking(move || check_free_space(&replicas, bytes)).await?;
             writer = receive_into_replica(connection, &self.incoming, writer, bytes).await?;
             if is_last {

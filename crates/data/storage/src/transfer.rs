@@ -103,7 +103,8 @@ pub(crate) async fn send_body(
     let mut digest = Digest::default();
     while !bytes.is_empty() || preface.is_some() {
         connection.writable().await?;
-        let (mut buffer, source) = (buffers.acquire().await?, source.clone());
+        let mut buffer = buffers.acquire().await?;
+        let source = source.clone();
         let block = bytes.start..bytes.end.min(align_down(bytes.start).saturating_add(buffer.len() as u64));
         let read = run_blocking(move || Ok((source(block, &mut buffer)?, buffer))).await;
         if let Some(meta) = preface.take() {

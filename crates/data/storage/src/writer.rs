@@ -70,15 +70,17 @@ impl ReplicatedWriter {
     ) -> Result<Self, TaskError> {
         let meta = ReplicaMeta { id: FileId(rand::random()), owner, size: ByteCount(0) };
         let (temp, replica) = replicas.create_temp(meta.id).map_err(local)?;
-        let ((full, pieces), (emptied, mut empty)) = (mpsc::channel(BUFFERS), mpsc::channel(BUFFERS));
+        let (full, pieces) = mpsc::channel(BUFFERS);
+        let (emptied, mut empty) = mpsc::channel(BUFFERS);
         let bytes = (align_down((memory / BUFFERS) as u64) as usize).clamp(ALIGN, MAX_BUFFER_BYTES);
         let slab = Slab::new(BUFFERS * bytes);
         for buffer in std::iter::from_fn(|| slab.allocate(bytes)) {
             emptied.try_send(buffer).expect("room for all");
         }
         let replication = {
-            let (replica_client, targets, cancel) =
-                (replica_client.clone(), targets.to_vec(), cancel.clone());
+            let replica_client = replica_client.clone();
+            let targets = targets.to_vec();
+            let cancel = cancel.clone();
             async move {
                 let replication = async {
                     let uploads = try_join_all(

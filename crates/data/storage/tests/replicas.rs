@@ -34,7 +34,8 @@ struct Cluster {
 
 impl Cluster {
     fn new(size: u64) -> Self {
-        let (runtime, folder) = (Runtime::new().unwrap(), tempfile::tempdir().unwrap());
+        let runtime = Runtime::new().unwrap();
+        let folder = tempfile::tempdir().unwrap();
         let bind = || RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (listeners, frozen): (Vec<_>, _) =
             ((1..=size).map(|id| (WorkerId(id), bind())).collect(), bind());
@@ -47,7 +48,8 @@ impl Cluster {
         };
         let (report, damage) = mpsc::channel();
         let start = |(worker, listener): (WorkerId, RpcListener)| {
-            let (dialer, report) = (dialer(PeerIdentity { cluster: ClusterId(1), worker }), report.clone());
+            let dialer = dialer(PeerIdentity { cluster: ClusterId(1), worker });
+            let report = report.clone();
             let store = ReplicaStore::new(ReplicaStoreConfig {
                 folder: folder.path().join(worker.to_string()),
                 memory: ByteCount::mib(1),
@@ -147,7 +149,8 @@ fn an_upload_survives_a_restart_and_a_temporary_file_does_not() {
     let bytes = content(1_000_001);
     let size = ByteCount(bytes.len() as u64);
     let read_at = move |out: &mut [u8], offset: u64| (&bytes[offset as usize..]).read_exact(out);
-    let (replica_client, holders) = (cluster.replica_client(), workers(&[1, 2]));
+    let replica_client = cluster.replica_client();
+    let holders = workers(&[1, 2]);
     let meta = ReplicaMeta { id: FileId(3), owner: JOB, size };
     cluster.runtime.block_on(replica_client.upload(meta, read_at, &holders)).unwrap();
     std::mem::forget(create(&cluster.stores[1], &[]));
@@ -253,14 +256,16 @@ fn eventually(is_so: impl Fn() -> bool) {
 
 #[test]
 fn a_replica_grows_with_the_file_and_counts_only_once_saved() {
-    let (cluster, bytes) = (Cluster::new(3), content(SEGMENT + 77));
+    let cluster = Cluster::new(3);
+    let bytes = content(SEGMENT + 77);
     let start = |holder| {
         let mut writer = create(&cluster.stores[0], &[holder]);
         writer.write_all(&bytes[..SEGMENT / 2]).unwrap();
         eventually(|| cluster.on_disk(holder).iter().any(|temp| temp.metadata().unwrap().len() > 1 << 20));
         writer
     };
-    let (mut slow, abandoned) = (start(2), start(3));
+    let mut slow = start(2);
+    let abandoned = start(3);
     drop(abandoned);
     eventually(|| cluster.on_disk(3).is_empty());
     // A task may have nothing to write for longer than a holder waits for a silent peer.
@@ -272,7 +277,8 @@ fn a_replica_grows_with_the_file_and_counts_only_once_saved() {
 
 #[test]
 fn a_writer_that_waits_for_a_frozen_holder_can_be_cancelled() {
-    let (cluster, cancel) = (Cluster::new(1), CancellationToken::default());
+    let cluster = Cluster::new(1);
+    let cancel = CancellationToken::default();
     let mut writer = cluster.stores[0].create(JOB, &[FROZEN], 0, &cancel).unwrap();
     let writing = std::thread::spawn(move || writer.write_all(&content(SEGMENT)).map(|()| writer.save(1)));
     cancel.cancel();

@@ -61,7 +61,8 @@ impl Driver {
         prober: std::sync::mpsc::Sender<ResourceProbe>,
         crash_notes: CrashNoteWriter,
     ) -> Self {
-        let (outbox, replies) = (Outbox::new(dialer.credentials().cloned()), HashMap::new());
+        let outbox = Outbox::new(dialer.credentials().cloned());
+        let replies = HashMap::new();
         Self {
             control,
             started: Instant::now(),

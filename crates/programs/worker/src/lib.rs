@@ -152,7 +152,9 @@ async fn serve(
     // The store and the executor pool start first. They delete what a crash left, and on a full disk the log needs
     // that space.
     let store = open_store(folder, memory, &dialer, data, &events).map_err(unusable)?;
-    let (runs, runtime, allowed) = (folder.runs(), data.clone(), config.allowed_paths.clone());
+    let runs = folder.runs();
+    let runtime = data.clone();
+    let allowed = config.allowed_paths.clone();
     let executors = ExecutorPoolConfig {
         folder: runs,
         memory,
@@ -219,7 +221,8 @@ async fn serve(
 
 /// The first SIGTERM or SIGINT asks the control plane to stop gracefully. This future completes at the second.
 async fn handle_signals(events: &EventSender, grace: Duration) -> io::Result<()> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
     let mut next = async || {
         tokio::select! {
             _ = terminate.recv() => {}

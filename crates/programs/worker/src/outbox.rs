@@ -51,7 +51,8 @@ impl Outbox {
     pub fn send(&self, address: &str, message: ControlMessage) {
         let mut queues = self.queues.lock();
         if !queues.contains_key(address) {
-            let (address, enqueued) = (Arc::<str>::from(address), Arc::new(Notify::new()));
+            let address = Arc::<str>::from(address);
+            let enqueued = Arc::new(Notify::new());
             queues.insert(address.clone(), Queue { messages: VecDeque::new(), enqueued: enqueued.clone() });
             tokio::spawn(self.clone().deliver(address, enqueued));
         }
@@ -152,7 +153,8 @@ mod tests {
     #[tokio::test]
     async fn a_frozen_peer_costs_a_bounded_queue_and_is_reached_when_it_wakes() {
         let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let (address, outbox) = (listener.address().unwrap().to_string(), Outbox::new(None));
+        let address = listener.address().unwrap().to_string();
+        let outbox = Outbox::new(None);
         for _ in 0..10 * MAX_QUEUED {
             outbox.send(&address, join_request());
             tokio::task::yield_now().await;

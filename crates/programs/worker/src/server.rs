@@ -109,7 +109,8 @@ impl Server {
 
     /// Starts serving a connection. Call it on the control thread.
     pub fn admit(&'static self, incoming: IncomingConnection) {
-        let (here, data) = (&Handle::current(), &self.data_runtime);
+        let here = &Handle::current();
+        let data = &self.data_runtime;
         let data_limiter =
             if incoming.peer() == NO_WORKER { &self.client_data_limiter } else { &self.data_limiter };
         match incoming.service() {

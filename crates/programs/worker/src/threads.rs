@@ -93,10 +93,12 @@ impl WorkerThreads {
             named("slot").spawn(move || shared.run_attempts(slot, &waiting))?;
         }
 
-        let ((cleanups, waiting), for_cleanup) = (mpsc::channel(), shared.clone());
+        let (cleanups, waiting) = mpsc::channel();
+        let for_cleanup = shared.clone();
         named("cleanup").spawn(move || for_cleanup.run_cleanups(&waiting))?;
 
-        let ((writes, waiting), events) = (mpsc::channel(), shared.events.clone());
+        let (writes, waiting) = mpsc::channel();
+        let events = shared.events.clone();
         named("log").spawn(move || write_log(log, &waiting, &events))?;
 
         Ok(Self { shared, attempts, cleanups, writes, data_runtime })
@@ -167,7 +169,9 @@ impl Shared {
                 Err(crossbeam_channel::RecvTimeoutError::Timeout) => continue,
                 Err(crossbeam_channel::RecvTimeoutError::Disconnected) => return,
             };
-            let (job, attempt, started) = (task.job, task.attempt, Instant::now());
+            let job = task.job;
+            let attempt = task.attempt;
+            let started = Instant::now();
             let result = slot.run(&plan, plans, &task, &handle);
             match &result {
                 Ok(_) => {

@@ -53,7 +53,8 @@ fn generate_files(hosts: &[String]) -> Result<[(&'static str, u32, String); 5], 
     let public = authority.self_signed(&key)?.pem();
     let issuer = Issuer::new(authority, key);
     let issue = |role: &str, names: Vec<String>, uses: &[ExtendedKeyUsagePurpose]| {
-        let (mut holder, key) = (named(&format!("Tidewater {role}"), names)?, new_key()?);
+        let mut holder = named(&format!("Tidewater {role}"), names)?;
+        let key = new_key()?;
         holder.extended_key_usages = uses.into();
         holder.use_authority_key_identifier_extension = true;
         Ok::<_, rcgen::Error>(holder.signed_by(&key, &issuer)?.pem() + &key.serialize_pem())

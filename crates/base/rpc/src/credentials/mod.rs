@@ -191,7 +191,8 @@ fn read_authorities(path: &Path) -> Result<RootCertStore, Failure> {
 /// Returns a file's contents and its mode.
 fn read(path: &Path) -> Result<(Vec<u8>, u32), Failure> {
     let reading = File::open(path).and_then(|file| {
-        let (mut bytes, mode) = (Vec::new(), file.metadata()?.mode());
+        let mut bytes = Vec::new();
+        let mode = file.metadata()?.mode();
         file.take(MAX_FILE_BYTES).read_to_end(&mut bytes).map(|_| (bytes, mode))
     });
     reading.map_err(|error| unusable(path, error))

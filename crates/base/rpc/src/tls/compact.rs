@@ -172,7 +172,8 @@ impl CompactSession {
                 return Err(Error::EncryptError);
             }
             let (payload, rest) = plain.split_at(self.max_sent);
-            let (typ, version) = (ContentType::ApplicationData, ProtocolVersion::TLSv1_2);
+            let typ = ContentType::ApplicationData;
+            let version = ProtocolVersion::TLSv1_2;
             let record =
                 self.encrypter.1.encrypt(OutboundPlainMessage { typ, version, payload }, self.encrypter.0)?;
             ciphertext.extend_from_slice(&record.encode());

@@ -194,7 +194,8 @@ async fn a_slow_sender_loses_its_memory_to_a_waiting_one() {
 #[tokio::test]
 async fn the_idlest_connection_is_evicted() {
     let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let (caller, limiter) = (dialer(7, 2, None), ConnectionLimiter::new(2));
+    let caller = dialer(7, 2, None);
+    let limiter = ConnectionLimiter::new(2);
     caller.set_address(SERVER, &listener.address().unwrap().to_string());
     let admit = move |incoming| limiter.admit(incoming, &tokio::runtime::Handle::current(), echo);
     tokio::spawn(listener.serve(dialer(7, 1, None), admit));

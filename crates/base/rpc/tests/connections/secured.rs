@@ -47,9 +47,11 @@ async fn tap(to: SocketAddr, mut tamper: impl FnMut(usize, &mut [u8]) + Send + '
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
-        let (mut near, mut far) = (listener.accept().await?.0, TcpStream::connect(to).await?);
+        let mut near = listener.accept().await?.0;
+        let mut far = TcpStream::connect(to).await?;
         far.set_nodelay(true)?;
-        let ((mut from_caller, mut to_caller), (mut from_far, mut to_far)) = (near.split(), far.split());
+        let (mut from_caller, mut to_caller) = near.split();
+        let (mut from_far, mut to_far) = far.split();
         let forward = async {
             // The buffer is so small that every TLS record arrives in pieces.
             let (mut bytes, mut offset) = ([0; 7], 0);
@@ -94,8 +96,10 @@ async fn the_wire_shows_nothing_and_a_changed_bit_ends_the_connection() {
 async fn check_wire(dialer: MakeWorker, listener: MakeWorker) {
     let keys = generate();
     let (_, address) = start(listener(keys.path(), 1), echo);
-    let (caller, seen) = (dialer(keys.path(), 2), Arc::new(Mutex::new(Vec::new())));
-    let (noted, frame) = (seen.clone(), b"Larkspur".repeat(1000));
+    let caller = dialer(keys.path(), 2);
+    let seen = Arc::new(Mutex::new(Vec::new()));
+    let noted = seen.clone();
+    let frame = b"Larkspur".repeat(1000);
     let watched = tap(address, move |_, bytes| noted.lock().extend_from_slice(bytes)).await;
     let mut connection = caller.connect_to(&watched, Service::Store).await.unwrap();
     connection.send(&[&frame]).await.unwrap();
@@ -110,7 +114,8 @@ async fn check_wire(dialer: MakeWorker, listener: MakeWorker) {
 
 #[tokio::test]
 async fn missing_or_foreign_credentials_are_refused() {
-    let (keys, others) = (generate(), generate());
+    let keys = generate();
+    let others = generate();
     let (open_caller, secured) = start(worker(keys.path(), 1), echo);
     let (_, open) = start(dialer(7, 1, None), echo);
     assert!(matches!(
@@ -144,7 +149,8 @@ async fn two_sets_work_together_while_both_authorities_are_trusted() {
 
 #[tokio::test]
 async fn a_client_cannot_impersonate_a_worker() {
-    let (keys, admitted) = (generate(), Arc::new(Mutex::new(Vec::new())));
+    let keys = generate();
+    let admitted = Arc::new(Mutex::new(Vec::new()));
     let noted = admitted.clone();
     let (_, address) = start(worker(keys.path(), 1), move |connection| {
         noted.lock().push(connection.service());
