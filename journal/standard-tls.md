@@ -5,18 +5,20 @@ every handshake. That asks a user to trust hand-written TLS code, although only 
 tokio-rustls had been rejected from an estimate, and never built. The goal was to replace our layer, provided that 1,000
 encrypted workers still fit in 64 MiB each.
 
-All figures are from one machine of 32 cores, under a load of 30 to 200 from other work. The builds had overflow checks.
+All figures are from one machine of 32 cores, under a load of 30 to 300 from other work. The builds had overflow checks.
 
 | | tokio-rustls only | The compact layer only | Both, as chosen |
 |---|---|---|---|
 | Anonymous memory for each of 1,000 idle connections | 11,305 bytes | 3,863 bytes | |
 | Peak of a leader with 2,300 hostile connections and its own tasks | **71.1 MiB** | 62.7 MiB | 62.1, 63.0 MiB |
 | The same, with 2 MiB more taken from its tasks | | | 57.9 MiB; 59.8 on two cores |
-| 1,000 workers: peak of the first leader, and of its successor | 42.0, 40.4 MiB | | 30.9, 28.0 MiB |
-| 1,000 workers: highest peak of any worker, before and after the leader was killed | 44.4, **63.1 MiB** | | 45.6, 45.6 MiB |
+| The same, with the lake libraries linked and 4 MiB more taken, as it is now | | | 58.6 MiB, on 32 cores and on two |
+| 1,000 workers: peak of the first leader, and of its successor | 42.0, 40.4 MiB | | 28.0 to 31.7 MiB in three clusters |
+| 1,000 workers: highest peak of any worker, before and after the leader was killed | 44.4, **63.1 MiB** | | 43.1 to 52.2 MiB |
 | Processor seconds for 32 million rows on three workers (9.1 and 9.2 without TLS) | 9.7, 11.5 | 9.1, 9.6 | 9.2, 10.0 |
 
-Each cluster of 1,000 ran the rollup on 32 million rows twice, with an exact result and no worker lost but the killed one.
+Each cluster of 1,000 ran the rollup on 32 million rows twice, with an exact result and only the killed worker down afterwards.
+They took 5.5 to 56 s to start, depending on the other work.
 We expected the leader to be the obstacle, and it is not: in a cluster of that size it runs no tasks. The obstacle is a
 worker that has both thousands of connections and a task. That small job used only about ten connections for each worker.
 With a direct exchange or a reduce-side merge, every worker has 2,000, which would take 22 MiB in place of 7. That case was
@@ -37,6 +39,6 @@ speak TLS 1.3. The compact layer now sees only authenticated peers.
 key that does not start at record zero. And rustls had sometimes buffered bytes that followed the hello, which were then lost.
 Now each end changes layers before it sends any data, at a moment when its peer is waiting for it.
 
-**The price** is a second path through the code, one more round trip when connecting, and 3 MiB less for the tasks of an
-encrypted worker of 64 MiB: one for the buffers, and two because the flooded leader was too close to its cap. tokio-rustls may
+**The price** is a second path through the code, one more round trip when connecting, and 5 MiB less for the tasks of an
+encrypted worker of 64 MiB: one for the buffers, and four because the flooded leader was too close to its cap. tokio-rustls may
 also take more processor time, perhaps because it reads 4 KiB at a time, but two noisy runs cannot settle that.
