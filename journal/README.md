@@ -54,6 +54,7 @@ Older entries use some words that the [glossary](../docs/glossary.md) has since 
 | [Ten million string groups](many-string-groups.md) | Bypass the combiner unless one key is hot | `87cf28f` |
 | [Keys chosen to collide](hash-flooding.md) | Use random seeds, and a hash in which no keys collide under every seed | `e068e58` |
 | [ORDER BY and LIMIT](ordering.md) | One external sort of byte strings gives a total order. **Partly superseded** by [cliffs.md](cliffs.md) | `1ff07c9` |
+| [Exact percentiles](exact-percentiles.md) | Count each value, sort by range, and carry the counts across the bounds, so that a hot group spreads | |
 | [Performance cliffs](cliffs.md) | Give large dictionaries memory, sort in many tasks, and stagger the sample | `42c1ff0` |
 
 ## SQL and planning

@@ -33,4 +33,4 @@ It needed no new kind of state. The price is three sums of floats for a variance
 `any_value` are minima and maxima, and `count_if` counts a derived column. `count(DISTINCT (a, b))` is no new aggregate at all: a scalar
 function encodes the pair as one binary value.
 
-An exact median has no bounded state, so it cannot be written behind this interface alone: it must first group by its value.
+An exact median has no bounded state, so it cannot be written behind this interface alone: it must [first group by its value](exact-percentiles.md).

@@ -28,6 +28,7 @@ pub mod kernels;
 mod like;
 mod pruning;
 mod query;
+mod ranks;
 mod regex;
 mod scalar;
 mod short_circuit;
@@ -43,4 +44,5 @@ pub use job_query::{
 };
 pub use pruning::PruningPredicate;
 pub use query::{AggregateQuery, ColumnDef, MAX_GROUPING_SETS, NamedExpr, SortKey, schema_of};
+pub use ranks::{MAX_RANKED_VALUES, Percentile, RankSelection};
 pub use scalar::{Literal, Operation, ScalarExpr, SerializedType};

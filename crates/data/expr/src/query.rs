@@ -6,6 +6,7 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 use tidewater_aggregate::AggregateExpr;
 
+use crate::ranks::RankSelection;
 use crate::scalar::{ScalarExpr, SerializedType};
 
 /// This many grouping sets make a CUBE of 12 keys.
@@ -31,6 +32,8 @@ pub struct AggregateQuery {
     pub order: Vec<SortKey>,
     pub limit: Option<u64>,
     pub offset: u64,
+    /// It is applied to the ordered result, which then has no limit or offset.
+    pub ranks: Option<RankSelection>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

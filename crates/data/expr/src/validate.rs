@@ -43,6 +43,13 @@ impl AggregateQuery {
             .chain(self.groupings.iter().map(|_| Some(DataType::Int64)));
         let declared = self.group_columns.iter().map(|column| Some(column.data_type.0.clone()));
         ensure_valid(made.eq(declared), "the group columns do not match the keys and aggregates")?;
+        let keeps_all_rows = self.limit.is_none() && self.offset == 0;
+        ensure_valid(
+            self.ranks
+                .iter()
+                .all(|ranks| keeps_all_rows && ranks.fits(&self.result_schema(), self.order.len())),
+            "its percentiles do not fit its result",
+        )?;
         ensure_valid(self.limit.unwrap_or(0).max(self.offset) <= i64::MAX as u64, "its limit is too large")
     }
 }

@@ -303,7 +303,7 @@ fn levels_reason(planned: &PlannedExchange) -> String {
         (Topology::Levels(_), _) => "A grid",
     };
     if planned.flow.kind == ExchangeKind::Order {
-        return format!("{kind} to one task, which writes the result in order.");
+        return format!("{kind} to the tasks that sort the result.");
     }
     if planned.is_overridden && planned.considered.len() == 1 {
         return format!("{kind}, as --levels, --fan-in or --merge-on-reducers asked.");

@@ -3,7 +3,7 @@
 
 use arrow::datatypes::DataType;
 use datafusion_common::{Result, not_impl_err};
-use datafusion_expr::expr::AggregateFunction;
+use datafusion_expr::expr::AggregateFunctionParams;
 use datafusion_expr::{Expr, cast, when};
 use tidewater_aggregate::{AggregateExpr, AggregateFunctionRef, DistinctEffect};
 use tidewater_expr::{AggregateQuery, ColumnDef, NamedExpr, SerializedType, schema_of, types};
@@ -88,6 +88,7 @@ impl AggregationBuilder {
             order: Vec::new(),
             limit: None,
             offset: 0,
+            ranks: None,
         };
         Ok((query, groups))
     }
@@ -105,9 +106,8 @@ impl AggregationBuilder {
         &mut self,
         rows: &ExprLowerer,
         function: AggregateFunctionRef,
-        call: &AggregateFunction,
+        params: &AggregateFunctionParams,
     ) -> Result<Expr> {
-        let params = &call.params;
         let name = function.name();
         let given = params.args.iter().map(|expr| rows.type_of(expr)).collect::<Result<Vec<_>>>()?;
         let counts_rows = function == AggregateFunctionRef::COUNT

@@ -30,12 +30,24 @@ use crate::names::with_id;
 use crate::statement::TableInfo;
 use crate::time_zone::instant;
 
-/// GROUPING is written like an aggregate, but needs no function of the engine's.
 pub const GROUPING: &str = "grouping";
+pub const PERCENTILE_CONT: &str = "percentile_cont";
+const PERCENTILE_DISC: &str = "percentile_disc";
+/// These are written like aggregates, but are computed without a function of the engine's.
+const PLANNED_AGGREGATES: [&str; 3] = [GROUPING, PERCENTILE_CONT, PERCENTILE_DISC];
 
 /// Names from other dialects for functions that are here.
-const SYNONYMS: [(&str, &str); 4] =
-    [("grouping_id", "grouping"), ("sign", "signum"), ("ceiling", "ceil"), ("regexp_matches", "regexp_like")];
+const SYNONYMS: [(&str, &str); 9] = [
+    ("grouping_id", "grouping"),
+    ("median", PERCENTILE_CONT),
+    ("percentile", PERCENTILE_CONT),
+    ("quantile_cont", PERCENTILE_CONT),
+    ("quantile", PERCENTILE_DISC),
+    ("quantile_disc", PERCENTILE_DISC),
+    ("sign", "signum"),
+    ("ceiling", "ceil"),
+    ("regexp_matches", "regexp_like"),
+];
 
 /// The functions that only `dialect` implements, so that nothing but their names matters here. They include the
 /// unary operators, and the suffix of `1L`.
@@ -64,7 +76,12 @@ fn is_callable(function: &AggregateFunctionRef) -> bool {
 }
 
 pub fn is_aggregate_name(name: &str) -> bool {
-    AggregateFunctionRef::named(name).is_some_and(|it| is_callable(&it)) || canonical_name(name) == GROUPING
+    AggregateFunctionRef::named(name).is_some_and(|it| is_callable(&it))
+        || PLANNED_AGGREGATES.contains(&canonical_name(name))
+}
+
+pub fn is_percentile_name(name: &str) -> bool {
+    [PERCENTILE_CONT, PERCENTILE_DISC].contains(&canonical_name(name))
 }
 
 /// What the planning of one statement shares.
@@ -193,7 +210,7 @@ impl ContextProvider for Context {
         let function = AggregateFunctionRef::named(name).filter(is_callable);
         let name = function
             .map(AggregateFunctionRef::name)
-            .or((canonical_name(name) == GROUPING).then_some(GROUPING))?;
+            .or(PLANNED_AGGREGATES.into_iter().find(|&planned| planned == canonical_name(name)))?;
         let signature = Signature::variadic_any(Volatility::Immutable);
         Some(Arc::new(DeclaredAggregate { name, signature }.into()))
     }
@@ -222,7 +239,7 @@ impl ContextProvider for Context {
         AggregateFunctionRef::all()
             .filter(is_callable)
             .map(AggregateFunctionRef::name)
-            .chain([GROUPING])
+            .chain(PLANNED_AGGREGATES)
             .map(String::from)
             .collect()
     }

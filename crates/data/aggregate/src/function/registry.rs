@@ -52,6 +52,8 @@ impl AggregateFunctionRef {
     /// `count(*)`.
     pub const COUNT_ROWS: Self = Self(&count::CountRows);
     pub const COUNT: Self = Self(&count::Count);
+    pub const MAX: Self = Self(&extreme::Max);
+    pub const SUM: Self = Self(&sum::Sum);
 
     pub fn all() -> impl Iterator<Item = Self> {
         FUNCTIONS.iter().map(|&function| Self(function))

@@ -131,3 +131,34 @@ fn a_dimension_fits_within_the_cap_or_is_refused_with_its_size() {
     let larger = Cluster::with_memory(1, advised);
     assert_eq!(join_customers(&larger, 500_000).succeeded().stdout, "n,names\n1000000,500000\n");
 }
+
+/// Nearly every time of a scan is unique, so the hub's 30% of them span many sort tasks.
+#[test]
+fn percentiles_of_a_hot_group_are_exact_when_a_worker_is_lost_during_their_sort() {
+    const PERCENTILES: &str = "
+        SELECT depot, count(*) AS scans, CAST(2 * median(weight_g) AS BIGINT) AS twice_median,
+               percentile_disc(0.25) WITHIN GROUP (ORDER BY shipment_id) AS shipment,
+               CAST(percentile_disc(0.75) WITHIN GROUP (ORDER BY scanned_at) AS TIMESTAMP) AS late
+        FROM scans GROUP BY ROLLUP (depot)";
+    let cluster = Cluster::start(5);
+    let scans = cluster.path("scans");
+    tidewater(&["scans", "write", &scans, "--rows", "1500000", "--rows-per-file", "250000"]).succeeded();
+    let victim = cluster.workers().into_iter().find(|worker| !worker.leader).unwrap();
+    let output = cluster.path("percentiles");
+    let running =
+        cluster.spawn(&["run", PERCENTILES, "--table", &format!("scans={scans}"), "--output", &output]);
+    let job = eventually("the sort to start", || {
+        let job = cluster.run_json(&["job", "list"])[0]["id"].as_str()?.to_owned();
+        let report = cluster.run_json(&["job", "show", &job]);
+        stage(&report, "order").filter(|stage| stage["running"].as_u64() > Some(0)).map(|_| job)
+    });
+    victim.kill();
+    running.wait().succeeded();
+
+    let report = cluster.run_json(&["job", "show", &job]);
+    assert!(stage(&report, "order").unwrap()["tasks"].as_u64() > Some(4), "{report}");
+    let expected = format!("WITH scans AS (FROM '{scans}/*.parquet') {PERCENTILES} ORDER BY depot");
+    assert_eq!(duckdb(&format!("FROM '{output}/*.parquet' ORDER BY depot")), duckdb(&expected));
+    cluster.up();
+    check_workers(&cluster);
+}

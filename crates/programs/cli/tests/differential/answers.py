@@ -58,11 +58,22 @@ def variance(values, is_sample):
         return math.inf
 
 
+def interpolate(values, fraction):
+    """A continuous percentile by Spark's formula, whose two products are each rounded."""
+    values = sorted(values, key=lambda value: (value != value, value))
+    position = fraction * (len(values) - 1)
+    low, high, share = values[math.floor(position)], values[math.ceil(position)], position % 1
+    result = float(low) if low == high else float(low) * float(1 - share) + float(high) * float(share)
+    return NAN if result != result else result
+
+
 def exact(values, function, is_distinct, kind):
-    """A sum, an average or a variance: computed in fractions, and rounded once."""
+    """A sum, an average or a variance is computed in fractions, and rounded once. A fraction stands for a percentile."""
     values = [value for value in values or [] if value is not None]
     if not values:
         return None
+    if isinstance(function, Fraction):
+        return interpolate(values, function)
     if function in ("var_samp", "var_pop"):
         return variance(values, function == "var_samp")
     if is_distinct:

@@ -43,6 +43,11 @@ fn the_less_common_aggregates_agree_with_duckdb() {
 }
 
 #[test]
+fn percentiles_are_exact() {
+    check_chosen_seeds("run.py", "60", &["PercentileGenerator"]);
+}
+
+#[test]
 fn joins_unions_and_nested_aggregations_agree_with_duckdb() {
     check_chosen_seeds("relations.py", "120", &[]);
 }

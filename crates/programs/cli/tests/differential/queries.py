@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass, field
+from fractions import Fraction
 
 import pyarrow as pa
 from pyarrow import types
@@ -231,3 +232,32 @@ class FunctionGenerator(Generator):
         kept = f"({value}) IS NOT NULL AND ({order}) IS NOT NULL AND {condition or 'true'}"
         first = f"(list({value} ORDER BY {order} {direction}, {value} {direction}) FILTER (WHERE {kept}))[1]"
         return Output(f"{function}({value}, {order}){only}", first)
+
+
+class PercentileGenerator(Generator):
+    """Also uses exact percentiles."""
+
+    def group_by(self, keys):
+        # Percentiles are refused if a grouping set is listed twice.
+        while "SETS" in (clause := super().group_by(keys)):
+            pass
+        return clause
+
+    def aggregate(self):
+        if self.chance(0.35):
+            return super().aggregate()
+        fraction = self.random.choice(["0", "0.07", "0.25", "0.5", "0.95", "0.999", "1"])
+        condition = self.condition(1) if self.chance(0.2) else None
+        only = f" FILTER (WHERE {condition})" if condition else ""
+        is_descending = self.chance(0.2)
+        within = lambda value: f"({fraction}) WITHIN GROUP (ORDER BY {value}{' DESC' * is_descending}){only}"
+        numbers = [column for column in self.columns if types.is_integer(column.type) or types.is_floating(column.type)]
+        if numbers and self.chance(0.5):
+            term, share = self.term(numbers), 1 - Fraction(fraction) if is_descending else Fraction(fraction)
+            sql = f"percentile_cont{within(term.sql)}" if is_descending else f"percentile({term.sql}, {fraction}){only}"
+            return Output(sql, f"list({term.sql}){only}", (share, False, term.type))
+        # DuckDB's own function does not order NaN, and rounds the fraction.
+        value = self.term().sql
+        kept = f"FILTER (WHERE ({value}) IS NOT NULL AND {condition or 'true'})"
+        rank = f"greatest(ceil({fraction} * count(*) {kept}), 1)::BIGINT"
+        return Output(f"percentile_disc{within(value)}", f"(list({value} ORDER BY {value}{' DESC' * is_descending}) {kept})[{rank}]")

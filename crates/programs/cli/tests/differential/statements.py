@@ -39,6 +39,18 @@ SELECT * EXCLUDE (staff), staff * 2 AS staff FROM depots
 
 SELECT count(*) AS n
 
+SELECT depot, median(weight), quantile_cont(km, 0.95), quantile_disc(charge, 0.25), median(DISTINCT weight), stddev(km),
+count(DISTINCT route), percentile_cont(0.9) WITHIN GROUP (ORDER BY id DESC), percentile_disc(0.5) WITHIN GROUP (ORDER BY day),
+median(day - DATE '2027-01-01'), GROUPING(depot) FROM scans GROUP BY GROUPING SETS (depot, ())
+
+SELECT median(id), count(*) FROM scans WHERE id < 0
+
+SELECT region, quantile_cont(n, 0.3) AS typical FROM {TOTALS} JOIN depots USING (depot) GROUP BY 1 HAVING median(w) > 0 ORDER BY 2, 1 LIMIT 1
+
+SELECT depot, count(*) FROM scans WHERE id > (SELECT quantile_cont(id, 0.99) FROM scans) GROUP BY 1
+
+SELECT depot, route, median(w) OVER (PARTITION BY depot), quantile_cont(w, 0.25) OVER (PARTITION BY route) FROM {TOTALS}
+
 SELECT depot, stddev(weight), stddev_pop(charge), variance(km), var_pop(id + 1000000), covar_samp(weight, km + weight),
 covar_pop(charge, charge - weight), corr(id, id * weight), corr(km, -km) FILTER (WHERE route > 3) FROM scans GROUP BY ROLLUP (depot)
 

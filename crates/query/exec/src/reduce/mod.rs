@@ -5,6 +5,7 @@ mod distinct;
 mod external_aggregate;
 mod group;
 mod order;
+mod ranks;
 mod result;
 
 use tidewater_physical_plan::ExchangeKind;

@@ -1,6 +1,7 @@
 //! ORDER BY and LIMIT. Each row is sent as a sort key and a payload to the task that sorts its range.
 //!
-//! The plan's range bounds select that task. With LIMIT or OFFSET there is only one.
+//! The plan's range bounds select that task. With LIMIT or OFFSET there is only one. A query with percentiles also
+//! sends [carries](super::ranks). They have an empty key, so they leave the sorter before any row.
 
 use arrow::array::{Array, BinaryArray};
 use tidewater_aggregate::{ColumnVector, ColumnarBatch, RecordKindId};
@@ -9,6 +10,7 @@ use tidewater_sort::ExternalSorter;
 use tidewater_types::{Failure, TaskError};
 
 use super::context::ReduceContext;
+use super::ranks::{Carries, RankSelector};
 use super::result::ResultSink;
 use crate::context::OutputSink;
 use crate::writer::PartitionWriter;
@@ -42,6 +44,7 @@ pub struct SortWriter<'a> {
     reduce: ReduceContext<'a>,
     /// This is `None` without a limit, because sorting here would then gain nothing.
     top_k: Option<ExternalSorter<'a>>,
+    carries: Option<Carries<'a>>,
     partition_writer: PartitionWriter<'a, OutputSink<'a>>,
 }
 
@@ -49,8 +52,10 @@ impl<'a> SortWriter<'a> {
     pub fn new(reduce: ReduceContext<'a>) -> Result<Self, TaskError> {
         let ReduceContext { attempt, exchange, budget, .. } = reduce;
         let partition_writer = PartitionWriter::output(attempt, exchange + 1, 0, None, budget.buffer)?;
-        let top_k = attempt.aggregation.physical.query.limit().map(|_| sorter(reduce, budget.result));
-        Ok(Self { reduce, top_k, partition_writer })
+        let physical = &attempt.aggregation.physical;
+        let top_k = physical.query.limit().map(|_| sorter(reduce, budget.result));
+        let carries = physical.query.ranks.as_ref().map(|ranks| Carries::new(ranks, &physical.range_bounds));
+        Ok(Self { reduce, top_k, carries, partition_writer })
     }
 
     pub fn add(&mut self, finished: &ResultRows) -> Result<(), TaskError> {
@@ -63,33 +68,45 @@ impl<'a> SortWriter<'a> {
             Some(sorter) if sorter.accepts(keys, &payloads) => sorter.push(keys, &payloads),
             // A row that is too large for the local top K goes straight to the sort task, which has far more memory
             // for it.
-            _ => send(self.reduce, &mut self.partition_writer, keys.clone(), payloads),
+            _ => {
+                let ranges = ranges_of(self.reduce, keys);
+                if let Some(carries) = &mut self.carries {
+                    carries.add(&finished.rows, keys, &ranges)?;
+                }
+                send(&mut self.partition_writer, &ranges, keys.clone(), payloads)
+            }
         }
     }
 
     pub fn finish(mut self) -> Result<(), TaskError> {
         if let Some(sorter) = self.top_k {
             drain(self.reduce, sorter, |keys, payloads| {
-                send(self.reduce, &mut self.partition_writer, keys, payloads)
+                send(&mut self.partition_writer, &ranges_of(self.reduce, &keys), keys, payloads)
             })?;
+        }
+        for (range, payload) in self.carries.iter().flat_map(Carries::finish) {
+            let [key, payload] = [Vec::new(), payload].map(|bytes| BinaryArray::from_iter_values([bytes]));
+            send(&mut self.partition_writer, &[range], key, payload)?;
         }
         self.partition_writer.finish()
     }
 }
 
+fn ranges_of(reduce: ReduceContext, keys: &BinaryArray) -> Vec<u32> {
+    let range_bounds = &reduce.attempt.aggregation.physical.range_bounds;
+    let range = |row| range_bounds.partition_point(|bound| &bound[..] <= keys.value(row)) as u32;
+    (0..keys.len()).map(range).collect()
+}
+
 fn send(
-    reduce: ReduceContext,
     partition_writer: &mut PartitionWriter<OutputSink>,
+    ranges: &[u32],
     keys: BinaryArray,
     payloads: BinaryArray,
 ) -> Result<(), TaskError> {
-    let range_bounds = &reduce.attempt.aggregation.physical.range_bounds;
-    let range = |row| range_bounds.partition_point(|bound| &bound[..] <= keys.value(row)) as u32;
-    let rows = ColumnarBatch {
-        rows: keys.len(),
-        vectors: vec![ColumnVector::Bytes(keys.clone()), ColumnVector::Bytes(payloads)],
-    };
-    partition_writer.push_to((0..rows.rows).map(range), RecordKindId(0), &rows)
+    let vectors = vec![ColumnVector::Bytes(keys), ColumnVector::Bytes(payloads)];
+    let rows = ColumnarBatch { rows: ranges.len(), vectors };
+    partition_writer.push_to(ranges.iter().copied(), RecordKindId(0), &rows)
 }
 
 pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
@@ -104,14 +121,24 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
         };
         sorter.push(&strings(0), &strings(1))
     })?;
-    let (mut files, mut to_skip) = (ResultSink::new(reduce), query.offset());
-    drain(reduce, sorter, |_, payloads| {
-        let skipped = to_skip.min(payloads.len() as u64) as usize;
-        to_skip -= skipped as u64;
-        files.write(&tidewater_sort::decode(
-            query.result_schema(),
-            &payloads.slice(skipped, payloads.len() - skipped),
-        )?)
-    })?;
+    let mut files = ResultSink::new(reduce);
+    let decode_from = |first: usize, payloads: &BinaryArray| {
+        tidewater_sort::decode(query.result_schema(), &payloads.slice(first, payloads.len() - first))
+    };
+    if let Some(ranks) = &query.ranks {
+        let mut selector = RankSelector::new(ranks);
+        drain(reduce, sorter, |keys, payloads| {
+            let carries = (0..keys.len()).take_while(|&row| keys.value(row).is_empty()).count();
+            (0..carries).for_each(|row| selector.add_carry(payloads.value(row)));
+            files.write(&selector.select(&decode_from(carries, &payloads)?)?)
+        })?;
+    } else {
+        let mut to_skip = query.offset();
+        drain(reduce, sorter, |_, payloads| {
+            let skipped = to_skip.min(payloads.len() as u64);
+            to_skip -= skipped;
+            files.write(&decode_from(skipped as usize, &payloads)?)
+        })?;
+    }
     files.finish()
 }

@@ -8,6 +8,8 @@ use datafusion_sql::sqlparser::ast::{
     self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
 };
 
+use crate::context::is_percentile_name;
+
 const AMBIGUOUS_TRIM: &str = "Spark and DuckDB take the two arguments of trim, ltrim and rtrim in opposite orders: \
                               write TRIM(BOTH 'x' FROM s), or LEADING or TRAILING in place of BOTH";
 
@@ -18,12 +20,38 @@ pub fn before_binding(expr: &mut ast::Expr) -> Result<()> {
             plan_err!("^ is XOR in Spark and a power in DuckDB: write xor(a, b) or power(a, b) for {expr}")
         }
         ast::Expr::Trim { trim_characters: Some(_), .. } => plan_err!("{AMBIGUOUS_TRIM}"),
+        ast::Expr::Function(call) if is_percentile_name(&call.name.to_string().to_lowercase()) => {
+            normalize_percentile(call)
+        }
         ast::Expr::Function(call) => {
             combine_counted_values(call);
             Ok(())
         }
         _ => Ok(()),
     }
+}
+
+/// Gives every spelling of a percentile the same arguments: the value, the fraction, and whether the order descends.
+fn normalize_percentile(call: &mut ast::Function) -> Result<()> {
+    let name = call.name.to_string().to_lowercase();
+    let FunctionArguments::List(list) = &mut call.args else { return Ok(()) };
+    let order = std::mem::take(&mut call.within_group);
+    let (value, fraction, is_descending) =
+        match (name == "median", plain_arguments(list).as_deref(), &order[..]) {
+            (true, Some([value]), []) => (value.clone(), number("0.5"), false),
+            (true, ..) => return plan_err!("median takes one argument"),
+            (_, Some([value, fraction]), []) => (value.clone(), fraction.clone(), false),
+            (_, Some([fraction]), [key]) => {
+                (key.expr.clone(), fraction.clone(), key.options.sort == Some(ast::OrderBySort::Desc))
+            }
+            _ => {
+                return plan_err!(
+                    "write {name}(value, fraction), or {name}(fraction) WITHIN GROUP (ORDER BY value)"
+                );
+            }
+        };
+    list.args = [value, fraction, ast::Expr::value(ast::Value::Boolean(is_descending))].map(unnamed).into();
+    Ok(())
 }
 
 /// Gives a count of distinct combinations a single argument. As in Spark, `count(DISTINCT (a, b))` counts those with

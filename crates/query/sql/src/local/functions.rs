@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
 use datafusion::functions_aggregate::all_default_aggregate_functions;
-use datafusion_common::{Result, not_impl_datafusion_err};
+use datafusion_common::{Result, not_impl_datafusion_err, not_impl_err};
 use datafusion_expr::{AggregateUDF, Expr, WindowUDF, cast, lit, when};
 use tidewater_aggregate::AggregateFunctionRef;
 use tidewater_expr::types;
 
 use super::scalar::Value;
 use crate::coerce;
+use crate::context::PERCENTILE_CONT;
 use crate::typed::TypedExpr;
 
 /// The arguments of a call, and the types to which its result must be cast.
@@ -40,6 +41,14 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
             "{name} as a window function, or over rows that the workers cannot aggregate"
         )
     })?;
+    if let (PERCENTILE_CONT, [value, fraction, is_descending]) = (name, arguments) {
+        if is_descending.expr != lit(false) {
+            return not_impl_err!("a descending percentile over rows that the workers cannot aggregate");
+        }
+        let doubles = [value, fraction].map(|it| it.map(|it| it.cast(&DataType::Float64)));
+        let doubles = doubles.into_iter().collect::<Result<Vec<_>>>()?;
+        return Ok((implementation, as_they_are(&doubles, DataType::Float64)));
+    }
     let Some(function) = function else {
         return Ok((implementation, as_they_are(arguments, DataType::Int64)));
     };

@@ -5,18 +5,18 @@ use datafusion_common::{DFSchema, Result, ScalarValue, internal_err, not_impl_er
 use datafusion_expr::expr::{AggregateFunction, Sort};
 use datafusion_expr::{Aggregate, Expr, GroupingSet, Limit, lit};
 use tidewater_aggregate::AggregateFunctionRef;
-use tidewater_expr::{JobQuery, MAX_DIMENSIONS, MAX_OPERATORS, SortKey};
+use tidewater_expr::{JobQuery, MAX_DIMENSIONS, MAX_OPERATORS, RankSelection, SortKey};
 use tidewater_types::ByteCount;
 
 use super::pipeline::{JobBuilder, Role, in_sequence};
 use super::rows::{Input, Rows, Source};
 use crate::aggregation::AggregationBuilder;
 use crate::context::Context;
-use crate::lower::constant_integer;
+use crate::lower::{ExprLowerer, constant_integer};
 use crate::names::{UniqueNames, display_name, without_id};
 
 /// GROUPING gives a bit for each argument, in a signed 64-bit integer.
-const MAX_GROUPING_ARGUMENTS: usize = 63;
+pub(super) const MAX_GROUPING_ARGUMENTS: usize = 63;
 
 /// All expressions are over the aggregation's keys and aggregates.
 pub struct Groups {
@@ -28,6 +28,7 @@ pub struct Groups {
     pub columns: Vec<Expr>,
     pub order: Vec<Sort>,
     pub limit: Option<RowRange>,
+    pub ranks: Option<RankSelection>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -81,10 +82,10 @@ impl<'a> GroupingKeys<'a> {
     }
 }
 
-fn position_or_push<'a>(exprs: &mut Vec<&'a Expr>, expr: &'a Expr) -> usize {
-    exprs.iter().position(|known| *known == expr).unwrap_or_else(|| {
-        exprs.push(expr);
-        exprs.len() - 1
+pub(super) fn position_or_push<T: PartialEq>(items: &mut Vec<T>, item: T) -> usize {
+    items.iter().position(|known| *known == item).unwrap_or_else(|| {
+        items.push(item);
+        items.len() - 1
     })
 }
 
@@ -96,10 +97,10 @@ pub fn as_aggregate(call: Expr) -> Result<AggregateFunction> {
 }
 
 impl Groups {
-    fn new(input: Rows, keys: Vec<Expr>, sets: Vec<Vec<usize>>) -> Self {
+    pub(super) fn new(input: Rows, keys: Vec<Expr>, sets: Vec<Vec<usize>>) -> Self {
         let aggregation = AggregationBuilder::new(keys, sets);
         let columns = aggregation.key_columns();
-        Self { input, aggregation, having: Vec::new(), columns, order: Vec::new(), limit: None }
+        Self { input, aggregation, having: Vec::new(), columns, order: Vec::new(), limit: None, ranks: None }
     }
 
     /// Groups by all of the rows' columns, as SELECT DISTINCT does.
@@ -126,15 +127,27 @@ impl Groups {
         let mut groups = Self::new(rows, keys, grouping.sets.clone());
         groups.columns.extend(grouping.has_grouping_id.then(|| lit(ScalarValue::Null)));
         for call in &aggregate.aggr_expr {
-            let written = as_aggregate(call.clone())?;
-            groups.columns.push(match AggregateFunctionRef::named(written.func.name()) {
-                Some(function) => {
-                    groups.aggregation.add_aggregate(&lowerer, function, &as_aggregate(inline(call)?)?)?
-                }
-                None => groups.aggregation.add_grouping(grouping.positions(&written)?),
-            });
+            let column = groups.add_call(&lowerer, &grouping, call, inline)?;
+            groups.columns.push(column);
         }
         Ok(groups)
+    }
+
+    /// Returns the column of a call of an aggregate function or of GROUPING.
+    pub(super) fn add_call(
+        &mut self,
+        rows: &ExprLowerer,
+        grouping: &GroupingKeys,
+        call: &Expr,
+        inline: &dyn Fn(&Expr) -> Result<Expr>,
+    ) -> Result<Expr> {
+        let written = as_aggregate(call.clone())?;
+        match AggregateFunctionRef::named(written.func.name()) {
+            Some(function) => {
+                self.aggregation.add_aggregate(rows, function, &as_aggregate(inline(call)?)?.params)
+            }
+            None => Ok(self.aggregation.add_grouping(grouping.positions(&written)?)),
+        }
     }
 
     /// Makes the groups the source of further rows, for another aggregation to read. `schema` is that of their plan.
@@ -144,9 +157,9 @@ impl Groups {
         }
         let mut size = self.input.size();
         match self.limit {
-            None => self.order.clear(),
+            None if self.ranks.is_none() => self.order.clear(),
             Some(RowRange { limit: Some(_), .. }) => size = ByteCount(0),
-            Some(_) => {}
+            _ => {}
         }
         let (job, nominal_types) = self.finish(context, schema, None)?;
         let results = job.result_schema();
@@ -197,6 +210,7 @@ impl Groups {
             query.order.push(SortKey { expression, descending: !key.asc, nulls_first: key.nulls_first });
         }
         RowRange { offset: query.offset, limit: query.limit } = self.limit.unwrap_or_default();
+        query.ranks = self.ranks;
         Ok((job.finish(input, query), nominal_types))
     }
 }

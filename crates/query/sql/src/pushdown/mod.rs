@@ -8,6 +8,7 @@
 
 mod groups;
 mod join_order;
+mod percentiles;
 mod pipeline;
 mod rows;
 mod subquery;
@@ -199,6 +200,10 @@ fn extend_rows(
             rows.columns = projection.expr.iter().map(inline).collect::<Result<_>>()?
         }
         LogicalPlan::Filter(filter) => rows.filters.push(inline(&filter.predicate)?),
+        LogicalPlan::Aggregate(aggregate) if percentiles::has_percentiles(aggregate) => {
+            let groups = percentiles::plan(context, rows, aggregate, &inline)?;
+            return Ok(groups.map(|groups| Folded::Groups(groups.into())));
+        }
         LogicalPlan::Aggregate(aggregate) => {
             return Ok(Some(Folded::Groups(Groups::of_aggregate(context, rows, aggregate, &inline)?.into())));
         }

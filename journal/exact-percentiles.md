@@ -1,0 +1,48 @@
+# Exact percentiles
+
+**The problem.** Every other aggregate has a state of bounded size. An exact percentile does not: it needs all of a group's distinct
+values, and one hub has 30% of the rows. Spark and DuckDB keep those values in one task's memory. A query may also have millions of
+groups, so nothing that is per group can be broadcast.
+
+Only the chosen option was built. The others were judged on paper.
+
+| Option | Outcome |
+|---|---|
+| A list or a map of values as an opaque state | The hub's state exceeds any cap |
+| A sketch such as t-digest or KLL | Not exact, and the result depends on the order of the merges |
+| Count (key, value), then a window function in the client | Every distinct value passes through one thread, and a window's partition must fit in its memory |
+| Rounds of radix selection, with each group's current prefix broadcast as a dimension | Bounded for the hub, but refused when there are many groups. It scans the input once for each round |
+| The same rounds, with the join done as an aggregation over a union | Bounded in every case, and needs no new operator. But 64 bits take six rounds of 11, each with its own shuffle |
+| Count (key, value), then sort with each group in one task | Bounded, because the sort spills. But one worker sorts the hub alone |
+| **Count (key, value), sort by range, and carry counts across the bounds** | Chosen. One scan, the exchange that ORDER BY already has, and the hub spreads over many tasks |
+
+**How it works.** The first job adds the value to a copy of each grouping set. The original set yields a header row with the group's
+total and its other aggregates. Rows are sorted by group and value, so one pass with a running count finds any rank. It keeps the
+header and at most two rows for each percentile, each with a weight. A second, ordinary job adds up `value * weight`, and runs HAVING,
+ORDER BY and the rest. The scheduler did not change.
+
+A sort task that starts inside a group lacks the total and the count so far. My first plan was to avoid that by never dividing a
+group, on the guess that dividing one needs a second pass. It does not. The tasks that feed the sort know the range bounds, so each adds
+up what it sent to the earlier ranges of a divided group, and sends the sum to the later ones. Those carries are integers that add in
+any order, so retries and split tasks cannot change them.
+
+Fractions are decimals of 18 places. As a double, 0.07 times 100 is just over 7, and `percentile_disc` would return the eighth value.
+
+**Measured** once each, on 20 million sample scans by depot, with four workers of 64 MiB on a machine that was heavily loaded by other work:
+
+| Aggregates | Distinct (depot, value) pairs, as estimated | Time |
+|---|---|---|
+| `avg(weight_g)` | | 0.7 s |
+| `median(weight_g)` | 2.2 million | 3.1 s, and 5.4 s in a second run |
+| That, `count(*)` and the 95th percentile of `scanned_at` | 22 million | 18.8 s |
+
+In the last, the hub's 6 million rows were spread over 48 sort tasks with the rest. The mean task took 1.0 s and the slowest 2.2 s. The
+workers received between 566 and 613 MB each, and peaked at 45.3 MiB. The hub's results equal DuckDB's.
+
+**What it costs, and what was left.**
+
+- The sort is most of the time: 12.8 of the 18.8 s. Its rows are in Arrow's row format, and hold the group and the value in both the key
+  and the payload. They took 3.0 GB, where the packed counts before them took 0.16 GB. Rounding a measurement first makes it much cheaper.
+- The planner uses at most 64 sort tasks. On 800 workers, a percentile of nearly unique values therefore leaves most of them idle.
+- The query's other aggregates are also computed for each (key, value), and then dropped. That is wasted work for a distinct count.
+- A grouping set that is listed twice is refused, because its two copies would merge in the sort.
