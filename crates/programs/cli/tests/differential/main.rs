@@ -52,6 +52,15 @@ fn joins_unions_and_nested_aggregations_agree_with_duckdb() {
     check_chosen_seeds("relations.py", "120", &[]);
 }
 
+#[test]
+fn the_h2o_queries_agree_with_duckdb() {
+    let scratch = common::scratch();
+    let mut command = Command::new(common::python_path());
+    command.arg("-B").arg(common::in_repository("bench/standard.py")).arg(common::BINARY);
+    command.args(["--rows=200000", "--workers=2", "--folder"]).arg(scratch.path());
+    common::Running::start(&mut command).wait().succeeded();
+}
+
 /// One worker with the smallest cap runs these in turn.
 #[test]
 fn the_code_of_many_expressions_stays_within_the_cap() {
