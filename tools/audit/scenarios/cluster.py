@@ -107,13 +107,16 @@ class Client:
         self.history = history
         self.cluster = cluster
 
-    def call(self, *words):
-        """Runs a command. The exit code is None if it timed out."""
+    def call(self, *words, kill_after_s=None):
+        """Runs a command. The exit code is None if it timed out, and -9 if it was killed as requested."""
         began = time.time()
         command = [self.program, *map(str, words), "--cluster", self.cluster]
         try:
-            result = subprocess.run(command, capture_output=True, text=True, timeout=CALL_TIMEOUT_S)
+            result = subprocess.run(command, capture_output=True, text=True, timeout=kill_after_s or CALL_TIMEOUT_S)
         except subprocess.TimeoutExpired:
+            if kill_after_s:
+                self.history.record("fault: kill a client", began=began, sent=words)
+                return subprocess.CompletedProcess(command, -signal.SIGKILL, "", "")
             self.history.violation("Ends", f"{command} did not end")
             return subprocess.CompletedProcess(command, None, "", "")
         if "--json" not in words:
@@ -142,6 +145,8 @@ class Cluster(Client):
         self.addresses = [f"127.{network}.{worker + 1}:7440" for worker in range(len(labels))]
         super().__init__(options.program, history, ",".join(self.addresses[: self.founders]))
         self.processes = {}
+        # These replace or add to a worker's flags when it next starts.
+        self.flags = {}
         self.is_closed = False
         for worker in range(len(labels)):
             self.disk(worker).mkdir(parents=True)
@@ -192,6 +197,7 @@ class Cluster(Client):
             "data": self.data(worker),
             "runtime-dir": self.runtime(worker),
             "die-with": os.getpid(),
+            **self.flags.get(worker, {}),
         }
         command = [self.program, "node", *(f"--{flag}={value}" for flag, value in flags.items())]
         with open(self.folder / f"{worker}.log", "a") as log:

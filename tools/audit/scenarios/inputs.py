@@ -7,6 +7,23 @@ import duckdb
 # The sample reads only the first rows of some row groups.
 UNSAMPLED = "i % {rows} > {rows} // 4"
 
+# These queries read the table of `hot_values`.
+PIPELINES = [
+    "SELECT c, count(*), count(DISTINCT s), sum(d) FROM "
+    "(SELECT v, s, count(*) AS c, count(DISTINCT k) AS d FROM t GROUP BY v, s) GROUP BY ROLLUP (c)",
+    "SELECT s, k, count(*), count(DISTINCT v) FROM "
+    "(SELECT s, k, v FROM t UNION ALL SELECT 'x', n, v + 1 FROM t WHERE k < 2000) GROUP BY GROUPING SETS ((s), (k))",
+    "SELECT d.m % 100 AS bucket, t.s, count(*), count(DISTINCT v) FROM t LEFT JOIN "
+    "(SELECT k, max(v) AS m FROM t WHERE k % 3 > 0 GROUP BY k) d USING (k) GROUP BY CUBE (d.m % 100, t.s)",
+    "SELECT k, count(*), count(DISTINCT v) FROM t WHERE n NOT IN (SELECT n FROM t WHERE k < 20) GROUP BY k",
+    "SELECT k, count(*), sum(n) FROM (SELECT DISTINCT k, n, v FROM t) a "
+    "WHERE EXISTS (SELECT 1 FROM t b WHERE b.k < 10 AND b.n = a.n AND b.k < a.k) GROUP BY k",
+    "SELECT v, sum(c) AS total FROM (SELECT v, k, count(*) AS c FROM t GROUP BY v, k) "
+    "GROUP BY v ORDER BY total DESC, v LIMIT 1000 OFFSET 300000",
+    "SELECT s, count(DISTINCT (k, v)), count_if(v > n), bool_or(v = -7), arg_max(v, v), "
+    "percentile_disc(0.9) WITHIN GROUP (ORDER BY v) FROM t GROUP BY ROLLUP (s)",
+]
+
 
 def connect():
     return duckdb.connect(config={"threads": 2})

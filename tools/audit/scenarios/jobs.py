@@ -1,5 +1,7 @@
 """Injects faults into jobs at chosen points: while runs are evicted, while a task is split, or at random."""
 
+import contextlib
+import glob
 import json
 import os
 import shutil
@@ -40,11 +42,34 @@ def damage(path, fault, random):
             os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << random.randrange(8)]), offset)
 
 
+def flip_temporary_files(cluster, random):
+    """Damages the files without a name that executors have open, until one executor has had some or time is up."""
+
+    def flip_any():
+        executors = [pid for process in cluster.processes.values() for pid in children(process.pid)]
+        for path in (path for pid in executors for path in glob.glob(f"/proc/{pid}/fd/*")):
+            with contextlib.suppress(OSError):
+                status = os.stat(path)
+                is_on_disk = os.readlink(path).startswith(str(cluster.folder))
+                if is_on_disk and status.st_nlink == 0 and status.st_size >= 2 * PAGE_BYTES:
+                    damage(path, "flip bits", random)
+                    cluster.history.record("bits flipped in temporary files")
+                    return True
+        return False
+
+    wait_until(5, flip_any)
+
+
 def inject(cluster, fault, victim, random):
     if fault in ("kill", "kill the leader", "restart", "restart the leader"):
         cluster.kill(victim)
         if fault.startswith("restart"):
             cluster.start(victim)
+    elif fault == "restart all":
+        cluster.kill(*cluster.processes)
+        heal(cluster)
+    elif fault == "flip bits in temporary files":
+        flip_temporary_files(cluster, random)
     elif fault.startswith("pause"):
         cluster.signal(victim, signal.SIGSTOP)
     elif fault == "kill executors":
@@ -69,6 +94,15 @@ def heal(cluster):
         cluster.signal(worker, signal.SIGCONT)
         cluster.free_space(worker)
     cluster.await_recovery()
+
+
+def inject_for_a_while(cluster, fault, random):
+    leader = cluster.leader() if "leader" in fault else None
+    victim = random.randrange(cluster.founders) if leader is None else leader
+    inject(cluster, fault, victim, random)
+    cluster.history.record(f"fault: {fault}", worker=victim)
+    time.sleep(random.uniform(0, 8))
+    heal(cluster)
 
 
 def run_and_check(client, table, sql, flags, output):
@@ -158,7 +192,7 @@ def evictions(options, history, random, rounds):
                 names = [path.name for worker in range(3) for path in cluster.files(worker, "runs")]
                 return report["progress"] >= progress and sum("evicted" in name for name in names) >= 3
 
-            faults = [random.choice(2 * DISK_FAULTS + LOSSES)]
+            faults = [random.choice(2 * DISK_FAULTS + LOSSES + 3 * ["flip bits in temporary files"])]
             flags = draw_plan(history, random) + ["--replicas", "2", "--split-size", "2MiB"]
             flags += random.choice([[], ["--task-memory", "16MiB"]])
             run_with_faults(cluster, table, sql, flags, faults, has_evicted, random)
@@ -181,13 +215,7 @@ def crowding(options, history, random, rounds):
         with repeating(client("first", *large), client("second", *hot), client("third", *hot)):
             for _ in rounds:
                 time.sleep(random.uniform(2, 10))
-                fault = random.choice(DISK_FAULTS + LOSSES)
-                leader = cluster.leader() if "leader" in fault else None
-                victim = random.randrange(3) if leader is None else leader
-                inject(cluster, fault, victim, random)
-                history.record(f"fault: {fault}", worker=victim)
-                time.sleep(random.uniform(0, 8))
-                heal(cluster)
+                inject_for_a_while(cluster, random.choice(DISK_FAULTS + LOSSES), random)
         check_runs_are_removed(cluster)
 
 
@@ -201,3 +229,16 @@ def outliers(options, history, random, rounds):
                 faults = [random.choice(["restart", "restart the leader", "kill executors"])] * (random.random() < 0.3)
                 flags = draw_plan(history, random)
                 run_with_faults(cluster, table, sql, flags, faults, lambda it: it["progress"] >= progress, random)
+
+
+def pipelines(options, history, random, rounds):
+    """Joins, unions and nested aggregations run on hot values, so their tasks spill and are split."""
+    table, _ = inputs.hot_values(options.folder / "input", options.seed)
+    with Cluster(options, history, "abcde") as cluster:
+        for _ in rounds:
+            progress = random.random() * 0.9
+            faults = random.choices(LOSSES + DISK_FAULTS + 4 * ["flip bits in temporary files"], k=random.randint(1, 2))
+            flags = draw_plan(history, random) + random.choice([[], ["--task-memory", "16MiB"]])
+            sql = random.choice(inputs.PIPELINES)
+            run_with_faults(cluster, table, sql, flags, faults, lambda it: it["progress"] >= progress, random)
+        check_runs_are_removed(cluster)

@@ -10,10 +10,12 @@ from pathlib import Path
 
 import jobs
 import tables
+import workers
+import writes
 from cluster import History
 
-ON_JOBS = [jobs.splits, jobs.evictions, jobs.crowding, jobs.outliers]
-ON_TABLES = [tables.restarts, tables.recover, tables.rebalancing, tables.supervisor]
+ON_JOBS = [jobs.splits, jobs.evictions, jobs.crowding, jobs.outliers, jobs.pipelines, workers.overload, workers.unsuitable]
+ON_TABLES = [tables.restarts, tables.recover, tables.rebalancing, tables.supervisor, writes.commits]
 SCENARIOS = {scenario.__name__: scenario for scenario in ON_JOBS + ON_TABLES}
 PRIVATE_MOUNTS = "TIDEWATER_AUDIT_HAS_PRIVATE_MOUNTS"
 

@@ -248,7 +248,7 @@ def rebalancing(options, history, random, rounds):
                 if wait_until(RECOVERY_TIMEOUT_S, lambda: is_balanced() and fewest_copies() >= COPIES):
                     history.record("rebalanced")
                 else:
-                    history.violation("Repaired", f"replicas: {[len(it) for it in holdings().values()]}")
+                    history.violation("Repaired", f"replicas: {[len(it) for it in replicas_by_worker().values()]}")
 
 
 def supervisor(options, history, random, rounds):
