@@ -52,11 +52,17 @@ impl Lease {
             Ok(lost) = renewals.wait_for(Result::is_err) => return Err(lost.clone().expect_err("waited for")),
         };
         if matches!(outcome, Err(Error::Failed(Failure { kind: FailureKind::Faults, .. }))) {
-            renewals.mark_unchanged();
-            let _ = renewals.changed().await;
-            renewals.borrow().clone()?;
+            self.next_renewal().await?;
         }
         outcome
+    }
+
+    /// Waits until a renewal ends, and fails if no majority answered it.
+    pub async fn next_renewal(&self) -> Result<()> {
+        let mut renewals = self.renewals.clone();
+        renewals.mark_unchanged();
+        let _ = renewals.changed().await;
+        renewals.borrow().clone()
     }
 
     pub async fn release(self) {

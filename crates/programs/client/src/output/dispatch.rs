@@ -24,6 +24,8 @@ use crate::{Result, TableSnapshot, run_blocking};
 /// The client writes a result of up to this size itself, which is faster than waiting for the workers' slots.
 const MAX_LOCAL_RESULT: ByteCount = ByteCount::mib(4);
 const MAX_WORKER_ATTEMPTS: usize = 3;
+/// How often the client tries a task whose file no holder returns. The holders may only be restarting.
+const MAX_LOCAL_ATTEMPTS: usize = 3;
 /// This keeps the client's connections well within the usual limit on open files.
 const MAX_CONCURRENT_TASKS: usize = 256;
 /// The memory for all the tasks that the client runs at once, in MiB.
@@ -154,7 +156,7 @@ impl<'a> Dispatcher<'a> {
             files
         } else {
             self.summary.lock().bytes_by_client += size;
-            self.run_locally(task, cancel.clone()).await?
+            self.run_locally(&task, cancel).await?
         };
         progress(size);
         Ok(files)
@@ -178,7 +180,20 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    async fn run_locally(&self, task: ExportTask, cancel: CancellationToken) -> Result<Vec<StagedFile>> {
+    /// After an attempt that could reach no replica, this waits until a majority has answered again.
+    async fn run_locally(&self, task: &ExportTask, cancel: &CancellationToken) -> Result<Vec<StagedFile>> {
+        for _ in 1..MAX_LOCAL_ATTEMPTS {
+            match (self.attempt_locally(task.clone(), cancel.clone()).await?, self.snapshot) {
+                (Err(TaskError::FileUnreadable { .. }), Some(snapshot)) => {
+                    snapshot.lease.next_renewal().await?
+                }
+                (outcome, _) => return Ok(outcome?),
+            }
+        }
+        Ok(self.attempt_locally(task.clone(), cancel.clone()).await??)
+    }
+
+    async fn attempt_locally(&self, task: ExportTask, cancel: CancellationToken) -> Result<ExportOutcome> {
         let memory_mib = match &task.rewrite {
             None => {
                 (2 * (task.size().0 >> 20)).clamp(COPY_MEMORY_MIB.0.into(), COPY_MEMORY_MIB.1.into()) as u32
@@ -198,7 +213,7 @@ impl<'a> Dispatcher<'a> {
                 temp_dir: &temp_dir(),
                 report_progress: &|| if cancel.is_cancelled() { Err(TaskError::Cancelled) } else { Ok(()) },
             };
-            Ok(task.run(&context)?)
+            Ok(task.run(&context))
         })
         .await
     }
