@@ -173,6 +173,8 @@ class Generator:
             )
         if name == "count":
             argument = self.any_expression(1)
+            if self.chance(0.2):
+                return f"count(DISTINCT {argument}, {self.any_expression(0)})"
         elif name in ("sum", "avg"):
             argument = self.summand(name)
         else:

@@ -60,7 +60,11 @@ private final class JobRunner(session: SparkSession, job: AggregationJob, folder
   }
 
   private def runClient(connection: Connection, files: LocalPath, result: Path, watch: CancellationWatch): Boolean = {
-    val arguments = Seq("run", "--cancel-on-eof", s"--leader-timeout=${settings.timeout.toSeconds}s") ++ Seq(
+    val arguments = Seq(
+      "run",
+      "--cancel-on-eof",
+      "--time-zone=UTC",
+      s"--leader-timeout=${settings.timeout.toSeconds}s",
       s"--file=${files.resolve("query.sql")}",
       s"--table=t=@${files.resolve("files.json")}",
       s"--report=${files.resolve("report.json")}",

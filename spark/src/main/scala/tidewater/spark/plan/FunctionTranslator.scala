@@ -15,6 +15,8 @@ import tidewater.spark.plan.ExpressionTranslator.{isFloat, isInteger, unsupporte
 final class FunctionTranslator private (call: AggregateExpression, input: ExpressionTranslator, select: SelectList) {
   private def result: Expression = call.aggregateFunction match {
     case Count(Seq(child)) => count(child)
+    case Count(children) if call.isDistinct && children.nonEmpty =>
+      select.add(s"count(DISTINCT ${children.map(input.sql).mkString(", ")})${filter()}", LongType)
     case Min(child) => extreme("min", child)
     case Max(child) => extreme("max", child)
     case function: Sum if function.evalContext.evalMode != EvalMode.TRY =>

@@ -1,8 +1,8 @@
 package tidewater.spark.plan
 
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.Expand
-import org.apache.spark.sql.types.LongType
+import org.apache.spark.sql.catalyst.plans.logical.{Expand, Filter, LogicalPlan}
+import org.apache.spark.sql.types.{IntegerType, LongType}
 
 import tidewater.spark.Unsupported
 
@@ -23,32 +23,49 @@ final class GroupByClause private (keys: Seq[Seq[Expression]], input: Expression
   private val columns: Seq[String] = sets.flatten.distinct
   private val groupingIds: Seq[Long] =
     sets.map(set => columns.foldLeft(0L)((id, column) => id << 1 | (if (set.contains(column)) 0 else 1)))
+  /** Tidewater computes a repeated set once, and Spark copies its rows. This is the number of each set's copy. */
+  private val copyNumbers: Seq[Int] = groupingIds.indices.map(set => groupingIds.take(set).count(_ == groupingIds(set)))
+  private val copyNumber = AttributeReference("copy", IntegerType, nullable = false)()
+  private val hasRepeats = copyNumbers.max > 0
 
   Unsupported.when(setCount > 1 && columns.size >= java.lang.Long.SIZE, "its grouping sets have too many keys")
-  Unsupported.when(groupingIds.distinct.size < setCount, "it repeats a grouping set")
 
-  /** The value of each key, computed from the job's result. */
+  /** The value of each key, computed from [[groups]]. */
   val values: Seq[Expression] = keys.map { key =>
     val perSet = key.map(value => if (isConstant(value)) value else select.add(input.sql(value), value.dataType))
     perSet.filterNot(isNull).distinct match {
       case _ if perSet.distinct.size == 1 => perSet.head
       // Tidewater already gives NULL in the sets that lack the key.
       case Seq(column: Attribute) if perSet.count(_ == column) == sets.count(_.contains(sqlOf(key))) => column
-      case _ => CaseWhen(groupingIds.zip(perSet).init.map { case (id, value) => isSet(id) -> value }, perSet.last)
+      case _ => CaseWhen(perSet.indices.init.map(set => isSet(set) -> perSet(set)), perSet.last)
     }
   }
 
   /** Over no rows, Tidewater gives a row for the empty set. Spark does so only if there is no GROUP BY at all. */
-  val resultFilter: Option[Expression] =
+  private val hasRows: Option[Expression] =
     Option.when(keys.nonEmpty && sets.exists(_.isEmpty))(GreaterThan(select.add("count(*)", LongType), Literal(0L)))
+  private val isWantedCopy: Option[Expression] = Option.when(hasRepeats) {
+    sets.indices.filter(copyNumbers(_) > 0).map(isSet).foldLeft[Expression](EqualTo(copyNumber, Literal(0)))(Or)
+  }
 
-  def sql: String = sets.map(_.mkString(", ")) match {
+  /** Makes one row for each of Spark's groups from the job's result. */
+  def groups(result: LogicalPlan): LogicalPlan = {
+    val copies = (0 to copyNumbers.max).map(number => result.output :+ Literal(number))
+    val rows = if (hasRepeats) Expand(copies, result.output :+ copyNumber, result) else result
+    (hasRows ++ isWantedCopy).foldLeft(rows)((rows, condition) => Filter(condition, rows))
+  }
+
+  def sql: String = sets.distinctBy(_.toSet).map(_.mkString(", ")) match {
     case Seq("") => ""
     case Seq(only) => s" GROUP BY $only"
     case several => several.mkString(" GROUP BY GROUPING SETS ((", "), (", "))")
   }
 
-  private def isSet(id: Long) = EqualTo(select.add(columns.mkString("GROUPING(", ", ", ")"), LongType), Literal(id))
+  private def isSet(set: Int): Expression = {
+    def groupingId = select.add(columns.mkString("GROUPING(", ", ", ")"), LongType)
+    val hasId = Option.when(groupingIds.exists(_ != groupingIds(set)))(EqualTo(groupingId, Literal(groupingIds(set))))
+    (hasId ++ Option.when(hasRepeats)(EqualTo(copyNumber, Literal(copyNumbers(set))))).reduce[Expression](And)
+  }
 
   private def sqlOf(key: Seq[Expression]) = input.sql(key.find(!isConstant(_)).get)
 

@@ -42,7 +42,7 @@ final class JobInput(plan: LogicalPlan, session: SparkSession) {
       }
       renamed(values, translate(child))
     case FilterExec(condition, child) =>
-      Unsupported.when(condition.exists(JobInput.matchesZeroOrNaN), "Spark's own filter may skip -0 or NaN")
+      Unsupported.when(JobInput.matchesZeroOrNaN(condition), "Spark's own filter may skip -0 or NaN")
       val below = translate(child)
       conditions += below.sql(condition)
       below
@@ -61,6 +61,7 @@ private object JobInput {
 
   /** In SQL -0 equals 0 and NaN equals itself, but not in the filters by which Spark skips parts of a Parquet file. */
   def matchesZeroOrNaN(condition: Expression): Boolean = condition match {
+    case _: And | _: Or => condition.children.exists(matchesZeroOrNaN)
     case _: EqualTo | _: EqualNullSafe | _: In | _: GreaterThanOrEqual | _: LessThanOrEqual =>
       condition.children.exists(_.isInstanceOf[Attribute]) && condition.children.exists {
         case Literal(value: Number, dataType) =>

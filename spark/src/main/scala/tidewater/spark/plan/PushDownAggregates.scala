@@ -90,14 +90,14 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
     val functions = calls.map(rewriteDecimals(_).transformUp { case call: AggregateExpression =>
       FunctionTranslator.translate(call, arguments, select)
     })
-    val filters = sets.resultFilter ++ keyFilters.toSeq.flatten.map(overResult(_, keys, sets))
+    val filters = keyFilters.toSeq.flatten.map(overResult(_, keys, sets))
     Unsupported.when(select.attributes.isEmpty, "it has neither keys nor functions")
     val outputs = (sets.values ++ functions).map(Alias(_, "value")())
     new AggregationJob(
       s"SELECT ${select.sql} FROM t${input.whereClause}${sets.sql}",
       input.fileList,
       select.attributes,
-      result => Project(outputs, filters.foldLeft(result)((rows, condition) => Filter(condition, rows))),
+      result => Project(outputs, filters.foldLeft(sets.groups(result))((rows, condition) => Filter(condition, rows))),
       aggregate)
   }
 
