@@ -39,7 +39,7 @@ Tidewater also returns a minimum of -0 as 0. The plug-in counts each group's pos
 
 | Question | Chosen | Not chosen, by reasoning alone |
 |---|---|---|
-| How do tasks get the result? | The workers write Parquet to a shared folder | Flight SQL sends it all through one gateway. Fetching from the workers needs no shared folder, but needs a client's key on every executor, and a result that lasts as long as Spark's lineage |
+| How do tasks get the result? | As Parquet, from the driver's file server or else from a shared folder. The first version always needed the folder, which made a third setting | Flight SQL sends it all through one gateway. Fetching from the workers needs no shared folder, but needs a client's key on every executor, and a result that lasts as long as Spark's lineage |
 | How does Spark cancel it? | A Spark job of one idle task stands for the job, since Spark tells nobody else of a cancellation | Running the client in that task would tie the job to one executor |
 | Who founds the cluster? | The first executor. The driver removes lost workers, and starts again if a majority is lost | Barrier mode restarts every task when one fails, which discards Tidewater's recovery |
 

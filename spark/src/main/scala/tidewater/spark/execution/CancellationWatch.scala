@@ -1,48 +1,52 @@
 package tidewater.spark.execution
 
-import scala.util.Failure
+import java.nio.file.{Files, StandardOpenOption}
 
-import org.apache.hadoop.fs.Path
-import org.apache.spark.{FutureAction, SparkContext, TaskContext}
-import org.apache.spark.util.SerializableConfiguration
+import scala.util.{Failure, Using}
+
+import org.apache.spark.{FutureAction, SparkContext, TaskContext, TidewaterInternals}
 
 /**
  * A Spark job of one idle task, which stands for a Tidewater job while that runs.
  *
  * Spark can only cancel Spark jobs, whether by group, by tag, from its web page or at shutdown. This one belongs to the
- * group of the thread that creates it. Its task ends when `marker` is deleted.
+ * group of the thread that creates it. Its task ends when a marker file on the driver has changed or is gone.
  */
-private final class CancellationWatch(context: SparkContext, marker: Path) extends AutoCloseable {
-  private val fileSystem = marker.getFileSystem(context.hadoopConfiguration)
-  fileSystem.mkdirs(marker)
-  private var job = CancellationWatch.submit(context, marker)
+private final class CancellationWatch(context: SparkContext, folder: JobFolder) extends AutoCloseable {
+  import CancellationWatch._
+
+  private val marker = Files.write(folder.local.resolve("state"), Array(Running))
+  private var job = submit(context, folder.urlOf(marker))
 
   /** Throws Spark's own exception if Spark has cancelled the query. */
   def check(): Unit = job.value match {
     // The task has failed too often, as it does when its executors keep dying. That is no reason to stop.
     case Some(Failure(error)) if String.valueOf(error.getMessage).startsWith("Job aborted") =>
-      job = CancellationWatch.submit(context, marker)
+      job = submit(context, folder.urlOf(marker))
     case Some(Failure(error)) => throw error
     case _ =>
   }
 
-  override def close(): Unit = fileSystem.delete(marker, true)
+  /** The byte is overwritten in place, because a file that shrinks while it is served breaks the connection. */
+  override def close(): Unit = Files.write(marker, Array(Ended), StandardOpenOption.WRITE)
 }
 
 private object CancellationWatch {
-  private val MinPollMs = 10L
+  private val Running: Byte = 1
+  private val Ended: Byte = 0
+  private val MinPollMs = 20L
   private val MaxPollMs = 1000L
 
-  private def submit(context: SparkContext, marker: Path): FutureAction[Unit] = {
-    val hadoop = new SerializableConfiguration(context.hadoopConfiguration)
-    val task = (_: Iterator[Int]) => awaitDeletion(marker, hadoop)
+  private def submit(context: SparkContext, marker: String): FutureAction[Unit] = {
+    val task = (_: Iterator[Int]) => awaitEnd(marker)
     context.submitJob(context.parallelize(Seq(0), 1).setName("Tidewater job"), task, Seq(0), (_, _: Unit) => (), ())
   }
 
-  /** Each pause is a fiftieth of the time so far, so the task holds its core at most 2% longer than the job runs. */
-  private def awaitDeletion(marker: Path, hadoop: SerializableConfiguration): Unit = {
+  /** Each pause is a fiftieth of the time so far, so the task holds its core about 2% longer than the job runs. */
+  private def awaitEnd(marker: String): Unit = {
+    def isRunning = Using(TidewaterInternals.fetch(marker))(_.readAllBytes()).toOption.exists(_.contains(Running))
     var waitedMs = 0L
-    while (!TaskContext.get().isInterrupted() && StagingArea.exists(marker, hadoop)) {
+    while (!TaskContext.get().isInterrupted() && isRunning) {
       val pauseMs = (waitedMs / 50).max(MinPollMs).min(MaxPollMs)
       Thread.sleep(pauseMs)
       waitedMs += pauseMs

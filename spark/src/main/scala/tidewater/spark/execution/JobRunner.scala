@@ -1,7 +1,6 @@
 package tidewater.spark.execution
 
-import java.io.IOException
-import java.nio.file.{Files, Path => LocalPath}
+import java.nio.file.Files
 import java.util.concurrent.TimeUnit
 
 import scala.annotation.tailrec
@@ -9,7 +8,6 @@ import scala.util.Using
 
 import com.fasterxml.jackson.databind.{JsonNode, ObjectMapper}
 import org.apache.hadoop.fs.Path
-import org.apache.spark.TidewaterInternals
 import org.apache.spark.sql.SparkSession
 import org.slf4j.LoggerFactory
 
@@ -18,59 +16,55 @@ import tidewater.spark.cluster.{Binary, Cluster, Connection}
 import tidewater.spark.plan.AggregationJob
 import tidewater.spark.scan.FileList
 
-/** Runs `tidewater run` on the driver, and has the result written below `folder`. */
-private final class JobRunner(session: SparkSession, job: AggregationJob, folder: Path) {
+/** Runs `tidewater run` on the driver. */
+private final class JobRunner(session: SparkSession, job: AggregationJob, folder: JobFolder) {
   import JobRunner._
 
   private val context = session.sparkContext
   private val settings = Settings(session)
+  private val query = folder.local.resolve("query.sql")
+  private val fileList = folder.local.resolve("files.json")
+  private val report = folder.local.resolve("report.json")
+  private val messageFile = folder.local.resolve("messages")
 
   /** Returns the result's folder and the job's report. */
-  def run(): (Path, JsonNode) =
-    try {
-      Using.resource(new CancellationWatch(context, new Path(folder, "running"))) { watch =>
-        val files = Files.createTempDirectory("tidewater-job")
-        try {
-          Files.writeString(files.resolve("query.sql"), job.sql)
-          job.files.writeTo(files.resolve("files.json"))
-          attempt(1, files, watch)
-        } finally TidewaterInternals.deleteRecursively(files)
-      }
-    } catch {
-      case error: IOException => throw new TidewaterException(s"Tidewater could not be started: $error", error)
-    }
+  def run(): (Path, JsonNode) = Using.resource(new CancellationWatch(context, folder)) { watch =>
+    Files.writeString(query, job.sql)
+    job.files.writeTo(fileList)
+    attempt(1, watch)
+  }
 
   /** A job survives the loss of a worker by itself. It is run again only if the cluster or its result was lost. */
   @tailrec
-  private def attempt(number: Int, files: LocalPath, watch: CancellationWatch): (Path, JsonNode) = {
+  private def attempt(number: Int, watch: CancellationWatch): (Path, JsonNode) = {
     val connection = Cluster.connect(session, () => watch.check())
-    val result = new Path(folder, s"result-$number")
-    val succeeded = runClient(connection, files, result, watch)
+    val result = new Path(folder.output, s"result-$number")
+    val succeeded = runClient(connection, result, watch)
     watch.check()
-    val messages = new String(Files.readAllBytes(files.resolve("messages")), "UTF-8").trim
+    val messages = new String(Files.readAllBytes(messageFile), "UTF-8").trim
     if (succeeded) {
       log.info(messages)
-      (result, new ObjectMapper().readTree(files.resolve("report.json").toFile))
+      (result, new ObjectMapper().readTree(report.toFile))
     } else if (connection.hasLostWorkers && number < MaxAttempts) {
       log.warn(s"Running a Tidewater job again, because executors were lost. $messages")
-      attempt(number + 1, files, watch)
+      attempt(number + 1, watch)
     } else {
       throw new TidewaterException(s"Tidewater failed: $messages")
     }
   }
 
-  private def runClient(connection: Connection, files: LocalPath, result: Path, watch: CancellationWatch): Boolean = {
+  private def runClient(connection: Connection, result: Path, watch: CancellationWatch): Boolean = {
     val arguments = Seq(
       "run",
       "--cancel-on-eof",
       "--time-zone=UTC",
       s"--leader-timeout=${settings.timeout.toSeconds}s",
-      s"--file=${files.resolve("query.sql")}",
-      s"--table=t=@${files.resolve("files.json")}",
-      s"--report=${files.resolve("report.json")}",
+      s"--file=$query",
+      s"--table=t=@$fileList",
+      s"--report=$report",
       s"--output=${FileList.location(result)}")
     val command = Binary(context.getConf).command(arguments ++ connection.arguments, connection.isEmbedded)
-    val client = command.redirectErrorStream(true).redirectOutput(files.resolve("messages").toFile).start()
+    val client = command.redirectErrorStream(true).redirectOutput(messageFile.toFile).start()
     try {
       while (!client.waitFor(PollMs, TimeUnit.MILLISECONDS)) {
         watch.check()

@@ -1,21 +1,21 @@
 package tidewater.spark.execution
 
+import java.io.IOException
+
 import scala.jdk.CollectionConverters._
 
 import com.fasterxml.jackson.databind.JsonNode
-import org.apache.hadoop.fs.Path
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute}
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project}
-import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution.{LeafExecNode, SQLExecution}
 import org.apache.spark.sql.execution.metric.{SQLMetric, SQLMetrics}
 
-import tidewater.spark.{Settings, TidewaterException}
+import tidewater.spark.{Settings, TidewaterException, Unsupported}
 import tidewater.spark.plan.{AggregationJob, PushDownAggregates}
 
-/** Runs a job when an action first needs its rows. Spark's tasks then read the result from the staging folder. */
+/** Runs a job when an action first needs its rows. Spark's tasks then read the result in parallel. */
 final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: AggregationJob) extends LeafExecNode {
   import TidewaterAggregateExec._
 
@@ -31,27 +31,25 @@ final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: 
   override protected def stringArgs: Iterator[Any] = Iterator(job)
 
   private def runOrFallBack(): RDD[InternalRow] =
-    try {
-      StagingArea(session).withFolder { folder =>
-        val (result, report) = new JobRunner(session, job, folder).run()
-        post(ReportedMetrics.map(metric => metric.key -> metric.read(report)))
-        toRdd(job.finish(read(result)))
-      }
-    } catch {
+    try run()
+    catch {
       case failure: TidewaterException if Settings(session).mayFallBack =>
         logWarning(s"Falling back to Spark for an aggregation. ${failure.getMessage}")
         post(Seq(Fallbacks -> 1L))
         toRdd(job.original)
     }
 
-  private def read(result: Path): LogicalPlan = {
-    // The session's settings for its own input must not apply to these files.
-    val options =
-      Map("datetimeRebaseMode" -> "CORRECTED", "ignoreMissingFiles" -> "false", "ignoreCorruptFiles" -> "false")
-    val reader = session.read.schema(DataTypeUtils.fromAttributes(job.resultColumns)).options(options)
-    val files = reader.parquet(result.toString).queryExecution.analyzed
-    Project(files.output.zip(job.resultColumns).map { case (read, as) => Alias(read, as.name)(as.exprId) }, files)
-  }
+  private def run(): RDD[InternalRow] =
+    try {
+      JobFolder.using(sparkContext, Settings(session).stagingDir) { folder =>
+        val (result, report) = new JobRunner(session, job, folder).run()
+        post(ReportedMetrics.map(metric => metric.key -> metric.read(report)))
+        toRdd(job.finish(ResultReader.plan(session, folder, result, job.resultColumns)))
+      }
+    } catch {
+      case error @ (_: IOException | _: Unsupported) =>
+        throw new TidewaterException(s"Tidewater could not be started: ${error.getMessage}", error)
+    }
 
   private def toRdd(plan: LogicalPlan): RDD[InternalRow] = {
     val execution = session.sessionState.executePlan(plan)

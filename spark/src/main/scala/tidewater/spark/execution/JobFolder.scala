@@ -1,0 +1,81 @@
+package tidewater.spark.execution
+
+import java.lang.ref.Cleaner
+import java.nio.file.{Files, Path => LocalPath}
+import java.util.UUID
+
+import scala.collection.concurrent.TrieMap
+import scala.util.Try
+
+import org.apache.hadoop.fs.Path
+import org.apache.spark.{SparkContext, TidewaterInternals}
+import org.apache.spark.scheduler.{SparkListener, SparkListenerApplicationEnd}
+
+/**
+ * Where a job's files are kept until Spark has read its result.
+ *
+ * @param local  a folder on the driver, whose files tasks can fetch from Spark's file server
+ * @param shared a folder under `spark.tidewater.stagingDir`, if that is set
+ */
+private final class JobFolder private (context: SparkContext, val local: LocalPath, url: String, val shared: Option[Path]) {
+  def urlOf(file: LocalPath): String = s"$url/${local.relativize(file)}"
+
+  /** Where the result goes. */
+  def output: Path = shared.getOrElse(new Path(local.toUri))
+
+  private def delete(): Unit = {
+    Try(TidewaterInternals.deleteRecursively(local))
+    shared.foreach(folder => Try(folder.getFileSystem(context.hadoopConfiguration).delete(folder, true)))
+  }
+}
+
+private object JobFolder {
+  private val cleaner = Cleaner.create()
+  private val applications = TrieMap.empty[SparkContext, Application]
+
+  /**
+   * Gives `use` a new folder. It is deleted when what `use` returns is garbage or the application ends, and at once
+   * if `use` fails.
+   */
+  def using[T <: AnyRef](context: SparkContext, stagingDir: Option[String])(use: JobFolder => T): T = {
+    val application = synchronized(applications.getOrElseUpdate(context, new Application(context)))
+    val folder = application.create(stagingDir)
+    val delete: Runnable = () => application.delete(folder)
+    try {
+      val user = use(folder)
+      cleaner.register(user, delete)
+      user
+    } catch {
+      case error: Throwable =>
+        delete.run()
+        throw error
+    }
+  }
+
+  private final class Application(context: SparkContext) extends SparkListener {
+    private val root = TidewaterInternals.createPrivateFolder(context.getConf)
+    private val url = TidewaterInternals.serve(root)
+    private val folders = TrieMap.empty[JobFolder, Unit]
+    context.addSparkListener(this)
+
+    def create(stagingDir: Option[String]): JobFolder = {
+      val name = s"tidewater-${UUID.randomUUID}"
+      val shared = stagingDir.map { parent =>
+        val folder = new Path(parent, s"_$name")
+        val fileSystem = folder.getFileSystem(context.hadoopConfiguration)
+        fileSystem.mkdirs(folder)
+        fileSystem.makeQualified(folder)
+      }
+      val folder = new JobFolder(context, Files.createDirectory(root.resolve(name)), s"$url/$name", shared)
+      folders(folder) = ()
+      folder
+    }
+
+    def delete(folder: JobFolder): Unit = folders.remove(folder).foreach(_ => folder.delete())
+
+    override def onApplicationEnd(end: SparkListenerApplicationEnd): Unit = {
+      folders.keys.foreach(delete)
+      applications.remove(context)
+    }
+  }
+}
