@@ -65,6 +65,9 @@ def inject(cluster, fault, victim, random):
         cluster.kill(victim)
         if fault.startswith("restart"):
             cluster.start(victim)
+    elif fault == "empty disk":
+        cluster.kill(victim)
+        cluster.wipe(victim)
     elif fault == "restart all":
         cluster.kill(*cluster.processes)
         heal(cluster)

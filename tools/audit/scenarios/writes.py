@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+import subprocess
 import time
 
 import deltalake
@@ -14,7 +15,7 @@ DAYS = 3
 # This is large enough that the workers write it, and not the client.
 GROUPS = "SELECT {version}::BIGINT AS version, k % 3 AS day, k, max(v) AS v FROM t WHERE {days} GROUP BY k"
 TOTALS = "SELECT version, day, count(*), sum(k), sum(v % 1000) FROM {} GROUP BY version, day"
-FAULTS = jobs.LOSSES + ["flip bits", "fill the disk", "restart all"]
+FAULTS = jobs.LOSSES + ["flip bits", "fill the disk", "restart all", "restart all", "empty disk"]
 
 
 class Target:
@@ -46,6 +47,7 @@ class Target:
                     return
             self.confirmed |= {(version, day) for day in days}
         self.history.record(f"writes: {self.name}")
+        time.sleep(self.random.random())
 
     def draw_lifetime(self):
         return self.random.uniform(0, 4) if self.random.random() < 0.4 else None
@@ -54,6 +56,11 @@ class Target:
         confirmed = set(self.confirmed)
         if not confirmed or (rows := self.totals()) is None:
             return False
+        self.check(rows, confirmed)
+        time.sleep(2)
+        return True
+
+    def check(self, rows, confirmed):
         wrong = [row for row in rows if list(row[2:]) != self.expected[row[1]]]
         if wrong:
             self.history.violation("Exact", f"{self.name} has {wrong}, and not {self.expected}")
@@ -61,8 +68,6 @@ class Target:
             self.history.violation("Saved", f"{self.name} has {[row[:2] for row in rows]} after {sorted(confirmed)}")
         else:
             self.history.record("exact answers")
-        time.sleep(2)
-        return True
 
     def is_current(self, seen, confirmed):
         return seen >= confirmed
@@ -133,6 +138,22 @@ class Swapped(Target):
             return None
 
 
+def is_fully_replicated(cluster):
+    tables = cluster.call_json("table", "list")
+    return bool(tables) and all(table["copies"] >= 3 for table in tables)
+
+
+def check_recovery(cluster, inserted, random):
+    """Every confirmed insert must be recovered from the folders of all workers but one."""
+    output = cluster.folder / "recovered"
+    folders = map(cluster.data, random.sample(range(cluster.founders), cluster.founders - 1))
+    result = subprocess.run([cluster.program, "recover", "--output", output, "--data", *folders], capture_output=True, text=True)
+    cluster.history.record(f"recover: exit {result.returncode}", got=result.stderr)
+    rows = inputs.connect().sql(TOTALS.format(f"'{output}/tables/inserted/*.parquet'")).fetchall()
+    inserted.check(rows, inserted.confirmed)
+    shutil.rmtree(output)
+
+
 def commits(options, history, random, rounds):
     columns = {"k": inputs.number(options.seed, 900_000), "v": inputs.number(options.seed + 1, 1 << 62)}
     table = inputs.Input(options.folder / "input", columns, 4, 250_000)
@@ -143,8 +164,13 @@ def commits(options, history, random, rounds):
         with repeating(*(it.write for it in targets + targets[:2]), *(it.read for it in targets)):
             for _ in rounds:
                 time.sleep(random.uniform(3, 10))
-                jobs.inject_for_a_while(cluster, random.choice(FAULTS), random)
+                fault = random.choice(FAULTS)
+                # A second lost disk is survivable only once the first has been repaired.
+                if fault != "empty disk" or is_fully_replicated(cluster):
+                    jobs.inject_for_a_while(cluster, fault, random)
         for target in targets:
             if not wait_until(RECOVERY_TIMEOUT_S, target.read):
                 history.violation("Saved", f"{target.name} cannot be read")
             shutil.rmtree(target.path, ignore_errors=True)
+        cluster.kill(*cluster.processes)
+        check_recovery(cluster, targets[0], random)
