@@ -99,6 +99,10 @@ impl CapturedStderr {
             (text, _) if text.starts_with("memory allocation of") => ChildFailure::OutOfMemory,
             // Arrow allocates its buffers itself, and panics when it cannot.
             (text, _) if text.contains("failed to allocate memory for layout") => ChildFailure::OutOfMemory,
+            // A new thread maps its own signal stack, and panics when it cannot.
+            (text, _) if text.contains("failed to allocate an alternative stack") => {
+                ChildFailure::OutOfMemory
+            }
             _ => ChildFailure::Crashed(printed),
         }
     }

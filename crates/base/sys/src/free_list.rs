@@ -10,12 +10,15 @@
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::sync::{Mutex, MutexGuard};
+use std::{io, thread};
 
 use crate::ALIGN;
 use crate::mapping::{HUGE_PAGE, Mapping};
 
 /// This limit keeps the linear search short.
 const MAX_MAPPINGS: usize = 1024;
+/// This covers the stack and the signal stack of an executor's thread, and of a few that are still starting.
+const THREAD_HEADROOM_BYTES: usize = 1 << 20;
 
 static FREE_LIST: Mutex<FreeList> = Mutex::new(FreeList::new());
 
@@ -42,6 +45,18 @@ pub fn retain_free_pages(max_bytes: usize, ceiling: Option<usize>) {
 /// Returns all retained pages to the kernel.
 pub fn release_retained_pages() {
     free_list().evict_down_to(0);
+}
+
+/// Starts a thread in a process whose memory is limited. Stacks bypass the allocator, so this first releases the
+/// retained pages if they leave no room.
+pub fn spawn_thread<T: Send + 'static>(
+    builder: thread::Builder,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<thread::JoinHandle<T>> {
+    if Mapping::try_new(THREAD_HEADROOM_BYTES, false).is_none() {
+        release_retained_pages();
+    }
+    builder.spawn(work)
 }
 
 /// The most bytes that used and retained pages may take together.

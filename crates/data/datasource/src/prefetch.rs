@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
-use tidewater_sys::{DirectFile, PageBuffer};
+use tidewater_sys::{DirectFile, PageBuffer, spawn_thread};
 use tidewater_types::{FileId, FileLocation, InputFile, TaskError};
 
 use crate::{FileOpener, ReadAt};
@@ -58,7 +58,7 @@ impl Window {
             let inner = inner.clone();
             let builder = thread::Builder::new().name("prefetch".into()).stack_size(THREAD_STACK_BYTES);
             // Without a thread, the file is read when it is opened.
-            if let Ok(fetching) = builder.spawn(move || FetchedFile::fetch(&*inner, &file)) {
+            if let Ok(fetching) = spawn_thread(builder, move || FetchedFile::fetch(&*inner, &file)) {
                 self.started.insert(id, fetching);
                 self.started_bytes += size;
             }

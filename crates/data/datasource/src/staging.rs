@@ -17,7 +17,7 @@ use std::thread;
 use parking_lot::{Condvar, Mutex};
 use tidewater_fileio::{ReadAt, ScanMemory};
 use tidewater_s3::S3Object;
-use tidewater_sys::{ALIGN, BlockChecksums, DirectFile, PageBuffer, align_down, align_up};
+use tidewater_sys::{ALIGN, BlockChecksums, DirectFile, PageBuffer, align_down, align_up, spawn_thread};
 use tidewater_types::TaskError;
 
 /// Each thread has a connection and a buffer, for which the planner leaves memory.
@@ -162,7 +162,8 @@ impl StagedObject {
         }
         for _ in 0..state.queue.len().min(THREADS - state.threads) {
             let shared = self.0.clone();
-            let started = thread::Builder::new().name("fetch".into()).spawn(move || shared.fetch_all());
+            let started =
+                spawn_thread(thread::Builder::new().name("fetch".into()), move || shared.fetch_all());
             started.map_err(|error| TaskError::Local(format!("cannot start a thread: {error}")))?;
             state.threads += 1;
         }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::thread;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use tidewater_sys::spawn_thread;
 use tidewater_types::TaskError;
 
 /// The most reads that one scan has in flight. Each thread's stack counts against the task's memory.
@@ -45,7 +46,7 @@ impl ReadPool {
         let mut state = queue.state.lock();
         if state.waiting.len() >= state.idle_threads && state.threads < MAX_THREADS {
             let queue = queue.clone();
-            match thread::Builder::new().name("read-ahead".into()).spawn(move || queue.serve()) {
+            match spawn_thread(thread::Builder::new().name("read-ahead".into()), move || queue.serve()) {
                 Ok(_) => {
                     state.threads += 1;
                     state.idle_threads += 1;

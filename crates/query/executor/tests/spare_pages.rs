@@ -1,8 +1,9 @@
 //! This test has a process to itself, because it limits that process's memory.
 
 use std::hint::black_box;
+use std::thread;
 
-use tidewater_sys::{PageBuffer, process, retain_free_pages, retained_page_bytes};
+use tidewater_sys::{PageBuffer, process, retain_free_pages, retained_page_bytes, spawn_thread};
 
 #[global_allocator]
 static ALLOCATOR: tidewater_executor::ExecutorAllocator = tidewater_executor::ExecutorAllocator;
@@ -26,4 +27,11 @@ fn spare_pages_give_way_to_any_allocation_that_needs_their_room() {
         allocate();
         assert_eq!(retained_page_bytes(), 0);
     }
+
+    // The retained pages now take all of the limit, and a thread's stacks do not come from the allocator.
+    drop(PageBuffer::new(LARGE));
+    process::limit_private_memory(LARGE as u64).unwrap();
+    assert!(thread::Builder::new().spawn(|| ()).is_err());
+    spawn_thread(thread::Builder::new(), || ()).unwrap().join().unwrap();
+    assert_eq!(retained_page_bytes(), 0);
 }
