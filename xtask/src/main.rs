@@ -18,7 +18,38 @@ Usage: cargo xtask TASK
                 Fuzz a target of tools/fuzz for five minutes, guided by coverage. ARGS go to libFuzzer
   setup         Only install what the tests need: Python packages, Java, Maven, an S3 server, systemd,
                 QEMU, Chromium and Prometheus
-  lint          Check the formatting, and run clippy";
+  lint          Check the formatting, the documentation and the dependencies' licences, and run clippy
+  advisories    Check the dependencies against the RustSec database, which this downloads";
+
+const SETUP_NOTICE: &str = "\
+The full tests need other software, and whatever is missing is installed now.
+  Under target/: Python environments from xtask/*requirements.txt, jars for Spark, an S3 server and Prometheus.
+  On the system, with apt-get, which needs root: python3-venv, Java, Maven, systemd, QEMU and Chromium.
+A plain `cargo test` runs a quick tier that needs none of these.";
+
+/// Selects every crate, with the tests that a plain `cargo test` leaves out.
+const ALL_TESTS: [&str; 2] = ["--workspace", "--features=slow-tests"];
+
+/// A test that only some hosts can run, with a shell command that succeeds on those.
+struct HostNeed {
+    test: &'static str,
+    what: &'static str,
+    probe: &'static str,
+}
+
+const HOST_NEEDS: [HostNeed; 2] = [
+    HostNeed {
+        test: "a_task_whose_worker_is_twice_killed_for_lack_of_memory_fails_its_job",
+        what: "a memory cgroup",
+        probe: "test -w /sys/fs/cgroup/memory \
+            || { test -w /sys/fs/cgroup && grep -qw memory /sys/fs/cgroup/cgroup.subtree_control; }",
+    },
+    HostNeed {
+        test: "workers_without_the_input_mount_or_with_a_stale_view_of_it_are_done_without",
+        what: "a mount namespace",
+        probe: "unshare -rm true",
+    },
+];
 
 type TaskResult = Result<(), String>;
 
@@ -37,6 +68,7 @@ fn main() -> ExitCode {
         ["spark", "test", ref rest @ ..] => setup().and_then(|()| build()).and_then(|()| spark::test(rest)),
         ["setup"] => setup(),
         ["lint"] => lint(),
+        ["advisories"] => deny(&["advisories"]),
         _ => Err(USAGE.into()),
     });
     match outcome {
@@ -50,8 +82,18 @@ fn main() -> ExitCode {
 
 fn test(arguments: &[&str]) -> TaskResult {
     setup()?;
-    let test = ["test", "--release", "--config=.cargo/checks.toml", "--workspace", "--no-fail-fast"];
-    let outcome = run("cargo", &[&test, arguments].concat());
+    let mut words = vec!["test", "--release", "--config=.cargo/checks.toml", "--no-fail-fast"];
+    words.extend(ALL_TESTS);
+    words.extend(arguments);
+    if !arguments.contains(&"--") {
+        words.push("--");
+    }
+    let skipped: Vec<_> = HOST_NEEDS.iter().filter(|need| !succeeds("sh", &["-c", need.probe])).collect();
+    words.extend(skipped.iter().flat_map(|need| ["--skip", need.test]));
+    let outcome = run("cargo", &words);
+    for need in skipped {
+        eprintln!("SKIPPED {}: this host does not allow {}", need.test, need.what);
+    }
     if arguments.is_empty() { outcome.and(spark::test(&[])) } else { outcome }
 }
 
@@ -93,10 +135,29 @@ fn lint() -> TaskResult {
         }
     }
     run("cargo", &["fmt", "--all", "--check"])?;
-    run("cargo", &["clippy", "--release", "--workspace", "--all-targets", "--", "-D", "warnings"])
+    run(
+        "cargo",
+        &[&["clippy", "--release", "--all-targets"], &ALL_TESTS[..], &["--", "-D", "warnings"]].concat(),
+    )?;
+    let doc = ["cargo", "doc", "--release", "--no-deps", "--document-private-items", "--workspace"];
+    run("env", &[&["RUSTDOCFLAGS=-D warnings"], &doc[..]].concat())?;
+    deny(&["bans", "licenses", "sources"])
+}
+
+/// Checks the dependencies against deny.toml.
+fn deny(checks: &[&str]) -> TaskResult {
+    const PROGRAM: &str = "target/tools/bin/cargo-deny";
+    if !Path::new(PROGRAM).exists() {
+        run(
+            "cargo",
+            &["install", "--root", "target/tools", "cargo-deny", "--version", "0.22.3", "--locked"],
+        )?;
+    }
+    run(PROGRAM, &[&["check"], checks].concat())
 }
 
 fn setup() -> TaskResult {
+    eprintln!("{SETUP_NOTICE}");
     install("target/venv", "xtask/requirements.txt")?;
     install("target/spark-4.1-venv", "xtask/spark-4.1-requirements.txt")?;
     install_for_storage()?;

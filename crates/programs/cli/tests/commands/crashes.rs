@@ -113,9 +113,8 @@ fn killing_every_worker_that_runs_a_task_does_not_fail_its_job() {
 #[test]
 fn a_task_whose_worker_is_twice_killed_for_lack_of_memory_fails_its_job() {
     let name = format!("tidewater-crashes-{}", std::process::id());
-    let Ok(cgroup) = Cgroup::new(&name, 128 << 20) else {
-        return println!("NOT TESTED on this host: it does not let a test make a memory cgroup");
-    };
+    let cgroup =
+        Cgroup::new(&name, 128 << 20).expect("`cargo xtask test` skips this where it can make no cgroup");
     let in_cgroup = |words: &[&str]| {
         let prefix = cgroup.enter();
         Running::start(Command::new(&prefix[0]).args(&prefix[1..]).args(words))

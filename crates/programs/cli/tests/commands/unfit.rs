@@ -88,9 +88,6 @@ fn workers_with_a_narrower_allow_path_are_done_without() {
 
 #[test]
 fn workers_without_the_input_mount_or_with_a_stale_view_of_it_are_done_without() {
-    if !Command::new("unshare").args(["-rm", "true"]).status().is_ok_and(|status| status.success()) {
-        return println!("NOT TESTED on this host: it does not let a test make a mount namespace");
-    }
     for (is_stale, cause) in [(false, "No such file"), (true, "changed while")] {
         let cluster = Cluster::start(5);
         let input = write_input(&cluster, "input");
