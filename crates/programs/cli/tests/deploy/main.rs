@@ -9,6 +9,7 @@ mod common;
 
 mod kubernetes;
 mod nightly;
+mod pipeline;
 mod settings;
 mod systemd;
 
