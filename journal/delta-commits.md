@@ -22,3 +22,6 @@ does not exist while it builds a create, and reports a table that has just appea
 
 **Left out.** The log gets no minimum and maximum for each file, so other engines prune these files only by partition, and by their Parquet
 statistics once opened. No checkpoints are written.
+
+**Checked** in CI by reading the tables with `deltalake` and with Tidewater. Once, by hand, Spark 4.1 in the time zone of Oslo read the right rows
+after partitions by timestamp and by string were replaced, both in a table that Tidewater had created and in one of Spark's with deletion vectors.

@@ -40,3 +40,6 @@ several at once is left to Delta. The staging folder is next to the table and no
 | Printing those 1,600 files as JSON | 1.51 to 1.84 s | 0.97 to 1.14 s |
 
 Loopback has almost no latency, so this understates the gain from fetching 64 small files at once. It was not measured on separate machines.
+
+**Under faults.** A soak of three minutes with `--exports`, encryption, S3 and cgroups had 15 episodes. It compared 420 answers with the
+reference and found no violation, and the largest worker peaked at 50.8 MiB.

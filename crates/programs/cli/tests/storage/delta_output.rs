@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+use crate::answer;
 use crate::common::{Cluster, Running, command, eventually, python};
 use crate::export::write_input;
 use crate::proxy::Fault;
@@ -57,6 +58,10 @@ fn a_table_is_created_appended_to_and_has_partitions_replaced_once_for_each_requ
     run("n < 0", "nothing", "--replace-partitions").succeeded();
     let expected = format!("FROM '{input}' WHERE day <> '2027-01-02' OR n < 100");
     assert_eq!(compare(&output, &expected), "version 3, 0 wrong");
+
+    let sql = "SELECT day, city, count(*), sum(n) FROM t WHERE day <> '2027-01-02' OR n < 100 GROUP BY ALL";
+    let written = format!("t={output}");
+    assert_eq!(answer(&cluster, sql, &["--table", &written]).0, answer(&cluster, sql, &["--table", &table]).0);
 
     // A new cluster does not know the request ids, so the table's log must.
     let elsewhere = |rows: &str| {
