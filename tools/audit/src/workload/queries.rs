@@ -50,12 +50,12 @@ const PIPELINE: &str = "
 const AGGREGATES: &str = "
     SELECT route_id, depot, customer_id,
            GROUPING(route_id, depot, customer_id) AS level,
-           count(*) AS scans,
+           count_if(weight_g > -1) AS scans,
            sum(weight_g) AS weight_g,
            sum(charge) AS charge,
-           arg_min(scanned_at, scanned_at) AS first_scan,
+           percentile_disc(0) WITHIN GROUP (ORDER BY scanned_at) AS first_scan,
            arg_max(scanned_at, scanned_at) AS last_scan,
-           count(DISTINCT shipment_id) AS shipments
+           count(DISTINCT (shipment_id, shipment_id % 7)) AS shipments
     FROM scans
     GROUP BY GROUPING SETS ((route_id), (depot), (customer_id))";
 

@@ -61,7 +61,10 @@ fn a_table_is_created_appended_to_and_has_partitions_replaced_once_for_each_requ
 
     let sql = "SELECT day, city, count(*), sum(n) FROM t WHERE day <> '2027-01-02' OR n < 100 GROUP BY ALL";
     let written = format!("t={output}");
-    assert_eq!(answer(&cluster, sql, &["--table", &written]).0, answer(&cluster, sql, &["--table", &table]).0);
+    assert_eq!(
+        answer(&cluster, sql, &["--table", &written]).0,
+        answer(&cluster, sql, &["--table", &table]).0
+    );
 
     // A new cluster does not know the request ids, so the table's log must.
     let elsewhere = |rows: &str| {
