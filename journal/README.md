@@ -85,6 +85,7 @@ Older entries use some words that the [glossary](../docs/glossary.md) has since 
 | [Thirty-two tasks in one process](many-slots.md) | Reuse the pages of finished tasks. **Partly superseded** by [executor-processes.md](executor-processes.md) | `c671a7a` |
 | [One binary, linked at a fixed address](fixed-address-binary.md) | It saves each worker 5 MiB | `a1a7109` |
 | [Position independence and resident code](position-independence.md) | The fixed address and the unmapping of code stay, but only for small workers | |
+| [Resident code that depended on how the binary was installed](large-folios.md) | Cut the program into mappings of 64 KiB, so that a fault cannot map a whole folio | |
 
 ## Reading input
 

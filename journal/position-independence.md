@@ -42,7 +42,7 @@ without unmapping it accumulates the code of all of them. Ordering functions by 
 itself. It was not tried, because the list of functions would have to be regenerated as the code changes.
 
 One surprise: a copy of the same binary made with `cp` had 3 to 4 MiB more resident code than the linker's own output. The
-kernel had probably cached the copy in large folios, and mapped them whole. Resident code is not a stable quantity.
+kernel had probably cached the copy in large folios, and mapped them whole. That later broke the cap, and [is now prevented](large-folios.md).
 
 **Choice.** A worker with a cap of 2 GiB or more sets aside 32 MiB for code, and never unmaps it. Smaller ones still do.
 

@@ -21,7 +21,7 @@ kernel maps 64 KiB around each fault, so later functions find theirs mapped.
 |---|---|
 | Unmap the text more often | Rejected. It lowers the figure and saves no memory, since the pages stay cached |
 | Have the executor measure its text, and lower its own limit | Only reasoned about. Its buffers are sized before the code has run, so a task would have to fail first. On a kernel that maps larger pieces of a file, jobs would fail for pages that cost nothing |
-| Keep the kernel from mapping around faults, by cutting the text into small mappings | Only reasoned about. It takes thousands of mappings in each process |
+| Keep the kernel from mapping around faults, by cutting the text into small mappings | Only reasoned about. It takes thousands of mappings in each process. [Adopted later](large-folios.md), for another reason |
 | **Estimate the text from the number of operations, and take it from both the buffers and the limit** | Chosen |
 
 The estimate is 2 MiB × log₂(1 + operations). A query whose code and other overhead would leave a task under a third of its memory is refused, and

@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use crate::{align_down, align_up};
 
+/// How much the kernel maps around a page fault in a file that is cached in single pages.
+const FAULT_AROUND_BYTES: u64 = 64 << 10;
+
 /// Configures the C allocator. Call it before any thread is started.
 ///
 /// By default, glibc keeps freed memory in one arena for each thread, and raises its thresholds over time. This
@@ -171,10 +174,32 @@ pub fn raise_open_file_limit() {
     }
 }
 
+/// Keeps a page fault in the program's code or constants from mapping more than [`FAULT_AROUND_BYTES`]. Call it first
+/// in a process that has a memory cap.
+///
+/// Since Linux 6.18, a fault maps the whole folio of the page cache, which has up to 2 MiB if the program was recently
+/// copied or read. The kernel never maps past the end of a mapping, so this cuts the program into small mappings. Every
+/// second one gets a different flag, or the kernel would merge them again. See `journal/large-folios.md`.
+pub fn limit_fault_around() {
+    for segment in loaded_segments().iter().filter(|segment| segment.kind == libc::PT_LOAD) {
+        split_mapping(align_down(segment.file_backed.start)..align_up(segment.file_backed.end));
+    }
+    release_program_text();
+}
+
+fn split_mapping(addresses: Range<u64>) {
+    let stride = 2 * FAULT_AROUND_BYTES;
+    for start in (addresses.start.next_multiple_of(stride)..addresses.end).step_by(stride as usize) {
+        let length = FAULT_AROUND_BYTES.min(addresses.end - start);
+        // SAFETY: this advice changes no contents. A kernel without huge pages refuses it, and has no large folios.
+        unsafe { libc::madvise(start as *mut _, length as usize, libc::MADV_NOHUGEPAGE) };
+    }
+}
+
 /// Unmaps the pages of code and constants that have been used so far. They stay in the page cache, and a minor fault
 /// maps again those that are still needed.
 ///
-/// The kernel maps at least 64 KiB around each fault, and unmaps nothing while the machine has free memory. A process's
+/// The kernel maps 64 KiB around each fault, and unmaps nothing while the machine has free memory. A process's
 /// resident size therefore includes all code that it has ever run. This lowers that figure, by which the memory cap is
 /// judged, but frees no memory. Only workers with a small cap need it: see `journal/position-independence.md`.
 pub fn release_program_text() {

@@ -80,6 +80,7 @@ const SHUTDOWN_FLUSH_DELAY: Duration = Duration::from_millis(20);
 /// If the cluster has removed this worker's id, the worker executes the program again, and joins under a new id.
 pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
     WorkerBudget::check_cap(config.memory)?;
+    process::limit_fault_around();
     let memory = WorkerBudget::new(config.memory, config.cores);
     process::configure_allocator(memory.slots.div_ceil(SLOTS_PER_DATA_THREAD), RETAINED_HEAP_BYTES);
     process::raise_open_file_limit();

@@ -113,8 +113,17 @@ def check(case, cluster, folder):
     return not verdict
 
 
+def install(binary, folder):
+    """Copies the binary in one write, which caches it in the largest folios. That is the worst case for resident code."""
+    copy = folder / "tidewater"
+    copy.write_bytes(Path(binary).read_bytes())
+    copy.chmod(0o755)
+    return copy
+
+
 def main(binary, folder, kind, *selection):
     folder = Path(folder).resolve()
+    binary = install(binary, folder)
     if kind == "random":
         first, count = map(int, selection)
         cases = map(generate.case, range(first, first + count))

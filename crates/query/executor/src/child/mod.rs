@@ -39,6 +39,7 @@ pub struct Extension {
 
 /// Runs attempts until the worker disconnects. Call it before any thread is started.
 pub fn main(extensions: &[Extension]) -> ExitCode {
+    process::limit_fault_around();
     child::run(c"tidewater-task", |socket| serve(socket, extensions))
 }
 
