@@ -49,3 +49,11 @@ others were destroyed in the 2.5 s before, and three would have remained without
 In seeds 90673 and 98773, the only two failures among 100,000, one of three workers had recovered early in that time, and was
 still counted. Now most of the workers that are not excluded must have failed in the last 10 s, and seeds 60,000 to 160,000 all pass. Test:
 `disks_that_are_full_one_after_another_fail_no_job`.
+
+**One late worker became the owner of hundreds of parts.** On 1,000 workers, a new leader laid out two reduce-side merges
+while about 440 disks were hung, so that many parts had no owner. They were all marked by the same position, one past the
+end of the row, and the next worker to join took exactly that position. It then ran their merges one after another, about six
+a second, while the other workers were idle, and the jobs had not ended after 300 s. The first suspect, a recent change to
+retries, was not the cause: the trace showed one machine starting every merge. Each part without an owner now has a position of
+its own, so a late worker takes over one. Tests: `reduce_side_merges_on_hundreds_of_workers_keep_every_promise` and
+`each_worker_that_joins_later_owns_one_part`.

@@ -97,7 +97,8 @@ pub fn awaits_last_wave(graph: &TaskGraph, stage: usize) -> bool {
         && producers.tasks().end - producers.done() < graph[stage].groups[0].slots
 }
 
-/// For each part, the position in `members` of its owner. A part with none gets a position past the end.
+/// For each part, the position in `members` of its owner. Each part with none gets its own position past
+/// the end, so that a worker that joins later takes over one of those parts and not all of them.
 ///
 /// `adopted` has the part and the holder of each merged run from an earlier leader. A worker that holds most
 /// of a part keeps it, so that those runs need not cross the network again.
@@ -111,7 +112,7 @@ fn assign_parts(
     let mut claims: Vec<_> = runs_held.into_iter().collect();
     claims.sort_by_key(|&(_, count)| Reverse(count));
 
-    let no_owner = members.len() as u32;
+    let no_owner = u32::MAX;
     let mut free: BTreeMap<WorkerIdx, u32> = members.iter().map(|member| member.worker).zip(0..).collect();
     let mut owners = vec![no_owner; parts as usize];
     for ((part, holder), _) in claims {
@@ -121,8 +122,19 @@ fn assign_parts(
     }
     let mut free: Vec<u32> = free.into_values().collect();
     free.sort_unstable();
-    for (owner, member) in owners.iter_mut().filter(|owner| **owner == no_owner).zip(free) {
+    let positions = free.into_iter().chain(members.len() as u32..);
+    for (owner, member) in owners.iter_mut().filter(|owner| **owner == no_owner).zip(positions) {
         *owner = member;
     }
     owners
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_worker_that_joins_later_owns_one_part() {
+        assert_eq!(assign_parts(3, &[], std::iter::empty()), [0, 1, 2]);
+    }
 }
