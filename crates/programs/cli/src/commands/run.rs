@@ -218,19 +218,20 @@ impl QueryRun<'_> {
     fn check_delivery(&mut self, query: &CheckedQuery) -> Result<()> {
         self.monitor.check_schema(&*query.result_schema()?)?;
         if query.kind().target().is_some() {
-            let is_insert = matches!(query.kind(), StatementKind::Insert { .. });
             if self.save.is_some() || self.monitor.has_output() {
                 return Err(Failure::invalid(
                     "--save and --output are for queries, and this statement has no result",
                 )
                 .into());
             }
-            if is_insert && self.name.repeatable && !query.ends_with_job() {
-                let message = "--request-id cannot keep this INSERT from running twice, because it ends in the client. \
-                               EXPLAIN shows what runs where";
-                return Err(Failure::invalid(message).into());
-            }
             self.monitor.print_nothing();
+        }
+        // The cluster remembers request ids only for jobs, so it cannot recognize a retry of the client's own commit.
+        let changes_table = self.save.is_some() || query.kind().target().is_some();
+        if self.name.repeatable && changes_table && !query.ends_with_job() {
+            let message = "--request-id cannot keep this statement from changing its table twice, because it ends in \
+                           the client. Run it without that option. EXPLAIN shows what runs where";
+            return Err(Failure::invalid(message).into());
         }
         if !query.ends_with_job() {
             self.monitor.expect_no_final_job();

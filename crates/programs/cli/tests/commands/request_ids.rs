@@ -94,3 +94,23 @@ fn a_cluster_table_may_be_replaced_by_the_job_itself_or_dropped_but_not_replaced
     }
     assert_eq!(job_count(&cluster), 2);
 }
+
+#[test]
+fn a_change_that_the_client_would_commit_on_every_retry_is_refused() {
+    let cluster = Cluster::start(1);
+    let table = trips(cluster.path(""));
+    let run = |sql: &str, flags: &[&str]| {
+        cluster.run(&[&["run", sql, "--table", &table, "--request-id", "night"], flags].concat())
+    };
+    let ranked = format!("SELECT city, trips, rank() OVER (ORDER BY fares) AS fares FROM ({TOTALS})");
+    cluster.run(&["run", TOTALS, "--table", &table, "--save", "totals"]).succeeded();
+    let refusal = "--request-id cannot keep this statement from changing its table twice";
+    run(&ranked, &["--save", "totals"]).ended_with(2, refusal);
+    run(&format!("CREATE OR REPLACE TABLE totals AS {ranked}"), &[]).ended_with(2, refusal);
+    run(&format!("INSERT INTO totals {ranked}"), &[]).ended_with(2, refusal);
+    run("DROP TABLE totals", &[]).ended_with(2, refusal);
+    assert_eq!(job_count(&cluster), 1);
+    let saved = cluster.run(&["run", "SELECT * FROM totals ORDER BY city", "--format", "csv"]);
+    assert_eq!(saved.succeeded().stdout, TOTALS_CSV);
+    run(&ranked, &[]).succeeded();
+}
