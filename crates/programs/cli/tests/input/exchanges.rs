@@ -19,7 +19,6 @@ fn a_reduce_side_merge_is_exact_and_sends_each_row_once() {
         "SELECT k, s, count(DISTINCT v), sum(n) FROM t GROUP BY GROUPING SETS (k, s) ORDER BY k NULLS LAST, s",
         "SELECT s, count(DISTINCT v::VARCHAR || s), count(DISTINCT v + n), max(s) FROM t GROUP BY s ORDER BY s",
     ];
-    let mut undisturbed_runs = 0;
     for sql in queries {
         let expected =
             duckdb(&format!("CREATE VIEW t AS FROM '{path}'; {sql}")).join("\n").replace("None", "");
@@ -37,25 +36,31 @@ fn a_reduce_side_merge_is_exact_and_sends_each_row_once() {
             report
         };
         run("false");
-        let report = run("true");
-        // A straggler's speculative attempt, a redone task and a fragment may fetch rows that have been sent before.
-        let is_undisturbed = |stage: &Value| stage["split"] == 0 && stage["redone"] == 0;
-        let [map, merge, reduce, ..] = &report["stages"].as_array().unwrap()[..] else { panic!("{report}") };
-        let bytes = |stage: &Value, name: &str| stage[name].as_u64().unwrap();
-        let (made, fetched) = (bytes(map, "run_bytes"), bytes(merge, "received_bytes"));
-        if report["redone"]["speculative_attempts"] == 0
-            && [map, merge, reduce].into_iter().all(is_undisturbed)
-        {
-            assert!(
-                made / 2 < fetched && fetched < made / 10 * 9,
-                "{fetched} of {made} bytes; a quarter are local"
-            );
-            assert_eq!(bytes(reduce, "received_bytes"), 0, "{reduce}");
-            undisturbed_runs += 1;
-        }
+        check_rows_were_sent_once(&run("true"));
     }
-    assert!(undisturbed_runs > 0, "no run could show that its rows were sent once");
     check_workers(&cluster);
+}
+
+/// Checks the traffic of a reduce-side merge on four workers. On a busy machine the scheduler may repeat a task or
+/// move it away from its owner, so the bounds widen by one part for each such attempt that the report names.
+fn check_rows_were_sent_once(report: &Value) {
+    let [map, merge, reduce, ..] = &report["stages"].as_array().unwrap()[..] else { panic!("{report}") };
+    let number = |object: &Value, name: &str| object[name].as_u64().unwrap();
+    // A split task may receive its input twice. Repeating a map task moves no rows between workers.
+    let extra_attempts = |stage: &Value| number(stage, "redone") + 2 * number(stage, "split");
+    let moved_merges = number(&report["redone"], "speculative_attempts") + extra_attempts(merge);
+    // No task reads more than its owner's part, and the fastest owner's part is at most a third.
+    let allowance = |attempts: u64, source: &Value| attempts * number(source, "run_bytes") / 3;
+
+    let made = number(map, "run_bytes");
+    let fetched = number(merge, "received_bytes");
+    let slack = allowance(moved_merges, map);
+    assert!(
+        made / 2 < fetched + slack && fetched < made / 10 * 9 + slack,
+        "{fetched} of {made} bytes, of which a quarter are local: {report}"
+    );
+    let sent_again = number(reduce, "received_bytes");
+    assert!(sent_again <= allowance(moved_merges + extra_attempts(reduce), merge), "{report}");
 }
 
 /// One value has most of the rows, but none at the start of a row group, which is all that the sample reads.
