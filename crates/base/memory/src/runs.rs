@@ -1,6 +1,6 @@
 //! The division of a worker's memory for runs. `tidewater_run::RunMemory` explains how that memory is used.
 
-/// Divides [`MemoryPlan::runs`](crate::MemoryPlan::runs).
+/// Divides [`WorkerBudget::runs`](crate::WorkerBudget::runs).
 #[derive(Clone, Copy, Debug)]
 pub struct RunBudget {
     bytes: usize,

@@ -108,7 +108,7 @@ impl TaskBudget {
     /// The most memory that the intermediate values of one slice of rows may take at once.
     pub const EXPRESSION_SLICE_BYTES: usize = 1 << 20;
 
-    /// `task` is [`MemoryPlan::task`](crate::MemoryPlan::task), or less.
+    /// `task` is [`WorkerBudget::task`](crate::WorkerBudget::task), or less.
     pub fn new(task: ByteCount, requirements: QueryRequirements) -> Self {
         let task = Self::allocation_limit(task, requirements.program_text);
         let reserved = u64::from(requirements.has_expressions) * EXPRESSION_VALUE_BYTES
@@ -121,7 +121,7 @@ impl TaskBudget {
         Self { available: bytes, full: bytes }
     }
 
-    /// A query with more [`FixedNeeds::overhead`] than this is refused.
+    /// A query with more [`QueryRequirements::overhead`] than this is refused.
     pub fn max_overhead(task: ByteCount, program_text: ByteCount) -> ByteCount {
         ByteCount((task.0 / 2).min((task.0 / 3 * 2).saturating_sub(program_text.0)))
     }

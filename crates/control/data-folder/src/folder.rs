@@ -31,7 +31,7 @@ pub fn departure_marker(data: &Path) -> PathBuf {
     data.join("left")
 }
 
-/// Creates the [`departure_mark`], and the data folder too if that has been lost.
+/// Creates the [`departure_marker`], and the data folder too if that has been lost.
 pub fn mark_departure(data: &Path) -> io::Result<()> {
     DataFolderLayout::new(data).claim()?;
     File::create(departure_marker(data)).map(drop)

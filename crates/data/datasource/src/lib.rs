@@ -1,7 +1,7 @@
 //! Finds the files of a table, and reads them as Parquet, CSV or JSON lines, within a memory limit.
 //!
-//! The client calls [`resolve_table`] to turn a path into a list of files with one schema, takes a [`sample`] of the
-//! rows for the planner, and calls [`build_input`] to make a job's input. Workers [`scan`] the input's splits, and
+//! The client calls [`resolve_table`] to turn a path into a list of files with one schema, takes a [`sample()`] of the
+//! rows for the planner, and calls [`build_input`] to make a job's input. Workers [`scan()`] the input's splits, and
 //! write the result with a [`ResultWriter`]. All bytes come through [`ReadAt`], so a file may be on another machine
 //! or in S3. A [`PruningFn`] lets the client skip files, and workers skip row groups, that cannot match the filter.
 //!

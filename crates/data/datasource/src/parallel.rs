@@ -16,7 +16,7 @@ pub(crate) fn parallel_map<I: Send, T: Send, E: Send>(
     })
 }
 
-/// Like [`parallel_map`], for any number of items. Each thread takes consecutive items, with its own `state`.
+/// Like `parallel_map`, for any number of items. Each thread takes consecutive items, with its own `state`.
 pub fn parallel_map_with<I: Sync, S, T: Send, E: Send>(
     items: &[I],
     state: impl Fn() -> S + Sync,

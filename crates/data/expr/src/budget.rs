@@ -1,7 +1,7 @@
 //! Bounds the memory of the values that expressions produce.
 //!
 //! DataFusion computes a function for all rows at once, and a string result can be far longer than its
-//! inputs. So each operation on strings is wrapped in a [`BudgetedExpr`]. It evaluates the operands, derives
+//! inputs. So each operation on strings is wrapped in a `BudgetedExpr`. It evaluates the operands, derives
 //! an upper bound on the size of the result, and fails before allocating if that exceeds the budget. The
 //! evaluator then retries with fewer rows.
 

@@ -28,7 +28,7 @@ pub enum Operation {
     In,
     /// Takes WHEN and THEN in pairs, then ELSE if there is one. Rows see only their own branch.
     Case,
-    /// A cast with Spark's semantics. See [`crate::casts`].
+    /// A cast with Spark's semantics. See the `casts` module.
     Cast(SerializedType),
     TryCast(SerializedType),
     /// A function of [`crate::functions`], by its name.

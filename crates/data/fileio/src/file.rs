@@ -9,8 +9,8 @@ use crate::memory::ScanMemory;
 
 /// An open file, on this machine or another.
 pub trait ReadAt: Send + Sync {
-    /// Reads like [`tidewater_sys::DirectFile::read`]. `buffer` is aligned and at least [`tidewater_sys::DirectFile::room_for`] bytes long, and the
-    /// result says where in it the bytes are.
+    /// Reads like [`tidewater_sys::DirectFile::read`]. `buffer` is aligned and at least
+    /// [`tidewater_sys::DirectFile::buffer_len_for`] bytes long, and the result says where in it the bytes are.
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError>;
 
     /// Whether these bytes are known to be in this machine's memory, so that reading them does not wait.

@@ -191,7 +191,7 @@ impl Write for ReplicatedWriter {
         Ok(count)
     }
 
-    /// Only whole pages can be written, and nobody can read any before [`FileWriter::save`].
+    /// Only whole pages can be written, and nobody can read any before [`ReplicatedWriter::save`].
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! The threads that do blocking work for the control plane: running attempts, writing the log and deleting data.
 //!
-//! Submitting work never blocks, and results come back as [`Event`]s. The queues need no limits, because the
+//! Submitting work never blocks, and results come back as [`ControlEvent`]s. The queues need no limits, because the
 //! control plane starts only one log write at a time and one attempt for each slot, and deletes only things that
 //! exist.
 

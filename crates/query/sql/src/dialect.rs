@@ -101,7 +101,7 @@ fn tuple(fields: Vec<TypedExpr>) -> Result<TypedExpr> {
     fields.try_fold(first, |earlier, field| TypedExpr::call(kernels::PAIR.name(), vec![earlier, field?]))
 }
 
-/// Like [`tuple`], but the result is NULL if any field is.
+/// Like [`tuple()`], but the result is NULL if any field is.
 fn tuple_without_nulls(fields: Vec<TypedExpr>) -> Result<TypedExpr> {
     let mut operands = Vec::new();
     for field in &fields {

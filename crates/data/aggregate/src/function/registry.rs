@@ -44,7 +44,7 @@ pub enum DistinctEffect {
     Unsupported,
 }
 
-/// One of [`FUNCTIONS`]. It travels in a plan as its name.
+/// One of `FUNCTIONS`. It travels in a plan as its name.
 #[derive(Clone, Copy)]
 pub struct AggregateFunctionRef(&'static dyn AggregateFunction);
 
