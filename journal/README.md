@@ -28,6 +28,7 @@ Older entries use some words that the [glossary](../docs/glossary.md) has since 
 |---|---|---|
 | [Routing rows for a distinct count](routing-distinct.md) | Each row is sent once, by the hash of its distinct value, so the hub overloads no reducer | `5b20dbf` |
 | [Encoding each row once](row-format.md) | A row gets its final bytes when the map partitions it, and moves between buckets without being decoded | `7e70ae3` |
+| [A second pass over the cost of a row](row-cost.md) | Reuse pages and table sizes between tasks, and compile the codec for AVX-512 too. A branch-free probe and finer buckets lost | `01c4f4bd` |
 | [Sorted runs, columnar blocks and a push shuffle](three-alternatives.md) | All three were built and timed, and none was faster | `f3c86ac` |
 | [Full disk speed in 64 MiB](disk-io.md) | Use direct I/O from huge pages, and submit reads together | `cadbefb` |
 | [Writing each row to disk once](merged-spills.md) | Append spills to one log for each bucket, and evict the longest logs | `0b079fe` |
@@ -193,6 +194,7 @@ Older entries use some words that the [glossary](../docs/glossary.md) has since 
 |---|---|---|
 | [The baseline](baseline.md) | Later commits are timed against the first one that ran the rollup | `1f456c8` |
 | [A benchmark that is fair to other engines](benchmark.md) | Run each engine in its best configuration, and check every answer | `f35a2f7` |
+| [Earlier benchmark results](earlier-benchmarks.md) | The published runs from before the present row format. **Superseded** by [docs/benchmarks.md](../docs/benchmarks.md) | `74383c9` |
 | [Realistic wide workloads](wide-workloads.md) | Add seven queries over 40 columns that Spark writes, and two more engines | `0ce3dde` |
 | [A reference answer for billions of rows](reference-answer.md) | Compute it from the seed, without reading any file | `1a1baeb` |
 | [The simulator](simulator.md) | Run the real control code on virtual time | `aa590fe` |

@@ -33,7 +33,7 @@ could be run was a model to scale: nine one-core workers of 1,700 MiB, each with
 from two runs there, with fast disks: 78.1 s with one level, and 116.7 s with two and compression. The wire's 7.7 ns a byte
 is from [compression](compression.md), and is kept although 10 Gbit/s should cost far less.
 
-It was then tried on four runs with the disks limited to 80 MiB/s. [The benchmarks](../docs/benchmarks.md#40-tb-projected)
+It was then tried on four runs with the disks limited to 80 MiB/s. [The benchmarks](earlier-benchmarks.md#40-tb-projected)
 have its errors.
 
 **The first forecast of those runs was wrong, by 16 to 46%.** That limit is on reading and again on writing, so the

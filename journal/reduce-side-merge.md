@@ -29,7 +29,7 @@ needed nothing new, and the sender keeps its copy for recovery.
 ## Measurements
 
 33 one-core VMs, 1.58 billion rows, 64 MiB workers, on the same machines. These runs compared designs, and their answers were
-not checked against the reference. The checked runs are in [the benchmarks](../docs/benchmarks.md).
+not checked against the reference. The checked runs are in [the benchmarks](earlier-benchmarks.md).
 
 | Workers | Exchange | Seconds | Sent | Requests for data |
 |---|---|---|---|---|

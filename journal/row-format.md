@@ -56,7 +56,7 @@ These were only reasoned about:
 | Sort each block by its hash, as the old format did | 6.5 bits fewer for about 11 ns. That is even where a byte costs 13 ns, and a gain where the disk is the limit |
 | Rows that do not end on a byte | 3.5 bits fewer, but every copy of a block would shift it |
 
-## Results
+## First results
 
 On 96 million rows in memory, or 48 million of the wide ones, with 8 workers of 64 MiB. Each pair ran at the same time on the loaded machine, and every
 answer matched that of `120d17b` by its row count and a sum of row hashes. The ratios are of user and system time, and are for **all** of that day's
@@ -77,3 +77,46 @@ but much more of a narrow one: a query with rows of 3 to 5 bytes wrote 1,203 MB 
 limit and the cores are idle, sorting each block would pay, and it is the next thing to try.
 
 The code did not shrink: it grew by about 1,000 lines, for presets, windows and moving rows undecoded.
+
+## The final measurement
+
+This is `01c4f4bd`, after [a second pass](row-cost.md), against `120d17b`. The builds took turns on 8 cores of an otherwise idle AMD EPYC VM
+(Zen 3, so without AVX-512), three times each, from a cold cache, with new seeds. Every answer was checked against DuckDB's. The rollup has
+384 million rows. "Worst" is the new build's worst run over the old build's median, and decides the verdict. The VM's speed drifted by a
+fifth within minutes, so the ratios of neighbouring runs are given too.
+
+| Measure | `120d17b` | `01c4f4bd` | Neighbouring runs | Worst | Required | Verdict |
+|---|---|---|---|---|---|---|
+| Core-seconds, 8 workers of 64 MiB | 97.0, 94.8, 79.8 | 74.6, 70.6, 61.4 | 0.77, 0.74, 0.77 | 0.79 | 0.7 | **Missed** |
+| Core-seconds, one worker of 16 GiB | 72.3, 65.9, 57.9 | 68.5, 56.4, 52.6 | 0.95, 0.86, 0.91 | 1.04 | 0.7 | **Missed** |
+| Seconds by an independent script, cold and in cgroups | 14.17, 13.73, 14.02 | 11.78, 12.74, 12.18 | 0.83, 0.93, 0.87 | 0.91 | 0.8 | **Missed** |
+| Core-seconds with outliers, against 71.2, 65.2 and 69.2 without | | 93.9, 81.3, 84.1 | Not alternated | 1.36, and 1.22 by medians | 1.1 | **Missed** |
+| Bytes sent for each row in both exchanges | 16.79 | 18.02 | | 18.02 | 18.5 | Met. The stretch of 16.8 was missed |
+| Core-seconds of the other spilling workloads | | | | 0.72 to 1.00 | 0.85, and none slower | **Missed** by 11 of 12. None is slower |
+| Time against DuckDB | | | | 0.35 to 1.26 | 1 | **Missed** by [5 of 17](../docs/benchmarks.md) |
+| Core-seconds with a reduce-side merge, two runs | 122.1, 104.4 | 96.7, 85.3 | 0.79, 0.82 | | | |
+
+The first run with outliers took 26.6 s, against 12.8 and 13.1 s for the others, and that was not explained. The workload of small Hive partitions
+was not measured, because Spark had not finished writing its input in the time allowed.
+
+| Workload | Core-seconds, `120d17b` | `01c4f4bd` | Worst | Bytes sent for each row, before and after |
+|---|---|---|---|---|
+| A DISTINCT column with few values | 32.9, 31.1, 35.2 | 21.8, 22.6, 23.6 | 0.72 | 14.46, 14.45 |
+| String tracking numbers | 28.8, 27.3, 30.0 | 25.2, 23.6, 24.1 | 0.88 | 17.39, 18.75 |
+| A hub that appears late | 22.7, 21.9, 23.8 | 17.8, 18.0, 20.0 | 0.88 | 16.54, 17.99 |
+| One value in a fifth of the rows | 33.6, 31.4, 33.3 | 29.6, 27.6, 27.1 | 0.89 | 18.01, 19.23 |
+| Input sorted by key | 27.9, 29.9, 25.2 | 24.8, 24.2, 22.4 | 0.89 | 13.86, 15.66 |
+| Several DISTINCT columns | 29.8, 27.9, 25.4 | 25.2, 24.6, 24.6 | 0.90 | 12.82, 14.48 |
+| The top 1,000 strings | 11.8, 13.8, 12.9 | 10.1, 11.8, 11.6 | 0.91 | 25.01, 25.01 |
+| Nearly unique groups | 33.9, 29.9, 36.0 | 30.5, 31.2, 28.6 | 0.92 | 12.38, 12.39 |
+| Hot NULLs | 27.1, 29.6, 29.5 | 24.8, 25.3, 27.5 | 0.93 | 12.81, 14.08 |
+| One row for each shipment | 16.6, 17.6, 16.1 | 15.3, 15.9, 15.6 | 0.96 | 21.50, 21.00 |
+| The rollup with UUID ids | 22.0, 22.2, 23.3 | 18.8, 22.0, 19.7 | 0.99 | 25.30, 25.74 |
+| Sums of doubles | 9.1, 8.5, 8.3 | 8.5, 8.3, 7.5 | 1.00 | 15.83, 15.80 |
+| Few groups, which does not spill | 6.2, 6.0, 6.2 | 5.0, 5.8, 5.2 | 0.94 | |
+| The time filter, which does not spill | 1.6, 1.7, 1.7 | 1.3, 1.6, 1.5 | 0.94 | |
+| The pivot, which does not spill | 2.5, 2.5, 2.5 | 2.3, 2.2, 2.2 | 0.92 | |
+| TPC-H Q1, which does not spill | 7.3, 7.1, 6.9 | 8.0, 7.4, 7.6 | **1.13** | |
+
+Two workloads took longer than with `120d17b` in every run, and neither has been profiled. TPC-H Q1 took 1.14 to 1.23 s against 1.04 to 1.10 s,
+and the sums of doubles took 1.60 to 1.73 s against 1.48 to 1.52 s.
