@@ -174,7 +174,7 @@ pub fn raise_open_file_limit() {
     }
 }
 
-/// Keeps a page fault in the program's code or constants from mapping more than [`FAULT_AROUND_BYTES`]. Call it first
+/// Keeps a page fault in the program's code or constants from mapping more than `FAULT_AROUND_BYTES`. Call it first
 /// in a process that has a memory cap.
 ///
 /// Since Linux 6.18, a fault maps the whole folio of the page cache, which has up to 2 MiB if the program was recently
