@@ -4,6 +4,7 @@ use std::io::{self, Write};
 
 use arrow::array::{Array, RecordBatch};
 use arrow::datatypes::{DataType, FieldRef, SchemaRef};
+use arrow::ipc::writer::StreamWriter;
 use arrow::util::display::FormatOptions;
 use clap::ValueEnum;
 use tidewater_aggregate::ValueFormatter;
@@ -18,6 +19,8 @@ pub enum Format {
     Csv,
     /// An array with one object for each row
     Json,
+    /// An Arrow IPC stream, which keeps the types
+    Arrow,
 }
 
 /// Aligning columns requires buffering rows, so a long table is printed in pages of about this much text.
@@ -34,24 +37,34 @@ pub struct RowPrinter<W> {
     rows: u64,
     page: Vec<Vec<String>>,
     page_bytes: usize,
+    /// Encodes the Arrow format into a buffer, which is emptied after each batch.
+    encoder: Option<StreamWriter<Vec<u8>>>,
 }
 
 impl<W: Write> RowPrinter<W> {
     pub fn start(mut out: W, format: Format, schema: SchemaRef, width: usize) -> io::Result<Self> {
+        let mut encoder = None;
         match format {
             Format::Table => {}
+            Format::Arrow => {
+                encoder = Some(StreamWriter::try_new(Vec::new(), &schema).map_err(io::Error::other)?)
+            }
             Format::Csv => {
                 writeln!(out, "{}", csv_line(schema.fields().iter().map(|f| Some(f.name().clone()))))?
             }
             Format::Json => write!(out, "[")?,
         }
-        Ok(Self { out, format, schema, width, rows: 0, page: Vec::new(), page_bytes: 0 })
+        Ok(Self { out, format, schema, width, rows: 0, page: Vec::new(), page_bytes: 0, encoder })
     }
 
     pub fn print(&mut self, batch: &RecordBatch) -> io::Result<()> {
+        if let Some(encoder) = &mut self.encoder {
+            encoder.write(batch).map_err(io::Error::other)?;
+            return self.out.write_all(&std::mem::take(encoder.get_mut()));
+        }
         let options = match self.format {
             Format::Table => FormatOptions::new().with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f")),
-            Format::Csv | Format::Json => FormatOptions::new(),
+            _ => FormatOptions::new(),
         };
         let mut columns = Vec::new();
         for column in batch.columns() {
@@ -75,6 +88,10 @@ impl<W: Write> RowPrinter<W> {
         match self.format {
             Format::Table => self.print_page()?,
             Format::Csv => {}
+            Format::Arrow => {
+                let encoder = self.encoder.take().expect("the Arrow format has an encoder");
+                self.out.write_all(&encoder.into_inner().map_err(io::Error::other)?)?;
+            }
             Format::Json => writeln!(self.out, "{}]", if self.rows > 0 { "\n" } else { "" })?,
         }
         self.out.flush()
@@ -91,6 +108,7 @@ impl<W: Write> RowPrinter<W> {
                 self.page.push(row);
                 Ok(())
             }
+            Format::Arrow => unreachable!("Arrow is encoded a batch at a time"),
             Format::Csv => writeln!(self.out, "{}", csv_line(cells)),
             Format::Json => {
                 let members = self.schema.fields().iter().zip(cells).map(|(field, cell)| {
