@@ -5,6 +5,8 @@ use std::process::ExitCode;
 
 use tidewater_types::{Failure, FailureKind};
 
+use crate::terminal::events::{self, Event};
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +41,15 @@ impl Error {
             Self::Unknown(_) => 4,
             Self::Failed(_) | Self::Io(_) => 1,
         };
+        if events::is_enabled() {
+            let kind = match self {
+                Self::Failed(failure) => Some(failure.kind),
+                Self::Io(_) => Some(FailureKind::Faults),
+                Self::Unknown(_) => None,
+            };
+            Event::Error { kind, message: &self.to_string() }.emit();
+            return ExitCode::from(code);
+        }
         // The message is not wrapped, because it may contain a command to copy.
         let _ = writeln!(io::stderr(), "{} {self}", console::style("error:").for_stderr().red().bold());
         ExitCode::from(code)

@@ -182,6 +182,9 @@ pub struct RunArgs {
     /// Cancel the query when standard input closes, so that it cannot outlive the program that started it
     #[arg(long, conflicts_with = "detach")]
     pub cancel_on_eof: bool,
+    /// Write progress, messages and errors to standard error as lines of JSON, for a program to read
+    #[arg(long)]
+    pub events: bool,
     /// Make retries idempotent: the same ID gives the same job. It is refused with other SQL, input or
     /// options
     #[arg(long, value_name = "ID")]

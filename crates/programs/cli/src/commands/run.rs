@@ -16,7 +16,7 @@ use crate::local::{TemporaryCluster, hypothetical_members, size_for_one_query};
 use crate::terminal::progress::with_spinner;
 use crate::terminal::report::{describe, summary};
 use crate::terminal::rows::Format;
-use crate::terminal::{count, note, print, screen_width, wrap};
+use crate::terminal::{count, events, note, print, screen_width, wrap};
 
 const PLANNING: &str = "Planning";
 /// One process takes long enough to read this much that the user should know that no worker helps.
@@ -24,6 +24,9 @@ const LARGE_LOCAL_SCAN: ByteCount = ByteCount::mib(10 << 10);
 
 /// Runs each statement of the text in turn, and stops at the first that fails.
 pub async fn run(mut args: RunArgs) -> Result<()> {
+    if args.events {
+        events::enable();
+    }
     let interrupts = Interrupts::listen()?;
     if args.cancel_on_eof {
         interrupts.raise_at_end_of_input();

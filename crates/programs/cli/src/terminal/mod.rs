@@ -1,5 +1,6 @@
 //! Output for people. Results go to standard output, and everything else goes to standard error.
 
+pub mod events;
 pub mod progress;
 pub mod report;
 pub mod rows;
@@ -10,10 +11,14 @@ use std::io::{self, Write};
 use console::{Term, measure_text_width};
 use indicatif::HumanCount;
 
+use self::events::Event;
 use self::text_table::TextTable;
 
 /// Prints a message on standard error. Unlike `eprintln!`, it does not panic if the terminal has closed.
 pub fn note(text: impl AsRef<str>) {
+    if events::is_enabled() {
+        return Event::Message { message: text.as_ref() }.emit();
+    }
     let _ = writeln!(io::stderr(), "{}", wrap(text.as_ref(), width_of(&Term::stderr()), 0));
 }
 

@@ -9,6 +9,7 @@ use console::{Style, Term, truncate_str};
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use tidewater_types::{ByteCount, JobReport, JobState};
 
+use super::events::{self, Event};
 use super::report::{percent, rate};
 use super::{count, duration, note, width_of};
 use crate::args::deadline::Deadline;
@@ -30,7 +31,7 @@ pub struct Progress {
 
 impl Progress {
     pub fn new(deadline: Option<Deadline>) -> Self {
-        let screen = (!ProgressDrawTarget::stderr().is_hidden()).then(Screen::default);
+        let screen = (!draw_target().is_hidden()).then(Screen::default);
         Self {
             deadline,
             screen,
@@ -58,6 +59,9 @@ impl Progress {
             self.say(&format!("Excluded {}, which is alive: {}.", worker.id, worker.reason));
         }
         self.excluded_workers = report.excluded_workers.len();
+        if events::is_enabled() {
+            return progress_event(report).emit();
+        }
         let time_estimate = time_estimate(report, self.deadline.map(Deadline::seconds_left));
         let gap = Duration::from_secs(report.seconds as u64 / 10)
             .clamp(LOG_LINE_INTERVALS[0], LOG_LINE_INTERVALS[1]);
@@ -76,6 +80,21 @@ impl Progress {
         self.screen.iter_mut().for_each(|screen| screen.draw(&[]));
         note(text);
     }
+}
+
+fn progress_event(report: &JobReport) -> Event<'_> {
+    Event::Progress {
+        job: &report.id,
+        state: report.state,
+        fraction: report.progress,
+        seconds: report.seconds,
+        seconds_left: report.seconds_left(),
+        input_rows: report.input.rows,
+    }
+}
+
+fn draw_target() -> ProgressDrawTarget {
+    if events::is_enabled() { ProgressDrawTarget::hidden() } else { ProgressDrawTarget::stderr() }
 }
 
 /// The last few lines of the terminal, which are erased when this is dropped.
@@ -109,13 +128,16 @@ pub fn transfer(name: &str, total: ByteCount) -> ProgressBar {
     let style = style(
         "{prefix:.bold} {wide_bar:.green/black.bright} {percent:>3}%  {bytes_per_sec:>13} · {eta} left",
     );
-    ProgressBar::new(total.0).with_style(style).with_prefix(name.to_string())
+    ProgressBar::with_draw_target(Some(total.0), draw_target())
+        .with_style(style)
+        .with_prefix(name.to_string())
 }
 
 /// Shows a spinner on a terminal while work of unknown length runs.
 pub async fn with_spinner<T>(what: &'static str, work: impl Future<Output = T>) -> T {
-    let spinner =
-        ProgressBar::new_spinner().with_style(style("{spinner:.cyan} {wide_msg}")).with_message(what);
+    let spinner = ProgressBar::with_draw_target(None, draw_target())
+        .with_style(style("{spinner:.cyan} {wide_msg}"))
+        .with_message(what);
     let mut work = std::pin::pin!(work);
     loop {
         match tokio::time::timeout(Duration::from_millis(100), &mut work).await {

@@ -1,0 +1,47 @@
+//! With `run --events`, standard error carries one JSON object on each line, for a program to read.
+//!
+//! The Python package depends on this format, which `docs/python.md` describes.
+
+use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use serde::Serialize;
+use tidewater_types::{FailureKind, JobState};
+
+static IS_ENABLED: AtomicBool = AtomicBool::new(false);
+
+#[derive(Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event<'a> {
+    Progress {
+        job: &'a str,
+        state: JobState,
+        fraction: f64,
+        seconds: f64,
+        seconds_left: Option<f64>,
+        input_rows: u64,
+    },
+    Message {
+        message: &'a str,
+    },
+    /// The command fails. There is no kind if the outcome is unknown.
+    Error {
+        kind: Option<FailureKind>,
+        message: &'a str,
+    },
+}
+
+pub fn enable() {
+    IS_ENABLED.store(true, Ordering::Relaxed);
+}
+
+pub fn is_enabled() -> bool {
+    IS_ENABLED.load(Ordering::Relaxed)
+}
+
+impl Event<'_> {
+    pub fn emit(&self) {
+        let line = serde_json::to_string(self).expect("an event is valid JSON") + "\n";
+        let _ = io::stderr().write_all(line.as_bytes());
+    }
+}
