@@ -10,6 +10,8 @@ mod commands;
 mod cpu_check;
 mod error;
 mod generator;
+#[cfg(target_env = "gnu")]
+mod glibc;
 mod interrupt;
 mod local;
 mod terminal;
