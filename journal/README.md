@@ -183,6 +183,7 @@ Older entries use some words that the [glossary](../docs/glossary.md) has since 
 | [Finding the leader among frozen workers](finding-the-leader.md) | Probe a few at a time, and wait for none of them | `d72160c` |
 | [Flight SQL](flight-sql.md) | The job runs in the first call, and a ticket can be used once | `1c1c2a9` |
 | [The Spark plug-in](spark-plugin.md) | Push the aggregation down, and let Spark plan the scan and finish each function | |
+| [The Python package](python-package.md) | Run the binary with Arrow output and JSON events, and package the binary that is already built | |
 | [Reporting the hottest keys](hottest-keys.md) | They come from the sample at first, and are exact at the end | `6abda3a` |
 | [Fitting the terminal](terminal.md) | Fold wide tables, and truncate nothing | `2d4dca8` |
 | [Monitoring a thousand workers](watching.md) | One background task polls the leader, and page requests never do | `f838e7a` |

@@ -1,0 +1,107 @@
+"""Results and errors, on files and on a cluster."""
+
+import datetime
+import decimal
+import socket
+import threading
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import tidewater_engine as tw
+
+FARES = "-- Fares by city\nSELECT city, sum(fare)::BIGINT AS fares FROM trips GROUP BY city ORDER BY fares DESC"
+EXPECTED = {"city": ["Oslo", "Bergen"], "fares": [15, 7]}
+
+
+def test_a_result_converts_to_arrow_pandas_and_polars(trips):
+    result = tw.sql(FARES, tables=trips)
+    assert result.to_arrow().to_pydict() == EXPECTED
+    assert result.to_pandas().to_dict("list") == EXPECTED
+    assert result.to_polars().to_dict(as_series=False) == EXPECTED
+    assert pa.table(result).to_pydict() == EXPECTED
+    assert (len(result), result.report["input"]["rows"]) == (2, 3)
+
+
+def test_types_and_nulls_survive(tmp_path):
+    table = pa.table({
+        "id": [1, 2],
+        "text": ["", None],
+        "price": pa.array([decimal.Decimal("12.34"), None], pa.decimal128(12, 2)),
+        "day": [datetime.date(2027, 1, 1), None],
+        "moment": pa.array([1, None], pa.timestamp("us", "UTC")),
+        "flag": [True, None],
+    })
+    pq.write_table(table, tmp_path / "t.parquet")
+    for query in ["SELECT DISTINCT * FROM t ORDER BY id", "SELECT * FROM t ORDER BY id"]:
+        result = tw.sql(query, {"t": tmp_path / "t.parquet"}, workers=1)
+        assert result.to_arrow().to_pylist() == table.to_pylist()
+
+
+def test_a_result_of_many_batches_keeps_its_order(cluster, numbers):
+    result = tw.connect(cluster.folder).sql("SELECT DISTINCT n FROM numbers ORDER BY n", numbers)
+    assert result.to_arrow()["n"].to_pylist() == list(range(300_000))
+
+
+def test_an_empty_result_has_its_columns(cluster, trips):
+    result = tw.connect(cluster.folder).sql("SELECT DISTINCT city FROM trips WHERE fare < 0", trips)
+    assert result.to_arrow().to_pydict() == {"city": []}
+
+
+def test_a_script_gives_its_last_result(trips):
+    explain = f"EXPLAIN {FARES}"
+    assert tw.sql(f"SELECT 1; {explain}; SELECT 2 AS two", trips).to_arrow().to_pydict() == {"two": [2]}
+    plan = tw.sql(f"SELECT 1; {explain}", trips)
+    assert str(plan).startswith("Input: ") and plan.to_arrow()["plan"].to_pylist() == [str(plan)]
+
+
+def test_a_result_can_be_written_in_partitions(trips, tmp_path):
+    result = tw.sql(FARES, trips, output=tmp_path / "out", partition_by=["city"], replace_partitions=False)
+    assert (len(result), result.report["output"]["rows"]) == (0, 2)
+    assert pq.read_table(tmp_path / "out/city=Oslo")["fares"].to_pylist() == [15]
+
+
+def test_a_cluster_saves_a_table_once_for_each_request(cluster, trips):
+    connection = tw.connect(cluster.addresses())
+    first, second = (connection.sql(FARES, trips, save="totals", request_id="totals-1") for _ in range(2))
+    assert first.report["id"] == second.report["id"]
+    connection.sql("INSERT INTO totals VALUES ('Molde', 1)")
+    assert connection.sql("SELECT count(*) AS n FROM totals").to_arrow().to_pydict() == {"n": [3]}
+
+
+@pytest.mark.parametrize(
+    "query, options, error, text",
+    [
+        ("SELECT town FROM trips", {}, tw.InvalidQueryError, "town"),
+        (FARES, {"memory": "plenty"}, tw.InvalidQueryError, "plenty"),
+        (FARES, {"colour": "red"}, tw.InvalidQueryError, "colour"),
+        ("SELECT sum(CAST(city AS INT)) FROM trips", {}, tw.DataError, "Oslo|Bergen"),
+    ],
+)
+def test_a_mistake_is_not_retryable(trips, query, options, error, text):
+    with pytest.raises(error, match=text) as raised:
+        tw.sql(query, trips, **options)
+    assert not raised.value.retryable
+
+
+def test_an_unreachable_cluster_is_retryable():
+    with socket.socket() as closed, pytest.raises(tw.OutcomeUnknownError, match="no majority") as raised:
+        closed.bind(("127.0.0.1", 0))
+        tw.connect("%s:%d" % closed.getsockname(), leader_timeout="1s")
+    assert raised.value.retryable
+
+
+def test_a_cluster_of_another_version_is_refused():
+    def answer(server):
+        peer, _ = server.accept()
+        with peer:
+            peer.sendall(b"TIDEWR" + (999).to_bytes(2, "little") + bytes(1))
+            while peer.recv(1024):
+                pass
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        threading.Thread(target=answer, args=[server], daemon=True).start()
+        with pytest.raises(tw.IncompatibleClusterError, match="version 999") as raised:
+            tw.connect("%s:%d" % server.getsockname())
+    assert not raised.value.retryable

@@ -1,0 +1,120 @@
+"""The entry points. Each option is the flag of `tidewater run` that has its name."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Callable, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, Literal, TypedDict, Union
+
+from . import _process
+from ._progress import Progress
+from ._result import Result
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
+
+StrPath = Union[str, "os.PathLike[str]"]
+
+
+class _CommonOptions(TypedDict, total=False):
+    output: StrPath
+    output_format: Literal["parquet", "delta"]
+    partition_by: Sequence[str]
+    replace_partitions: bool
+    time_zone: str
+    planning_memory: str
+    planning_timeout: str
+
+
+class LocalOptions(_CommonOptions, total=False):
+    """The options of a query that starts its own workers. The memory and the cores are for each worker."""
+
+    workers: int
+    memory: str
+    cores: int
+
+
+class QueryOptions(_CommonOptions, total=False):
+    """The options of a query on a cluster."""
+
+    save: str
+    replicas: int
+    request_id: str
+    deadline: str
+
+
+class ClusterOptions(TypedDict, total=False):
+    """The options of a connection."""
+
+    credentials: StrPath
+    cluster_id: str
+    leader_timeout: str
+
+
+def sql(
+    query: str,
+    tables: Mapping[str, StrPath] | None = None,
+    *,
+    progress: bool | Callable[[Progress], object] = True,
+    **options: Unpack[LocalOptions],
+) -> Result:
+    """Runs SQL to its end, on workers that are started on this machine for it. Ctrl-C cancels it.
+
+    `tables` maps names to files, folders, globs, or Delta or Iceberg tables, which may be local or in `s3://`.
+    `progress` is shown in a terminal or a notebook. Pass `False` to hide it, or a function to receive it.
+    """
+    return _run(query, tables, progress, options)
+
+
+def connect(cluster: StrPath | Sequence[str], **options: Unpack[ClusterOptions]) -> Connection:
+    """Checks that a cluster answers, and that its version is compatible.
+
+    `cluster` is the addresses of one or more of its workers, or the folder of a local cluster.
+    """
+    connection = Connection(cluster, **options)
+    connection.sql("SHOW TABLES", progress=False)
+    return connection
+
+
+class Connection:
+    """Runs queries on a cluster. It holds only settings, so threads can share it, and it need not be closed."""
+
+    def __init__(self, cluster: StrPath | Sequence[str], **options: Unpack[ClusterOptions]) -> None:
+        location = os.fspath(cluster) if isinstance(cluster, (str, os.PathLike)) else ",".join(cluster)
+        self._options = {"cluster": location, **options}
+
+    def sql(
+        self,
+        query: str,
+        tables: Mapping[str, StrPath] | None = None,
+        *,
+        progress: bool | Callable[[Progress], object] = True,
+        **options: Unpack[QueryOptions],
+    ) -> Result:
+        """Runs SQL on the cluster's tables, and on `tables`, which every worker must be able to read. See `sql`."""
+        return _run(query, tables, progress, {**self._options, **options})
+
+    def __repr__(self) -> str:
+        return f"Connection({self._options['cluster']!r})"
+
+
+def _run(
+    query: str,
+    tables: Mapping[str, StrPath] | None,
+    progress: bool | Callable[[Progress], object],
+    options: Mapping[str, Any],
+) -> Result:
+    arguments = [f"--table={name}={os.fspath(path)}" for name, path in (tables or {}).items()]
+    for name, value in options.items():
+        arguments += _to_flags("--" + name.replace("_", "-"), value)
+    # A result that is written somewhere may be far larger than this machine, so it is not fetched as well.
+    if options.get("output") is None and options.get("save") is None:
+        arguments.append("--format=arrow")
+    return _process.run(query, arguments, progress)
+
+
+def _to_flags(flag: str, value: object) -> list[str]:
+    if value is None or isinstance(value, bool):
+        return [flag] if value else []
+    values = value if isinstance(value, Sequence) and not isinstance(value, str) else [value]
+    return [f"{flag}={os.fspath(each) if isinstance(each, os.PathLike) else each}" for each in values]

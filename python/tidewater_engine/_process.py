@@ -1,0 +1,102 @@
+"""Runs `tidewater run` as a child process, and follows its events.
+
+The engine is not linked into Python, because it plans and runs tasks by starting its own binary again.
+"""
+
+from __future__ import annotations
+
+import dataclasses
+import functools
+import importlib.metadata
+import json
+import logging
+import shutil
+import signal
+import subprocess
+import tempfile
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import IO
+
+from . import _errors
+from ._progress import Display, Progress, detect_display
+from ._result import Result, read_result
+
+_log = logging.getLogger("tidewater_engine")
+
+
+@functools.cache
+def find_binary() -> str:
+    """Prefers the binary of this package's wheel, which is not on PATH unless the environment is activated."""
+    with suppress(importlib.metadata.PackageNotFoundError):
+        for file in importlib.metadata.files("tidewater-engine") or []:
+            if file.name == "tidewater" and Path(str(file.locate())).is_file():
+                return str(file.locate())
+    if binary := shutil.which("tidewater"):
+        return binary
+    raise _errors.Error("the tidewater command was not found: install the wheel, or put the command on PATH")
+
+
+def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], object]) -> Result:
+    display = detect_display() if progress is True else Display()
+    events = _Events(display, progress if callable(progress) else display.show)
+    with tempfile.TemporaryDirectory(prefix="tidewater-python-") as folder, tempfile.TemporaryFile() as stdout:
+        script = Path(folder, "query.sql")
+        report = Path(folder, "report.json")
+        script.write_text(query, encoding="utf-8")
+        command = [find_binary(), "run", "--events", "--cancel-on-eof", f"--file={script}", f"--report={report}"]
+        try:
+            code = _supervise([*command, *arguments], stdout, events)
+        finally:
+            display.clear()
+        if code != 0:
+            raise events.error or _errors.from_exit(code, "".join(events.other_lines).strip())
+        return read_result(stdout, json.loads(report.read_bytes()))
+
+
+def _supervise(command: list[str], stdout: IO[bytes], events: _Events) -> int:
+    # In a session of its own, the child does not get the terminal's Ctrl-C as well as ours, which would count as two.
+    # If this process dies, the child's standard input closes, and that cancels the query.
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=stdout, stderr=subprocess.PIPE, start_new_session=True
+    ) as child:
+        assert child.stderr is not None
+        try:
+            events.follow(child.stderr)
+            return child.wait()
+        except BaseException:
+            # The child cancels its job, and exits when the cluster has confirmed that. A second Ctrl-C leaves this
+            # block, which closes the child's input, and the child takes that as its own second Ctrl-C.
+            child.send_signal(signal.SIGINT)
+            events.on_progress = lambda _: None
+            events.follow(child.stderr)
+            if child.wait() == 0:
+                _log.warning("The query succeeded before it could be cancelled.")
+            elif events.error and not isinstance(events.error, _errors.CancelledError):
+                _log.warning("%s", events.error)
+            raise
+
+
+@dataclasses.dataclass
+class _Events:
+    display: Display
+    on_progress: Callable[[Progress], object]
+    error: _errors.Error | None = None
+    other_lines: list[str] = dataclasses.field(default_factory=list)
+
+    def follow(self, stderr: IO[bytes]) -> None:
+        for line in stderr:
+            try:
+                event = json.loads(line)
+                kind = event["event"]
+            except (ValueError, KeyError, TypeError):
+                self.other_lines.append(line.decode(errors="replace"))
+                continue
+            if kind == "progress":
+                self.on_progress(Progress(**{field.name: event[field.name] for field in dataclasses.fields(Progress)}))
+            elif kind == "error":
+                self.error = _errors.from_event(event["kind"], event["message"])
+            elif kind == "message":
+                self.display.clear()
+                _log.log(logging.WARNING if event["message"].startswith("warning:") else logging.INFO, event["message"])

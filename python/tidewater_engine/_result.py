@@ -1,0 +1,66 @@
+"""A statement's result, as Arrow data in a memory-mapped temporary file."""
+
+from __future__ import annotations
+
+import mmap
+import os
+from typing import IO, TYPE_CHECKING, Any
+
+import pyarrow as pa
+
+if TYPE_CHECKING:
+    import pandas
+    import polars
+
+# An Arrow IPC stream starts with this byte, and UTF-8 text never contains it.
+_STREAM_START = b"\xff"
+
+
+class Result:
+    """The rows of a finished statement. There are no columns if it only wrote to a table or a folder."""
+
+    def __init__(self, table: pa.Table, report: dict[str, Any], plan: str | None = None) -> None:
+        self._table = table
+        self._plan = plan
+        self.report = report
+        """The report of the statement's last job, as `tidewater run --report` writes it."""
+
+    def to_arrow(self) -> pa.Table:
+        return self._table
+
+    def to_pandas(self, **options: Any) -> pandas.DataFrame:
+        """The options go to `pyarrow.Table.to_pandas`."""
+        return self._table.to_pandas(**options)
+
+    def to_polars(self) -> polars.DataFrame:
+        import polars
+
+        return polars.DataFrame(self._table)
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        """Lets any library that knows Arrow's PyCapsule interface read the rows without a copy."""
+        return self._table.__arrow_c_stream__(requested_schema)
+
+    def __len__(self) -> int:
+        return len(self._table)
+
+    def __repr__(self) -> str:
+        columns = ", ".join(f"{field.name}: {field.type}" for field in self._table.schema)
+        return self._plan or f"Result(rows={len(self):,}, columns=[{columns}])"
+
+
+def read_result(stdout: IO[bytes], report: dict[str, Any]) -> Result:
+    """Returns the last of a script's results. Each is an Arrow stream, or the text of an EXPLAIN."""
+    result = Result(pa.table({}), report)
+    if os.fstat(stdout.fileno()).st_size == 0:
+        return result
+    data = mmap.mmap(stdout.fileno(), 0, access=mmap.ACCESS_READ)
+    reader = pa.BufferReader(pa.py_buffer(data))
+    while (start := reader.tell()) < len(data):
+        stream = data.find(_STREAM_START, start)
+        if stream == start:
+            result = Result(pa.ipc.open_stream(reader).read_all(), report)
+        else:
+            plan = reader.read((stream if stream >= 0 else len(data)) - start).decode().rstrip()
+            result = Result(pa.table({"plan": [plan]}), report, plan)
+    return result
