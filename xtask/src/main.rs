@@ -1,5 +1,6 @@
 //! The project's development tasks, run as `cargo xtask TASK`.
 
+mod dist;
 mod spark;
 
 use std::path::Path;
@@ -10,6 +11,9 @@ const USAGE: &str = "\
 Usage: cargo xtask TASK
 
   test [ARGS]   Install what the tests need, and run them all. With ARGS, run only `cargo test ARGS`
+  dist          Build the Python wheel, the Spark jars and a tarball of the command, in target/dist
+  python test [ARGS]
+                Build the wheel, and test the Python package. ARGS go to pytest
   spark         Build the jars of the Spark plug-in, in target/spark
   spark test [ARGS]
                 Build them, and test them with PySpark. ARGS go to pytest
@@ -66,6 +70,10 @@ fn main() -> ExitCode {
             build().and_then(|()| spark::build_jars(Path::new("target/release/tidewater")).map(drop))
         }
         ["spark", "test", ref rest @ ..] => setup().and_then(|()| build()).and_then(|()| spark::test(rest)),
+        ["dist"] => build().and_then(|()| dist::build()),
+        ["python", "test", ref rest @ ..] => {
+            setup().and_then(|()| build()).and_then(|()| dist::test_python(rest))
+        }
         ["setup"] => setup(),
         ["lint"] => lint(),
         ["advisories"] => deny(&["advisories"]),
@@ -94,7 +102,7 @@ fn test(arguments: &[&str]) -> TaskResult {
     for need in skipped {
         eprintln!("SKIPPED {}: this host does not allow {}", need.test, need.what);
     }
-    if arguments.is_empty() { outcome.and(spark::test(&[])) } else { outcome }
+    if arguments.is_empty() { outcome.and(dist::test_python(&[])).and(spark::test(&[])) } else { outcome }
 }
 
 fn build() -> TaskResult {

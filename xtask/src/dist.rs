@@ -1,0 +1,60 @@
+//! Packages the binary that was built last as a wheel, Spark jars and a tarball, and tests the Python package.
+
+use std::env::consts::ARCH;
+use std::fs;
+use std::path::{self, Path};
+
+use crate::{TaskResult, install, run, spark};
+
+const BINARY: &str = "target/release/tidewater";
+/// The wheel's tag for the glibc of RHEL 9. Maturin refuses a binary that needs a newer one.
+const PLATFORM: &str = "manylinux_2_34";
+
+/// Builds everything in `target/dist`.
+pub fn build() -> TaskResult {
+    const FOLDER: &str = "target/dist";
+    install("target/venv", "xtask/requirements.txt")?;
+    build_wheel_and_tarball(FOLDER, &["--compatibility", PLATFORM])?;
+    for jar in spark::build_jars(Path::new(BINARY))? {
+        run("cp", &[&jar.to_string_lossy(), FOLDER])?;
+    }
+    run("ls", &["-lh", FOLDER])
+}
+
+/// Tests the Python package, its wheel and the tarball. The arguments go to pytest.
+///
+/// The wheel gets whichever tag fits, so that the tests also pass on a machine whose glibc is too new for a release.
+pub fn test_python(arguments: &[&str]) -> TaskResult {
+    const FOLDER: &str = "target/python/dist";
+    const PYTHON: &str = "target/venv/bin/python";
+    build_wheel_and_tarball(FOLDER, &["--compression-level=1"])?;
+    run(PYTHON, &["-m", "mypy", "--config-file=python/pyproject.toml", "python/tidewater_engine"])?;
+    run(
+        PYTHON,
+        &[&["-B", "-m", "pytest", "-q", "python/tests", &format!("--dist-folder={FOLDER}")], arguments]
+            .concat(),
+    )
+}
+
+fn build_wheel_and_tarball(folder: &str, maturin_arguments: &[&str]) -> TaskResult {
+    let name = format!("tidewater-{}-{ARCH}-linux", env!("CARGO_PKG_VERSION"));
+    let contents = format!("{folder}/{name}");
+    let _ = fs::remove_dir_all(folder);
+    let folder = fs::create_dir_all(&contents)
+        .and_then(|()| path::absolute(folder))
+        .map_err(|error| format!("{contents}: {error}"))?;
+    let folder = &*folder.to_string_lossy();
+    let binary = format!("{folder}/{name}/tidewater");
+    run("strip", &["-o", &binary, BINARY])?;
+
+    // Maturin reads pyproject.toml from its working folder.
+    let cargo = format!("CARGO={}/prebuilt-cargo", env!("CARGO_MANIFEST_DIR"));
+    let settings = ["--chdir=python", &cargo, &format!("PREBUILT_BINARY={binary}")];
+    let maturin = ["../target/venv/bin/maturin", "build", "--release", "--out", folder];
+    run("env", &[&settings[..], &maturin, maturin_arguments].concat())?;
+
+    run("cp", &["-r", "LICENSE", "README.md", "deploy", "docs", "examples", &contents])?;
+    let tarball = format!("--file={contents}.tar.gz");
+    run("tar", &["--create", "--gzip", "--owner=0", "--group=0", &tarball, "--directory", folder, &name])?;
+    fs::remove_dir_all(&contents).map_err(|error| format!("{contents}: {error}"))
+}
