@@ -51,6 +51,9 @@ impl Suspects {
         }
         let are_few = silent_for(LATE_HEARTBEAT).count() <= session_count.div_ceil(WORKERS_PER_LATE_WORKER);
         if are_few && now >= self.cooldown_until {
+            for worker in silent.difference(&self.workers) {
+                tracing::info!(%worker, "is suspected");
+            }
             self.workers = silent;
         }
         cleared
