@@ -147,9 +147,14 @@ impl Cluster {
 
     /// Counts the crashes that the workers have logged.
     pub fn crashes(&self) -> usize {
+        self.count_in_logs(tidewater_worker::CRASH_MESSAGE)
+    }
+
+    /// Counts how often the workers have logged a message.
+    pub fn count_in_logs(&self, message: &str) -> usize {
         let logs = std::fs::read_dir(self.path("cluster/logs")).into_iter().flatten().flatten();
         let texts = logs.map(|log| std::fs::read_to_string(log.path()).unwrap_or_default());
-        texts.map(|text| text.matches(tidewater_worker::CRASH_MESSAGE).count()).sum()
+        texts.map(|text| text.matches(message).count()).sum()
     }
 
     /// Prints the end of each worker's log.

@@ -36,19 +36,27 @@ fn a_reduce_side_merge_is_exact_and_sends_each_row_once() {
             report
         };
         run("false");
-        check_rows_were_sent_once(&run("true"));
+        check_rows_were_sent_once(&cluster, &run("true"));
     }
     check_workers(&cluster);
 }
 
 /// Checks the traffic of a reduce-side merge on four workers. On a busy machine the scheduler may repeat a task or
-/// move it away from its owner, so the bounds widen by one part for each such attempt that the report names.
-fn check_rows_were_sent_once(report: &Value) {
+/// move it away from its owner, so the bounds widen by one part for each such attempt, and for each
+/// time that an owner was out of service.
+fn check_rows_were_sent_once(cluster: &Cluster, report: &Value) {
     let [map, merge, reduce, ..] = &report["stages"].as_array().unwrap()[..] else { panic!("{report}") };
     let number = |object: &Value, name: &str| object[name].as_u64().unwrap();
     // A split task may receive its input twice. Repeating a map task moves no rows between workers.
     let extra_attempts = |stage: &Value| number(stage, "redone") + 2 * number(stage, "split");
-    let moved_merges = number(&report["redone"], "speculative_attempts") + extra_attempts(merge);
+    let replaced_leaders = cluster.count_in_logs("leading term=") - 1;
+    let absences = replaced_leaders
+        + cluster.count_in_logs("is suspected")
+        + cluster.count_in_logs("declared dead")
+        + report["slow_workers"].as_array().unwrap().len()
+        + report["excluded_workers"].as_array().unwrap().len();
+    let moved_merges =
+        number(&report["redone"], "speculative_attempts") + extra_attempts(merge) + absences as u64;
     // No task reads more than its owner's part, and the fastest owner's part is at most a third.
     let allowance = |attempts: u64, source: &Value| attempts * number(source, "run_bytes") / 3;
 
