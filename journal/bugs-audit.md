@@ -13,3 +13,4 @@ The tests are in `crates/programs/cli/tests/promises`, unless another place is g
 | A soak that killed all seven workers during a download by Flight SQL | The result's three copies were still there 120 s after the end | The gateway tried to release a result, or to cancel an abandoned job, only for its patience. After a longer outage the result stayed 10 minutes, and the job would run to its end for nobody. It now gives up the query's place, and goes on trying | `a_job_that_is_abandoned_without_a_majority_is_cancelled_once_there_is_one`, in `tests/flight` |
 | The scenario `commits`, which restarted all five workers during exports | The client waited until the cluster was back, and then exited with code 1, "no replica could be read". Nothing was lost, and `job wait` could finish the export | The client held its error back until a majority had answered, but did not try the file again. It now makes up to three attempts, each after a majority has answered | `an_export_continues_after_every_worker_has_restarted` |
 | A soak with TLS, a gateway and S3 | Two tasks of healthy jobs crashed with "failed to allocate an alternative stack". Both jobs were exact, but the same crash on two workers fails a job | A new thread maps its stacks itself, so at the executor's limit the retained pages did not give way, and the panic counted as a crash. They are now released first, and such a panic counts as running out of memory | `spare_pages_give_way_to_any_allocation_that_needs_their_room`, in `crates/query/executor` |
+| A soak that lost the majority during the first of a percentile's two jobs | After exit code 4, `--report` named the first job, and `job show` later said that it had succeeded, although no table had been saved | The report of the earlier job was written whole. It now keeps the id of the final job, as the message does | `a_statement_that_stops_in_an_earlier_job_reports_the_id_of_its_final_job`, in `tests/commands` |

@@ -228,7 +228,9 @@ impl JobMonitor {
         if self.report.state == JobState::Queued
             && let Some(report) = self.intermediate_report.take()
         {
-            self.report = JobReport { state: JobState::Queued, ..report };
+            // Only the final job's id can tell a caller whether the statement published anything.
+            let id = if self.has_final_job { id.to_string() } else { report.id };
+            self.report = JobReport { id, state: JobState::Queued, ..report };
         }
         let error = match error {
             Error::Unknown(cause) if !self.has_final_job => Error::Unknown(cause),

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::common::{Cluster, Outcome, Signal, check_workers, duckdb, eventually, tidewater};
+use crate::common::{Cluster, Outcome, Signal, check_workers, duckdb, eventually, read_json, tidewater};
 
 /// Removes the scans that two tables share, joins before and after that, and rolls up.
 const PIPELINE: &str = "
@@ -161,4 +161,22 @@ fn percentiles_of_a_hot_group_are_exact_when_a_worker_is_lost_during_their_sort(
     assert_eq!(duckdb(&format!("FROM '{output}/*.parquet' ORDER BY depot")), duckdb(&expected));
     cluster.up();
     check_workers(&cluster);
+}
+
+#[test]
+fn a_statement_that_stops_in_an_earlier_job_reports_the_id_of_its_final_job() {
+    let cluster = Cluster::start(1);
+    let (input, report) = (cluster.path("t.parquet"), cluster.path("report.json"));
+    let run = |first: u32| {
+        duckdb(&format!("COPY (FROM range({first}, 9) t(n)) TO '{input}'"));
+        let (sql, table) = ("SELECT median(1 // n) FROM t", format!("t={input}"));
+        let outcome =
+            cluster.run(&["run", sql, "--table", &table, "--request-id", "one", "--report", &report]);
+        (outcome, read_json(&report)["id"].clone())
+    };
+    let (failure, reported_id) = run(0);
+    failure.ended_with(1, "zero");
+    let (success, final_id) = run(1);
+    success.succeeded();
+    assert_eq!(reported_id, final_id);
 }
