@@ -64,8 +64,11 @@ pub(super) fn jobs(cx: &ControlContext, jobs: &JobManager) -> Vec<JobSummary> {
 }
 
 pub(super) fn tables(cx: &ControlContext, sessions: &Sessions) -> Vec<TableSummary> {
+    // This runs on the control thread for every replica of every table, so it must not look up each holder's session.
+    let incomplete = sessions.incomplete_holders();
     let copies = |file: &TableFile| {
-        file.holders().filter(|&holder| sessions.has_replica(holder, file.id)).count() as u32
+        let is_readable = |holder: &_| !incomplete.contains(holder) || sessions.has_replica(*holder, file.id);
+        file.holders().filter(is_readable).count() as u32
     };
     let summary = |(name, version): (&str, _)| {
         let table = cx.catalog.tables.get(version)?;

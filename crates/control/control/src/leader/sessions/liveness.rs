@@ -55,6 +55,10 @@ impl Liveness {
         self.down.get(&worker).copied()
     }
 
+    pub fn all_down(&self) -> impl Iterator<Item = WorkerId> + '_ {
+        self.down.keys().copied()
+    }
+
     pub fn has_stopped(&self, worker: WorkerId) -> bool {
         self.stopped.contains(&worker)
     }

@@ -144,6 +144,12 @@ impl Sessions {
             && self.get(holder).is_none_or(|session| !session.is_missing(file))
     }
 
+    /// Returns the workers for which [`Self::has_replica`] is false for some file. There are usually none.
+    pub fn incomplete_holders(&self) -> BTreeSet<WorkerId> {
+        let with_missing = self.sessions.iter().filter(|(_, session)| !session.missing.is_empty());
+        with_missing.map(|(&worker, _)| worker).chain(self.liveness.all_down()).collect()
+    }
+
     pub fn has_room_for_tasks(&self) -> bool {
         self.memory_size < MAX_UNACKNOWLEDGED_BYTES
     }
