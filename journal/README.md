@@ -11,7 +11,7 @@ To understand the design, read these first: [routing rows](routing-distinct.md),
 [writing each row to disk once](merged-spills.md), [the reduce-side merge](reduce-side-merge.md),
 [the task graph](task-graph.md) and [redirecting readers](redirecting-readers.md).
 
-Older entries use some words that the [glossary](../docs/glossary.md) has since replaced:
+Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) has since replaced:
 
 | In older entries | Now |
 |---|---|
@@ -32,6 +32,7 @@ Older entries use some words that the [glossary](../docs/glossary.md) has since 
 | [Sorted runs, columnar blocks and a push shuffle](three-alternatives.md) | All three were built and timed, and none was faster | `f3c86ac` |
 | [Full disk speed in 64 MiB](disk-io.md) | Use direct I/O from huge pages, and submit reads together | `cadbefb` |
 | [Writing each row to disk once](merged-spills.md) | Append spills to one log for each bucket, and evict the longest logs | `0b079fe` |
+| [The rollup on separate machines](separate-machines.md) | The latest nights on 47 to 800 workers, with each target met or missed | `ce4eda1b` |
 | [Lessons from a hundred machines](many-machines.md) | Requests cost as much as bytes, so use a direct exchange for as long as possible, and recompute lost runs | `40d117b` |
 | [The reduce-side merge](reduce-side-merge.md) | Each worker fetches its part in waves during the map stage, and reduces it from its own disk | `28959b0` |
 | [Smaller parts for slower workers](unequal-parts.md) | Size the parts of a reduce-side merge by each owner's speed, and steal no work afterwards | `498cda3` |
@@ -72,7 +73,7 @@ Older entries use some words that the [glossary](../docs/glossary.md) has since 
 | [The meaning of operators and functions](scalar-semantics.md) | Follow what Spark and DuckDB agree on, and refuse the rest. **Partly superseded** by [spark-semantics.md](spark-semantics.md) | `06cae0e` |
 | [Planning from a sample](planning-from-a-sample.md) | Fix the routing first, so that a wrong estimate costs only time. **Partly superseded** by [estimating-groups.md](estimating-groups.md) | `01ac276` |
 | [Estimating groups and bytes](estimating-groups.md) | Fit a finite Zipf law, count pairs instead of rows, and measure compression | `9361bd1` |
-| [Two models of a job's cost](cost-model.md) | One is the planner's, fitted to VMs, and the other projects to 40 TB | `c7915b2` |
+| [The cost model](cost-model.md) | One roofline model with stated limits both plans and sizes. It replaced two models | `c7915b2` |
 | [The default size of a local cluster](default-size.md) | Use one worker, with all the cores and most of the free memory | `4daa450` |
 
 ## Memory

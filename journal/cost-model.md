@@ -1,6 +1,30 @@
-# Two models of what a job costs
+# The cost model
 
-## The planner's
+## One model, for planning and for sizing
+
+**The problem.** There were two models, which the rest of this entry describes. The planner's used measured speeds, so one job got two plans, of 175 s and 35 s, and its seconds were no forecast.
+A script made the forecasts, with its own copy of the planner's arithmetic.
+
+| Option | Verdict |
+|---|---|
+| Measure better, with longer probes | Only reasoned about. A probe that shares a link or a disk with other work will still mislead, and the plan would depend on the moment |
+| Add up the times of the cores, the link and the disk, as the old planner did | It cannot describe a disk that is the limit while the cores idle, which is Larkspur's case |
+| **A roofline model, with limits that the operator states** | Chosen. Each phase takes about as long as its busiest resource, and `EXPLAIN` prints the same figures that chose the plan |
+
+The constants came from earlier profiles of `120d17b`. These were its first estimates on separate machines, with nothing fitted to them:
+
+| Cluster | Estimated seconds | Measured |
+|---|---|---|
+| The scale model; the same at 3,000 operations a second | 67.5; 67.5 | 66.7; 68.2 |
+| 188 workers of 64 MiB, direct; with a reduce-side merge | 29.0; 35.0 | 26.0; 36.0 |
+| 47 workers of 1,800 MiB, whose fast disks were not stated | 29.2 | 20.4 |
+
+A profile then gave 5.3 ns of a core for each byte on the network, with the cores 72% busy, so that constant went from 9 to 7.5 ns. [The benchmarks](../docs/benchmarks.md#the-planners-estimates) have the errors since.
+
+**A wrong guess** was that `--input-size` could scale up a small generated table. Such a table has few customers, so the planner chose to combine at the map, and expected 16% too few bytes.
+It needs real files of the large table. **The network's cost is that of VMs whose network runs on their cores,** so on real servers the estimates should be too high.
+
+## The old planner's model
 
 **The problem.** It chooses ranges, levels and fan-in from a few constants, and they were guesses.
 
@@ -24,7 +48,7 @@ Its choice was the best of those tried at 8, 61 and 100 machines, and level with
 times slower than `--levels 2`. Measuring the disks as jobs run would cure that, and was not built then. It now
 [uses the speeds that the workers measure](prefetching.md#when-the-planner-uses-it).
 
-## The projection's
+## The old projection, whose script is in `120d17b`
 
 **The problem.** 40 TB is three times Larkspur's memory, and not twenty. The VMs have 32 GB of disk, so the nearest that
 could be run was a model to scale: nine one-core workers of 1,700 MiB, each with 5.2 GB of input.

@@ -3,7 +3,7 @@
 //! A job's input is divided into *splits*. A *map* task turns a split into a *run*, which is a sequence of records
 //! ordered by hash. An *exchange* brings each *range* of the hash space to one *reduce* task, either directly or
 //! through *levels* of *merge* tasks. Each execution of a task is an *attempt*. Each run records its *coverage*, so
-//! that no row is counted twice or left out. `docs/glossary.md` defines these terms.
+//! that no row is counted twice or left out. The glossary in `ARCHITECTURE.md` defines these terms.
 //!
 //! This crate does no I/O, reads no clock and does not depend on Arrow.
 
