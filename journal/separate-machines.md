@@ -18,7 +18,7 @@ There were 9.0 billion rows in two replicas. The two commits took turns on the s
 The losses were at fixed times, and the new commit was slower than expected, so its losses came at 27, 53 and 78% of its clean night.
 **The ratio is 0.87, which misses the target of 0.75.** A loss costs at most 4.2 s, where 4.4 is allowed.
 
-Processor time in user space fell from 43 to 33 s a machine. Time in the kernel, which is mostly the network, stayed at 35 to 37 s, and a row now takes 20.9 bytes in place of 19.3.
+Processor time in user space fell from 43 to 33 s a machine. Time in the kernel, which is mostly the network, stayed at 34 to 37 s, and a row now takes 20.9 bytes in place of 19.3.
 During the distinct stage the cores are about 72% busy, because each worker alternates between fetching a range and reducing it.
 
 | Attempt | Result |
