@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem and its evidence, the options with their measurements, the choice,
 and the wrong guesses. An entry says when an option was only reasoned about or modelled. The commit in the last column
-is where the choice was made or measured.
+is where the choice was made or measured. Where that column is empty, `git log` on the entry gives the commit.
 
 Entries are history, so they keep the names and figures of their time. [ARCHITECTURE.md](../ARCHITECTURE.md) describes
 the present design, and this index marks the entries that a later one has superseded.
@@ -21,19 +21,21 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | lane, stream | Column vector, record kind |
 | seal a run, backup attempt, guest | Finish a task, speculative attempt, a worker that runs another group's tasks |
 | patience | Timeout |
+| sitting | One benchmark run |
+| night | One run of the rollup |
 
 ## The shuffle
 
 | Subject | Decision | Commit |
 |---|---|---|
-| [Routing rows for a distinct count](routing-distinct.md) | Each row is sent once, by the hash of its distinct value, so the hub overloads no reducer | `5b20dbf` |
+| [Routing rows for a distinct count](routing-distinct.md) | Each row is sent once, by the hash of its distinct value, so a hot key overloads no reducer | `5b20dbf` |
 | [Encoding each row once](row-format.md) | A row gets its final bytes when the map partitions it, and moves between buckets without being decoded | `7e70ae3` |
 | [A second pass over the cost of a row](row-cost.md) | Reuse pages and table sizes between tasks, and compile the codec for AVX-512 too. A branch-free probe and finer buckets lost | `01c4f4bd` |
 | [Sorted runs, columnar blocks and a push shuffle](three-alternatives.md) | All three were built and timed, and none was faster | `f3c86ac` |
 | [Full disk speed in 64 MiB](disk-io.md) | Use direct I/O from huge pages, and submit reads together | `cadbefb` |
 | [Writing each row to disk once](merged-spills.md) | Append spills to one log for each bucket, and evict the longest logs | `0b079fe` |
-| [The rollup on separate machines](separate-machines.md) | The latest nights on 47 to 800 workers, with each target met or missed | `ce4eda1b` |
-| [Lessons from a hundred machines](many-machines.md) | Requests cost as much as bytes, so use a direct exchange for as long as possible, and recompute lost runs | `40d117b` |
+| [The rollup on separate machines](separate-machines.md) | The latest runs on 47 to 800 workers, with each target met or missed | `ce4eda1b` |
+| [Lessons from a hundred machines](many-machines.md) | The number of requests matters as much as the number of bytes, so use a direct exchange for as long as possible, and recompute lost runs | `40d117b` |
 | [The reduce-side merge](reduce-side-merge.md) | Each worker fetches its part in waves during the map stage, and reduces it from its own disk | `28959b0` |
 | [Smaller parts for slower workers](unequal-parts.md) | Size the parts of a reduce-side merge by each owner's speed, and steal no work afterwards | `498cda3` |
 | [The first run format](run-format.md) | Rows were bit-packed in hash buckets. **Superseded** by [row-format.md](row-format.md) | `5b20dbf` |
@@ -56,7 +58,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Ten million string groups](many-string-groups.md) | Bypass the combiner unless one key is hot | `87cf28f` |
 | [Keys chosen to collide](hash-flooding.md) | Use random seeds, and a hash in which no keys collide under every seed | `e068e58` |
 | [ORDER BY and LIMIT](ordering.md) | One external sort of byte strings gives a total order. **Partly superseded** by [cliffs.md](cliffs.md) | `1ff07c9` |
-| [Exact percentiles](exact-percentiles.md) | Count each value, sort by range, and carry the counts across the bounds, so that a hot group spreads | |
+| [Exact percentiles](exact-percentiles.md) | Count each value, sort by range, and carry the counts across the bounds, so that a hot group is spread over many tasks | |
 | [Performance cliffs](cliffs.md) | Give large dictionaries memory, sort in many tasks, and stagger the sample | `42c1ff0` |
 
 ## SQL and planning
@@ -87,7 +89,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Thirty-two tasks in one process](many-slots.md) | Reuse the pages of finished tasks. **Partly superseded** by [executor-processes.md](executor-processes.md) | `c671a7a` |
 | [One binary, linked at a fixed address](fixed-address-binary.md) | It saves each worker 5 MiB | `a1a7109` |
 | [Position independence and resident code](position-independence.md) | The fixed address and the unmapping of code stay, but only for small workers | |
-| [Resident code that depended on how the binary was installed](large-folios.md) | Cut the program into mappings of 64 KiB, so that a fault cannot map a whole folio | |
+| [Resident code that depended on how the binary was installed](large-folios.md) | Cut the program into mappings of 64 KiB, so that a page fault cannot map a whole folio | |
 
 ## Reading input
 
@@ -117,7 +119,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 |---|---|---|
 | [Saving a large result](saving-results.md) | Send its replicas while it is being written | `f328802` |
 | [Atomic output without a rename](output-to-s3.md) | The folder has one owner, and `_SUCCESS` is written last | `f85f17f` |
-| [The workers write the output](workers-write-output.md) | Workers stage files in a slot, and the client commits one attempt of each. It covers partitions too | |
+| [The workers write the output](workers-write-output.md) | Workers stage the files, and the client commits one attempt of each. The entry also covers partitioned output | |
 | [Committing to a Delta table](delta-commits.md) | An ordinary export to a new folder, and one commit with a transaction id | |
 | [Storing a table](table-put.md) | Copy Parquet files whole, and rewrite other formats | `d72160c` |
 
@@ -170,12 +172,12 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Running tasks in child processes](executor-processes.md) | Each slot has a process under `RLIMIT_DATA`, and the worker keeps the network and the runs | `b90be49` |
 | [Planning in a child process](planner-process.md) | Each query gets a process, which a timeout or a cancellation kills | `72bd581` |
 | [One port and plain frames](network.md) | Connections keep no buffers, and time out only on a lack of progress | `9ce7f7b` |
-| [Encryption in little memory](encryption.md) | rustls does the handshake, and only its ciphers are kept afterwards. Partly superseded by the next entry | `19aed7e` |
+| [Encryption in little memory](encryption.md) | rustls does the handshake, and only its ciphers are kept afterwards. **Partly superseded** by [standard-tls.md](standard-tls.md) | `19aed7e` |
 | [tokio-rustls wherever it fits](standard-tls.md) | Our own record layer carries only the connections that a small worker has no buffers for | |
 | [Who is trusted with what](trust.md) | Each role has a key, and everything from a client is validated | `40a11b4` |
 | [Addresses of two clusters](cluster-identity.md) | Compare all the addresses before the first request | `f803f7e` |
 | [Identifying a local cluster's processes](local-cluster-processes.md) | Each process holds a lock, instead of writing a pid file | `8a5ff81` |
-| [Flags, variables and the settings file](settings.md) | The file adds to the command line | `4ec83d0` |
+| [Flags, variables and the settings file](settings.md) | The file's settings are added to the command line as flags | `4ec83d0` |
 
 ## Clients and monitoring
 
@@ -188,7 +190,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Reporting the hottest keys](hottest-keys.md) | They come from the sample at first, and are exact at the end | `6abda3a` |
 | [Fitting the terminal](terminal.md) | Fold wide tables, and truncate nothing | `2d4dca8` |
 | [Monitoring a thousand workers](watching.md) | One background task polls the leader, and page requests never do | `f838e7a` |
-| [The web page](web-page.md) | It leads with one sentence, and draws the job to scale | `f838e7a` |
+| [The web page](web-page.md) | It starts with one sentence that says what is wrong, and draws the job's stages | `f838e7a` |
 
 ## Measuring and testing
 
