@@ -3,6 +3,52 @@
 These are the results of running [the audit](audit.md) for minutes at a time, newest first.
 [The promises](../docs/promises.md#what-the-audit-has-covered) say what it leaves out.
 
+## With the new row format, joins and output by the workers
+
+Two soaks and ten scenarios ran `2abbe412` for 11 minutes, with overflow checks on. They shared eight cores of a busy machine, four
+at a time. **All 8,670 answers were exact, no saved data was lost, and no worker exceeded its cap.** There was one violation, described below.
+
+| Soak | 941 | 942 |
+|---|---|---|
+| Workers of 64 MiB | 5, with TLS, a gateway and S3 | 7, in cgroups |
+| Flags besides `--strings-and-doubles --rows 500000 --writers 2` | `--pipelines --exports` | `--aggregates --merge-on-reducers --hostile --slow-workers` |
+| Episodes, and faults | 46, 84 | 37, 433, of which 324 killed executors |
+| Calls by clients | 5,902 | 7,641 |
+| Jobs that succeeded | 331 | 127 |
+| Answers compared with the reference | 3,408 | 4,227 |
+| Peak of a worker with its executors, MiB | 54.6 | 55.0 |
+| Longest call, seconds | 38 | 50 |
+| **Violations** | **1** | **0** |
+
+| Scenario | Seed | What it checks | Faults | Successful `run` commands | Answers |
+|---|---|---|---|---|---|
+| `commits` | 943 | 905 inserts, `CREATE TABLE AS`, Delta commits and replaced partitions. 73 of the faults killed a client | 88 | 1,487 | 289 |
+| `restarts` | 944 | Restarts in a bare majority, and old disks | 57 | 65 | 203 |
+| `recover` | 945 | 80 recoveries, each without one machine | Not counted | 93 | 240 |
+| `unsuitable` | 946 | Workers that may not read the input, or have less memory | 36 | 18 | 18 |
+| `rebalancing` | 947 | A second fault while replicas move | 16 | 83 | 157 |
+| `evictions` | 948 | Damaged runs on workers of 256 MiB, whose peak was 195.3 | 15 | 21 | 21 |
+| `pipelines` | 949 | Joins, unions and percentiles on hot values. Two flipped bits reached a temporary file | 24 | 20 | 20 |
+| `splits` | 950 | Losses after a task has been split | 29 | 25 | 25 |
+| `outliers` | 951 | Values outside the planner's sample | 10 | 60 | 60 |
+| `overload` | 952 | 40 workers with links of 300 KB/s. None was lost, excluded or called slow | 0 | 2 | 2 |
+
+**The violation is not fixed.** When all five workers' process groups got SIGTERM, one executor died of it, and that was reported as a
+crash of its task. An executor ignores the signal only once it has started, so this one was probably just starting. The task would be retried, but
+the same race on two workers would fail its job. The job in question was later cancelled.
+
+**Before that commit,** five soaks (seeds 901 to 905) and all of the scenarios ran on the commits from `cec48053` on. They found no wrong
+answer, and three bugs, which are fixed and are the last three in [bugs-audit.md](bugs-audit.md). These results led to no change in the code:
+
+- `rebalancing` failed with seed 923. A worker that came back after repair got 14 replicas, where the mean was 26. Every file had
+  its three. The leader planned only those 14 moves, apparently because no other file suited the worker's copysets.
+  [Sizing](../docs/sizing.md) had promised the mean, and now states that limit.
+- In seed 904, percentiles of 6 million rows outgrew the disks of 2 GiB. One request was refused twice and one failed, each with the right cause.
+- Of 2,200 random queries with new seeds, one differed from DuckDB (seed 7700512). DuckDB puts a time 9 ns before 1970 on the first of
+  January, so Tidewater was right. Three percentiles with keys of 64 KiB failed in tasks of 2 MiB, and asked for more memory.
+- Each of these was tried once with a script that was not kept, and every answer was exact: a list of 64,000 files under losses and restarts,
+  a dimension with corrupt replicas, and three jobs and an upload at once on the 40 slow links.
+
 ## With prefetching, redirects and slow workers
 
 Five soaks ran on one shared machine of 32 cores, with overflow checks on. Seeds 404 and 405 ran `4417d37`. The others ran
