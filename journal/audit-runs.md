@@ -33,7 +33,7 @@ at a time. **All 8,670 answers were exact, no saved data was lost, and no worker
 | `outliers` | 951 | Values outside the planner's sample | 10 | 60 | 60 |
 | `overload` | 952 | 40 workers with links of 300 KB/s. None was lost, excluded or called slow | 0 | 2 | 2 |
 
-**The violation is not fixed.** When all five workers' process groups got SIGTERM, one executor died of it, and that was reported as a
+**The violation was fixed afterwards,** by treating such a death as a kill from outside. The audit has not been repeated since. When all five workers' process groups got SIGTERM, one executor died of it, and that was reported as a
 crash of its task. An executor ignores the signal only once it has started, so this one was probably just starting. The task would be retried, but
 the same race on two workers would fail its job. The job in question was later cancelled.
 

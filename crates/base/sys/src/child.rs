@@ -80,7 +80,7 @@ pub struct CapturedStderr(UnixStream);
 /// The reason why a child stopped answering.
 pub enum ChildFailure {
     OutOfMemory,
-    /// It got a SIGKILL, and had printed nothing.
+    /// A signal from outside ended it, and it had printed nothing.
     Killed,
     Crashed(String),
 }
@@ -92,7 +92,7 @@ impl CapturedStderr {
         let _ = (&self.0).take(MAX_PRINTED_BYTES).read_to_end(&mut printed);
         let printed = String::from_utf8_lossy(&printed).split_whitespace().collect::<Vec<_>>().join(" ");
         match (printed.as_str(), status) {
-            ("", Some(status)) if status.signal() == Some(libc::SIGKILL) => ChildFailure::Killed,
+            ("", Some(status)) if status.signal().is_some_and(is_sent_from_outside) => ChildFailure::Killed,
             ("", Some(status)) => ChildFailure::Crashed(status.to_string()),
             ("", None) => ChildFailure::Crashed(error.to_string()),
             // The standard library prints this when an allocation fails, and then aborts.
@@ -106,6 +106,11 @@ impl CapturedStderr {
             _ => ChildFailure::Crashed(printed),
         }
     }
+}
+
+/// A child ignores the signals that ask a process to stop, but one can reach it before it has begun to do so.
+fn is_sent_from_outside(signal: i32) -> bool {
+    [libc::SIGKILL, libc::SIGTERM, libc::SIGINT, libc::SIGHUP].contains(&signal)
 }
 
 /// Returns a whole message, including its length.
@@ -148,4 +153,20 @@ fn allocate_body(length: u32, max_bytes: usize) -> io::Result<Vec<u8>> {
 
 fn decode<T: DeserializeOwned>(body: &[u8]) -> io::Result<T> {
     postcard::from_bytes(body).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_to_stop_is_not_a_crash() {
+        let explain = |signal| {
+            let (stderr, _) = UnixStream::pair().unwrap();
+            CapturedStderr(stderr)
+                .explain(&io::ErrorKind::UnexpectedEof.into(), Some(ExitStatus::from_raw(signal)))
+        };
+        assert!(matches!(explain(libc::SIGTERM), ChildFailure::Killed));
+        assert!(matches!(explain(libc::SIGSEGV), ChildFailure::Crashed(_)));
+    }
 }
