@@ -24,7 +24,7 @@ use crate::terminal::rows::Format;
 /// The most workers that a local cluster may have.
 const MAX_WORKERS: u32 = 4096;
 
-/// Exact GROUP BY over Parquet and CSV, on a cluster of machines that may fail
+/// Exact GROUP BY over files and lake tables, on a cluster of machines that may fail
 #[derive(Debug, Parser)]
 #[command(name = "tidewater", version, max_term_width = 110, after_help = examples::TIDEWATER)]
 #[command(arg = settings::flag())]
