@@ -1,6 +1,7 @@
 //! The project's development tasks, run as `cargo xtask TASK`.
 
 mod dist;
+mod host;
 mod spark;
 
 use std::path::Path;
@@ -33,27 +34,6 @@ A plain `cargo test` runs a quick tier that needs none of these.";
 
 /// Selects every crate, with the tests that a plain `cargo test` leaves out.
 const ALL_TESTS: [&str; 2] = ["--workspace", "--features=slow-tests"];
-
-/// A test that only some hosts can run, with a shell command that succeeds on those.
-struct HostNeed {
-    test: &'static str,
-    what: &'static str,
-    probe: &'static str,
-}
-
-const HOST_NEEDS: [HostNeed; 2] = [
-    HostNeed {
-        test: "a_task_whose_worker_is_twice_killed_for_lack_of_memory_fails_its_job",
-        what: "a memory cgroup",
-        probe: "test -w /sys/fs/cgroup/memory \
-            || { test -w /sys/fs/cgroup && grep -qw memory /sys/fs/cgroup/cgroup.subtree_control; }",
-    },
-    HostNeed {
-        test: "workers_without_the_input_mount_or_with_a_stale_view_of_it_are_done_without",
-        what: "a mount namespace",
-        probe: "unshare -rm true",
-    },
-];
 
 type TaskResult = Result<(), String>;
 
@@ -96,11 +76,11 @@ fn test(arguments: &[&str]) -> TaskResult {
     if !arguments.contains(&"--") {
         words.push("--");
     }
-    let skipped: Vec<_> = HOST_NEEDS.iter().filter(|need| !succeeds("sh", &["-c", need.probe])).collect();
-    words.extend(skipped.iter().flat_map(|need| ["--skip", need.test]));
+    let skipped = host::tests_to_skip();
+    words.extend(skipped.iter().flat_map(|&(test, _)| ["--skip", test]));
     let outcome = run("cargo", &words);
-    for need in skipped {
-        eprintln!("SKIPPED {}: this host does not allow {}", need.test, need.what);
+    for (test, feature) in skipped {
+        eprintln!("SKIPPED {test}: this host does not allow {feature}");
     }
     if arguments.is_empty() { outcome.and(dist::test_python(&[])).and(spark::test(&[])) } else { outcome }
 }

@@ -121,6 +121,9 @@ fn soak(
     let episodes = episodes.map(|episode| {
         if slow_workers { episode.with_slow_worker(&mut slow_random, layout.workers) } else { episode }
     });
+    let has_sandbox = trial.testbed.sandbox.is_some();
+    let episodes =
+        episodes.filter(|episode| has_sandbox || !episode.faults.iter().any(|fault| fault.needs_sandbox()));
     let episodes = episodes.take_while(|_| began.elapsed().as_secs() < seconds);
     trial.run_episodes(episodes.inspect(|episode| eprintln!("{} {episode:?}", now())))
 }

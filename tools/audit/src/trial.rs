@@ -33,16 +33,13 @@ impl Trial {
         })
     }
 
-    /// Runs the episodes under load, except those that this host does not allow. It stops early if the
-    /// cluster does not recover from one.
+    /// Runs the episodes under load, and stops early if the cluster does not recover from one. A fault that this
+    /// host does not allow is an error.
     pub fn run_episodes(mut self, episodes: impl IntoIterator<Item = Episode>) -> io::Result<CheckReport> {
-        let sandboxed = self.testbed.sandbox.is_some();
-        let is_possible =
-            |episode: &Episode| sandboxed || !episode.faults.iter().any(|fault| fault.needs_sandbox());
         let mut nemesis = Nemesis::new(&mut self.testbed, &self.workload, self.seed)?;
         let mut has_recovered = true;
         self.workload.run(|| {
-            let mut episodes = episodes.into_iter().filter(is_possible);
+            let mut episodes = episodes.into_iter();
             while has_recovered && let Some(episode) = episodes.next() {
                 has_recovered = nemesis.run_episode(&episode)?;
             }

@@ -39,23 +39,20 @@ fn restart(trial: &mut Trial, machines: &[usize]) {
     machines.iter().for_each(|&machine| trial.testbed.start(machine).unwrap());
 }
 
-/// Returns `None` on a host where disks cannot lose power.
-fn power_cut(mut trial: Trial) -> Option<CheckReport> {
-    trial.testbed.sandbox.as_ref()?;
+fn power_cut(mut trial: Trial) -> CheckReport {
     trial.workload.save_two(0).unwrap();
     kill(&mut trial, Fault::PowerLoss, &[0, 1, 2]);
     (0..3).for_each(|machine| trial.testbed.lose_power(machine).unwrap());
     restart(&mut trial, &[0, 1, 2]);
     await_recovery(&mut trial.testbed, &trial.workload.caller).unwrap();
     trial.workload.read_all().unwrap();
-    Some(trial.conclude().unwrap())
+    trial.conclude().unwrap()
 }
 
 #[test]
 fn a_skipped_fsync_is_caught() {
     let (trial, folder) = start(&layout(3), LOAD);
-    let Some(report) = power_cut(trial) else { return };
-    assert_no_violations(&report, folder);
+    assert_no_violations(&power_cut(trial), folder);
 
     let plant = common::scratch();
     fs::write(plant.path().join("plant.c"), NO_FSYNC).unwrap();
@@ -65,7 +62,7 @@ fn a_skipped_fsync_is_caught() {
     let line = format!("LD_PRELOAD='{}/plant.so' exec TIDEWATER \"$@\"", plant.path().display());
     let (trial, _folder) =
         start(&TestbedOptions { program: wrapper(plant.path(), &line), ..layout(3) }, LOAD);
-    let report = power_cut(trial).unwrap();
+    let report = power_cut(trial);
     assert!(report.breaks(Promise::Saved), "{report}");
 }
 
