@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_control::protocol::{ClientReply, ClientRequest, ClusterStatus, JobSummary, TableSummary};
+use tidewater_control::protocol::{
+    ClientReply, ClientRequest, ClusterStatus, JobSummary, RequestFingerprint, TableSummary,
+};
 use tidewater_rpc::{ClusterId, Credentials};
 use tidewater_storage::ReplicaClient;
 use tidewater_types::{JobId, JobReport, QuorumRisk, WorkerId};
@@ -17,7 +19,7 @@ use crate::table_files::ClusterFileOpener;
 #[derive(Clone)]
 pub struct Client {
     pub(crate) leader: Arc<LeaderClient>,
-    pub(crate) remote: ReplicaClient,
+    pub(crate) replicas: ReplicaClient,
 }
 
 impl Client {
@@ -37,11 +39,11 @@ impl Client {
         credentials: Option<Credentials>,
     ) -> Self {
         let leader = Arc::new(LeaderClient::new(addresses, cluster, leader_timeout, credentials));
-        Self { remote: ReplicaClient::new(leader.dialer.clone(), Handle::current()), leader }
+        Self { replicas: ReplicaClient::new(leader.dialer.clone(), Handle::current()), leader }
     }
 
     pub(crate) fn file_opener(&self) -> Arc<ClusterFileOpener> {
-        Arc::new(ClusterFileOpener(self.remote.clone()))
+        Arc::new(ClusterFileOpener(self.replicas.clone()))
     }
 
     /// Returns `None` until a worker has answered, unless the id was pinned.
@@ -102,6 +104,15 @@ impl Client {
 
     pub async fn job(&self, id: JobId) -> Result<JobReport> {
         self.find_job(id).await?.ok_or_else(|| no_job(id))
+    }
+
+    /// Returns whether the cluster has accepted this request before. It fails if another request has the id.
+    pub async fn recognize(&self, id: JobId, fingerprint: RequestFingerprint) -> Result<bool> {
+        match self.leader.call(&ClientRequest::CheckRetry { id, fingerprint }).await? {
+            ClientReply::Done => Ok(true),
+            ClientReply::NotFound => Ok(false),
+            _ => Err(unexpected_reply()),
+        }
     }
 
     /// Long-polls a job. It returns the report as soon as the job ends, or after a short wait if it is still

@@ -6,27 +6,16 @@
 use std::io::ErrorKind;
 use std::path::{self, PathBuf};
 
-use tidewater_control::protocol::{ClientReply, ClientRequest, InputFingerprint, RequestFingerprint};
+use tidewater_control::protocol::{InputFingerprint, RequestFingerprint};
 use tidewater_datasource::TableSpec;
 use tidewater_planner::PlanOverrides;
 use tidewater_s3::S3Url;
-use tidewater_types::{InputFile, JobId};
+use tidewater_types::InputFile;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::{Client, JobOptions, Result, unexpected_reply};
+use crate::JobOptions;
 
 const WILDCARDS: [char; 3] = ['*', '?', '['];
-
-impl Client {
-    /// Returns whether the cluster has accepted this request before. It fails if another request has the id.
-    pub async fn recognize(&self, id: JobId, fingerprint: RequestFingerprint) -> Result<bool> {
-        match self.leader.call(&ClientRequest::CheckRetry { id, fingerprint }).await? {
-            ClientReply::Done => Ok(true),
-            ClientReply::NotFound => Ok(false),
-            _ => Err(unexpected_reply()),
-        }
-    }
-}
 
 pub(crate) fn fingerprint(
     sql: &str,

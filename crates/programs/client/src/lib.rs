@@ -13,8 +13,8 @@
 
 mod binding;
 mod client;
+mod environment;
 mod error;
-mod fetch;
 mod fingerprint;
 mod leader;
 mod lease;
@@ -24,21 +24,22 @@ mod options;
 mod output;
 mod planner;
 mod query;
+mod snapshot;
 mod statement;
-mod table;
 mod table_files;
 mod table_names;
 mod target;
 mod upload;
 
 pub use client::Client;
+pub use environment::QueryEnvironment;
 pub use error::{Error, Result, run_blocking};
-pub use fetch::TableSnapshot;
 pub use options::JobOptions;
 pub use output::{ExportSummary, OutputLocation, OutputOptions};
 pub use planner::{Explanation, PLANNER_ARGUMENT, Planner, PlannerLimits, planner_main};
 pub use query::{JobIdentity, PreparedJob, unix_ms};
-pub use statement::{CheckedQuery, LocalResult, PlanningTarget, QueryEnvironment, QueryStep};
+pub use snapshot::TableSnapshot;
+pub use statement::{CheckedQuery, LocalResult, PlanningTarget, QueryStep};
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
     ClusterStatus, InputFingerprint, JobSummary, ReadTarget, RequestFingerprint, TableSummary, WorkerState,
@@ -46,5 +47,6 @@ pub use tidewater_control::protocol::{
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::{ExplainMode, StatementKind, split_script};
+pub use upload::upload_files;
 
 use error::{no_table, unexpected_reply};

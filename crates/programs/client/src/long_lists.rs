@@ -16,48 +16,46 @@ use crate::{Client, Result, TableSnapshot, run_blocking};
 /// A job fails if it loses its list, so the list gets the most replicas that a file can have.
 const REPLICAS: u8 = 4;
 
-impl Client {
-    /// Stores each list of external files that the plan has no room for, and adds its version to `reads`. The
-    /// snapshots keep the lists until the job has been submitted.
-    pub(crate) async fn store_long_lists(
-        &self,
-        plan: &mut JobPlan,
-        reads: &mut [Option<CatalogVersion>],
-    ) -> Result<Vec<TableSnapshot>> {
-        let mut snapshots = Vec::new();
-        let mut inline_bytes = ByteCount(0);
-        for (input, read) in plan.all_inputs_mut().zip(reads).filter(|(_, read)| read.is_none()) {
-            if inline_bytes + input.files.packed_size() <= StoredList::MAX_INLINE_BYTES {
-                inline_bytes += input.files.packed_size();
-                continue;
-            }
-            let (list, snapshot) = self.store_list(input.clone()).await?;
-            // The leader fills in the stored file, as it does for any table that a job reads.
-            input.files = Default::default();
-            input.stored_list = Some(list);
-            *read = Some(snapshot.version);
-            snapshots.push(snapshot);
+/// Stores each list of external files that the plan has no room for, and adds its version to `reads`. The
+/// snapshots keep the lists until the job has been submitted.
+pub(crate) async fn store_long_lists(
+    client: &Client,
+    plan: &mut JobPlan,
+    reads: &mut [Option<CatalogVersion>],
+) -> Result<Vec<TableSnapshot>> {
+    let mut snapshots = Vec::new();
+    let mut inline_bytes = ByteCount(0);
+    for (input, read) in plan.all_inputs_mut().zip(reads).filter(|(_, read)| read.is_none()) {
+        if inline_bytes + input.files.packed_size() <= StoredList::MAX_INLINE_BYTES {
+            inline_bytes += input.files.packed_size();
+            continue;
         }
-        Ok(snapshots)
+        let (list, snapshot) = store_list(client, input.clone()).await?;
+        // The leader fills in the stored file, as it does for any table that a job reads.
+        input.files = Default::default();
+        input.stored_list = Some(list);
+        *read = Some(snapshot.version);
+        snapshots.push(snapshot);
     }
+    Ok(snapshots)
+}
 
-    async fn store_list(&self, input: JobInput) -> Result<(StoredList, TableSnapshot)> {
-        let (list, bytes) = run_blocking(move || Ok(encode_list(&input))).await?;
-        let bytes = Bytes::from(bytes);
-        let size = ByteCount(bytes.len() as u64);
-        let read_at = move |out: &mut [u8], offset: u64| {
-            out.copy_from_slice(&bytes[offset as usize..][..out.len()]);
-            Ok(())
-        };
-        let upload = OpenUpload::begin(self, size, REPLICAS).await?;
-        let store = async {
-            let file = upload.store(size, list.splits.into(), read_at).await?;
-            Ok(TableManifest { schema: encode_schema(&Schema::empty()), files: vec![file] })
-        };
-        upload.publish(None, SaveMode::Replace, store).await?;
-        let snapshot = self.open(ReadTarget::Result(upload.id())).await?;
-        // From now on only the snapshot, and then the job, keeps the list.
-        self.release(upload.id()).await;
-        Ok((list, snapshot))
-    }
+async fn store_list(client: &Client, input: JobInput) -> Result<(StoredList, TableSnapshot)> {
+    let (list, bytes) = run_blocking(move || Ok(encode_list(&input))).await?;
+    let bytes = Bytes::from(bytes);
+    let size = ByteCount(bytes.len() as u64);
+    let read_at = move |out: &mut [u8], offset: u64| {
+        out.copy_from_slice(&bytes[offset as usize..][..out.len()]);
+        Ok(())
+    };
+    let upload = OpenUpload::begin(client, size, REPLICAS).await?;
+    let store = async {
+        let file = upload.store(size, list.splits.into(), read_at).await?;
+        Ok(TableManifest { schema: encode_schema(&Schema::empty()), files: vec![file] })
+    };
+    upload.publish(None, SaveMode::Replace, store).await?;
+    let snapshot = TableSnapshot::open(client, ReadTarget::Result(upload.id())).await?;
+    // From now on only the snapshot, and then the job, keeps the list.
+    client.release(upload.id()).await;
+    Ok((list, snapshot))
 }

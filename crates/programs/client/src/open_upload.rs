@@ -76,7 +76,7 @@ impl OpenUpload {
             let id = FileId(rand::random());
             let holders = self.copyset().await?;
             let replica = ReplicaMeta { id, owner: self.id(), size };
-            match self.client.remote.upload(replica, read_at.clone(), &holders).await {
+            match self.client.replicas.upload(replica, read_at.clone(), &holders).await {
                 Ok(()) => return Ok(StoredFile { id, size, rows, holders }),
                 Err(TaskError::Peer { .. } | TaskError::Unresponsive { .. }) if attempts < MAX_ATTEMPTS => {
                     attempts += 1

@@ -10,6 +10,7 @@ use tidewater_types::{JobId, JobMetadata, JobPlan};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fingerprint::fingerprint;
+use crate::long_lists::store_long_lists;
 use crate::{Client, JobOptions, Result, TableSnapshot, unexpected_reply};
 
 /// A job's id, which the client chooses before it submits the job.
@@ -45,18 +46,16 @@ impl PreparedJob {
     pub fn with_label(self, request_id: Option<String>, due: Option<SystemTime>) -> Self {
         Self { label: JobMetadata { request_id, due_ms: due.map(unix_ms), ..self.label }, ..self }
     }
-}
 
-impl Client {
     /// Prepares a job that has no input, from a plan that the caller has made.
-    pub async fn prepare_plan(&self, plan: JobPlan) -> Result<PreparedJob> {
+    pub async fn from_plan(client: &Client, plan: JobPlan) -> Result<Self> {
         let options =
             JobOptions { destination: plan.destination.clone(), overrides: PlanOverrides::default() };
-        Ok(PreparedJob {
+        Ok(Self {
             fingerprint: fingerprint(&plan.sql, &[], InputFingerprint::Absent, &options),
             reads: vec![None; plan.inputs.len()],
             plan,
-            as_of: self.cluster().await?.as_of,
+            as_of: client.cluster().await?.as_of,
             label: JobMetadata::default(),
             snapshots: Vec::new(),
         })
@@ -64,13 +63,13 @@ impl Client {
 
     /// Returns once the job is accepted, by this call or an earlier one. From then on the job does not need
     /// its client. It fails if a different request has the same request id.
-    pub async fn submit(&self, name: JobIdentity, prepared: PreparedJob) -> Result<()> {
-        let PreparedJob { mut plan, mut reads, fingerprint, as_of, label, mut snapshots } = prepared;
-        snapshots.extend(self.store_long_lists(&mut plan, &mut reads).await?);
+    pub async fn submit(self, client: &Client, name: JobIdentity) -> Result<()> {
+        let Self { mut plan, mut reads, fingerprint, as_of, label, mut snapshots } = self;
+        snapshots.extend(store_long_lists(client, &mut plan, &mut reads).await?);
         let fingerprint = name.repeatable.then(|| fingerprint.into());
         let label = JobMetadata { submitted_ms: unix_ms(SystemTime::now()), ..label };
         let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan, label };
-        self.change(ClientRequest::Submit(submission), unexpected_reply).await?;
+        client.change(ClientRequest::Submit(submission), unexpected_reply).await?;
         futures::future::join_all(snapshots.into_iter().map(TableSnapshot::close)).await;
         Ok(())
     }

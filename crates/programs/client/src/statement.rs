@@ -1,7 +1,7 @@
 //! Takes a SQL statement through its steps.
 //!
 //! A [`CheckedQuery`] is parsed first, and is then *bound*: its tables are opened, and it is planned against their
-//! columns. From then on, [`Client::advance`] returns one [`QueryStep`] after another. The caller runs each job,
+//! columns. From then on, [`CheckedQuery::advance`] returns one [`QueryStep`] after another. The caller runs each job,
 //! because it knows how to show progress and when to cancel. A statement ends either with a job whose result is
 //! its own, or with rows that DataFusion computes in the planner process.
 //!
@@ -12,7 +12,7 @@ use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{
     CatalogVersion, InputFingerprint, ReadTarget, RequestFingerprint, WorkerState,
 };
-use tidewater_datasource::{AllowedPaths, decode_schema, encode_schema};
+use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
 use tidewater_types::{
     ByteCount, Failure, FailureKind, IoLimits, JobId, Member, OutputDestination, QuorumRisk,
@@ -27,30 +27,8 @@ use crate::planner::{
 use crate::query::PreparedJob;
 use crate::table_names::{find, find_path};
 use crate::target::TargetTable;
-use crate::{Client, Planner, Result, TableSnapshot, run_blocking};
-
-/// What a statement may refer to, apart from the cluster's tables.
-#[derive(Clone)]
-pub struct QueryEnvironment {
-    /// Tables by name and path. They hide any cluster table of the same name.
-    pub paths: Vec<(String, String)>,
-    /// Where those tables' files may be.
-    pub allowed: AllowedPaths,
-    /// The zone in which timestamps are read and written. `None` means UTC.
-    pub time_zone: Option<String>,
-}
-
-impl QueryEnvironment {
-    /// For a user who may read whatever this process can.
-    pub fn unrestricted(paths: Vec<(String, String)>) -> Self {
-        Self { paths, allowed: AllowedPaths::unrestricted(), time_zone: None }
-    }
-
-    /// The text that identifies a request. The zone changes its meaning as much as the SQL does.
-    fn request_text(&self, sql: &str) -> String {
-        format!("{}{}", self.time_zone.as_deref().unwrap_or_default(), sql.trim())
-    }
-}
+use crate::upload::upload_rows;
+use crate::{Client, Planner, QueryEnvironment, Result, TableSnapshot, run_blocking};
 
 /// A statement that has been checked as far as it can be without a cluster.
 pub struct CheckedQuery {
@@ -73,7 +51,7 @@ enum QueryTable {
 }
 
 pub enum QueryStep {
-    /// The caller runs this job, and passes its id to [`Client::add_result`].
+    /// The caller runs this job, and passes its id to [`CheckedQuery::add_result`].
     IntermediateJob(PreparedJob),
     /// The result of this job is the statement's.
     FinalJob(PreparedJob),
@@ -121,6 +99,28 @@ pub struct PlanningTarget {
     pub workers: Vec<Member>,
     pub speeds: IoLimits,
     pub is_encrypted: bool,
+    /// The catalog's version when the workers were listed.
+    pub as_of: CatalogVersion,
+}
+
+impl PlanningTarget {
+    /// Describes the workers that are up now.
+    pub async fn of(client: &Client) -> Result<Self> {
+        let cluster = client.cluster().await?;
+        // To a leader that was only just elected, healthy workers still appear to be joining.
+        let usable = cluster.workers.into_iter().filter(|w| w.state != WorkerState::Down && !w.draining);
+        let (slow, fast): (Vec<_>, Vec<_>) = usable.partition(|worker| worker.slowness.is_some());
+        // Slow workers get no tasks while there are others, so the plan has no part for them.
+        let mut usable = if fast.is_empty() { slow } else { fast };
+        usable.sort_by_key(|worker| worker.member.id != cluster.leader);
+        let speeds = IoLimits::median(&usable.iter().map(|worker| worker.speeds).collect::<Vec<_>>());
+        let workers: Vec<_> = usable.into_iter().map(|worker| worker.member).collect();
+        if workers.is_empty() {
+            return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
+        }
+        let is_encrypted = client.leader.dialer.credentials().is_some();
+        Ok(Self { workers, speeds, is_encrypted, as_of: cluster.as_of })
+    }
 }
 
 impl CheckedQuery {
@@ -192,8 +192,8 @@ impl CheckedQuery {
         }
         for (name, table) in self.summary.tables.iter().zip(&mut self.tables) {
             if let QueryTable::Cluster(snapshot) = table {
-                *snapshot =
-                    Some(client.ok_or_else(|| crate::no_table(name))?.open_for_sql(name).await?.into());
+                let client = client.ok_or_else(|| crate::no_table(name))?;
+                *snapshot = Some(TableSnapshot::open_for_sql(client, name).await?.into());
             }
         }
         // An insert goes only to the version whose columns it is planned for.
@@ -285,6 +285,100 @@ impl CheckedQuery {
         }
     }
 
+    /// Runs a statement up to its next step. A job is planned for the workers that are up now, from a sample of
+    /// its input. The statement must stay open until its last step, and until any rows have been read.
+    pub async fn advance(&mut self, client: &Client, options: &JobOptions) -> Result<QueryStep> {
+        self.bind(Some(client)).await?;
+        if let Some(target) = &self.target
+            && let Some(outcome) = target.apply_without_rows(self.kind(), client).await?
+        {
+            return Ok(QueryStep::Done(outcome));
+        }
+        let target = if self.has_jobs() { PlanningTarget::of(client).await? } else { Default::default() };
+        let as_of = target.as_of;
+        let progress = self.guard(self.planner.advance(self.request(target, options)?)).await?;
+        Ok(match progress {
+            PlannerProgress::Rows { schema } => {
+                match (self.local_result(&schema)?, self.destination(options)) {
+                    (rows, OutputDestination { table: None, .. }) => QueryStep::Rows(rows),
+                    (rows, destination) => {
+                        let (manifest, risk) =
+                            upload_rows(client, destination, rows.schema.clone(), rows.batches()).await?;
+                        QueryStep::Saved { rows: manifest.rows(), risk }
+                    }
+                }
+            }
+            PlannerProgress::Job { planned, tables, is_final } => {
+                let snapshot = |table: usize| match table.checked_sub(self.tables.len()) {
+                    None => self.tables[table].snapshot(),
+                    Some(result) => Some(&self.results[result]),
+                };
+                let reads = tables.iter().map(|&table| snapshot(table).map(|it| it.version));
+                let reads = Vec::from_iter(reads);
+                let mut plan = planned.plan;
+                // The leader can list a cluster table's files itself, which keeps the plan small. But it would
+                // include those of later inserts, and the jobs of one statement must all read the same rows.
+                if is_final && self.bound().jobs == 1 && self.local_scan_size().0 == 0 {
+                    let stored = plan.all_inputs_mut().zip(&reads).filter(|(_, version)| version.is_some());
+                    stored.for_each(|(input, _)| input.files = Default::default());
+                }
+                let job = PreparedJob {
+                    plan,
+                    reads,
+                    fingerprint: self.fingerprint(options),
+                    as_of,
+                    label: Default::default(),
+                    snapshots: if is_final { self.take_snapshots() } else { Vec::new() },
+                };
+                if is_final { QueryStep::FinalJob(job) } else { QueryStep::IntermediateJob(job) }
+            }
+        })
+    }
+
+    /// Gives a statement the result of its intermediate job, which has succeeded.
+    pub async fn add_result(&mut self, client: &Client, job: JobId) -> Result<()> {
+        let result = TableSnapshot::open(client, ReadTarget::Result(job)).await?;
+        // From here on the lease keeps the files, so they go soon even if this client dies.
+        client.release(job).await;
+        self.planner.read_stored_files_with(client.file_opener()).await;
+        self.planner.add_result((&result).into()).await?;
+        self.results.push(result);
+        Ok(())
+    }
+
+    /// Returns the fingerprint of a request that could not be planned. It may still be a retry: its input may
+    /// have been removed, or replaced by the job's own result.
+    pub async fn fingerprint_unplanned(
+        client: &Client,
+        sql: &str,
+        environment: QueryEnvironment,
+        options: &JobOptions,
+        planner: Planner,
+    ) -> Result<RequestFingerprint> {
+        let text = environment.request_text(sql);
+        let Ok(mut query) = Self::parse(sql.into(), environment, planner).await else {
+            return Ok(fingerprint(&text, &[], InputFingerprint::Unreadable, options));
+        };
+        if query.bind(Some(client)).await.is_ok() {
+            let fingerprint = query.fingerprint(options);
+            query.close().await;
+            return Ok(fingerprint);
+        }
+        let mut inputs = Vec::new();
+        for (name, path) in query.sources() {
+            inputs.push(match path.map(String::from) {
+                None => find(&client.tables().await?, name, |summary| &summary.name)?
+                    .map_or(InputFingerprint::Absent, |summary| InputFingerprint::Table(summary.version)),
+                Some(path) => match run_blocking(move || Ok(is_known_empty(&path))).await? {
+                    true => InputFingerprint::Absent,
+                    false => InputFingerprint::Unreadable,
+                },
+            });
+        }
+        let paths = Vec::from_iter(query.sources().filter_map(|(_, path)| path));
+        Ok(fingerprint(&text, &paths, combine_inputs(inputs.into_iter()), options))
+    }
+
     /// Releases the tables and the intermediate results. Otherwise they stay until their leases expire.
     pub async fn close(mut self) {
         futures::future::join_all(self.take_snapshots().into_iter().map(TableSnapshot::close)).await;
@@ -306,7 +400,7 @@ impl CheckedQuery {
         if options.overrides.input_size.is_some() && self.summary.explain != ExplainMode::Plan {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
         }
-        let PlanningTarget { workers, speeds, is_encrypted } = target;
+        let PlanningTarget { workers, speeds, is_encrypted, .. } = target;
         Ok(JobRequest {
             workers,
             speeds,
@@ -331,129 +425,8 @@ impl QueryTable {
     }
 }
 
-impl Client {
-    /// Describes the workers that are up now.
-    async fn planning_target(&self) -> Result<(PlanningTarget, CatalogVersion)> {
-        let cluster = self.cluster().await?;
-        // To a leader that was only just elected, healthy workers still appear to be joining.
-        let usable = cluster.workers.into_iter().filter(|w| w.state != WorkerState::Down && !w.draining);
-        let (slow, fast): (Vec<_>, Vec<_>) = usable.partition(|worker| worker.slowness.is_some());
-        // Slow workers get no tasks while there are others, so the plan has no part for them.
-        let mut usable = if fast.is_empty() { slow } else { fast };
-        usable.sort_by_key(|worker| worker.member.id != cluster.leader);
-        let speeds = IoLimits::median(&usable.iter().map(|worker| worker.speeds).collect::<Vec<_>>());
-        let workers: Vec<_> = usable.into_iter().map(|worker| worker.member).collect();
-        if workers.is_empty() {
-            return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
-        }
-        let is_encrypted = self.leader.dialer.credentials().is_some();
-        Ok((PlanningTarget { workers, speeds, is_encrypted }, cluster.as_of))
-    }
-
-    /// Like [`CheckedQuery::explain`], for the workers that are up now.
-    pub async fn explain(&self, query: &CheckedQuery, options: &JobOptions) -> Result<Explanation> {
-        query.explain(self.planning_target().await?.0, options).await
-    }
-
-    /// Runs a statement up to its next step. A job is planned for the workers that are up now, from a sample of
-    /// its input. The statement must stay open until its last step, and until any rows have been read.
-    pub async fn advance(&self, query: &mut CheckedQuery, options: &JobOptions) -> Result<QueryStep> {
-        query.bind(Some(self)).await?;
-        if let Some(target) = &query.target
-            && let Some(outcome) = target.apply_without_rows(query.kind(), self).await?
-        {
-            return Ok(QueryStep::Done(outcome));
-        }
-        let (target, as_of) =
-            if query.has_jobs() { self.planning_target().await? } else { Default::default() };
-        let progress = query.guard(query.planner.advance(query.request(target, options)?)).await?;
-        Ok(match progress {
-            PlannerProgress::Rows { schema } => {
-                match (query.local_result(&schema)?, query.destination(options)) {
-                    (rows, OutputDestination { table: None, .. }) => QueryStep::Rows(rows),
-                    (rows, destination) => {
-                        let (manifest, risk) =
-                            self.put_rows(destination, rows.schema.clone(), rows.batches()).await?;
-                        QueryStep::Saved { rows: manifest.rows(), risk }
-                    }
-                }
-            }
-            PlannerProgress::Job { planned, tables, is_final } => {
-                let snapshot = |table: usize| match table.checked_sub(query.tables.len()) {
-                    None => query.tables[table].snapshot(),
-                    Some(result) => Some(&query.results[result]),
-                };
-                let reads = tables.iter().map(|&table| snapshot(table).map(|it| it.version));
-                let reads = Vec::from_iter(reads);
-                let mut plan = planned.plan;
-                // The leader can list a cluster table's files itself, which keeps the plan small. But it would
-                // include those of later inserts, and the jobs of one statement must all read the same rows.
-                if is_final && query.bound().jobs == 1 && query.local_scan_size().0 == 0 {
-                    let stored = plan.all_inputs_mut().zip(&reads).filter(|(_, version)| version.is_some());
-                    stored.for_each(|(input, _)| input.files = Default::default());
-                }
-                let job = PreparedJob {
-                    plan,
-                    reads,
-                    fingerprint: query.fingerprint(options),
-                    as_of,
-                    label: Default::default(),
-                    snapshots: if is_final { query.take_snapshots() } else { Vec::new() },
-                };
-                if is_final { QueryStep::FinalJob(job) } else { QueryStep::IntermediateJob(job) }
-            }
-        })
-    }
-
-    /// Gives a statement the result of its intermediate job, which has succeeded.
-    pub async fn add_result(&self, query: &mut CheckedQuery, job: JobId) -> Result<()> {
-        let result = self.open(ReadTarget::Result(job)).await?;
-        // From here on the lease keeps the files, so they go soon even if this client dies.
-        self.release(job).await;
-        query.planner.read_stored_files_with(self.file_opener()).await;
-        query.planner.add_result((&result).into()).await?;
-        query.results.push(result);
-        Ok(())
-    }
-}
-
 impl From<&TableSnapshot> for StoredTable {
     fn from(snapshot: &TableSnapshot) -> Self {
         Self { files: snapshot.source().files, schema: encode_schema(&snapshot.schema()) }
-    }
-}
-
-impl Client {
-    /// Returns the fingerprint of a request that could not be planned. It may still be a retry: its input may
-    /// have been removed, or replaced by the job's own result.
-    pub async fn fingerprint_unplanned(
-        &self,
-        sql: &str,
-        environment: QueryEnvironment,
-        options: &JobOptions,
-        planner: Planner,
-    ) -> Result<RequestFingerprint> {
-        let text = environment.request_text(sql);
-        let Ok(mut query) = CheckedQuery::parse(sql.into(), environment, planner).await else {
-            return Ok(fingerprint(&text, &[], InputFingerprint::Unreadable, options));
-        };
-        if query.bind(Some(self)).await.is_ok() {
-            let fingerprint = query.fingerprint(options);
-            query.close().await;
-            return Ok(fingerprint);
-        }
-        let mut inputs = Vec::new();
-        for (name, path) in query.sources() {
-            inputs.push(match path.map(String::from) {
-                None => find(&self.tables().await?, name, |summary| &summary.name)?
-                    .map_or(InputFingerprint::Absent, |summary| InputFingerprint::Table(summary.version)),
-                Some(path) => match run_blocking(move || Ok(is_known_empty(&path))).await? {
-                    true => InputFingerprint::Absent,
-                    false => InputFingerprint::Unreadable,
-                },
-            });
-        }
-        let paths = Vec::from_iter(query.sources().filter_map(|(_, path)| path));
-        Ok(fingerprint(&text, &paths, combine_inputs(inputs.into_iter()), options))
     }
 }

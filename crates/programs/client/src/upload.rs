@@ -32,13 +32,13 @@ const MAX_CONCURRENT_SPLITS: usize = 6;
 const READER_OR_WRITER_MEMORY: usize = 12 << 20;
 /// An upload reads every column, and each needs buffers of its own.
 pub(crate) const READER_MEMORY_PER_COLUMN: usize = 128 << 10;
+
 struct Uploader {
     upload: OpenUpload,
     input: JobInput,
     schema: SchemaRef,
     /// Whether a whole local file can be stored as it is.
     copies_files: bool,
-
     cancel: CancellationToken,
 }
 
@@ -78,57 +78,52 @@ impl Drop for CancelOnDrop {
     }
 }
 
-impl Client {
-    /// Stores the files at `path` as a table, in one commit, and then calls
-    /// [`Client::confirm_save`]. After each split, `progress` receives its size and that of the whole input.
-    pub async fn put(
-        &self,
-        destination: OutputDestination,
-        path: &str,
-        progress: impl Fn(ByteCount, ByteCount),
-    ) -> Result<(TableManifest, Option<QuorumRisk>)> {
-        let OutputDestination { table, replicas: copies, mode } = destination;
-        let path = path.to_owned();
-        let (input, schema, copies_files) = run_blocking(move || {
-            let table = tidewater_lake::open_table(&path, &(Arc::new(PathOpener) as _))?;
-            // A struct is stored as its fields, which the schema lists after it.
-            let fields =
-                table.schema.fields().iter().filter(|it| !matches!(it.data_type(), DataType::Struct(_)));
-            let schema = Arc::new(Schema::new(Vec::from_iter(fields.cloned())));
-            table.check_columns(&schema, &PathOpener)?;
-            Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, table.has_self_contained_files()))
-        })
-        .await?;
-        let upload = OpenUpload::begin(self, input.size(), copies).await?;
-        let stop = CancelOnDrop(CancellationToken::default());
-        let uploader = Arc::new(Uploader { upload, input, schema, copies_files, cancel: stop.0.clone() });
-        let manifest = uploader.upload.publish(table, mode, uploader.store_all(progress)).await?;
-        Ok((manifest, self.confirm_save().await?))
-    }
+/// Stores the files at `path` as a table, in one commit, and then calls
+/// [`Client::confirm_save`]. After each split, `progress` receives its size and that of the whole input.
+pub async fn upload_files(
+    client: &Client,
+    destination: OutputDestination,
+    path: &str,
+    progress: impl Fn(ByteCount, ByteCount),
+) -> Result<(TableManifest, Option<QuorumRisk>)> {
+    let OutputDestination { table, replicas: copies, mode } = destination;
+    let path = path.to_owned();
+    let (input, schema, copies_files) = run_blocking(move || {
+        let table = tidewater_lake::open_table(&path, &(Arc::new(PathOpener) as _))?;
+        // A struct is stored as its fields, which the schema lists after it.
+        let fields = table.schema.fields().iter().filter(|it| !matches!(it.data_type(), DataType::Struct(_)));
+        let schema = Arc::new(Schema::new(Vec::from_iter(fields.cloned())));
+        table.check_columns(&schema, &PathOpener)?;
+        Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, table.has_self_contained_files()))
+    })
+    .await?;
+    let upload = OpenUpload::begin(client, input.size(), copies).await?;
+    let stop = CancelOnDrop(CancellationToken::default());
+    let uploader = Arc::new(Uploader { upload, input, schema, copies_files, cancel: stop.0.clone() });
+    let manifest = uploader.upload.publish(table, mode, uploader.store_all(progress)).await?;
+    Ok((manifest, client.confirm_save().await?))
 }
 
-impl Client {
-    /// Stores rows as a table, as [`Client::put`] stores files. They pass through the temporary folder.
-    pub(crate) async fn put_rows(
-        &self,
-        destination: OutputDestination,
-        schema: SchemaRef,
-        batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
-    ) -> Result<(TableManifest, Option<QuorumRisk>)> {
-        let folder = tempfile::tempdir().map_err(|error| Error::local(&temp_dir(), error))?;
-        let path = folder.path().join("rows.parquet");
-        let text = path.to_string_lossy().into_owned();
-        run_blocking(move || {
-            let file = File::create(&path).map_err(|error| Error::local(&path, error))?;
-            let mut writer = ResultWriter::new(file, schema, READER_OR_WRITER_MEMORY)?;
-            for batch in batches {
-                writer.write(&batch?)?;
-            }
-            Ok(writer.finish().map(drop)?)
-        })
-        .await?;
-        self.put(destination, &text, |_, _| {}).await
-    }
+/// Stores rows as a table, as [`upload_files`] stores files. They pass through the temporary folder.
+pub(crate) async fn upload_rows(
+    client: &Client,
+    destination: OutputDestination,
+    schema: SchemaRef,
+    batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
+) -> Result<(TableManifest, Option<QuorumRisk>)> {
+    let folder = tempfile::tempdir().map_err(|error| Error::local(&temp_dir(), error))?;
+    let path = folder.path().join("rows.parquet");
+    let text = path.to_string_lossy().into_owned();
+    run_blocking(move || {
+        let file = File::create(&path).map_err(|error| Error::local(&path, error))?;
+        let mut writer = ResultWriter::new(file, schema, READER_OR_WRITER_MEMORY)?;
+        for batch in batches {
+            writer.write(&batch?)?;
+        }
+        Ok(writer.finish().map(drop)?)
+    })
+    .await?;
+    upload_files(client, destination, &text, |_, _| {}).await
 }
 
 impl Uploader {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use tidewater_client::{Client, OutputLocation, ReadTarget, RequestFingerprint};
+use tidewater_client::{Client, OutputLocation, ReadTarget, RequestFingerprint, TableSnapshot};
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState};
 use tokio::time::timeout;
 
@@ -203,7 +203,7 @@ impl JobMonitor {
     async fn deliver_stored(&self, client: &Client, target: ReadTarget) -> Result<()> {
         let output = self.output.as_ref().filter(|output| !output.is_complete());
         if output.is_some() || self.delivery.format.is_some() {
-            let snapshot = client.open(target).await?;
+            let snapshot = TableSnapshot::open(client, target).await?;
             if let Some(output) = output {
                 export(&snapshot, output).await?;
             }

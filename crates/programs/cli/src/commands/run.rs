@@ -140,7 +140,7 @@ impl QueryRun<'_> {
         if query.explain_mode() == ExplainMode::Plan {
             let speeds =
                 IoLimits { link_bytes_per_s: size.network_rate.map(|rate| rate.0), ..IoLimits::default() };
-            let target = PlanningTarget { workers: hypothetical_members(size), speeds, is_encrypted: false };
+            let target = PlanningTarget { workers: hypothetical_members(size), speeds, ..Default::default() };
             let explanation =
                 interrupts.guard(with_spinner(PLANNING, query.explain(target, &options))).await?;
             return self.print_explanation(&explanation, ExplainMode::Plan);
@@ -175,8 +175,11 @@ impl QueryRun<'_> {
         let options = self.options();
         let explain = query.explain_mode();
         if explain != ExplainMode::No {
-            let explanation =
-                interrupts.guard(with_spinner(PLANNING, client.explain(query, &options))).await?;
+            let explanation = interrupts
+                .guard(with_spinner(PLANNING, async {
+                    query.explain(PlanningTarget::of(client).await?, &options).await
+                }))
+                .await?;
             self.print_explanation(&explanation, explain)?;
             if explain == ExplainMode::Plan {
                 return Ok(());
@@ -191,7 +194,7 @@ impl QueryRun<'_> {
             self.monitor.bind_to_request(fingerprint, !self.is_retry)?;
         }
         while !self.is_retry {
-            match interrupts.guard(with_spinner(PLANNING, client.advance(query, &options))).await? {
+            match interrupts.guard(with_spinner(PLANNING, query.advance(client, &options))).await? {
                 QueryStep::IntermediateJob(job) => {
                     self.run_intermediate_job(client, query, job, interrupts).await?
                 }
@@ -270,7 +273,7 @@ impl QueryRun<'_> {
             ExplainMode::No => note(summary(monitor.report())),
             _ => print(format!("\n{}", describe(monitor.report())))?,
         }
-        interrupts.guard(client.add_result(query, name.id)).await
+        interrupts.guard(query.add_result(client, name.id)).await
     }
 
     fn labelled(&self, job: PreparedJob) -> PreparedJob {
@@ -337,8 +340,14 @@ impl QueryRun<'_> {
 
     /// Succeeds if a request whose planning failed with `cause` is a retry of one that was accepted.
     async fn recognize_unplanned(&mut self, client: &Client, sql: &str, cause: Failure) -> Result<()> {
-        let fingerprint =
-            client.fingerprint_unplanned(sql, self.environment(), &self.options(), self.planner()).await?;
+        let fingerprint = CheckedQuery::fingerprint_unplanned(
+            client,
+            sql,
+            self.environment(),
+            &self.options(),
+            self.planner(),
+        )
+        .await?;
         let is_unreadable = fingerprint.input == InputFingerprint::Unreadable;
         match client.recognize(self.name.id, fingerprint).await {
             Ok(true) => self.is_retry = true,
@@ -424,7 +433,7 @@ pub async fn run_job(
 
 async fn submit(client: &Client, name: JobIdentity, prepared: Option<PreparedJob>) -> Result<()> {
     match prepared {
-        Some(prepared) => Ok(client.submit(name, prepared).await?),
+        Some(prepared) => Ok(prepared.submit(client, name).await?),
         None => Ok(()),
     }
 }

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter};
 use std::path::Path;
 
-use tidewater_client::{JobIdentity, ReadTarget};
+use tidewater_client::{JobIdentity, PreparedJob, ReadTarget, TableSnapshot};
 use tidewater_datagen::{DatasetSpec, ROLLUP, ResultDigest};
 use tidewater_types::{Failure, OutputDestination, SaveMode};
 use tokio::task::JoinSet;
@@ -60,7 +60,9 @@ pub async fn write(night: DatasetSpec, folder: &Path) -> Result<()> {
 
 async fn save(night: DatasetSpec, destination: OutputDestination, target: &ClusterArgs) -> Result<()> {
     let (client, interrupts, name) = (connect(target)?, Interrupts::listen()?, JobIdentity::new(None));
-    let prepared = interrupts.guard(client.prepare_plan(crate::generator::plan(night, destination)?)).await?;
+    let prepared = interrupts
+        .guard(PreparedJob::from_plan(&client, crate::generator::plan(night, destination)?))
+        .await?;
     let mut monitor = JobMonitor::new(name.id, DeliveryArgs::default()).await?;
     monitor.expect_save();
     run_job(&client, name, Some(prepared), &mut monitor, &interrupts).await?;
@@ -71,7 +73,7 @@ async fn save(night: DatasetSpec, destination: OutputDestination, target: &Clust
 }
 
 async fn digest(name: String, target: &ClusterArgs) -> Result<ResultDigest> {
-    let snapshot = connect(target)?.open(ReadTarget::Table(name.clone())).await?;
+    let snapshot = TableSnapshot::open(&connect(target)?, ReadTarget::Table(name.clone())).await?;
     let batches = snapshot.batches();
     let not_a_rollup =
         move |error| Failure::invalid(format!("{name} is not a result of the rollup: {error}"));

@@ -1,7 +1,9 @@
 //! `tidewater table`.
 
 use serde_json::json;
-use tidewater_client::{OutputLocation, OutputOptions, ReadTarget, TableSummary};
+use tidewater_client::{
+    OutputLocation, OutputOptions, ReadTarget, TableSnapshot, TableSummary, upload_files,
+};
 use tidewater_types::{ByteCount, OutputDestination, SaveMode, TableManifest};
 
 use super::{connect, export, print_rows, warn_of_quorum_risk, warn_of_single_replica};
@@ -24,7 +26,7 @@ pub async fn execute(command: TableCommand) -> Result<()> {
                 replicas: replicas.replicas,
                 mode: SaveMode::Replace,
             };
-            let (manifest, risk) = client.put(destination, &path, stored).await?;
+            let (manifest, risk) = upload_files(&client, destination, &path, stored).await?;
             drop(bar);
             warn_of_quorum_risk(risk);
             warn_of_single_replica(manifest.files.iter().map(|file| file.holders.len()).min().unwrap_or(0));
@@ -32,7 +34,8 @@ pub async fn execute(command: TableCommand) -> Result<()> {
         }
         TableCommand::Get { name, dir, target } => {
             let (client, interrupts) = (connect(&target)?, Interrupts::listen()?);
-            let snapshot = interrupts.guard(client.open(ReadTarget::Table(name.clone()))).await?;
+            let snapshot =
+                interrupts.guard(TableSnapshot::open(&client, ReadTarget::Table(name.clone()))).await?;
             let manifest = snapshot.manifest().clone();
             // The last file's id identifies this version among all versions of all tables, in any cluster.
             let version = manifest.files.last().map_or("no rows".into(), |file| format!("file {}", file.id));
@@ -46,7 +49,7 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             report(&format!("Wrote {name} to {}", dir.display()), &name, &manifest, &target)
         }
         TableCommand::Show { name, rows, target } => {
-            let snapshot = connect(&target)?.open(ReadTarget::Table(name)).await?;
+            let snapshot = TableSnapshot::open(&connect(&target)?, ReadTarget::Table(name)).await?;
             print_rows(&snapshot, if target.json { Format::Json } else { Format::Table }, rows).await?;
             note(format!("{} in all.", count(snapshot.manifest().rows(), "row")));
             snapshot.close().await;

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use tidewater_client::{Client, Error, ReadTarget};
+use tidewater_client::{Client, Error, ReadTarget, TableSnapshot};
 
 use crate::cluster::save_trips;
 use crate::common::{Cluster, Outcome, Running, Signal, Worker, command, eventually, tidewater};
@@ -122,7 +122,7 @@ fn a_client_stays_with_its_cluster_when_another_takes_the_address() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _entered = runtime.enter();
     let client = Client::new(vec![worker.address.clone()], Duration::from_secs(3), None);
-    let table = || runtime.block_on(client.open(ReadTarget::Table("t".into()))).ok();
+    let table = || runtime.block_on(TableSnapshot::open(&client, ReadTarget::Table("t".into()))).ok();
     let snapshot = eventually("the table", table);
 
     let _foreign = replace_with_other_cluster(&worker, &cluster.path("stranger"));

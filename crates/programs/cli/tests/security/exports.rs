@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use tidewater_client::{Client, ReadTarget};
+use tidewater_client::{Client, ReadTarget, TableSnapshot};
 use tidewater_export::{ExportOutcome, ExportTask, Rewrite, StagingArea};
 use tidewater_rpc::{Dialer, PeerIdentity, Service};
 use tidewater_types::{FileLocation, InputFile};
@@ -31,7 +31,7 @@ fn a_worker_writes_only_its_own_tables_and_only_in_an_allowed_staging_folder() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _entered = runtime.enter();
     let client = Client::new(vec![address.clone()], HANG_TIMEOUT, None);
-    let snapshot = runtime.block_on(client.open(ReadTarget::Table("t".into()))).unwrap();
+    let snapshot = runtime.block_on(TableSnapshot::open(&client, ReadTarget::Table("t".into()))).unwrap();
     let stored = &snapshot.manifest().files[0];
     let file =
         InputFile::new(FileLocation::Stored { id: stored.id, holders: stored.holders.clone() }, stored.size);

@@ -284,7 +284,7 @@ impl LocalInputs for PhaseInputs {
         if let Err(failure) = table.check_columns(&columns, &*opener) {
             return Box::new(std::iter::once(Err(failure)));
         }
-        Box::new(crate::fetch::read(InputTable { schema: columns, ..table }, pruning, opener))
+        Box::new(crate::snapshot::read(InputTable { schema: columns, ..table }, pruning, opener))
     }
 }
 

@@ -66,7 +66,7 @@ async fn tables(gateway: &Gateway, request: &CommandGetTables) -> Result<Vec<(St
             && list(request.clone(), std::slice::from_ref(&entry)).map_err(internal)?.num_rows() > 0
         {
             let planner = Planner::new(gateway.planner_limits);
-            match gateway.client.table_schema(&entry.0, &gateway.environment, &planner).await {
+            match gateway.environment.table_schema(&gateway.client, &entry.0, &planner).await {
                 Ok(schema) => entry.1 = schema,
                 // A table that was just dropped, or whose files are missing, must not hide the others.
                 Err(Error::Failed(failure)) => {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use tidewater_client::{
-    CheckedQuery, Client, Error, ExplainMode, JobIdentity, JobOptions, LocalResult, Planner, PreparedJob,
-    QueryStep, ReadTarget, Result, StatementKind, TableSnapshot,
+    CheckedQuery, Client, Error, ExplainMode, JobIdentity, JobOptions, LocalResult, Planner, PlanningTarget,
+    PreparedJob, QueryStep, ReadTarget, Result, StatementKind, TableSnapshot,
 };
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination, SaveMode};
 use tokio::runtime::Handle;
@@ -79,7 +79,8 @@ pub async fn execute(
     let explain = query.explain_mode();
     let mut text = Vec::new();
     if explain != ExplainMode::No {
-        text.push(cancellable(&mut abandoned, client.explain(&query, &options)).await?.text);
+        let explain = async { query.explain(PlanningTarget::of(client).await?, &options).await };
+        text.push(cancellable(&mut abandoned, explain).await?.text);
     }
     if explain == ExplainMode::Plan {
         query.close().await;
@@ -87,26 +88,27 @@ pub async fn execute(
     }
     let is_update = query.kind().target().is_some();
     let written_rows = loop {
-        let (prepared, is_final) =
-            match cancellable(&mut abandoned, client.advance(&mut query, &options)).await? {
-                QueryStep::IntermediateJob(prepared) => (prepared, false),
-                QueryStep::FinalJob(prepared) => (prepared, true),
-                QueryStep::Saved { rows, .. } => break rows,
-                QueryStep::Done(_) => break 0,
-                QueryStep::Rows(rows) if explain == ExplainMode::No => {
-                    return Ok(QueryResult::Local(rows, query.into()));
-                }
-                QueryStep::Rows(rows) => {
-                    text.push(cancellable(&mut abandoned, rows.analyze()).await?);
-                    break 0;
-                }
-            };
+        let (prepared, is_final) = match cancellable(&mut abandoned, query.advance(client, &options)).await? {
+            QueryStep::IntermediateJob(prepared) => (prepared, false),
+            QueryStep::FinalJob(prepared) => (prepared, true),
+            QueryStep::Saved { rows, .. } => break rows,
+            QueryStep::Done(_) => break 0,
+            QueryStep::Rows(rows) if explain == ExplainMode::No => {
+                return Ok(QueryResult::Local(rows, query.into()));
+            }
+            QueryStep::Rows(rows) => {
+                text.push(cancellable(&mut abandoned, rows.analyze()).await?);
+                break 0;
+            }
+        };
         cancellable(&mut abandoned, async { Ok(()) }).await?;
         job.submit(client, prepared).await?;
         let report = cancellable(&mut abandoned, job.follow(client)).await?;
         match explain {
             ExplainMode::No if is_final && !is_update => {
-                return Ok(QueryResult::Stored(client.open(ReadTarget::Result(job.name.id)).await?.into()));
+                return Ok(QueryResult::Stored(
+                    TableSnapshot::open(client, ReadTarget::Result(job.name.id)).await?.into(),
+                ));
             }
             ExplainMode::No => {}
             _ => text.push((gateway.describe)(&report)),
@@ -119,7 +121,7 @@ pub async fn execute(
             }
             break report.output.rows;
         }
-        client.add_result(&mut query, job.name.id).await?;
+        query.add_result(client, job.name.id).await?;
         *job = JobGuard::new();
     };
     query.close().await;
@@ -157,7 +159,7 @@ impl JobGuard {
 
     async fn submit(&mut self, client: &Client, prepared: PreparedJob) -> Result<()> {
         self.state = Some(JobState::Queued);
-        client.submit(self.name, prepared).await?;
+        prepared.submit(client, self.name).await?;
         tracing::info!(job = %self.name.id, "job submitted for a Flight SQL client");
         Ok(())
     }

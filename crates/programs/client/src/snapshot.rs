@@ -13,6 +13,7 @@ use tidewater_types::{Failure, FileLocation, InputFile, InputFormat, TableManife
 
 use crate::error::to_failure;
 use crate::lease::Lease;
+use crate::table_names::find;
 use crate::upload::READER_MEMORY_PER_COLUMN;
 use crate::{Client, Result, no_table, unexpected_reply};
 
@@ -28,9 +29,9 @@ pub struct TableSnapshot {
     pub(crate) lease: Lease,
 }
 
-impl Client {
-    pub async fn open(&self, what: ReadTarget) -> Result<TableSnapshot> {
-        self.try_open(what.clone()).await?.ok_or_else(|| match what {
+impl TableSnapshot {
+    pub async fn open(client: &Client, what: ReadTarget) -> Result<Self> {
+        Self::try_open(client, what.clone()).await?.ok_or_else(|| match what {
             ReadTarget::Table(name) => no_table(&name),
             ReadTarget::Result(id) => {
                 Failure::data(format!("the result of job {id} has been fetched or replaced, or has expired"))
@@ -39,26 +40,34 @@ impl Client {
         })
     }
 
-    pub(crate) async fn try_open(&self, what: ReadTarget) -> Result<Option<TableSnapshot>> {
+    async fn try_open(client: &Client, what: ReadTarget) -> Result<Option<Self>> {
         let reader = ReaderId(rand::random());
-        let (version, manifest) = match self.leader.call(&ClientRequest::Open { what, reader }).await? {
+        let (version, manifest) = match client.leader.call(&ClientRequest::Open { what, reader }).await? {
             ClientReply::Opened { version, manifest } => (version, manifest),
             ClientReply::NotFound => return Ok(None),
             _ => return Err(unexpected_reply()),
         };
         let lease = Lease::start(
-            self,
+            client,
             ClientRequest::Renew { version, reader },
             ClientRequest::Close { version, reader },
         );
         // The members are fetched after the manifest, so that the address of every replica is known.
-        self.cluster().await?;
+        client.cluster().await?;
         let schema = decode_schema(&manifest.schema)?;
-        Ok(Some(TableSnapshot { client: self.clone(), version, manifest, schema, lease }))
+        Ok(Some(Self { client: client.clone(), version, manifest, schema, lease }))
     }
-}
 
-impl TableSnapshot {
+    /// Opens the cluster table with this exact name, or else the only one that has it in another case.
+    pub(crate) async fn open_for_sql(client: &Client, table: &str) -> Result<Self> {
+        if let Some(snapshot) = Self::try_open(client, ReadTarget::Table(table.into())).await? {
+            return Ok(snapshot);
+        }
+        let tables = client.tables().await?;
+        let name = find(&tables, table, |summary| &summary.name)?.map_or(table, |summary| &summary.name);
+        Self::open(client, ReadTarget::Table(name.into())).await
+    }
+
     pub fn schema(&self) -> SchemaRef {
         self.schema.clone()
     }
@@ -86,20 +95,19 @@ impl TableSnapshot {
 
 /// Reads the files in order, and casts their columns to the table's logical types.
 pub(crate) fn read(
-    source: InputTable,
-    sieve: Option<PruningPredicate>,
+    mut source: InputTable,
+    pruning: Option<PruningPredicate>,
     open: Arc<dyn FileOpener>,
 ) -> impl Iterator<Item = Result<RecordBatch, Failure>> + Send {
-    let mut source = source;
     let files = std::mem::take(&mut source.files);
-    let sieve = sieve.map(Arc::new);
+    let pruning = pruning.map(Arc::new);
     let open = prefetch_files(&files, open);
     files.into_iter().flat_map(move |file| {
         let schema = source.schema.clone();
         let memory = READER_MEMORY.max(READER_MEMORY_PER_COLUMN * schema.fields().len());
         let mut scan = scan_file(&source, file, memory, open.clone());
-        if let Some(sieve) = sieve.clone() {
-            scan = scan.with_pruning(Box::new(move |extents| sieve.may_match(extents)));
+        if let Some(pruning) = pruning.clone() {
+            scan = scan.with_pruning(Box::new(move |extents| pruning.may_match(extents)));
         }
         scan.with_spill_dir(&std::env::temp_dir())
             .map(move |batch| cast_to_schema(&batch.map_err(to_failure)?, &schema))
