@@ -4,41 +4,34 @@
 //! upload or a drop) takes effect at some moment after it was first sent and before anyone first saw it. A
 //! read may return any change that is not known to have been followed by another before the read began.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rand::Rng;
 use tidewater_control::protocol::CatalogVersion;
 use tidewater_types::{FailureKind, FileId, JobId, JobReport, JobState, TableManifest};
 
 use crate::Invariant;
-use crate::history::{Change, ChangeId, FileRecord};
+use crate::history::{Change, ChangeId, FileRecord, History};
+use crate::machine::Machines;
+use crate::recorder::Recorder;
 use crate::workload::{COPIES, Content};
-use crate::world::World;
 
 /// A silent worker is declared dead no sooner than this: 3 s after its last heartbeat, which may have come half a
 /// second before the loss.
 const MIN_TIME_TO_LEARN: Duration = Duration::from_millis(2500);
 
-impl World {
-    pub fn new_file(&mut self, owner: JobId, content: Content, range: Option<u32>) -> FileId {
-        let id = FileId(self.random.random());
-        self.history.files.insert(
-            id,
-            FileRecord { owner, content, range, losses: 0, fewest_left: usize::MAX, lost_at: Vec::new() },
-        );
-        id
-    }
+/// Adds to the history, and reports what contradicts it. It only reads the machines.
+pub struct Checker<'a> {
+    pub now: Duration,
+    pub may_have_lost_majority: bool,
+    pub machines: &'a Machines,
+    pub history: &'a mut History,
+    pub recorder: &'a mut Recorder,
+}
 
-    /// Counts the failure domains in which a file has an intact replica.
-    fn domains_of(&self, file: FileId) -> usize {
-        let holders = (0..self.machines.len()).filter(|&at| self.has_intact_replica(at, file));
-        holders.map(|at| &self.machines[at].member.failure_domain).collect::<BTreeSet<_>>().len()
-    }
-
+impl Checker<'_> {
     /// Records that a fault has just destroyed a replica.
     pub fn record_replica_loss(&mut self, file: FileId) {
-        let left = self.domains_of(file);
+        let left = self.machines.domains_of(file);
         let record = self.history.files.get_mut(&file).expect("every file is in the history");
         record.losses += 1;
         record.fewest_left = record.fewest_left.min(left);
@@ -48,7 +41,7 @@ impl World {
     /// Records that a worker has just deleted an intact replica. If it was a surplus one but for several losses that
     /// the worker cannot have learnt of yet, it does not count as a replica that those losses left.
     pub fn record_deletion(&mut self, file: FileId) {
-        let left = self.domains_of(file);
+        let left = self.machines.domains_of(file);
         let record = self.history.files.get_mut(&file).expect("every file is in the history");
         let unknown_losses = record.lost_at.iter().filter(|&&at| self.now < at + MIN_TIME_TO_LEARN).count();
         if unknown_losses >= 2 && left + unknown_losses >= usize::from(COPIES) {
@@ -57,7 +50,7 @@ impl World {
     }
 
     pub fn record_unreadable(&mut self, job: JobId, file: FileId) {
-        let is_explained = self.domains_of(file) > 0 || self.history.files[&file].may_be_lost();
+        let is_explained = self.machines.domains_of(file) > 0 || self.history.files[&file].may_be_lost();
         self.history.jobs.entry(job).or_default().lacked_input |= is_explained;
     }
 
@@ -87,10 +80,11 @@ impl World {
         change.seen.get_or_insert(self.now);
         let (owner, rejected_because) = (change.owner, change.rejected_because);
         if let Some(reason) = rejected_because {
-            self.violate(Invariant::AtMostOnce, format!("{id:?} by {owner} was published, though {reason}"));
+            self.recorder
+                .violate(Invariant::AtMostOnce, format!("{id:?} by {owner} was published, though {reason}"));
         }
         if self.history.changes_by(owner).filter(|change| change.seen.is_some()).count() > 1 {
-            self.violate(Invariant::AtMostOnce, format!("{owner} was published twice"));
+            self.recorder.violate(Invariant::AtMostOnce, format!("{owner} was published twice"));
         }
     }
 
@@ -110,17 +104,17 @@ impl World {
         let job = self.history.jobs.entry(id).or_default();
         let Some(report) = report else {
             if job.accepted.is_some_and(|accepted| accepted < asked) {
-                self.violate(Invariant::Saved, format!("job {id} was accepted, and is now unknown"));
+                self.recorder.violate(Invariant::Saved, format!("job {id} was accepted, and is now unknown"));
             }
             return;
         };
         let has_ended = matches!(report.state, JobState::Succeeded | JobState::Failed);
         match job.ended {
             Some((_, state)) if has_ended && state != report.state => {
-                self.violate(Invariant::AtMostOnce, format!("job {id} both succeeded and failed"));
+                self.recorder.violate(Invariant::AtMostOnce, format!("job {id} both succeeded and failed"));
             }
             Some((ended, _)) if !has_ended && ended < asked => {
-                self.violate(Invariant::Saved, format!("job {id} had ended, and is now open again"));
+                self.recorder.violate(Invariant::Saved, format!("job {id} had ended, and is now open again"));
             }
             None if has_ended => {
                 job.ended = Some((self.now, report.state));
@@ -135,7 +129,7 @@ impl World {
             [(60.0, "jobs that took over one minute"), (120.0, "jobs that took over two minutes")]
         {
             if report.seconds > seconds {
-                self.count(what, id);
+                self.recorder.count(what, id);
             }
         }
         let changes = (0..)
@@ -143,12 +137,12 @@ impl World {
             .filter(|(_, it)| it.owner == id && it.rejected_because.is_none());
         let changes: Vec<ChangeId> = changes.map(|(at, _)| ChangeId(at)).collect();
         let Some(failure) = &report.error else {
-            self.count("jobs succeeded", id);
+            self.recorder.count("jobs succeeded", id);
             assert!(!self.history.jobs[&id].is_poisoned, "a poisoned task never ends");
             return match changes[..] {
-                [] => {
-                    self.violate(Invariant::AtMostOnce, format!("job {id} was refused, and then succeeded"))
-                }
+                [] => self
+                    .recorder
+                    .violate(Invariant::AtMostOnce, format!("job {id} was refused, and then succeeded")),
                 [only] => self.record_effect(only),
                 _ => {}
             };
@@ -157,19 +151,40 @@ impl World {
         let job = &self.history.jobs[&id];
 
         match failure.kind {
-            FailureKind::Cancelled if job.may_be_cancelled => self.count("jobs cancelled", id),
+            FailureKind::Cancelled if job.may_be_cancelled => self.recorder.count("jobs cancelled", id),
             FailureKind::Faults if failure.message.contains("is not tried again") => {
                 self.check_failure_for_crashes(id, &failure.message)
             }
-            FailureKind::Faults if job.lacked_input => self.count("jobs failed for lack of input", failure),
-            FailureKind::Faults if self.may_have_lost_majority() => {
-                self.count("jobs failed without a majority", failure)
+            FailureKind::Faults if job.lacked_input => {
+                self.recorder.count("jobs failed for lack of input", failure)
+            }
+            FailureKind::Faults if self.may_have_lost_majority => {
+                self.recorder.count("jobs failed without a majority", failure)
             }
             FailureKind::Internal => {
-                self.violate(Invariant::Exact, format!("job {id} failed a check: {failure}"))
+                self.recorder.violate(Invariant::Exact, format!("job {id} failed a check: {failure}"))
             }
-            _ => self.violate(Invariant::Ends, format!("job {id} failed without good cause: {failure}")),
+            _ => self
+                .recorder
+                .violate(Invariant::Ends, format!("job {id} failed without good cause: {failure}")),
         }
+    }
+
+    /// Checks a job that was failed for crashing workers. Only a poisoned job may be.
+    fn check_failure_for_crashes(&mut self, id: JobId, message: &str) {
+        let job = &self.history.jobs[&id];
+        let what = match job.crashes {
+            _ if !job.is_poisoned => {
+                return self
+                    .recorder
+                    .violate(Invariant::Ends, format!("job {id} was blamed for crashes: {message}"));
+            }
+            crashes if crashes > 3 * self.machines.len() => "jobs failed after three crashes for each worker",
+            ..=2 => "jobs failed after at most two crashes",
+            3..=4 => "jobs failed after three or four crashes",
+            _ => "jobs failed after more crashes",
+        };
+        self.recorder.count(what, id);
     }
 
     /// Checks a result that a client has opened by its name or by its job.
@@ -184,17 +199,18 @@ impl World {
         let (owner, is_exact) = (change.owner, change.expected.as_ref() == Some(&contents));
         let is_first_sight = change.version.is_none();
         if *change.version.get_or_insert(version) != version {
-            self.violate(
+            self.recorder.violate(
                 Invariant::AtMostOnce,
                 format!("the result of {owner} was published at two versions"),
             );
         }
         if !is_exact {
-            self.violate(Invariant::Exact, format!("the result of {owner} differs from the reference"));
+            self.recorder
+                .violate(Invariant::Exact, format!("the result of {owner} differs from the reference"));
         }
         if is_first_sight && self.history.changes.iter().filter(|it| it.version == Some(version)).count() > 1
         {
-            self.violate(Invariant::Saved, format!("two results were published at {version:?}"));
+            self.recorder.violate(Invariant::Saved, format!("two results were published at {version:?}"));
         }
         self.record_effect(id);
         id
@@ -214,7 +230,7 @@ impl World {
             }
         };
         if !is_linearizable {
-            self.violate(
+            self.recorder.violate(
                 Invariant::Saved,
                 format!("a read of {table} gave {found:?}, which was out of date"),
             );
@@ -225,29 +241,12 @@ impl World {
     /// it.
     pub fn check_copies(&mut self, manifest: &TableManifest) {
         for file in &manifest.files {
-            let (domains, record) = (self.domains_of(file.id), &self.history.files[&file.id]);
+            let (domains, record) = (self.machines.domains_of(file.id), &self.history.files[&file.id]);
             if domains + record.losses.min(1) < 2 && !record.may_be_lost() {
                 let detail =
                     format!("file {} is in {domains} places after {} losses", file.id, record.losses);
-                self.violate(Invariant::Saved, detail);
+                self.recorder.violate(Invariant::Saved, detail);
             }
-        }
-    }
-
-    /// Checks that a worker with an old disk has not resumed its epoch. It is called whenever a process has
-    /// acted.
-    pub fn check_voting_eligibility(&mut self, at: usize) {
-        let Some(consensus) = self.consensus(at).filter(|it| it.id().is_some() && !it.is_recovering()) else {
-            return;
-        };
-        let has_resumed = consensus.has_resumed();
-        let machine = &mut self.machines[at];
-        machine.may_have_voted = true;
-        if std::mem::take(&mut machine.is_disk_old) && has_resumed {
-            self.violate(
-                Invariant::Saved,
-                format!("machine {at} has an old disk, and may vote as if it had not"),
-            );
         }
     }
 }

@@ -14,9 +14,9 @@ use tidewater_types::{ByteCount, Failure, JobId, JobState, SaveMode, StoredFile,
 use crate::event::{Call, SimEvent};
 use crate::executor::Sim;
 use crate::history::ChangeId;
-use crate::process::Reachability;
 use crate::workload::{self, COPIES, Content, FILE_SIZE};
-use crate::{InjectedBug, Invariant, Poison};
+use crate::world::Reachability;
+use crate::{InjectedBug, Invariant, Poison, poison};
 
 pub const TABLES: [&str; 2] = ["routes", "depots"];
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -94,7 +94,7 @@ impl Client {
     pub async fn run_job(&mut self, table: &str) {
         let id = JobId(self.sim.world().random.random());
         let table = self.sim.chance(0.8).then_some(table);
-        self.sim.world().maybe_poison(id);
+        poison::maybe_poison(&mut self.sim.world(), id);
         if !self.submit(id, table).await {
             return;
         }
@@ -104,7 +104,7 @@ impl Client {
         }
         for is_after_end in [false, true] {
             if self.sim.chance(0.15) {
-                self.sim.world().count("jobs submitted again", id);
+                self.sim.world().recorder.count("jobs submitted again", id);
                 self.submit(id, table).await;
             }
             if !is_after_end && self.sim.chance(0.15) {
@@ -140,8 +140,10 @@ impl Client {
                 workload::lengthen(&mut plan, 20);
             }
             plan.result_schema = world.history.next_change().as_schema();
-            let change = world.begin_change(id, table, Some(workload::reference(&plan)));
-            world.trace(format_args!("submitting {id} as {change:?} to {save_as:?}: {:?}", plan.exchanges));
+            let change = world.checker().begin_change(id, table, Some(workload::reference(&plan)));
+            world
+                .recorder
+                .trace(format_args!("submitting {id} as {change:?} to {save_as:?}: {:?}", plan.exchanges));
             let is_lost = world.has_bug(InjectedBug::RequestIdLost) && world.history.jobs.contains_key(&id);
             let (id, reads) = (JobId(id.0 ^ u64::from(is_lost)), input.as_ref().map(|it| it.version));
             if reads.is_some() {
@@ -165,7 +167,7 @@ impl Client {
             let has_lapsed = input.as_ref().is_some_and(|opened| self.sim.now() >= opened.safe_until);
             self.refused(change, failure, is_large || has_lapsed);
         } else {
-            self.sim.world().record_accepted(id);
+            self.sim.world().checker().record_accepted(id);
         }
         if let Some(opened) = input {
             self.close(opened).await;
@@ -176,12 +178,14 @@ impl Client {
     /// Records a refusal. It is final only if no duplicate of the request can still be accepted.
     fn refused(&self, change: ChangeId, failure: &Failure, is_expected: bool) {
         let mut world = self.sim.world();
-        world.count("requests refused", failure);
+        world.recorder.count("requests refused", failure);
         if self.deliveries == 1 {
-            world.record_no_effect(change, "it was refused");
+            world.checker().record_no_effect(change, "it was refused");
         }
         if !is_expected && !world.may_have_lost_majority() {
-            world.violate(Invariant::Ends, format!("a request was refused without good cause: {failure}"));
+            world
+                .recorder
+                .violate(Invariant::Ends, format!("a request was refused without good cause: {failure}"));
         }
     }
 
@@ -191,7 +195,7 @@ impl Client {
             ClientReply::Job(report) => Some(report),
             _ => None,
         };
-        self.sim.world().check_job(id, asked, report.as_deref());
+        self.sim.world().checker().check_job(id, asked, report.as_deref());
         report.map(|report| report.state)
     }
 
@@ -212,7 +216,7 @@ impl Client {
             if let ClientReply::Job(report) = self.request(ClientRequest::Watch(id)).await
                 && matches!(report.state, JobState::Succeeded | JobState::Failed)
             {
-                return self.sim.world().check_job(id, asked, Some(&report));
+                return self.sim.world().checker().check_job(id, asked, Some(&report));
             }
         }
     }
@@ -221,7 +225,9 @@ impl Client {
         match self.open(ReadTarget::Result(id)).await {
             Some((opened, _)) => self.read_files(opened).await,
             None if is_named => {}
-            None => self.sim.world().violate(Invariant::Saved, format!("the result of {id} is missing")),
+            None => {
+                self.sim.world().recorder.violate(Invariant::Saved, format!("the result of {id} is missing"))
+            }
         }
         if !is_named {
             self.request(ClientRequest::Release(id)).await;
@@ -237,8 +243,8 @@ impl Client {
     pub async fn open_table(&mut self, table: &str) -> Option<Opened> {
         let asked = self.sim.now();
         let (opened, change) = self.open(ReadTarget::Table(table.into())).await.unzip();
-        self.sim.world().count("tables read", format_args!("{table} is {change:?}"));
-        self.sim.world().check_read(table, asked, change);
+        self.sim.world().recorder.count("tables read", format_args!("{table} is {change:?}"));
+        self.sim.world().checker().check_read(table, asked, change);
         opened
     }
 
@@ -249,7 +255,7 @@ impl Client {
         else {
             return None;
         };
-        let change = self.sim.world().check_version(version, &manifest);
+        let change = self.sim.world().checker().check_version(version, &manifest);
         let opened = Opened { manifest, version, reader, safe_until: asked + LEASE_DURATION };
         self.check_files(&opened);
         Some((opened, change))
@@ -257,7 +263,7 @@ impl Client {
 
     fn check_files(&self, opened: &Opened) {
         if self.sim.now() < opened.safe_until {
-            self.sim.world().check_copies(&opened.manifest);
+            self.sim.world().checker().check_copies(&opened.manifest);
         }
     }
 
@@ -301,9 +307,9 @@ impl Client {
         }
         // A client that dies here leaves files that the cluster must clean up.
         if self.sim.chance(0.1) {
-            return self.sim.world().count("uploads abandoned", id);
+            return self.sim.world().recorder.count("uploads abandoned", id);
         }
-        let change = self.sim.world().begin_change(id, Some(table.into()), Some(contents));
+        let change = self.sim.world().checker().begin_change(id, Some(table.into()), Some(contents));
         let is_whole = files.iter().all(|file| file.holders.len() >= 2);
         let copysets: Vec<_> = files.iter().map(|file| file.holders.clone()).collect();
         let manifest = TableManifest { schema: change.as_schema(), files };
@@ -327,8 +333,8 @@ impl Client {
                 self.refused(change, &failure, has_lapsed || copysets.iter().any(is_under_replicated));
             }
             _ => {
-                self.sim.world().count("uploads published", format_args!("{change:?} to {table}"));
-                self.sim.world().record_effect(change);
+                self.sim.world().recorder.count("uploads published", format_args!("{change:?} to {table}"));
+                self.sim.world().checker().record_effect(change);
             }
         }
     }
@@ -350,9 +356,9 @@ impl Client {
 
     async fn drop_table(&mut self, table: &str) {
         let (as_of, id) = (self.as_of().await, JobId(self.sim.world().random.random()));
-        let change = self.sim.world().begin_change(id, Some(table.into()), None);
+        let change = self.sim.world().checker().begin_change(id, Some(table.into()), None);
         self.request(ClientRequest::DropTable { id, name: table.into(), as_of }).await;
-        self.sim.world().count("tables dropped", table);
-        self.sim.world().record_effect(change);
+        self.sim.world().recorder.count("tables dropped", table);
+        self.sim.world().checker().record_effect(change);
     }
 }

@@ -25,9 +25,12 @@ pub async fn run_scenario(sim: Sim) {
         sim.world().add_machine();
     }
     (0..scenario.workers).for_each(|at| sim.world().start(at));
-    while let Some(problem) = sim.with(World::membership_problem) {
+    while let Some(problem) = sim.with(membership_problem) {
         if sim.now() > FOUNDING_BOUND {
-            return sim.world().violate(Invariant::Ends, format!("the cluster was not founded: {problem}"));
+            return sim
+                .world()
+                .recorder
+                .violate(Invariant::Ends, format!("the cluster was not founded: {problem}"));
         }
         sim.sleep_ms(50..100).await;
     }
@@ -60,7 +63,7 @@ pub async fn run_scenario(sim: Sim) {
     sim.world().faults.may_end = true;
     sim.until(|world| world.faults.active == 0).await;
     sim.world().faults.are_over = true;
-    sim.world().trace("all faults have ended");
+    sim.world().recorder.trace("all faults have ended");
     client.run_job(TABLES[1]).await;
     wait_for_every_job(&sim, &mut client).await;
     sim.world().jobs_have_ended = true;
@@ -73,8 +76,10 @@ async fn watchdog(sim: Sim, deadline: Duration) {
         sim.sleep(2 * CLEANUP_BOUND).await;
     }
     let mut world = sim.world();
-    let (clients, faults, problem) = (world.busy_clients, world.faults.active, world.membership_problem());
-    world.violate(Invariant::Ends, format!("{clients} clients and {faults} faults still wait; {problem:?}"));
+    let (clients, faults, problem) = (world.busy_clients, world.faults.active, membership_problem(&world));
+    world
+        .recorder
+        .violate(Invariant::Ends, format!("{clients} clients and {faults} faults still wait; {problem:?}"));
 }
 
 async fn wait_for_every_job(sim: &Sim, client: &mut Client) {
@@ -95,65 +100,63 @@ async fn inspect(sim: &Sim, client: &mut Client) {
                 client.close(opened).await;
             }
         }
-        let Some((invariant, problem)) = sim.with(|world| world.problem(&files)) else { return };
+        let Some((invariant, problem)) = sim.with(|world| problem(world, &files)) else { return };
         if sim.now() > deadline {
-            return sim.world().violate(invariant, problem);
+            return sim.world().recorder.violate(invariant, problem);
         }
         sim.sleep(Duration::from_secs(2)).await;
     }
 }
 
-impl World {
-    fn problem(&self, files: &[StoredFile]) -> Option<(Invariant, String)> {
-        let ends = self
-            .membership_problem()
-            .or_else(|| self.unfinished_work())
-            .map(|problem| (Invariant::Ends, problem));
-        ends.or_else(|| Some((Invariant::Saved, files.iter().find_map(|file| self.missing_copy(file))?)))
-            .or_else(|| Some((Invariant::NoLeaks, self.leaked_data(files)?)))
-    }
+fn problem(world: &World, files: &[StoredFile]) -> Option<(Invariant, String)> {
+    let ends = membership_problem(world)
+        .or_else(|| unfinished_work(world))
+        .map(|problem| (Invariant::Ends, problem));
+    ends.or_else(|| Some((Invariant::Saved, files.iter().find_map(|file| missing_copy(world, file))?)))
+        .or_else(|| Some((Invariant::NoLeaks, leaked_data(world, files)?)))
+}
 
-    fn membership_problem(&self) -> Option<String> {
-        let Some((_, leader)) = self.leader() else { return Some("there is no leader".into()) };
-        let is_member =
-            |at| self.consensus(at).and_then(|it| it.id()).is_some_and(|id| leader.membership().is_voter(id));
-        let stray = self.present().find(|&at| !self.is_full_member(at) || !is_member(at));
-        stray.map(|at| format!("machine {at} is not a full member"))
-    }
+fn membership_problem(world: &World) -> Option<String> {
+    let Some((_, leader)) = world.machines.leader() else { return Some("there is no leader".into()) };
+    let is_member = |at| {
+        world.machines.consensus(at).and_then(|it| it.id()).is_some_and(|id| leader.membership().is_voter(id))
+    };
+    let stray = world.machines.present().find(|&at| !world.machines.is_full_member(at) || !is_member(at));
+    stray.map(|at| format!("machine {at} is not a full member"))
+}
 
-    fn unfinished_work(&self) -> Option<String> {
-        self.machines.iter().enumerate().find_map(|(at, machine)| {
-            let process = machine.process.as_ref()?;
-            let attempt = process.attempts.keys().next().map(|attempt| format!("attempt {attempt:?}"));
-            let request =
-                process.call_ids.values().next().map(|(_, came)| format!("a request from {came:?}"));
-            Some(format!("on machine {at}, {} has not ended", attempt.or(request)?))
-        })
-    }
+fn unfinished_work(world: &World) -> Option<String> {
+    world.machines.iter().enumerate().find_map(|(at, machine)| {
+        let process = machine.process.as_ref()?;
+        let attempt = process.attempts.keys().next().map(|attempt| format!("attempt {attempt:?}"));
+        let request = process.call_ids.values().next().map(|(_, came)| format!("a request from {came:?}"));
+        Some(format!("on machine {at}, {} has not ended", attempt.or(request)?))
+    })
+}
 
-    /// Checks that a file has all its replicas, on the holders that the manifest lists, in different failure
-    /// domains.
-    fn missing_copy(&self, file: &StoredFile) -> Option<String> {
-        let domain = |at: usize| &self.machines[at].member.failure_domain;
-        let domains = self.present().map(domain).collect::<BTreeSet<_>>().len();
-        let holders = file.holders.iter().map(|holder| self.machine_of[holder]);
-        let intact: Vec<_> = holders.filter(|&at| self.has_intact_replica(at, file.id)).map(domain).collect();
-        let is_lost = intact.is_empty() && self.history.files[&file.id].may_be_lost();
-        let is_spread = intact.iter().collect::<BTreeSet<_>>().len() == intact.len();
-        let is_whole = is_spread && intact.len() >= domains.min(COPIES.into());
-        (!is_lost && !is_whole)
-            .then(|| format!("file {} of {:?} has copies in {intact:?}", file.id, file.holders))
-    }
+/// Checks that a file has all its replicas, on the holders that the manifest lists, in different failure
+/// domains.
+fn missing_copy(world: &World, file: &StoredFile) -> Option<String> {
+    let domain = |at: usize| &world.machines[at].member.failure_domain;
+    let domains = world.machines.present().map(domain).collect::<BTreeSet<_>>().len();
+    let holders = file.holders.iter().map(|holder| world.machine_of[holder]);
+    let intact: Vec<_> =
+        holders.filter(|&at| world.machines.has_intact_replica(at, file.id)).map(domain).collect();
+    let is_lost = intact.is_empty() && world.history.files[&file.id].may_be_lost();
+    let is_spread = intact.iter().collect::<BTreeSet<_>>().len() == intact.len();
+    let is_whole = is_spread && intact.len() >= domains.min(COPIES.into());
+    (!is_lost && !is_whole)
+        .then(|| format!("file {} of {:?} has copies in {intact:?}", file.id, file.holders))
+}
 
-    fn leaked_data(&self, files: &[StoredFile]) -> Option<String> {
-        let holders: BTreeMap<FileId, _> = files.iter().map(|file| (file.id, &file.holders)).collect();
-        self.machines.iter().enumerate().find_map(|(at, machine)| {
-            let process = machine.process.as_ref()?;
-            let id = process.control.consensus().id()?;
-            let is_stray = |file: &&FileId| holders.get(file).is_none_or(|holders| !holders.contains(&id));
-            let file = machine.disk.files.keys().find(is_stray).map(|file| format!("file {file}"));
-            let run = process.runs.keys().next().map(|run| format!("run {run:?}"));
-            Some(format!("machine {at} still holds {}", file.or(run)?))
-        })
-    }
+fn leaked_data(world: &World, files: &[StoredFile]) -> Option<String> {
+    let holders: BTreeMap<FileId, _> = files.iter().map(|file| (file.id, &file.holders)).collect();
+    world.machines.iter().enumerate().find_map(|(at, machine)| {
+        let process = machine.process.as_ref()?;
+        let id = process.control.consensus().id()?;
+        let is_stray = |file: &&FileId| holders.get(file).is_none_or(|holders| !holders.contains(&id));
+        let file = machine.disk.files.keys().find(is_stray).map(|file| format!("file {file}"));
+        let run = process.runs.keys().next().map(|run| format!("run {run:?}"));
+        Some(format!("machine {at} still holds {}", file.or(run)?))
+    })
 }

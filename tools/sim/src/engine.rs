@@ -20,10 +20,10 @@ use tidewater_types::{
 
 use crate::event::{Operation, Pid};
 use crate::executor::Sim;
-use crate::machine::{Activity, Run};
-use crate::process::Reachability;
+use crate::machine::{Activity, Run, SLOWDOWN};
 use crate::workload::{self, Content};
-use crate::world::{SLOWDOWN, World};
+use crate::world::Reachability;
+use crate::world::World;
 use crate::{InjectedBug, meters, poison, slow};
 
 /// How long a connection waits without progress.
@@ -32,17 +32,6 @@ const IO_TIMEOUT: Duration = Duration::from_secs(15);
 const LOSS_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL: Duration = Duration::from_millis(100);
 const SCRUB_EVERY_MS: u64 = 20_000;
-
-impl World {
-    /// Returns whether the replica is intact. Its holder learns of corruption only through such a read.
-    fn read_copy(&mut self, at: usize, file: FileId) -> bool {
-        let is_intact = self.has_intact_replica(at, file);
-        if !is_intact && self.machines[at].disk.files.contains_key(&file) {
-            self.deliver(at, ControlEvent::FileCorrupted(file));
-        }
-        is_intact
-    }
-}
 
 pub async fn run_operation(sim: Sim, pid: Pid, operation: Operation) {
     let mut thread = WorkerThread { sim, pid, cancel: Rc::default(), is_suspended: Cell::default() };
@@ -56,7 +45,7 @@ pub async fn run_operation(sim: Sim, pid: Pid, operation: Operation) {
         Operation::Delete(files) => {
             thread.use_disk().await;
             for file in files {
-                thread.sim.world().trace(format_args!("machine {} deletes {file}", pid.at));
+                thread.sim.world().recorder.trace(format_args!("machine {} deletes {file}", pid.at));
                 thread.sim.world().delete_file(pid.at, file);
             }
         }
@@ -86,7 +75,7 @@ impl WorkerThread {
             self.sim.until(|world| world.machines[self.pid.at].full == 0).await;
         }
         let mut world = self.sim.world();
-        let write = world.process(self.pid).writing.take().expect("a write is pending");
+        let write = world.machines.process(self.pid).writing.take().expect("a write is pending");
         let bug = world.scenario.bug;
         world.machines[self.pid.at].marker.record_write(write.id(), bug);
         world.machines[self.pid.at].reported_write = Some(write.id());
@@ -100,7 +89,7 @@ impl WorkerThread {
             self.use_disk().await;
             let mut world = self.sim.world();
             let files: Vec<FileId> = world.machines[self.pid.at].disk.files.keys().copied().collect();
-            files.into_iter().for_each(|file| _ = world.read_copy(self.pid.at, file));
+            files.into_iter().for_each(|file| _ = world.read_replica(self.pid.at, file));
         }
     }
 
@@ -109,7 +98,7 @@ impl WorkerThread {
         self.use_disk().await;
         let mut world = self.sim.world();
         if source.is_ok() && world.machines[self.pid.at].full == 0 {
-            world.count("copies repaired", format_args!("{} to machine {}", file.id, self.pid.at));
+            world.recorder.count("copies repaired", format_args!("{} to machine {}", file.id, self.pid.at));
             let owner = world.history.files[&file.id].owner;
             world.store_file(self.pid.at, file.id, owner);
         }
@@ -121,19 +110,20 @@ impl WorkerThread {
         let at = self.pid.at;
         self.sim
             .world()
+            .recorder
             .trace(format_args!("machine {at} starts {job} {attempt}: {stage:?}, {ranges}, {covers}"));
         self.begin_activity(task);
         let result = self.compute(plan, task).await;
         let mut world = self.sim.world();
-        world.process(self.pid).activities.remove(&(*job, *attempt));
+        world.machines.process(self.pid).activities.remove(&(*job, *attempt));
         match &result {
-            Ok(_) => world.count("attempts sealed", format_args!("{job} {attempt}")),
-            Err(error) => {
-                world.count("attempts failed", format_args!("{job} {attempt} on machine {at}: {error}"))
-            }
+            Ok(_) => world.recorder.count("attempts sealed", format_args!("{job} {attempt}")),
+            Err(error) => world
+                .recorder
+                .count("attempts failed", format_args!("{job} {attempt} on machine {at}: {error}")),
         }
-        world.process(self.pid).attempts.remove(&(*job, *attempt));
-        world.process(self.pid).redirects.remove(&(*job, *attempt));
+        world.machines.process(self.pid).attempts.remove(&(*job, *attempt));
+        world.machines.process(self.pid).redirects.remove(&(*job, *attempt));
         world.deliver(at, ControlEvent::AttemptEnded { job: *job, attempt: *attempt, result });
     }
 
@@ -143,14 +133,14 @@ impl WorkerThread {
             task.sources.iter().map(|source| source.holder).chain(task.replica_targets.iter().copied());
         let peers = peers.filter_map(|peer| world.machine_of.get(&peer).copied());
         let peers = peers.filter(|&peer| peer != self.pid.at).collect();
-        world.process(self.pid).activities.insert((task.job, task.attempt), Activity { peers });
+        world.machines.process(self.pid).activities.insert((task.job, task.attempt), Activity { peers });
     }
 
     async fn compute(&self, plan: &JobPlan, task: &TaskDescription) -> Result<TaskOutput, TaskError> {
         let stage = plan.stage(task.stage);
         self.check_size(plan, task)?;
         self.work(plan).await?;
-        let victims = self.sim.world().victims_of(self.pid.at, plan, task);
+        let victims = poison::victims_of(&mut self.sim.world(), self.pid.at, plan, task);
         if !victims.is_empty() {
             poison::crash(&self.sim, task.job, self.pid.at, &victims);
             // This task belonged to one of the crashed processes, and is dropped when it next wakes.
@@ -185,7 +175,7 @@ impl WorkerThread {
             StageKind::Merge { exchange, level } => {
                 let shape = &plan.exchanges[exchange];
                 if task.ranges.count() * shape.merges[level].parts != shape.ranges {
-                    self.sim.world().count("merges of unequal parts", task.attempt);
+                    self.sim.world().recorder.count("merges of unequal parts", task.attempt);
                 }
             }
             StageKind::Reduce { .. } => {}
@@ -196,7 +186,7 @@ impl WorkerThread {
             stats.grouped_rows = content.rows * u64::from(plan.work_factor);
             files.push(self.save(task, content).await?);
         } else {
-            self.sim.world().process(self.pid).runs.insert((task.job, task.attempt), run);
+            self.sim.world().machines.process(self.pid).runs.insert((task.job, task.attempt), run);
         }
         Ok(TaskOutput::new(task, covers, files, stats))
     }
@@ -220,7 +210,7 @@ impl WorkerThread {
             Some(Fragment::Reduce(..)) => "fragments by hash",
             Some(Fragment::Repartition(_)) | None => return,
         };
-        self.sim.world().count(what, task.attempt);
+        self.sim.world().recorder.count(what, task.attempt);
     }
 
     async fn scan(&self, plan: &JobPlan, task: &TaskDescription) -> Result<Content, TaskError> {
@@ -231,11 +221,12 @@ impl WorkerThread {
                 continue;
             };
             self.use_disk().await;
-            let holders = self.sim.world().process(self.pid).relocated.get(id).unwrap_or(holders).clone();
-            if !self.sim.world().read_copy(self.pid.at, *id)
+            let holders =
+                self.sim.world().machines.process(self.pid).relocated.get(id).unwrap_or(holders).clone();
+            if !self.sim.world().read_replica(self.pid.at, *id)
                 && let Err(error) = self.find_copy(*id, &holders).await
             {
-                self.sim.world().record_unreadable(task.job, *id);
+                self.sim.world().checker().record_unreadable(task.job, *id);
                 return Err(error);
             }
         }
@@ -280,11 +271,12 @@ impl WorkerThread {
     ) -> Result<Option<(usize, RunSource)>, TaskError> {
         let mut requested_at = self.sim.now();
         loop {
-            let redirects = self.sim.world().process(self.pid).redirects.remove(&(task.job, task.attempt));
+            let redirects =
+                self.sim.world().machines.process(self.pid).redirects.remove(&(task.job, task.attempt));
             for moves in redirects.into_iter().flatten() {
                 self.is_suspended.set(moves.is_empty());
                 if !moves.is_empty() {
-                    self.sim.world().count("redirects followed", task.attempt);
+                    self.sim.world().recorder.count("redirects followed", task.attempt);
                     *unread = SourceList::new(unread.drain(..).collect(), 0)
                         .redirected(&moves)
                         .iter()
@@ -323,7 +315,7 @@ impl WorkerThread {
             self.sim.sleep_ms(1..20).await;
         }
         let mut world = self.sim.world();
-        let me = world.process(self.pid).control.consensus().id().expect("only members have tasks");
+        let me = world.machines.process(self.pid).control.consensus().id().expect("only members have tasks");
         world.store_file(self.pid.at, id, task.job);
         let holders = [me].into_iter().chain(task.replica_targets.iter().copied()).collect();
         Ok(StoredFile { id, size: workload::FILE_SIZE, rows: content.rows, holders })
@@ -336,7 +328,7 @@ impl WorkerThread {
             let mut is_any_silent = false;
             for &holder in holders {
                 match self.reachability(holder) {
-                    Reachability::Open(at) if self.sim.world().read_copy(at, file) => return Ok(()),
+                    Reachability::Open(at) if self.sim.world().read_replica(at, file) => return Ok(()),
                     Reachability::Silent => is_any_silent = true,
                     _ => {}
                 }
@@ -372,7 +364,7 @@ impl WorkerThread {
     /// Calls to a worker that has been declared dead, or has left, end at once.
     fn reachability(&self, peer: WorkerId) -> Reachability {
         let mut world = self.sim.world();
-        let process = world.process(self.pid);
+        let process = world.machines.process(self.pid);
         if process.dead.contains(&peer) || process.control.consensus().membership().member(peer).is_none() {
             return Reachability::Refused;
         }

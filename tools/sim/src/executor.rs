@@ -49,8 +49,8 @@ impl Sim {
                 sim.world().schedule(Duration::ZERO, SimEvent::Wake(SimTaskId(started), owner));
                 started += 1;
             }
-            if sim.world().violation.is_some() || !tasks.contains_key(&SimTaskId(0)) {
-                return sim.world().outcome();
+            if sim.world().recorder.has_violation() || !tasks.contains_key(&SimTaskId(0)) {
+                return sim.world().recorder.outcome();
             }
             let Some((id, is_orphan)) = sim.world().step() else { continue };
             let context = &mut Context::from_waker(Waker::noop());

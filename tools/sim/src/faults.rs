@@ -109,12 +109,12 @@ pub async fn inject_faults(sim: Sim, until: Duration) {
             return;
         }
         let (fault, name) = *kinds.choose(&mut sim.world().random).expect("there are some");
-        let Some(victims) = sim.world().begin_fault(fault) else { continue };
-        sim.world().count(name, format_args!("{victims:?}"));
+        let Some(victims) = begin_fault(&mut sim.world(), fault) else { continue };
+        sim.world().recorder.count(name, format_args!("{victims:?}"));
         sim.spawn(async move |sim| {
             let silenced = if fault.silences() { victims.clone() } else { Vec::new() };
             silencing(&sim, silenced, None, inject(&sim, fault, &victims)).await;
-            sim.world().end_fault(fault, &victims);
+            end_fault(&mut sim.world(), fault, &victims);
         });
     }
 }
@@ -133,117 +133,65 @@ impl Fault {
     }
 }
 
-impl World {
-    pub fn present(&self) -> impl Iterator<Item = usize> {
-        (0..self.machines.len()).filter(|&at| !self.machines[at].is_gone)
+/// Chooses the victims. Returns `None` if the fault is not allowed now.
+fn begin_fault(world: &mut World, fault: Fault) -> Option<Vec<usize>> {
+    let mut candidates: Vec<usize> = world.machines.present().collect();
+    candidates.shuffle(&mut world.random);
+    if let Some((leader, _)) = world.machines.leader()
+        && world.chance(0.4)
+    {
+        candidates.sort_by_key(|&at| at != leader);
     }
+    // A new worker may not be a voter yet, and a draining worker may soon stop being one.
+    let voters = world.scenario.workers.min(candidates.len() - usize::from(world.faults.is_losing_state));
+    let minority = if fault == Fault::PermanentLoss { world.scenario.workers - 1 } else { voters - 1 } / 2;
+    let room = match (world.scenario.profile, fault) {
+        (_, Fault::Blackout | Fault::OldDiskInQuorum) => candidates.len(),
+        (FaultProfile::MajorityFaults, Fault::EmptyDisk) => minority,
+        (FaultProfile::MajorityFaults, _) => candidates.len() - 1,
+        _ => minority.saturating_sub(world.faults.victims.len()),
+    };
+    let count = match fault {
+        _ if room == 0 || (fault.loses_state() && world.faults.is_losing_state) => return None,
+        Fault::Drain if candidates.len() <= 3 || world.scenario.racks.is_some() => return None,
+        Fault::Blackout | Fault::OldDiskInQuorum => room,
+        Fault::OldDisk | Fault::Drain | Fault::Join | Fault::CorruptReplica | Fault::UnreliableNetwork => 1,
+        _ => *[1, 1, room, world.random.random_range(1..=room)].choose(&mut world.random)?,
+    };
+    candidates.truncate(count);
+    candidates.iter().for_each(|&at| *world.faults.victims.entry(at).or_default() += 1);
+    world.faults.active += 1;
+    world.faults.is_losing_state |= fault.loses_state();
+    Some(candidates)
+}
 
-    /// Whether a majority may have been unavailable, in which case a refusal or a failure is allowed.
-    pub fn may_have_lost_majority(&self) -> bool {
-        self.scenario.profile == FaultProfile::MajorityFaults && !self.faults.are_over
+fn end_fault(world: &mut World, fault: Fault, victims: &[usize]) {
+    world.recorder.trace(format_args!("over: {fault:?} of {victims:?}"));
+    world.faults.active -= 1;
+    world.faults.is_losing_state &= !fault.loses_state();
+    if fault != Fault::PermanentLoss {
+        victims.iter().for_each(|at| _ = world.faults.victims.entry(*at).and_modify(|count| *count -= 1));
+        world.faults.victims.retain(|_, count| *count > 0);
     }
+}
 
-    /// Whether a fault may have kept this worker from answering any of the leaders since `time`.
-    pub fn was_silenced_since(&self, worker: WorkerId, time: Duration) -> bool {
-        let (at, leader) = (self.machine_of[&worker], self.leader().map(|(at, _)| at));
-        // A leader can decide something that only its successor commits.
-        let replaced_since = self.elections.windows(2).filter(|pair| pair[1].0 > time).map(|pair| pair[0].1);
-        self.scenario.poison.is_some()
-            || self.faults.silences.iter().any(|Silence { silenced, towards, ended }| {
-                let is_felt = towards.as_ref().zip(leader).is_none_or(|(deaf, leader)| {
-                    replaced_since.clone().chain([leader]).any(|it| deaf.contains(&it))
-                });
-                is_felt && silenced.contains(&at) && ended.is_none_or(|ended| ended > time)
-            })
-    }
+fn all_but(world: &World, victims: &[usize]) -> Vec<usize> {
+    let victims: BTreeSet<_> = victims.iter().collect();
+    world.machines.present().filter(|at| !victims.contains(at)).collect()
+}
 
-    /// If the only faults are permanent losses, no other worker may be declared dead.
-    pub fn check_death(&mut self, worker: WorkerId) {
-        let is_clear = matches!(self.scenario.profile, FaultProfile::NoFaults | FaultProfile::BadNight);
-        if is_clear && self.scenario.poison.is_none() && !self.machines[self.machine_of[&worker]].is_gone {
-            self.violate(Invariant::Ends, format!("{worker} is healthy, and was declared dead"));
-        }
+fn corrupt_replica(world: &mut World, at: usize) {
+    let vanishes = world.chance(0.3);
+    let machine = &mut world.machines[at];
+    let is_awake = machine.process.as_ref().is_none_or(|process| process.paused.is_none());
+    let intact = machine.disk.files.iter_mut().filter(|(_, copy)| copy.is_intact);
+    let Some((&file, copy)) = intact.choose(&mut world.random) else { return };
+    copy.is_intact = false;
+    if vanishes && is_awake {
+        machine.disk.files.remove(&file);
+        world.deliver(at, ControlEvent::FileDeleted(file));
     }
-
-    /// Chooses the victims. Returns `None` if the fault is not allowed now.
-    fn begin_fault(&mut self, fault: Fault) -> Option<Vec<usize>> {
-        let mut candidates: Vec<usize> = self.present().collect();
-        candidates.shuffle(&mut self.random);
-        if let Some((leader, _)) = self.leader()
-            && self.chance(0.4)
-        {
-            candidates.sort_by_key(|&at| at != leader);
-        }
-        // A new worker may not be a voter yet, and a draining worker may soon stop being one.
-        let voters = self.scenario.workers.min(candidates.len() - usize::from(self.faults.is_losing_state));
-        let minority = if fault == Fault::PermanentLoss { self.scenario.workers - 1 } else { voters - 1 } / 2;
-        let room = match (self.scenario.profile, fault) {
-            (_, Fault::Blackout | Fault::OldDiskInQuorum) => candidates.len(),
-            (FaultProfile::MajorityFaults, Fault::EmptyDisk) => minority,
-            (FaultProfile::MajorityFaults, _) => candidates.len() - 1,
-            _ => minority.saturating_sub(self.faults.victims.len()),
-        };
-        let count = match fault {
-            _ if room == 0 || (fault.loses_state() && self.faults.is_losing_state) => return None,
-            Fault::Drain if candidates.len() <= 3 || self.scenario.racks.is_some() => return None,
-            Fault::Blackout | Fault::OldDiskInQuorum => room,
-            Fault::OldDisk
-            | Fault::Drain
-            | Fault::Join
-            | Fault::CorruptReplica
-            | Fault::UnreliableNetwork => 1,
-            _ => *[1, 1, room, self.random.random_range(1..=room)].choose(&mut self.random)?,
-        };
-        candidates.truncate(count);
-        candidates.iter().for_each(|&at| *self.faults.victims.entry(at).or_default() += 1);
-        self.faults.active += 1;
-        self.faults.is_losing_state |= fault.loses_state();
-        Some(candidates)
-    }
-
-    fn end_fault(&mut self, fault: Fault, victims: &[usize]) {
-        self.trace(format_args!("over: {fault:?} of {victims:?}"));
-        self.faults.active -= 1;
-        self.faults.is_losing_state &= !fault.loses_state();
-        if fault != Fault::PermanentLoss {
-            victims.iter().for_each(|at| _ = self.faults.victims.entry(*at).and_modify(|count| *count -= 1));
-            self.faults.victims.retain(|_, count| *count > 0);
-        }
-    }
-
-    /// Cuts the links, and returns the keys with which to heal them.
-    fn cut(&mut self, senders: &[usize], receivers: &[usize], both_ways: bool) -> Vec<u64> {
-        let ends = [(senders, receivers), (receivers, senders)];
-        let mut cut = |(from, to): &(&[usize], &[usize])| {
-            let key = self.next_serial();
-            self.network.cuts.insert(key, (from.iter().copied().collect(), to.iter().copied().collect()));
-            key
-        };
-        ends[..=usize::from(both_ways)].iter().map(&mut cut).collect()
-    }
-
-    fn heal(&mut self, cuts: &[u64]) {
-        self.network.cuts.retain(|key, _| !cuts.contains(key));
-    }
-
-    fn all_but(&self, victims: &[usize]) -> Vec<usize> {
-        let victims: BTreeSet<_> = victims.iter().collect();
-        self.present().filter(|at| !victims.contains(at)).collect()
-    }
-
-    fn corrupt_replica(&mut self, at: usize) {
-        let vanishes = self.chance(0.3);
-        let machine = &mut self.machines[at];
-        let is_awake = machine.process.as_ref().is_none_or(|process| process.paused.is_none());
-        let intact = machine.disk.files.iter_mut().filter(|(_, copy)| copy.is_intact);
-        let Some((&file, copy)) = intact.choose(&mut self.random) else { return };
-        copy.is_intact = false;
-        if vanishes && is_awake {
-            machine.disk.files.remove(&file);
-            self.deliver(at, ControlEvent::FileDeleted(file));
-        }
-        self.record_replica_loss(file);
-    }
+    world.checker().record_replica_loss(file);
 }
 
 async fn silencing(
@@ -294,7 +242,7 @@ async fn inject(sim: &Sim, fault: Fault, victims: &[usize]) {
         Fault::LostRuns => each(&|World { machines, random, .. }, at| {
             machines[at].process.iter_mut().for_each(|process| process.runs.retain(|_, _| random.random()));
         }),
-        Fault::CorruptReplica => each(&World::corrupt_replica),
+        Fault::CorruptReplica => each(&corrupt_replica),
         Fault::EmptyDisk | Fault::PermanentLoss => {
             each(&|world, at| {
                 world.cut_power(at);
@@ -328,17 +276,17 @@ async fn inject(sim: &Sim, fault: Fault, victims: &[usize]) {
 /// Asks workers to stop, and kills those that are still running when a supervisor would.
 async fn stop(sim: &Sim, victims: &[usize]) {
     let grace_ms = sim.world().random.random_range(0..8000);
-    let pids: Vec<_> = sim.with(|world| victims.iter().filter_map(|&at| world.pid(at)).collect());
+    let pids: Vec<_> = sim.with(|world| victims.iter().filter_map(|&at| world.machines.pid(at)).collect());
     for &pid in &pids {
-        if sim.world().process(pid).paused.is_none() {
+        if sim.world().machines.process(pid).paused.is_none() {
             sim.world().deliver(pid.at, ControlEvent::Stop { grace: Duration::from_millis(grace_ms) });
         }
     }
     sim.sleep_ms(grace_ms + 1200..grace_ms + 1300).await;
     let world = &mut *sim.world();
     for pid in pids {
-        if world.pid(pid.at) == Some(pid) {
-            world.count("workers killed after their grace", pid.at);
+        if world.machines.pid(pid.at) == Some(pid) {
+            world.recorder.count("workers killed after their grace", pid.at);
             world.kill(pid.at);
         }
     }
@@ -364,7 +312,10 @@ async fn restart(sim: &Sim, victims: &[usize]) {
 }
 
 async fn catch_up(sim: &Sim, victims: &[usize]) {
-    sim.until(|world| victims.iter().all(|&at| world.is_full_member(at) || world.machines[at].is_gone)).await;
+    sim.until(|world| {
+        victims.iter().all(|&at| world.machines.is_full_member(at) || world.machines[at].is_gone)
+    })
+    .await;
 }
 
 /// An earlier state of a disk, with the restart marker of its machine at that time.
@@ -389,7 +340,7 @@ async fn back_up(sim: &Sim, at: usize) -> Backup {
             let joiners: Vec<usize> = (0..count).map(|_| sim.world().add_machine()).collect();
             restart(sim, &joiners).await;
             catch_up(sim, &joiners).await;
-            sim.world().count("joins while a copy ran", at);
+            sim.world().recorder.count("joins while a copy ran", at);
         }
     }
     backup
@@ -411,7 +362,7 @@ fn restore(sim: &Sim, at: usize, Backup(disk, marker): Backup) {
         machine.is_disk_old &= machine.may_have_voted;
     }
     if machine.is_disk_old {
-        world.count("disks that had forgotten something", at);
+        world.recorder.count("disks that had forgotten something", at);
     }
     world.swap_disk(at, disk);
     world.start(at);
@@ -432,20 +383,20 @@ async fn degrade(sim: &Sim, victims: &[usize], condition: fn(&mut Machine) -> &m
 }
 
 async fn partition(sim: &Sim, fault: Fault, victims: &[usize]) {
-    let (cuts, others) = {
+    let (cut, others) = {
         let world = &mut *sim.world();
-        let mut others = world.all_but(victims);
+        let mut others = all_but(world, victims);
         if fault == Fault::BrokenLinks {
             others.retain(|_| world.random.random());
         }
         let (senders, receivers) = if world.chance(0.5) { (victims, &*others) } else { (&*others, victims) };
         let both_ways = fault == Fault::Partition || (fault == Fault::BrokenLinks && world.chance(0.5));
-        (world.cut(senders, receivers, both_ways), others)
+        (world.network.cut(senders, receivers, both_ways), others)
     };
     // A leader keeps its majority when only some of its links break, and loses the workers at their ends.
     let far_ends = if fault == Fault::BrokenLinks { others } else { Vec::new() };
     silencing(sim, far_ends, Some(victims.to_vec()), wait_fault_duration(sim)).await;
-    sim.world().heal(&cuts);
+    sim.world().network.heal(cut);
 }
 
 /// Checks that every worker soon learns of these deaths. An operator may then remove one of the dead workers.
@@ -453,7 +404,7 @@ async fn check_deaths_are_announced(sim: &Sim, victims: &[usize]) {
     let machine_of = sim.world().machine_of.clone();
     let dead: Vec<WorkerId> =
         machine_of.into_iter().filter(|(_, at)| victims.contains(at)).map(|(id, _)| id).collect();
-    let term = |world: &World| world.leader().map(|(_, leader)| leader.term());
+    let term = |world: &World| world.machines.leader().map(|(_, leader)| leader.term());
     loop {
         sim.until(|world| term(world).is_some()).await;
         let before = sim.with(term);
@@ -464,12 +415,12 @@ async fn check_deaths_are_announced(sim: &Sim, victims: &[usize]) {
     }
     let knows = |process: &Process| dead.iter().all(|id| process.dead.contains(id));
     if !sim.with(|world| world.machines.iter().flat_map(|machine| &machine.process).all(knows)) {
-        sim.world().violate(Invariant::Ends, format!("not everyone has heard that {dead:?} died"));
+        sim.world().recorder.violate(Invariant::Ends, format!("not everyone has heard that {dead:?} died"));
     }
     if sim.chance(0.3)
         && Client::new(sim.clone()).request(ClientRequest::Remove(dead[0])).await == ClientReply::Done
     {
-        sim.world().count("dead workers removed", dead[0]);
+        sim.world().recorder.count("dead workers removed", dead[0]);
     }
 }
 
@@ -483,20 +434,22 @@ async fn old_disk_in_quorum(sim: &Sim, machines: &[usize]) {
     machines.insert(machines.len().div_ceil(2), link);
     let (witnesses, rest) = machines.split_at(machines.len() / 2);
     let laggards = &rest[1..];
-    let cuts = sim.world().cut(laggards, &machines[..=witnesses.len()], true);
+    let cut = sim.world().network.cut(laggards, &machines[..=witnesses.len()], true);
     sim.sleep_ms(3000..8000).await;
-    sim.world().heal(&cuts);
-    let cuts = sim.world().cut(witnesses, rest, true);
+    sim.world().network.heal(cut);
+    let cut = sim.world().network.cut(witnesses, rest, true);
     restore(sim, link, backup);
     sim.sleep_ms(5000..20_000).await;
-    sim.world().heal(&cuts);
+    sim.world().network.heal(cut);
     catch_up(sim, &[link]).await;
 }
 
 async fn drain(sim: &Sim, at: usize) {
-    let Some(id) = sim.world().consensus(at).and_then(|consensus| consensus.id()) else { return };
+    let Some(id) = sim.world().machines.consensus(at).and_then(|consensus| consensus.id()) else { return };
     if Client::new(sim.clone()).request(ClientRequest::Drain(id)).await == ClientReply::Done {
-        sim.until(|world| world.consensus(at).map_or(world.machines[at].is_gone, |it| it.id() != Some(id)))
-            .await;
+        sim.until(|world| {
+            world.machines.consensus(at).map_or(world.machines[at].is_gone, |it| it.id() != Some(id))
+        })
+        .await;
     }
 }

@@ -4,13 +4,14 @@
 //! Each worker runs the real [`tidewater_control::ControlPlane`], and so the real consensus and scheduler.
 //! The rest of the worker's process and its environment are models:
 //!
-//! - `machine`, `process` and `network` model the machines, their processes and their links. `world` holds them.
+//! - `machine` and `network` model the machines and their links. `world` runs the processes on them.
 //! - `marker` models the restart marker.
 //! - `engine` runs attempts on runs with checkable contents, and stores files.
 //! - `clients` submit, retry, cancel, upload, read and drop.
 //! - `faults` crashes, pauses, partitions, wipes and corrupts, and `poison` makes tasks crash their workers.
 //! - `slow` slows down processors, disks and links, and `meters` derives each worker's load from its attempts.
 //! - `history` records what clients were told, and `checks` holds that against the invariants.
+//! - `recorder` keeps the trace, the counts and the first violation.
 //! - `driver` runs one scenario, from the start of the cluster to a last inspection of every disk.
 //!
 //! The checks do not rely on the cluster's own reports. They compare results with a reference, and count
@@ -33,7 +34,7 @@ mod marker;
 mod meters;
 mod network;
 mod poison;
-mod process;
+mod recorder;
 mod scenario;
 mod slow;
 mod workload;

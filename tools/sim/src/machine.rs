@@ -1,13 +1,14 @@
-//! A machine, its disk, and the worker's process on it.
+//! The machines, each with its disk and its worker's process.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_consensus::{LogWrite, PersistentState, WriteId};
+use tidewater_consensus::{Consensus, LogWrite, PersistentState, WriteId};
 use tidewater_control::{CallId, ControlPlane, CrashCause};
 use tidewater_types::{
     AttemptId, Coverage, FileId, HashRanges, JobId, Member, Resource, RunRedirect, WorkerId,
@@ -16,6 +17,98 @@ use tidewater_types::{
 use crate::event::{Call, Pid, SimEvent};
 use crate::marker::Marker;
 use crate::workload::Content;
+
+/// A slow resource is this many times slower than a healthy one.
+pub const SLOWDOWN: u64 = 10;
+const BASE_RATE: u64 = 1 << 20;
+
+/// Every machine that the cluster has had. A machine's address is its index.
+#[derive(Default)]
+pub struct Machines(Vec<Machine>);
+
+impl Deref for Machines {
+    type Target = [Machine];
+
+    fn deref(&self) -> &[Machine] {
+        &self.0
+    }
+}
+
+impl DerefMut for Machines {
+    fn deref_mut(&mut self) -> &mut [Machine] {
+        &mut self.0
+    }
+}
+
+impl Machines {
+    pub fn add(&mut self, member: Member) {
+        self.0.push(Machine {
+            member,
+            process: None,
+            disk: Disk::default(),
+            marker: Marker::default(),
+            reported_write: None,
+            may_have_voted: false,
+            is_disk_old: false,
+            is_off: true,
+            is_gone: false,
+            hung: 0,
+            full: 0,
+            slow: 0,
+            slow_resource: None,
+            crash: None,
+            unsynced: Vec::new(),
+        });
+    }
+
+    pub fn present(&self) -> impl Iterator<Item = usize> {
+        (0..self.len()).filter(|&at| !self[at].is_gone)
+    }
+
+    pub fn pid(&self, at: usize) -> Option<Pid> {
+        self[at].process.as_ref().map(|process| process.pid)
+    }
+
+    pub fn process(&mut self, pid: Pid) -> &mut Process {
+        self[pid.at].process.as_mut().expect("the tasks of a process end with it")
+    }
+
+    pub fn consensus(&self, at: usize) -> Option<&Consensus> {
+        Some(self[at].process.as_ref()?.control.consensus())
+    }
+
+    /// Returns the leader with the latest term, if several believe that they lead.
+    pub fn leader(&self) -> Option<(usize, &Consensus)> {
+        let all = (0..self.len()).filter_map(|at| Some((at, self.consensus(at)?)));
+        all.filter(|(_, it)| it.leader().is_some() && it.leader() == it.id()).max_by_key(|(_, it)| it.term())
+    }
+
+    /// Whether a machine is a voter that has caught up, both in its own view and on its own disk.
+    pub fn is_full_member(&self, at: usize) -> bool {
+        self[at].process.as_ref().is_some_and(|process| {
+            let (consensus, membership) =
+                (process.control.consensus(), process.control.consensus().membership());
+            let votes = membership.is_stable() && consensus.id().is_some_and(|id| membership.is_voter(id));
+            votes && consensus.is_caught_up() && process.writing.is_none()
+        })
+    }
+
+    pub fn has_intact_replica(&self, at: usize, file: FileId) -> bool {
+        self[at].disk.files.get(&file).is_some_and(|copy| copy.is_intact)
+    }
+
+    /// Counts the failure domains in which a file has an intact replica.
+    pub fn domains_of(&self, file: FileId) -> usize {
+        let holders = (0..self.len()).filter(|&at| self.has_intact_replica(at, file));
+        holders.map(|at| &self[at].member.failure_domain).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Returns the rate at which a resource can work now. Healthy machines differ twofold.
+    pub fn capacity_of(&self, at: usize, resource: Resource) -> u64 {
+        let healthy = BASE_RATE * (1 + at as u64 % 2);
+        if self[at].slow_resource == Some(resource) { healthy / SLOWDOWN } else { healthy }
+    }
+}
 
 pub struct Machine {
     pub member: Member,

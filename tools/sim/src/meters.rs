@@ -80,7 +80,7 @@ fn activities(world: &World) -> impl Iterator<Item = (usize, &Activity)> {
 impl Window {
     fn sample(&mut self, world: &World, at: usize) {
         let slots = f64::from(tidewater_memory::slots(&world.machines[at].member));
-        let link = world.capacity_of(at, Resource::Link) as f64;
+        let link = world.machines.capacity_of(at, Resource::Link) as f64;
         let mut now = Self::default();
         for (reader, activity) in activities(world) {
             let bottleneck = bottleneck(world, reader, activity);
@@ -113,7 +113,7 @@ impl Window {
 
     fn into_load(self, world: &mut World, at: usize) -> WorkerLoad {
         let mut utilization = |resource, busy: f64, min_busy: f64| {
-            let rate = world.capacity_of(at, resource) * world.random.random_range(60..=100) / 100;
+            let rate = world.machines.capacity_of(at, resource) * world.random.random_range(60..=100) / 100;
             Utilization {
                 busy_percent: (100.0 * busy).round() as u8,
                 rate: (busy >= min_busy).then_some(rate),
@@ -126,7 +126,7 @@ impl Window {
             disk: utilization(Resource::Disk, self.disk, 0.02),
             inbound: utilization(Resource::Link, self.inbound, 0.02),
             sent_bytes_per_second: self.sent_bytes_per_second as u64,
-            awaited_peer: awaited.and_then(|peer| world.consensus(peer)?.id()),
+            awaited_peer: awaited.and_then(|peer| world.machines.consensus(peer)?.id()),
             ..WorkerLoad::default()
         }
     }

@@ -41,9 +41,9 @@ pub async fn slow_down(sim: Sim, extent: SlowResources, until: Duration) {
         sim.sleep_ms(0..3000).await;
         let resources = [Resource::Processor, Resource::Disk, Resource::Link];
         let resource = *resources.choose(&mut sim.world().random).expect("there are some");
-        let victims = sim.world().choose_slow_machines(extent);
+        let victims = choose_slow_machines(&mut sim.world(), extent);
         victims.iter().for_each(|&at| sim.world().machines[at].slow_resource = Some(resource));
-        sim.world().count("slow resources", format_args!("the {resource} of {victims:?}"));
+        sim.world().recorder.count("slow resources", format_args!("the {resource} of {victims:?}"));
         let is_calm = sim.with(|world| world.scenario.profile == FaultProfile::NoFaults);
         if is_calm {
             let expected = (extent == SlowResources::OneMachineAtATime).then(|| (victims[0], resource));
@@ -66,21 +66,22 @@ pub async fn slow_down(sim: Sim, extent: SlowResources, until: Duration) {
 }
 
 async fn check_detection(sim: &Sim, expected: Option<(usize, Resource)>) {
-    let leader = |world: &World| world.leader().map(|(at, _)| at);
+    let leader = |world: &World| world.machines.leader().map(|(at, _)| at);
     let leader_before = sim.with(leader);
     sim.sleep(DETECTION_BOUND).await;
     let Some(named) = slow_machines(sim).await else { return };
     let mut world = sim.world();
     if named != Vec::from_iter(expected) {
         return world
+            .recorder
             .violate(Invariant::Ends, format!("{named:?} were reported as slow, and not {expected:?}"));
     }
     let Some((at, resource)) = expected else { return };
-    world.count(found_label(resource), at);
+    world.recorder.count(found_label(resource), at);
     if leader(&world) == Some(at) {
-        world.violate(Invariant::Ends, format!("machine {at} is slow, and still leads"));
+        world.recorder.violate(Invariant::Ends, format!("machine {at} is slow, and still leads"));
     } else if leader_before == Some(at) {
-        world.count("slow leaders replaced", at);
+        world.recorder.count("slow leaders replaced", at);
     }
 }
 
@@ -93,18 +94,20 @@ async fn watch_detection(sim: &Sim, expected: (usize, Resource)) {
         let named = slow_machines(sim).await.unwrap_or_default();
         let world = &mut *sim.world();
         if named == [expected] {
-            return world.count(found_label(expected.1), expected.0);
+            return world.recorder.count(found_label(expected.1), expected.0);
         } else if !named.is_empty() {
             return world
+                .recorder
                 .violate(Invariant::Ends, format!("{named:?} were reported as slow, and not {expected:?}"));
         } else if !meters::is_saturated(world, expected) {
             unsaturated_at = world.now;
         } else if world.now > unsaturated_at + DETECTION_BOUND {
             return world
+                .recorder
                 .violate(Invariant::Ends, format!("{expected:?} is saturated, and not reported as slow"));
         }
     }
-    sim.world().count("slow resources used too little to be named", expected.0);
+    sim.world().recorder.count("slow resources used too little to be named", expected.0);
 }
 
 fn found_label(resource: Resource) -> &'static str {
@@ -119,7 +122,10 @@ async fn check_recovery(sim: &Sim) {
     let deadline = sim.now() + RECOVERY_BOUND;
     while slow_machines(sim).await.is_none_or(|named| !named.is_empty()) {
         if sim.now() > deadline {
-            return sim.world().violate(Invariant::Ends, "a worker that has recovered is still slow".into());
+            return sim
+                .world()
+                .recorder
+                .violate(Invariant::Ends, "a worker that has recovered is still slow".into());
         }
         sim.sleep(Duration::from_secs(1)).await;
     }
@@ -138,7 +144,7 @@ pub async fn measure_load(sim: &Sim, pid: Pid) {
         sim.sleep(WINDOW).await;
         let now = sim.now();
         let mut world = sim.world();
-        let load = world.load_of(pid.at, now);
+        let load = load_of(&mut world, pid.at, now);
         world.deliver(pid.at, ControlEvent::Load(load));
     }
 }
@@ -146,62 +152,60 @@ pub async fn measure_load(sim: &Sim, pid: Pid) {
 pub async fn probe(sim: &Sim, pid: Pid, probe: &ResourceProbe) {
     sim.sleep(WINDOW).await;
     let mut world = sim.world();
-    let capacity = world.capacity_of(pid.at, probe.metric.resource());
+    let capacity = world.machines.capacity_of(pid.at, probe.metric.resource());
     let rate = (capacity * world.random.random_range(90..=100) / 100).min(probe.max_rate);
     world.deliver(pid.at, ControlEvent::ProbeEnded { rate });
 }
 
-impl World {
-    fn choose_slow_machines(&mut self, extent: SlowResources) -> Vec<usize> {
-        let present: Vec<usize> = self.present().collect();
-        let leader = self.leader().map(|(at, _)| at);
-        match extent {
-            SlowResources::Everywhere => present,
-            SlowResources::OneMachineAtATime => {
-                let leader = leader.filter(|_| self.chance(0.4));
-                Vec::from_iter(leader.or_else(|| present.into_iter().choose(&mut self.random)))
-            }
+fn choose_slow_machines(world: &mut World, extent: SlowResources) -> Vec<usize> {
+    let present: Vec<usize> = world.machines.present().collect();
+    let leader = world.machines.leader().map(|(at, _)| at);
+    match extent {
+        SlowResources::Everywhere => present,
+        SlowResources::OneMachineAtATime => {
+            let leader = leader.filter(|_| world.chance(0.4));
+            Vec::from_iter(leader.or_else(|| present.into_iter().choose(&mut world.random)))
         }
     }
+}
 
-    fn load_of(&mut self, at: usize, now: Duration) -> WorkerLoad {
-        let period = now.as_millis() / QUEUE_PERIOD.as_millis();
-        let present: Vec<usize> = self.present().collect();
-        let slow: Vec<usize> =
-            present.iter().copied().filter(|&it| self.machines[it].slow_resource.is_some()).collect();
-        let is_overloaded = slow.len() == present.len();
-        let own = self.machines[at].slow_resource;
-        let bottleneck = match slow[..] {
-            _ if is_overloaded => Some(present[hash(period) as usize % present.len()]),
-            [only] => Some(only).filter(|&it| self.machines[it].slow_resource == Some(Resource::Link)),
-            _ => None,
-        };
-        let is_short_of_its_share = is_overloaded && hash((at, period)).is_multiple_of(8);
-        let mut usage = |resource, busy_percent: u8| {
-            let share = if is_short_of_its_share && own == Some(resource) { 5..=20 } else { 60..=100 };
-            let rate = self.capacity_of(at, resource) * self.random.random_range(share) / 100;
-            Utilization { busy_percent, rate: Some(rate), throughput: rate * u64::from(busy_percent) / 100 }
-        };
-        let processor = usage(Resource::Processor, if own == Some(Resource::Disk) { 20 } else { 100 });
-        let disk = usage(Resource::Disk, if own == Some(Resource::Disk) { 100 } else { 60 });
-        let inbound = usage(Resource::Link, if is_overloaded { 100 } else { 30 });
-        let is_bottleneck = bottleneck == Some(at);
-        WorkerLoad {
-            processor,
-            disk,
-            inbound: if bottleneck.is_some() && !is_overloaded { Utilization::default() } else { inbound },
-            sent_bytes_per_second: if is_bottleneck {
-                self.capacity_of(at, Resource::Link)
-            } else {
-                inbound.throughput
-            },
-            awaited_peer: self
-                .machine_of
-                .iter()
-                .rfind(|&(_, &home)| !is_bottleneck && bottleneck == Some(home))
-                .map(|(&id, _)| id),
-            ..WorkerLoad::default()
-        }
+fn load_of(world: &mut World, at: usize, now: Duration) -> WorkerLoad {
+    let period = now.as_millis() / QUEUE_PERIOD.as_millis();
+    let present: Vec<usize> = world.machines.present().collect();
+    let slow: Vec<usize> =
+        present.iter().copied().filter(|&it| world.machines[it].slow_resource.is_some()).collect();
+    let is_overloaded = slow.len() == present.len();
+    let own = world.machines[at].slow_resource;
+    let bottleneck = match slow[..] {
+        _ if is_overloaded => Some(present[hash(period) as usize % present.len()]),
+        [only] => Some(only).filter(|&it| world.machines[it].slow_resource == Some(Resource::Link)),
+        _ => None,
+    };
+    let is_short_of_its_share = is_overloaded && hash((at, period)).is_multiple_of(8);
+    let mut usage = |resource, busy_percent: u8| {
+        let share = if is_short_of_its_share && own == Some(resource) { 5..=20 } else { 60..=100 };
+        let rate = world.machines.capacity_of(at, resource) * world.random.random_range(share) / 100;
+        Utilization { busy_percent, rate: Some(rate), throughput: rate * u64::from(busy_percent) / 100 }
+    };
+    let processor = usage(Resource::Processor, if own == Some(Resource::Disk) { 20 } else { 100 });
+    let disk = usage(Resource::Disk, if own == Some(Resource::Disk) { 100 } else { 60 });
+    let inbound = usage(Resource::Link, if is_overloaded { 100 } else { 30 });
+    let is_bottleneck = bottleneck == Some(at);
+    WorkerLoad {
+        processor,
+        disk,
+        inbound: if bottleneck.is_some() && !is_overloaded { Utilization::default() } else { inbound },
+        sent_bytes_per_second: if is_bottleneck {
+            world.machines.capacity_of(at, Resource::Link)
+        } else {
+            inbound.throughput
+        },
+        awaited_peer: world
+            .machine_of
+            .iter()
+            .rfind(|&(_, &home)| !is_bottleneck && bottleneck == Some(home))
+            .map(|(&id, _)| id),
+        ..WorkerLoad::default()
     }
 }
 
