@@ -74,7 +74,7 @@ async fn run_query(
     let planning = async {
         let environment = QueryEnvironment::unrestricted(tables);
         let mut query = CheckedQuery::check(sql, environment, Planner::new(PLANNER_LIMITS)).await?;
-        query.advance(&client, &options).await
+        query.advance(client, &options).await
     };
     let QueryStep::FinalJob(prepared) = interrupts.guard(planning).await? else {
         unreachable!("each of the demo's queries is one job");
