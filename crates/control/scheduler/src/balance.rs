@@ -81,9 +81,9 @@ impl LoadBalancer {
         let &OverloadedGroup { stage, group, is_open } = overloaded;
         let target = &execution.graph[stage].groups[group];
         // Its members must serve whatever is read, so more remote workers would gain nothing.
-        let is_full = stage > 0 && !is_open && target.remote_slots >= target.slots;
+        let is_full = stage > 0 && !is_open && target.remote_slots() >= target.slots();
         if is_full
-            || target.ready <= target.remote_slots
+            || target.ready() <= target.remote_slots()
             || !needs_remote_workers(execution, stage, group, now)
         {
             return false;
@@ -110,7 +110,7 @@ impl LoadBalancer {
         let worker = &execution.workers[worker];
         let stage = &execution.graph[usize::from(membership.stage)];
         let group = execution.graph.group(membership);
-        if stage.is_map() || group.running == 0 || self.median_received < MIN_BYTES_TO_BALANCE.0 {
+        if stage.is_map() || group.running() == 0 || self.median_received < MIN_BYTES_TO_BALANCE.0 {
             return false;
         }
         let range_bytes = stage.input_bytes(stage.shape().tasks_of(membership.group).start) as f64;
@@ -153,7 +153,7 @@ pub fn is_throttled(execution: &Execution, stage: usize, group: usize) -> bool {
     let column = &stage.groups[group];
     !(stage.is_map() || stage.is_merge())
         && execution.attempts.iter().next().is_some_and(|(task, ..)| task.stage == 0)
-        && 3 * column.running > column.slots
+        && 3 * column.running() > column.slots()
         && column.workers().any(|worker| execution.attempts.runs_stage(worker, 0))
 }
 
@@ -166,7 +166,7 @@ fn wake_workers_with_tasks(execution: &mut Execution, now: Duration) {
     for index in execution.workers.all() {
         let worker = &execution.workers[index];
         let is_assigned = worker.remote_group().is_some() || !worker.pinned.is_empty();
-        let has_ready_tasks = |&membership: &Membership| execution.graph.group(membership).ready > 0;
+        let has_ready_tasks = |&membership: &Membership| execution.graph.group(membership).ready() > 0;
         if worker.is_idle() && (is_assigned || worker.memberships().iter().any(has_ready_tasks)) {
             execution.wake(index, now);
         }
@@ -177,14 +177,14 @@ fn wake_workers_with_tasks(execution: &mut Execution, now: Duration) {
 fn has_finished_stage(execution: &Execution, worker: WorkerIdx, stage: usize) -> bool {
     let tasks = &execution.graph[stage];
     let is_finished =
-        |group: usize| tasks.batches().get(group).is_none_or(|it| it.wanted <= tasks.groups[group].running);
+        |group: usize| tasks.batches().get(group).is_none_or(|it| it.wanted <= tasks.groups[group].running());
     execution.workers[worker].memberships_in(stage).all(|membership| is_finished(membership.group as usize))
 }
 
 fn needs_remote_workers(execution: &Execution, stage: usize, group: usize, now: Duration) -> bool {
     let tasks = &execution.graph[stage];
     let target = &tasks.groups[group];
-    if target.ready == 0 || is_throttled(execution, stage, group) {
+    if target.ready() == 0 || is_throttled(execution, stage, group) {
         return false;
     }
     let is_behind = |worker| {

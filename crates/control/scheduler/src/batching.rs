@@ -50,13 +50,14 @@ fn add_to_open_batch(execution: &mut Execution, task: TaskId, run_bytes: u64, no
     let group = reading_group(execution, task);
     let holder = execution.graph.record(task).holder;
     let stage = &mut execution.graph[next];
-    let part = stage.groups[group].part;
+    let part = stage.groups[group].part();
     let set = stage.shape().source_set_of(holder);
     let batch = stage.open_batch(group, set);
     execution.graph.join_batch(task, batch, run_bytes);
     let stage = &execution.graph[next];
     if stage.is_fully_batched(part) {
-        let open: Vec<_> = stage.open_batches().filter(|&(row, _)| stage.groups[row].part == part).collect();
+        let open: Vec<_> =
+            stage.open_batches().filter(|&(row, _)| stage.groups[row].part() == part).collect();
         open.into_iter().for_each(|(row, set)| close_batch(execution, next, row, set, now));
     } else if stage.batch(batch).pieces >= stage.shape().batch_pieces
         || expects_no_input(execution, next, group, set)
@@ -71,7 +72,7 @@ fn reading_group(execution: &Execution, task: TaskId) -> usize {
     let stage = &execution.graph[task.stage];
     if stage.is_merge() {
         let group = &stage.groups[stage.group_of(task.index)];
-        return group.next_groups[(task.index % stage.shape().width) as usize] as usize;
+        return group.next_group((task.index % stage.shape().width) as usize);
     }
     nearest_group(execution, execution.graph.record(task).holder, task.stage + 1, 0)
 }
@@ -80,9 +81,9 @@ fn reading_group(execution: &Execution, task: TaskId) -> usize {
 pub fn nearest_group(execution: &Execution, worker: WorkerIdx, stage: usize, part: u32) -> usize {
     let groups = &execution.graph[stage].groups;
     let mut own = execution.workers[worker].memberships_in(stage).map(|membership| membership.group as usize);
-    own.find(|&group| groups[group].part == part).unwrap_or_else(|| {
-        let first = groups.partition_point(|group| group.part < part);
-        first + usize::from(worker) % (groups.partition_point(|group| group.part <= part) - first)
+    own.find(|&group| groups[group].part() == part).unwrap_or_else(|| {
+        let first = groups.partition_point(|group| group.part() < part);
+        first + usize::from(worker) % (groups.partition_point(|group| group.part() <= part) - first)
     })
 }
 
@@ -91,8 +92,8 @@ pub fn nearest_group(execution: &Execution, worker: WorkerIdx, stage: usize, par
 fn expects_no_input(execution: &Execution, stage: usize, row: usize, set: usize) -> bool {
     let producers = &execution.graph[stage - 1];
     let has_tasks_left = |group: u32| match producers.batches().get(group as usize) {
-        Some(column) => column.wanted > producers.groups[group as usize].running,
-        None => producers.groups[group as usize].ready > 0,
+        Some(column) => column.wanted > producers.groups[group as usize].running(),
+        None => producers.groups[group as usize].ready() > 0,
     };
     let is_producing = |worker: WorkerIdx| {
         let is_running = execution.attempts.runs_stage(worker, stage - 1);
@@ -123,7 +124,7 @@ pub fn close_idle_batches(execution: &mut Execution, now: Duration) {
 }
 
 fn close_batch(execution: &mut Execution, stage: usize, group: usize, set: usize, now: Duration) {
-    let Some(number) = execution.graph[stage].groups[group].open_batches[set].take() else { return };
+    let Some(number) = execution.graph[stage].groups[group].take_open_batch(set) else { return };
     execution.part_sizer.size_parts(&mut execution.graph, stage, &execution.workers);
     execution.graph[stage].close_batch(number);
     release_batch(execution, stage, number, now);

@@ -123,8 +123,8 @@ impl Dispatcher<'_> {
         let graph = &self.execution.graph;
         let has_one = |&membership: &Membership| {
             let group = graph.group(membership);
-            group.recovery.len() > 0
-                || (graph[usize::from(membership.stage)].is_merge() && group.shared.len() > 0)
+            group.has_recomputations()
+                || (graph[usize::from(membership.stage)].is_merge() && group.has_shared_tasks())
         };
         let worker = &self.execution.workers[self.worker];
         !worker.pinned.is_empty()
@@ -169,7 +169,7 @@ impl Dispatcher<'_> {
             return None;
         }
         let backlog = |&membership: &Membership| execution.graph.group(membership).tasks_per_slot();
-        let own = |&it: &Membership| execution.graph.group(it).members[it.member as usize].queue.len();
+        let own = |&it: &Membership| execution.graph.group(it).members()[it.member as usize].queue.len();
         let memberships = execution.workers[self.worker].memberships_in(stage);
         let membership =
             memberships.max_by(|a, b| backlog(a).total_cmp(&backlog(b)).then(own(a).cmp(&own(b))))?;
@@ -192,7 +192,7 @@ impl Dispatcher<'_> {
         let stage = &mut self.execution.graph[usize::from(membership.stage)];
         let group = membership.group as usize;
         let own = QueueKind::Member(membership.member);
-        while stage.groups[group].ready > 0 {
+        while stage.groups[group].ready() > 0 {
             let kinds = [own, QueueKind::Shared, QueueKind::Recovery];
             if let Some(task) = kinds.into_iter().find_map(|kind| stage.pop(group, kind)) {
                 return Some(task);
@@ -212,14 +212,14 @@ impl Dispatcher<'_> {
         let group = self.execution.graph.group(membership);
         let running =
             self.execution.attempts.tasks_on(self.worker).filter(|task| task.stage == stage).count() as u64;
-        let share = u64::from(group.ready + group.running) * u64::from(worker.slots());
-        stage > 0 && running >= share.div_ceil(u64::from(group.slots.max(1))).max(1)
+        let share = u64::from(group.ready() + group.running()) * u64::from(worker.slots());
+        stage > 0 && running >= share.div_ceil(u64::from(group.slots().max(1))).max(1)
     }
 
     fn steal_merge(&mut self, stage: usize) -> Option<TaskId> {
         let graph = &self.execution.graph;
         let has_merges =
-            |&membership: &Membership| graph[stage].is_merge() && graph.group(membership).ready > 0;
+            |&membership: &Membership| graph[stage].is_merge() && graph.group(membership).ready() > 0;
         let rows: Vec<_> =
             self.execution.workers[self.worker].memberships_in(stage).filter(has_merges).collect();
         rows.into_iter().find_map(|membership| {

@@ -14,9 +14,9 @@ use std::time::Duration;
 use tidewater_types::{FileId, FileLocation, HashRanges, InputFile, WorkerId};
 
 use crate::adoption::Adoption;
-use crate::containers::{TaskQueue, splitmix64};
+use crate::containers::splitmix64;
 use crate::execution::Execution;
-use crate::graph::{LocalityGroup, MemberQueue, StageState};
+use crate::graph::{LocalityGroup, StageState};
 use crate::ids::{Membership, WorkerIdx};
 use crate::job::JobInfo;
 use crate::reduce_side;
@@ -151,7 +151,7 @@ pub fn add_worker(execution: &mut Execution, worker: WorkerIdx) {
         let is_inner_level = execution.graph[stage].is_merge() && execution.graph[stage - 1].is_merge();
         if !is_inner_level && execution.workers[worker].memberships_in(stage).next().is_none() {
             let groups = &execution.graph[stage].groups;
-            let smallest = (0..groups.len()).min_by_key(|&group| groups[group].slots);
+            let smallest = (0..groups.len()).min_by_key(|&group| groups[group].slots());
             smallest.into_iter().for_each(|group| join_group(execution, worker, stage, group));
         }
     }
@@ -162,15 +162,7 @@ pub fn add_worker(execution: &mut Execution, worker: WorkerIdx) {
 pub fn distribute_splits(job: &JobInfo, execution: &mut Execution) {
     let Execution { graph, workers, .. } = execution;
     for (number, group) in graph[0].groups.iter_mut().enumerate() {
-        let mut members: Vec<_> =
-            group.members.iter_mut().filter(|it| workers[it.worker].is_usable()).collect();
-        let rotation = splitmix64(job.id.0 ^ number as u64) as usize % members.len().max(1);
-        members.rotate_left(rotation);
-        while let Some(member) = members.pop() {
-            member.queue = group.shared.split_off(group.shared.len() / (members.len() as u32 + 1));
-        }
-        // This frees the memory of the queue that held them all.
-        group.shared = group.shared.split_off(u32::MAX);
+        group.distribute(splitmix64(job.id.0 ^ number as u64), |worker| workers[worker].is_usable());
     }
 }
 
@@ -191,24 +183,19 @@ fn form_stage_groups(
             let group = execution.graph[stage].groups.len();
             let open_batches =
                 vec![(!is_merge).then_some(part as u32); execution.graph[stage].shape().source_sets];
-            execution.graph[stage].groups.push(LocalityGroup {
-                part: part as u32,
-                open_batches,
-                ..LocalityGroup::default()
-            });
+            execution.graph[stage].groups.push(LocalityGroup::new(part as u32, open_batches));
             for member in &subgrid[row * subgrid.len() / rows..(row + 1) * subgrid.len() / rows] {
                 member.worker.into_iter().for_each(|worker| join_group(execution, worker, stage, group));
                 if let Some((previous, slice)) = member.from {
-                    execution.graph[stage - 1].groups[previous].next_groups[slice] = group as u32;
+                    execution.graph[stage - 1].groups[previous].set_next_group(slice, group);
                 }
             }
             let owners =
                 is_merge.then(|| slice_owners(&execution.graph[stage], group, adoption.merged_runs(stage)));
             let formed = &mut execution.graph[stage].groups[group];
-            formed.owners = owners.unwrap_or_default();
-            formed.next_groups = vec![0; width];
-            for (slice, &owner) in formed.owners.iter().enumerate() {
-                let worker = formed.members.get(owner as usize).map(|member| member.worker);
+            formed.set_owners(owners.unwrap_or_default());
+            for (slice, &owner) in formed.owners().iter().enumerate() {
+                let worker = formed.members().get(owner as usize).map(|member| member.worker);
                 next_subgrids[part * width + slice]
                     .push(SubgridMember { worker, from: Some((group, slice)) });
             }
@@ -234,7 +221,7 @@ fn slice_owners(
     adopted: impl Iterator<Item = (HashRanges, WorkerIdx)>,
 ) -> Vec<u32> {
     let width = stage.shape().width;
-    let members = stage.groups[row].members.len().max(1) as u32;
+    let members = stage.groups[row].members().len().max(1) as u32;
     reduce_side::owners(stage, adopted)
         .unwrap_or_else(|| (0..width).map(|slice| (slice + row as u32) % width % members).collect())
 }
@@ -244,10 +231,6 @@ fn join_group(execution: &mut Execution, index: WorkerIdx, stage: usize, group: 
     if worker.is_in(stage, group) {
         return;
     }
-    let joined = &mut execution.graph[stage].groups[group];
-    let membership =
-        Membership { stage: stage as u8, group: group as u32, member: joined.members.len() as u32 };
-    worker.add_membership(membership);
-    joined.members.push(MemberQueue { worker: index, queue: TaskQueue::default() });
-    joined.slots += worker.usable_slots();
+    let member = execution.graph[stage].groups[group].add_member(index, worker.usable_slots());
+    worker.add_membership(Membership { stage: stage as u8, group: group as u32, member });
 }

@@ -245,7 +245,7 @@ fn stage_report(job: &JobInfo, Execution { graph, workers, .. }: &Execution, num
     StageReport {
         name: job.plan.stage_name(stage.shape().kind),
         tasks: stage.expected_tasks(),
-        running: stage.groups.iter().map(|group| group.running).sum(),
+        running: stage.groups.iter().map(|group| group.running()).sum(),
         split: split_tasks().count() as u32,
         fragments: split_tasks().flat_map(|task| graph.fragments().of(task)).count() as u32,
         parts: stage.shape().parts,

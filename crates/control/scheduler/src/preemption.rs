@@ -48,13 +48,13 @@ pub fn yield_slot(execution: &mut Execution, workers: &[WorkerId], now: Duration
 fn demand(execution: &Execution, now: Duration) -> Vec<(Vec<WorkerIdx>, usize)> {
     let timeout = execution.absence_timeout();
     let groups =
-        execution.graph.stages().iter().flat_map(|stage| &stage.groups).filter(|group| group.ready > 0);
+        execution.graph.stages().iter().flat_map(|stage| &stage.groups).filter(|group| group.ready() > 0);
     let queued = groups.map(|group| {
         let needs_help = group.workers().all(|worker| execution.workers[worker].is_absent(now, timeout));
         let mut workers: Vec<_> =
             if needs_help { execution.workers.all().collect() } else { group.workers().collect() };
         workers.sort_unstable();
-        (workers, group.ready as usize)
+        (workers, group.ready() as usize)
     });
     let pinned = execution.workers.all().map(|worker| (worker, execution.workers[worker].pinned.len()));
     let fragments = Some(execution.graph.fragments().ready().len()).filter(|&count| count > 0);
@@ -90,7 +90,7 @@ pub fn wanted_workers(execution: &Execution, open_stages: usize) -> Vec<WorkerId
         return Vec::new();
     }
     let stages = &graph.stages()[..open_stages];
-    let group = stages.iter().flat_map(|stage| &stage.groups).find(|group| group.ready > 0);
+    let group = stages.iter().flat_map(|stage| &stage.groups).find(|group| group.ready() > 0);
     let has_fragments = graph.fragments().ready().first().is_some_and(|task| task.stage < stages.len());
     let members = group.into_iter().flat_map(|group| group.workers()).map(|worker| &workers[worker]);
     let others = workers.iter().filter(|worker| has_fragments || !worker.pinned.is_empty());

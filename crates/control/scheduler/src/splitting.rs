@@ -128,7 +128,7 @@ fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId) -> Option<u
     let busy = execution.working_attempts().count();
     let idle =
         worthwhile(execution.usable_slots().saturating_sub((busy + graph.fragments().ready().len()) as u32))?;
-    let ready: u32 = graph.stages().iter().flat_map(|stage| &stage.groups).map(|group| group.ready).sum();
+    let ready: u32 = graph.stages().iter().flat_map(|stage| &stage.groups).map(|group| group.ready()).sum();
     // The stage's other tasks will want slots too, even if they cannot start yet.
     let is_whole_task_of_stage = |&other: &TaskId| other.stage == task.stage && !other.is_fragment();
     let split = graph.fragments().split_tasks().filter(|&other| graph.state(other) == TaskState::Split);

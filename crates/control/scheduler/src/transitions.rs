@@ -101,9 +101,8 @@ fn set_state(execution: &mut Execution, index: WorkerIdx, state: WorkerState, sl
         let membership = execution.workers[index].memberships()[position];
         let stage = usize::from(membership.stage);
         let group = &mut execution.graph[stage].groups[membership.group as usize];
-        group.slots = group.slots + after - before;
+        group.resize_member(membership.member, before, after);
         if after == 0 {
-            group.shared.append(std::mem::take(&mut group.members[membership.member as usize].queue));
             execution.wake_group(stage, membership.group as usize, now);
         }
     }

@@ -115,14 +115,14 @@ impl Execution {
             self.graph.mark_started(task);
         }
         let group = self.graph.group_of(task);
-        self.graph[task.stage].groups[group].running += 1;
+        self.graph[task.stage].groups[group].attempt_started();
         self.attempts.start(task, worker, group, replicas, is_queued, now)
     }
 
     /// Forgets a running attempt. The caller must then update its task's state.
     pub fn end_attempt(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) -> RunningAttempt {
         let attempt = self.attempts.end(task, worker, now);
-        self.graph[task.stage].groups[attempt.group].running -= 1;
+        self.graph[task.stage].groups[attempt.group].attempt_ended();
         if !attempt.is_queued {
             // An attempt that was queued behind it now has a slot.
             self.attempts.tasks_on(worker).for_each(|other| self.graph.mark_started(other));
@@ -190,9 +190,9 @@ impl Execution {
         let group = stage.group_of(task.index);
         let group = &mut stage.groups[group];
         let is_usable = |&member: &u32| {
-            group.members.get(member as usize).is_some_and(|member| self.workers[member.worker].is_usable())
+            group.members().get(member as usize).is_some_and(|member| self.workers[member.worker].is_usable())
         };
-        let kind = match group.owners.get(slice as usize).copied().filter(is_usable) {
+        let kind = match group.owners().get(slice as usize).copied().filter(is_usable) {
             _ if is_recomputation => QueueKind::Recovery,
             Some(member) => QueueKind::Member(member),
             None => QueueKind::Shared,
@@ -364,9 +364,9 @@ impl Execution {
     }
 
     pub fn wake_group(&mut self, stage: usize, group: usize, now: Duration) {
-        if self.graph[stage].groups[group].ready > 0 {
-            for member in 0..self.graph[stage].groups[group].members.len() {
-                self.wake(self.graph[stage].groups[group].members[member].worker, now);
+        if self.graph[stage].groups[group].ready() > 0 {
+            for member in 0..self.graph[stage].groups[group].members().len() {
+                self.wake(self.graph[stage].groups[group].members()[member].worker, now);
             }
         }
     }
@@ -375,12 +375,12 @@ impl Execution {
     pub fn assign_remote_group(&mut self, worker: WorkerIdx, stage: usize, group: usize) {
         let earlier = self.workers[worker].replace_remote_group(Some((stage, group)));
         assert!(earlier.is_none(), "a worker helps at most one group");
-        self.graph[stage].groups[group].remote_slots += self.workers[worker].slots();
+        self.graph[stage].groups[group].add_helper(self.workers[worker].slots());
     }
 
     pub fn clear_remote_group(&mut self, worker: WorkerIdx) {
         if let Some((stage, group)) = self.workers[worker].replace_remote_group(None) {
-            self.graph[stage].groups[group].remote_slots -= self.workers[worker].slots();
+            self.graph[stage].groups[group].remove_helper(self.workers[worker].slots());
         }
     }
 

@@ -17,24 +17,24 @@ use crate::ids::WorkerIdx;
 #[derive(Debug, Default)]
 pub struct LocalityGroup {
     /// The part of the previous level that its batches read.
-    pub part: u32,
-    pub members: Vec<MemberQueue>,
+    part: u32,
+    members: Vec<MemberQueue>,
     /// In a merge stage, for each slice of a batch: the member that merges it, and the group of the next
     /// stage that reads the result.
-    pub owners: Vec<u32>,
-    pub next_groups: Vec<u32>,
+    owners: Vec<u32>,
+    next_groups: Vec<u32>,
     /// For each source set, the batch that its newly accepted runs join.
-    pub open_batches: Vec<Option<u32>>,
+    pub(super) open_batches: Vec<Option<u32>>,
     /// Tasks whose runs were lost, and which other tasks are waiting for.
-    pub recovery: TaskQueue,
+    recovery: TaskQueue,
     /// Tasks that belong to no member in particular.
-    pub shared: TaskQueue,
-    pub ready: u32,
-    pub running: u32,
+    shared: TaskQueue,
+    pub(super) ready: u32,
+    running: u32,
     /// The task slots of its usable members.
-    pub slots: u32,
+    slots: u32,
     /// The task slots of the non-members that have been assigned to run its tasks remotely.
-    pub remote_slots: u32,
+    remote_slots: u32,
 }
 
 #[derive(Debug)]
@@ -51,6 +51,106 @@ pub enum QueueKind {
 }
 
 impl LocalityGroup {
+    pub fn new(part: u32, open_batches: Vec<Option<u32>>) -> Self {
+        Self { part, open_batches, ..Self::default() }
+    }
+
+    pub fn part(&self) -> u32 {
+        self.part
+    }
+
+    pub fn members(&self) -> &[MemberQueue] {
+        &self.members
+    }
+
+    pub fn owners(&self) -> &[u32] {
+        &self.owners
+    }
+
+    pub fn ready(&self) -> u32 {
+        self.ready
+    }
+
+    pub fn running(&self) -> u32 {
+        self.running
+    }
+
+    pub fn slots(&self) -> u32 {
+        self.slots
+    }
+
+    pub fn remote_slots(&self) -> u32 {
+        self.remote_slots
+    }
+
+    /// Returns the new member's position.
+    pub fn add_member(&mut self, worker: WorkerIdx, usable_slots: u32) -> u32 {
+        self.members.push(MemberQueue { worker, queue: TaskQueue::default() });
+        self.slots += usable_slots;
+        self.members.len() as u32 - 1
+    }
+
+    /// Records a change in a member's usable slots. One that has none left gives its tasks to the others.
+    pub fn resize_member(&mut self, member: u32, slots_before: u32, slots_after: u32) {
+        self.slots = self.slots + slots_after - slots_before;
+        if slots_after == 0 {
+            self.shared.append(std::mem::take(&mut self.members[member as usize].queue));
+        }
+    }
+
+    pub fn add_helper(&mut self, slots: u32) {
+        self.remote_slots += slots;
+    }
+
+    pub fn remove_helper(&mut self, slots: u32) {
+        self.remote_slots -= slots;
+    }
+
+    pub fn attempt_started(&mut self) {
+        self.running += 1;
+    }
+
+    pub fn attempt_ended(&mut self) {
+        self.running -= 1;
+    }
+
+    pub fn set_owners(&mut self, owners: Vec<u32>) {
+        self.next_groups = vec![0; owners.len()];
+        self.owners = owners;
+    }
+
+    pub fn next_group(&self, slice: usize) -> usize {
+        self.next_groups[slice] as usize
+    }
+
+    pub fn set_next_group(&mut self, slice: usize, group: usize) {
+        self.next_groups[slice] = group as u32;
+    }
+
+    pub fn take_open_batch(&mut self, source_set: usize) -> Option<u32> {
+        self.open_batches[source_set].take()
+    }
+
+    /// Divides the shared queue among the usable members in contiguous spans. `seed` chooses who gets the first.
+    pub fn distribute(&mut self, seed: u64, is_usable: impl Fn(WorkerIdx) -> bool) {
+        let mut members: Vec<_> = self.members.iter_mut().filter(|it| is_usable(it.worker)).collect();
+        let rotation = seed as usize % members.len().max(1);
+        members.rotate_left(rotation);
+        while let Some(member) = members.pop() {
+            member.queue = self.shared.split_off(self.shared.len() / (members.len() as u32 + 1));
+        }
+        // This frees the memory of the queue that held them all.
+        self.shared = self.shared.split_off(u32::MAX);
+    }
+
+    pub fn has_recomputations(&self) -> bool {
+        self.recovery.len() > 0
+    }
+
+    pub fn has_shared_tasks(&self) -> bool {
+        self.shared.len() > 0
+    }
+
     pub fn workers(&self) -> impl Iterator<Item = WorkerIdx> + '_ {
         self.members.iter().map(|member| member.worker)
     }

@@ -241,7 +241,8 @@ impl StageState {
     /// Returns the batch that a group's new runs from one source set join, and creates it if there is none.
     pub fn open_batch(&mut self, group: usize, source_set: usize) -> u32 {
         let open = self.groups[group].open_batches[source_set];
-        let batch = open.unwrap_or_else(|| self.add_batch(self.groups[group].part, group as u32, source_set));
+        let batch =
+            open.unwrap_or_else(|| self.add_batch(self.groups[group].part(), group as u32, source_set));
         self.groups[group].open_batches[source_set] = Some(batch);
         batch
     }

@@ -37,7 +37,7 @@ pub fn owners(
 ) -> Option<Vec<u32>> {
     let shape = stage.shape();
     let adopted = adopted.filter_map(|(ranges, holder)| Some((shape.part_with_ranges(ranges)?, holder)));
-    shape.is_reduce_side.then(|| assign_parts(shape.width, &stage.groups[0].members, adopted))
+    shape.is_reduce_side.then(|| assign_parts(shape.width, stage.groups[0].members(), adopted))
 }
 
 /// Returns the fan-in to report for an exchange, or `None` if each worker reads from all the others.
@@ -57,7 +57,7 @@ pub fn pop_own_merge(stage: &mut StageState, membership: Membership, can_wait: b
     }
     let ready: Vec<u32> = std::iter::from_fn(|| stage.pop(0, own)).collect();
     let max_readers =
-        f64::from(stage.groups[0].slots) / stage.shape().source_sets as f64 * MAX_OVERSUBSCRIPTION;
+        f64::from(stage.groups[0].slots()) / stage.shape().source_sets as f64 * MAX_OVERSUBSCRIPTION;
     let best =
         ready.iter().copied().min_by_key(|&task| (stage.concurrent_readers(task), splitmix64(task.into())));
     let best = best.filter(|&task| !can_wait || f64::from(stage.concurrent_readers(task)) < max_readers);
@@ -84,7 +84,7 @@ pub fn has_moved_from_owner(graph: &TaskGraph, stage: usize, part: usize) -> boo
 
 /// Each batch is a task for every worker, so none is closed early while the stage before has tasks to start.
 pub fn keeps_batches_open(graph: &TaskGraph, stage: usize) -> bool {
-    graph[stage].shape().is_reduce_side && graph[stage - 1].groups.iter().any(|group| group.ready > 0)
+    graph[stage].shape().is_reduce_side && graph[stage - 1].groups.iter().any(|group| group.ready() > 0)
 }
 
 /// Whether the tasks of the stage before go ahead of this stage's merges, because so few are left.
@@ -94,7 +94,7 @@ pub fn keeps_batches_open(graph: &TaskGraph, stage: usize) -> bool {
 pub fn awaits_last_wave(graph: &TaskGraph, stage: usize) -> bool {
     let producers = &graph[stage - 1];
     graph[stage].shape().is_reduce_side
-        && producers.tasks().end - producers.done() < graph[stage].groups[0].slots
+        && producers.tasks().end - producers.done() < graph[stage].groups[0].slots()
 }
 
 /// For each part, the position in `members` of its owner. Each part with none gets its own position past

@@ -82,13 +82,13 @@ impl PartSizer {
         sorted.sort_by(f64::total_cmp);
         let row = &graph[stage].groups[0];
         let weight = |&owner: &u32| {
-            row.members.get(owner as usize).map_or(0.0, |owner| {
+            row.members().get(owner as usize).map_or(0.0, |owner| {
                 let speed = rates.get(&owner.worker).map_or(1.0, |rate| rate / sorted[sorted.len() / 2]);
                 speed.clamp(1.0 - MAX_SPEED_DIFFERENCE, 1.0 + MAX_SPEED_DIFFERENCE)
                     * f64::from(workers[owner.worker].usable_slots())
             })
         };
-        let weights: Vec<f64> = row.owners.iter().map(weight).collect();
+        let weights: Vec<f64> = row.owners().iter().map(weight).collect();
         set_parts(graph, stage, buckets, bounds::in_proportion(buckets, &weights));
     }
 
