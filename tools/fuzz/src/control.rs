@@ -29,8 +29,9 @@ struct Cluster {
 impl Cluster {
     fn start() -> Self {
         let worker = |at: u64| {
-            let (address, label) = (at.to_string(), at.to_string());
-            let me = Member { id: WorkerId(0), address, failure_domain: label, memory: MEMORY_CAP, cores: 1 };
+            let (address, metadata) = (at.to_string(), at.to_string());
+            let me =
+                Member { id: WorkerId(0), address, failure_domain: metadata, memory: MEMORY_CAP, cores: 1 };
             let config = ConsensusConfig::new(me, (0..3).map(|peer| peer.to_string()).collect(), at);
             let mut control = ControlPlane::new(config, None, Duration::ZERO);
             let vitals =
@@ -68,8 +69,8 @@ impl Cluster {
             }
             ControlAction::WriteLog(_) => Some((at, ControlEvent::LogWritten)),
             ControlAction::StartAttempt { task: task @ TaskDescription { job, attempt, .. }, .. } => {
-                let sealed = TaskOutput::new(&task, task.coverage.clone(), Vec::new(), TaskStats::default());
-                Some((at, ControlEvent::AttemptEnded { job, attempt, result: Ok(sealed) }))
+                let output = TaskOutput::new(&task, task.coverage.clone(), Vec::new(), TaskStats::default());
+                Some((at, ControlEvent::AttemptEnded { job, attempt, result: Ok(output) }))
             }
             _ => None,
         }
@@ -98,7 +99,7 @@ pub fn conversations() -> Vec<Vec<u8>> {
     let upload = ClientRequest::Upload(UploadRequest {
         id,
         as_of,
-        copies: 3,
+        replicas: 3,
         size: ByteCount(9),
         first_file: 0,
         files: 2,
@@ -174,7 +175,7 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
         as_of: CatalogVersion(0),
         reads: vec![reads],
         plan,
-        label: Default::default(),
+        metadata: Default::default(),
     })
 }
 

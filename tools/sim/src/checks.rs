@@ -13,7 +13,7 @@ use crate::Invariant;
 use crate::history::{Change, ChangeId, FileRecord, History};
 use crate::machine::Machines;
 use crate::recorder::Recorder;
-use crate::workload::{COPIES, Content};
+use crate::workload::{Content, REPLICAS};
 
 /// A silent worker is declared dead no sooner than this: 3 s after its last heartbeat, which may have come half a
 /// second before the loss.
@@ -44,7 +44,7 @@ impl Checker<'_> {
         let left = self.machines.domains_of(file);
         let record = self.history.files.get_mut(&file).expect("every file is in the history");
         let unknown_losses = record.lost_at.iter().filter(|&&at| self.now < at + MIN_TIME_TO_LEARN).count();
-        if unknown_losses >= 2 && left + unknown_losses >= usize::from(COPIES) {
+        if unknown_losses >= 2 && left + unknown_losses >= usize::from(REPLICAS) {
             record.fewest_left = record.fewest_left.min(left);
         }
     }
@@ -239,7 +239,7 @@ impl Checker<'_> {
 
     /// Checks that each file that a client may be reading is in two failure domains, unless faults explain
     /// it.
-    pub fn check_copies(&mut self, manifest: &TableManifest) {
+    pub fn check_replicas(&mut self, manifest: &TableManifest) {
         for file in &manifest.files {
             let (domains, record) = (self.machines.domains_of(file.id), &self.history.files[&file.id]);
             if domains + record.losses.min(1) < 2 && !record.may_be_lost() {

@@ -14,7 +14,7 @@ use tidewater_types::{ByteCount, Failure, JobId, JobState, SaveMode, StoredFile,
 use crate::event::{Call, SimEvent};
 use crate::executor::Sim;
 use crate::history::ChangeId;
-use crate::workload::{self, COPIES, Content, FILE_SIZE};
+use crate::workload::{self, Content, FILE_SIZE, REPLICAS};
 use crate::world::Reachability;
 use crate::{InjectedBug, Invariant, Poison, poison};
 
@@ -157,7 +157,7 @@ impl Client {
                     as_of,
                     reads: vec![reads],
                     plan,
-                    label: Default::default(),
+                    metadata: Default::default(),
                 },
             )
         };
@@ -263,7 +263,7 @@ impl Client {
 
     fn check_files(&self, opened: &Opened) {
         if self.sim.now() < opened.safe_until {
-            self.sim.world().checker().check_copies(&opened.manifest);
+            self.sim.world().checker().check_replicas(&opened.manifest);
         }
     }
 
@@ -295,7 +295,7 @@ impl Client {
         };
         let began = self.sim.now();
         let size = ByteCount(FILE_SIZE.0 * u64::from(count));
-        let upload = UploadRequest { id, as_of, copies: COPIES, size, first_file: 0, files: count };
+        let upload = UploadRequest { id, as_of, replicas: REPLICAS, size, first_file: 0, files: count };
         let ClientReply::Copysets(copysets) = self.request(ClientRequest::Upload(upload)).await else {
             return;
         };

@@ -9,7 +9,7 @@ use tidewater_types::{FileId, JobId, StoredFile};
 
 use crate::clients::{Client, TABLES};
 use crate::executor::Sim;
-use crate::workload::COPIES;
+use crate::workload::REPLICAS;
 use crate::world::World;
 use crate::{Invariant, faults, slow};
 
@@ -112,7 +112,7 @@ fn problem(world: &World, files: &[StoredFile]) -> Option<(Invariant, String)> {
     let ends = membership_problem(world)
         .or_else(|| unfinished_work(world))
         .map(|problem| (Invariant::Ends, problem));
-    ends.or_else(|| Some((Invariant::Saved, files.iter().find_map(|file| missing_copy(world, file))?)))
+    ends.or_else(|| Some((Invariant::Saved, files.iter().find_map(|file| missing_replica(world, file))?)))
         .or_else(|| Some((Invariant::NoLeaks, leaked_data(world, files)?)))
 }
 
@@ -136,7 +136,7 @@ fn unfinished_work(world: &World) -> Option<String> {
 
 /// Checks that a file has all its replicas, on the holders that the manifest lists, in different failure
 /// domains.
-fn missing_copy(world: &World, file: &StoredFile) -> Option<String> {
+fn missing_replica(world: &World, file: &StoredFile) -> Option<String> {
     let domain = |at: usize| &world.machines[at].member.failure_domain;
     let domains = world.machines.present().map(domain).collect::<BTreeSet<_>>().len();
     let holders = file.holders.iter().map(|holder| world.machine_of[holder]);
@@ -144,7 +144,7 @@ fn missing_copy(world: &World, file: &StoredFile) -> Option<String> {
         holders.filter(|&at| world.machines.has_intact_replica(at, file.id)).map(domain).collect();
     let is_lost = intact.is_empty() && world.history.files[&file.id].may_be_lost();
     let is_spread = intact.iter().collect::<BTreeSet<_>>().len() == intact.len();
-    let is_whole = is_spread && intact.len() >= domains.min(COPIES.into());
+    let is_whole = is_spread && intact.len() >= domains.min(REPLICAS.into());
     (!is_lost && !is_whole)
         .then(|| format!("file {} of {:?} has copies in {intact:?}", file.id, file.holders))
 }

@@ -94,7 +94,7 @@ impl WorkerThread {
     }
 
     async fn fetch(&self, file: StoredFile) {
-        let source = self.find_copy(file.id, &file.holders).await;
+        let source = self.find_replica(file.id, &file.holders).await;
         self.use_disk().await;
         let mut world = self.sim.world();
         if source.is_ok() && world.machines[self.pid.at].full == 0 {
@@ -106,12 +106,12 @@ impl WorkerThread {
     }
 
     async fn attempt(&self, plan: &JobPlan, task: &TaskDescription) {
-        let TaskDescription { job, attempt, stage, ranges, coverage: covers, .. } = task;
+        let TaskDescription { job, attempt, stage, ranges, coverage, .. } = task;
         let at = self.pid.at;
         self.sim
             .world()
             .recorder
-            .trace(format_args!("machine {at} starts {job} {attempt}: {stage:?}, {ranges}, {covers}"));
+            .trace(format_args!("machine {at} starts {job} {attempt}: {stage:?}, {ranges}, {coverage}"));
         self.begin_activity(task);
         let result = self.compute(plan, task).await;
         let mut world = self.sim.world();
@@ -146,7 +146,7 @@ impl WorkerThread {
             // This task belonged to one of the crashed processes, and is dropped when it next wakes.
             self.sim.sleep(POLL).await;
         }
-        let (covers, mut content) = match stage {
+        let (coverage, mut content) = match stage {
             StageKind::Map => (task.coverage.clone(), self.scan(plan, task).await?),
             _ => self.gather(task).await?,
         };
@@ -157,7 +157,7 @@ impl WorkerThread {
             return Err(TaskError::Local("the disk is full".into()));
         }
         let mut stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
-        let mut run = Run { ranges: task.ranges, covers: task.output_coverage(stage, &covers), content };
+        let mut run = Run { ranges: task.ranges, coverage: task.output_coverage(stage, &coverage), content };
         let is_repartition = matches!(task.fragment, Some(Fragment::Repartition(_)));
         match stage {
             StageKind::Map => {
@@ -188,7 +188,7 @@ impl WorkerThread {
         } else {
             self.sim.world().machines.process(self.pid).runs.insert((task.job, task.attempt), run);
         }
-        Ok(TaskOutput::new(task, covers, files, stats))
+        Ok(TaskOutput::new(task, coverage, files, stats))
     }
 
     /// Fails a task that is oversize, so that the scheduler splits it.
@@ -224,7 +224,7 @@ impl WorkerThread {
             let holders =
                 self.sim.world().machines.process(self.pid).relocated.get(id).unwrap_or(holders).clone();
             if !self.sim.world().read_replica(self.pid.at, *id)
-                && let Err(error) = self.find_copy(*id, &holders).await
+                && let Err(error) = self.find_replica(*id, &holders).await
             {
                 self.sim.world().checker().record_unreadable(task.job, *id);
                 return Err(error);
@@ -235,7 +235,7 @@ impl WorkerThread {
 
     /// Reads a task's input runs. Like the real engine, it reports their coverage and rejects an overlap.
     async fn gather(&self, task: &TaskDescription) -> Result<(Coverage, Content), TaskError> {
-        let (mut covers, mut content) = (Vec::new(), Content::default());
+        let (mut coverage, mut content) = (Vec::new(), Content::default());
         let mut unread = task.sources.iter().cloned().collect();
         while let Some((at, source)) = self.next_source(task, &mut unread).await? {
             let world = self.sim.world();
@@ -247,19 +247,19 @@ impl WorkerThread {
                 if !run.ranges.contains(task.ranges) {
                     return Err(Failure::internal(format!("run {id} has no {}", task.ranges)).into());
                 }
-                covers.push(run.covers.clone());
+                coverage.push(run.coverage.clone());
                 content = content + run.content;
                 if world.has_bug(InjectedBug::RunCountedTwice)
                     && id.term != task.attempt.term
-                    && covers.len() == 1
+                    && coverage.len() == 1
                 {
                     content = content + Content { rows: 0, ..run.content };
                 }
             }
         }
-        let covers =
-            Coverage::disjoint_union(&covers).map_err(|overlap| Failure::internal(overlap.to_string()))?;
-        Ok((covers, content))
+        let coverage =
+            Coverage::disjoint_union(&coverage).map_err(|overlap| Failure::internal(overlap.to_string()))?;
+        Ok((coverage, content))
     }
 
     /// Takes the first of `unread`, once its holder answers. Like the engine, it follows redirects, and
@@ -322,7 +322,7 @@ impl WorkerThread {
     }
 
     /// Asks all the holders at once, and takes the first intact replica.
-    async fn find_copy(&self, file: FileId, holders: &[WorkerId]) -> Result<(), TaskError> {
+    async fn find_replica(&self, file: FileId, holders: &[WorkerId]) -> Result<(), TaskError> {
         let deadline = self.sim.now() + IO_TIMEOUT;
         loop {
             let mut is_any_silent = false;

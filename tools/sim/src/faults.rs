@@ -184,9 +184,9 @@ fn corrupt_replica(world: &mut World, at: usize) {
     let vanishes = world.chance(0.3);
     let machine = &mut world.machines[at];
     let is_awake = machine.process.as_ref().is_none_or(|process| process.paused.is_none());
-    let intact = machine.disk.files.iter_mut().filter(|(_, copy)| copy.is_intact);
-    let Some((&file, copy)) = intact.choose(&mut world.random) else { return };
-    copy.is_intact = false;
+    let intact = machine.disk.files.iter_mut().filter(|(_, replica)| replica.is_intact);
+    let Some((&file, replica)) = intact.choose(&mut world.random) else { return };
+    replica.is_intact = false;
     if vanishes && is_awake {
         machine.disk.files.remove(&file);
         world.deliver(at, ControlEvent::FileDeleted(file));

@@ -94,7 +94,7 @@ impl Machines {
     }
 
     pub fn has_intact_replica(&self, at: usize, file: FileId) -> bool {
-        self[at].disk.files.get(&file).is_some_and(|copy| copy.is_intact)
+        self[at].disk.files.get(&file).is_some_and(|replica| replica.is_intact)
     }
 
     /// Counts the failure domains in which a file has an intact replica.
@@ -185,6 +185,6 @@ pub struct Activity {
 
 pub struct Run {
     pub ranges: HashRanges,
-    pub covers: Coverage,
+    pub coverage: Coverage,
     pub content: Content,
 }

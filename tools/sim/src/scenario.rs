@@ -31,7 +31,7 @@ pub enum InjectedBug {
     /// Writes to the log are reported durable while they are still in the page cache.
     LogNotSynced,
     /// Replicas are reported durable while they are still in the page cache.
-    CopyNotSynced,
+    ReplicaNotSynced,
     /// A leader that is cut off treats silence as acknowledgement.
     StaleLeaderCommits,
     /// A restarted worker votes without a recovery query.

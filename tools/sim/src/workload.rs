@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub const FILE_SIZE: ByteCount = ByteCount::mib(8);
 pub const SMALL_JOB_DISK: ByteCount = ByteCount::mib(100);
-pub const COPIES: u8 = 3;
+pub const REPLICAS: u8 = 3;
 
 /// What a run or a file holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -145,7 +145,7 @@ pub fn plan(
         physical_plan: vec![random.random_range(2..60)].into(),
         result_schema: Bytes::new(),
         estimates: Default::default(),
-        destination: OutputDestination { table: save_as, replicas: COPIES, mode: SaveMode::Replace },
+        destination: OutputDestination { table: save_as, replicas: REPLICAS, mode: SaveMode::Replace },
         work_factor: random.random_range(1..=3),
         peak_disk: if random.random_bool(0.2) {
             ByteCount::mib(6_000 * workers as u64)

@@ -246,8 +246,8 @@ impl World {
         let crash_note = self.recover_crash_note(at);
         let machine = &mut self.machines[at];
         let mut control = ControlPlane::new(config, machine.disk.log.clone(), Duration::ZERO);
-        for (&file, copy) in &machine.disk.files {
-            control.handle(Duration::ZERO, ControlEvent::FileStored { file, owner: copy.owner });
+        for (&file, replica) in &machine.disk.files {
+            control.handle(Duration::ZERO, ControlEvent::FileStored { file, owner: replica.owner });
         }
         crash_note.into_iter().for_each(|found| control.handle(Duration::ZERO, found));
         machine.is_off = false;
@@ -299,7 +299,7 @@ impl World {
         for (_, undo) in machine.unsynced.drain(..).rev().take_while(|(until, _)| self.now < *until) {
             match undo {
                 Undo::Log(log) => machine.disk.log = log,
-                Undo::File(id, Some(copy)) => _ = machine.disk.files.entry(id).or_insert(copy),
+                Undo::File(id, Some(replica)) => _ = machine.disk.files.entry(id).or_insert(replica),
                 Undo::File(id, None) => _ = machine.disk.files.remove(&id),
             }
         }
@@ -309,7 +309,7 @@ impl World {
     pub fn swap_disk(&mut self, at: usize, disk: Disk) {
         self.machines[at].unsynced.clear();
         let old = std::mem::replace(&mut self.machines[at].disk, disk);
-        for (id, _) in old.files.into_iter().filter(|(_, copy)| copy.is_intact) {
+        for (id, _) in old.files.into_iter().filter(|(_, replica)| replica.is_intact) {
             if !self.machines.has_intact_replica(at, id) {
                 self.checker().record_replica_loss(id);
             }
@@ -331,7 +331,7 @@ impl World {
     }
 
     pub fn store_file(&mut self, at: usize, file: FileId, owner: JobId) {
-        if self.has_bug(InjectedBug::CopyNotSynced) {
+        if self.has_bug(InjectedBug::ReplicaNotSynced) {
             self.machines[at].unsynced.push((self.now + WRITE_BACK, Undo::File(file, None)));
         }
         self.machines[at].disk.files.insert(file, StoredReplica { owner, is_intact: true });
@@ -341,9 +341,9 @@ impl World {
     /// Deletions are not synced, so a power cut brings the file back.
     pub fn delete_file(&mut self, at: usize, file: FileId) {
         let machine = &mut self.machines[at];
-        if let Some(copy) = machine.disk.files.remove(&file) {
-            machine.unsynced.push((self.now + WRITE_BACK, Undo::File(file, Some(copy))));
-            if copy.is_intact {
+        if let Some(replica) = machine.disk.files.remove(&file) {
+            machine.unsynced.push((self.now + WRITE_BACK, Undo::File(file, Some(replica))));
+            if replica.is_intact {
                 self.checker().record_deletion(file);
             }
         }

@@ -360,7 +360,7 @@ fn a_skipped_fsync_of_the_log_is_caught() {
 
 #[test]
 fn a_skipped_fsync_of_a_copy_is_caught() {
-    check_caught(InjectedBug::CopyNotSynced, Invariant::Saved);
+    check_caught(InjectedBug::ReplicaNotSynced, Invariant::Saved);
 }
 
 #[test]

@@ -70,14 +70,14 @@ impl Timeline {
         report.taken_over_at_s = Some(report.timed_from_s);
         report.timed_from_s = origin;
         for (number, stage) in (0..).zip(&mut report.stages) {
-            let has_sealed_since = stage.ended_s > 0.0;
-            if has_sealed_since || stage.running > 0 {
+            let has_finished_since = stage.ended_s > 0.0;
+            if has_finished_since || stage.running > 0 {
                 stage.started_s += shift;
                 stage.ended_s += shift;
             }
             if let Some((first, last)) = self.0.get(&StageId(number)) {
                 stage.started_s = first.as_secs_f64() - origin;
-                if !has_sealed_since {
+                if !has_finished_since {
                     stage.ended_s = last.as_secs_f64() - origin;
                 }
             }

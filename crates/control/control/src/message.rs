@@ -168,7 +168,7 @@ pub(crate) enum WorkerEvent {
     ExistingOutput {
         job: JobId,
         accepted: CatalogVersion,
-        sealed: Arc<TaskOutput>,
+        output: Arc<TaskOutput>,
     },
     /// It follows the job's [`WorkerEvent::ExistingOutput`]. `counts` is from the job's latest [`WorkerCommand::Run`].
     History {
@@ -215,5 +215,5 @@ pub struct WorkerResources {
     pub disk_size: ByteCount,
     pub rss: ByteCount,
     pub peak_rss: ByteCount,
-    pub speeds: IoLimits,
+    pub io_limits: IoLimits,
 }

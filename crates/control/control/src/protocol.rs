@@ -124,7 +124,7 @@ pub struct JobSubmission {
     /// pins these versions. If such an input lists no files, the catalog fills them in.
     pub reads: Vec<Option<CatalogVersion>>,
     pub plan: JobPlan,
-    pub label: JobMetadata,
+    pub metadata: JobMetadata,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,7 +140,7 @@ pub struct UploadRequest {
     pub id: JobId,
     /// As in [`JobSubmission::as_of`].
     pub as_of: CatalogVersion,
-    pub copies: u8,
+    pub replicas: u8,
     /// The approximate size of one replica of the whole table, which is checked against free disk.
     pub size: ByteCount,
     pub first_file: u64,
@@ -173,7 +173,7 @@ pub struct WorkerStatus {
     pub rss: ByteCount,
     /// The size of the file system that holds the worker's data folder.
     pub disk_size: ByteCount,
-    pub speeds: IoLimits,
+    pub io_limits: IoLimits,
     /// The number of attempts that are running or queued on the worker.
     pub attempts: u32,
     /// Whether the worker has fallen silent, so that jobs have begun to redo its work.
@@ -214,7 +214,7 @@ pub struct JobSummary {
     pub sql: String,
     /// The table that the job saves.
     pub table: Option<String>,
-    pub label: JobMetadata,
+    pub metadata: JobMetadata,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

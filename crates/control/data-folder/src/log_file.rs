@@ -209,9 +209,8 @@ mod tests {
     /// The writes of a one-worker cluster that commits some commands and takes a snapshot or two.
     fn writes() -> Vec<LogWrite> {
         let address = "here".to_owned();
-        let label = "here".to_owned();
-        let me =
-            Member { id: WorkerId(0), address, failure_domain: label, memory: ByteCount::mib(64), cores: 1 };
+        let failure_domain = "here".to_owned();
+        let me = Member { id: WorkerId(0), address, failure_domain, memory: ByteCount::mib(64), cores: 1 };
         let config =
             ConsensusConfig { snapshot_threshold: ByteCount::kib(1), ..ConsensusConfig::new(me, vec![], 1) };
         let mut consensus = Consensus::new(config, None, Duration::ZERO);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use common::{exchange, member, plan, seal, table};
+use common::{exchange, member, plan, succeed, table};
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{ByteCount, Exchange, JobId, TaskStats};
 
@@ -61,7 +61,7 @@ fn check_peak(name: &str, first_exchange: Exchange, limit: ByteCount) {
         for _ in 0..turns.len() {
             let worker = turns.pop_front().unwrap();
             if let Some(task) = scheduler.next_task(worker, false, now) {
-                scheduler.attempt_succeeded(worker, seal(worker, task, TaskStats::default()), now);
+                scheduler.attempt_succeeded(worker, succeed(worker, task, TaskStats::default()), now);
                 turns.push_back(worker);
                 tasks += 1;
             }

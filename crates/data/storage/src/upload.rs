@@ -41,8 +41,8 @@ impl Upload {
         let sending = async {
             connection.send_message(&Section { bytes: bytes.len() as u64, is_last }).await?;
             if connection.send_some(bytes, IO_TIMEOUT).await? < bytes.len() {
-                let trouble = NetErrorKind::TimedOut(IO_TIMEOUT);
-                return Err(NetError { peer: connection.peer(), kind: trouble }.into());
+                let error = NetErrorKind::TimedOut(IO_TIMEOUT);
+                return Err(NetError { peer: connection.peer(), kind: error }.into());
             }
             Ok(connection.send_message(&crc32fast::hash(bytes)).await?)
         };

@@ -319,19 +319,19 @@ impl LeaderClient {
         let outcome = self.dialer.connect_to_any_cluster(address).await;
         let mut state = self.state.lock();
         state.has_connected |= outcome.is_ok();
-        if let Err(NetError { kind: trouble, .. }) = &outcome
-            && trouble.is_mismatch()
+        if let Err(NetError { kind: error, .. }) = &outcome
+            && error.is_mismatch()
             && !state.has_connected
         {
             state.refused_by.insert(address.into());
             if state.refused_by.len() >= state.addresses.len().min(PROBES_PER_ROUND) {
-                self.rejection.send_replace(Failure::invalid(format!("cannot talk to {address}: {trouble}")));
+                self.rejection.send_replace(Failure::invalid(format!("cannot talk to {address}: {error}")));
             }
         }
         drop(state);
         let (connection, worker) = outcome?;
         self.check_cluster(address, worker.cluster)
-            .map_err(|trouble| NetError { peer: NO_WORKER, kind: trouble })?;
+            .map_err(|error| NetError { peer: NO_WORKER, kind: error })?;
         Ok(connection)
     }
 

@@ -24,11 +24,11 @@ pub(crate) struct OpenUpload {
 }
 
 impl OpenUpload {
-    /// Asks the leader for room for `copies` replicas of about `size` bytes.
-    pub async fn begin(client: &Client, size: ByteCount, copies: u8) -> Result<Self> {
+    /// Asks the leader for room for `replicas` replicas of about `size` bytes.
+    pub async fn begin(client: &Client, size: ByteCount, replicas: u8) -> Result<Self> {
         let as_of = client.cluster().await?.as_of;
         let request =
-            UploadRequest { id: JobId(rand::random()), as_of, copies, size, first_file: 0, files: 0 };
+            UploadRequest { id: JobId(rand::random()), as_of, replicas, size, first_file: 0, files: 0 };
         client.leader.call(&ClientRequest::Upload(request.clone())).await?;
         Ok(Self { client: client.clone(), request, next_copyset: AtomicU64::new(0) })
     }

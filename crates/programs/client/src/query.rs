@@ -36,15 +36,15 @@ pub struct PreparedJob {
     pub(crate) reads: Vec<Option<CatalogVersion>>,
     pub(crate) fingerprint: RequestFingerprint,
     pub(crate) as_of: CatalogVersion,
-    pub(crate) label: JobMetadata,
+    pub(crate) metadata: JobMetadata,
     /// These keep the files of cluster tables until the job has pinned them.
     pub(crate) snapshots: Vec<TableSnapshot>,
 }
 
 impl PreparedJob {
     /// Tells whoever watches the cluster what the job is called, and when it is due.
-    pub fn with_label(self, request_id: Option<String>, due: Option<SystemTime>) -> Self {
-        Self { label: JobMetadata { request_id, due_ms: due.map(unix_ms), ..self.label }, ..self }
+    pub fn with_metadata(self, request_id: Option<String>, due: Option<SystemTime>) -> Self {
+        Self { metadata: JobMetadata { request_id, due_ms: due.map(unix_ms), ..self.metadata }, ..self }
     }
 
     /// Prepares a job that has no input, from a plan that the caller has made.
@@ -56,7 +56,7 @@ impl PreparedJob {
             reads: vec![None; plan.inputs.len()],
             plan,
             as_of: client.cluster().await?.as_of,
-            label: JobMetadata::default(),
+            metadata: JobMetadata::default(),
             snapshots: Vec::new(),
         })
     }
@@ -64,11 +64,11 @@ impl PreparedJob {
     /// Returns once the job is accepted, by this call or an earlier one. From then on the job does not need
     /// its client. It fails if a different request has the same request id.
     pub async fn submit(self, client: &Client, name: JobIdentity) -> Result<()> {
-        let Self { mut plan, mut reads, fingerprint, as_of, label, mut snapshots } = self;
+        let Self { mut plan, mut reads, fingerprint, as_of, metadata, mut snapshots } = self;
         snapshots.extend(store_long_lists(client, &mut plan, &mut reads).await?);
         let fingerprint = name.repeatable.then(|| fingerprint.into());
-        let label = JobMetadata { submitted_ms: unix_ms(SystemTime::now()), ..label };
-        let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan, label };
+        let metadata = JobMetadata { submitted_ms: unix_ms(SystemTime::now()), ..metadata };
+        let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan, metadata };
         client.change(ClientRequest::Submit(submission), unexpected_reply).await?;
         futures::future::join_all(snapshots.into_iter().map(TableSnapshot::close)).await;
         Ok(())

@@ -97,7 +97,7 @@ impl LocalResult {
 #[derive(Default)]
 pub struct PlanningTarget {
     pub workers: Vec<Member>,
-    pub speeds: IoLimits,
+    pub io_limits: IoLimits,
     pub is_encrypted: bool,
     /// The catalog's version when the workers were listed.
     pub as_of: CatalogVersion,
@@ -113,13 +113,13 @@ impl PlanningTarget {
         // Slow workers get no tasks while there are others, so the plan has no part for them.
         let mut usable = if fast.is_empty() { slow } else { fast };
         usable.sort_by_key(|worker| worker.member.id != cluster.leader);
-        let speeds = IoLimits::median(&usable.iter().map(|worker| worker.speeds).collect::<Vec<_>>());
+        let io_limits = IoLimits::median(&usable.iter().map(|worker| worker.io_limits).collect::<Vec<_>>());
         let workers: Vec<_> = usable.into_iter().map(|worker| worker.member).collect();
         if workers.is_empty() {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
         }
         let is_encrypted = client.leader.dialer.credentials().is_some();
-        Ok(Self { workers, speeds, is_encrypted, as_of: cluster.as_of })
+        Ok(Self { workers, io_limits, is_encrypted, as_of: cluster.as_of })
     }
 }
 
@@ -327,7 +327,7 @@ impl CheckedQuery {
                     reads,
                     fingerprint: self.fingerprint(options),
                     as_of,
-                    label: Default::default(),
+                    metadata: Default::default(),
                     snapshots: if is_final { self.take_snapshots() } else { Vec::new() },
                 };
                 if is_final { QueryStep::FinalJob(job) } else { QueryStep::IntermediateJob(job) }
@@ -400,10 +400,10 @@ impl CheckedQuery {
         if options.overrides.input_size.is_some() && self.summary.explain != ExplainMode::Plan {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
         }
-        let PlanningTarget { workers, speeds, is_encrypted, .. } = target;
+        let PlanningTarget { workers, io_limits, is_encrypted, .. } = target;
         Ok(JobRequest {
             workers,
-            speeds,
+            io_limits,
             is_encrypted,
             destination: self.destination(options),
             overrides: options.overrides,

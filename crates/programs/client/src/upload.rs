@@ -86,7 +86,7 @@ pub async fn upload_files(
     path: &str,
     progress: impl Fn(ByteCount, ByteCount),
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
-    let OutputDestination { table, replicas: copies, mode } = destination;
+    let OutputDestination { table, replicas, mode } = destination;
     let path = path.to_owned();
     let (input, schema, copies_files) = run_blocking(move || {
         let table = tidewater_lake::open_table(&path, &(Arc::new(PathOpener) as _))?;
@@ -97,7 +97,7 @@ pub async fn upload_files(
         Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, table.has_self_contained_files()))
     })
     .await?;
-    let upload = OpenUpload::begin(client, input.size(), copies).await?;
+    let upload = OpenUpload::begin(client, input.size(), replicas).await?;
     let stop = CancelOnDrop(CancellationToken::default());
     let uploader = Arc::new(Uploader { upload, input, schema, copies_files, cancel: stop.0.clone() });
     let manifest = uploader.upload.publish(table, mode, uploader.store_all(progress)).await?;

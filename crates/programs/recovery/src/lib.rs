@@ -54,17 +54,17 @@ fn collect(
         for log in &source.logs {
             output.add_log(log, source.has_lost_a_log)?;
         }
-        for (name, path) in source.copies.iter().filter(|(name, _)| !output.has_file(name.meta.id)) {
-            let copies =
+        for (name, path) in source.replicas.iter().filter(|(name, _)| !output.has_file(name.meta.id)) {
+            let replicas =
                 wanted.entry(name.meta.id).or_insert(FileReplicas { name: *name, paths: Vec::new() });
-            copies.paths.push(path.clone());
+            replicas.paths.push(path.clone());
         }
     }
-    let total = wanted.values().map(|copies| copies.name.meta.size).sum();
+    let total = wanted.values().map(|replicas| replicas.name.meta.size).sum();
     let mut warnings = Vec::new();
-    for copies in wanted.values() {
-        let tag = copies.name.meta;
-        if let Err(unreadable) = output.add_file(tag, |writer| copies.write_to(writer))? {
+    for replicas in wanted.values() {
+        let tag = replicas.name.meta;
+        if let Err(unreadable) = output.add_file(tag, |writer| replicas.write_to(writer))? {
             warnings.push(format!("file {} was not collected: {unreadable}", tag.id));
         }
         progress(tag.size, total);

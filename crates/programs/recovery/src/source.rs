@@ -21,7 +21,7 @@ pub(crate) struct DataFolder {
     /// Whether the worker has restarted from part of a damaged log, so that its current log may look intact
     /// but be old. It is also set if a log could be read only in part.
     pub has_lost_a_log: bool,
-    pub copies: Vec<(ReplicaName, PathBuf)>,
+    pub replicas: Vec<(ReplicaName, PathBuf)>,
 }
 
 impl DataFolder {
@@ -36,7 +36,7 @@ impl DataFolder {
     }
 
     fn is_empty(&self) -> bool {
-        self.logs.is_empty() && self.copies.is_empty()
+        self.logs.is_empty() && self.replicas.is_empty()
     }
 
     fn read(path: &Path, warnings: &mut Vec<String>) -> Self {
@@ -48,13 +48,13 @@ impl DataFolder {
         let quarantined = layout.quarantined_logs().inspect_err(|error| warn(&path, error));
         let has_lost_a_log = !quarantined.as_ref().is_ok_and(Vec::is_empty);
         let mut folder =
-            Self { path, clusters: Vec::new(), logs: Vec::new(), has_lost_a_log, copies: Vec::new() };
+            Self { path, clusters: Vec::new(), logs: Vec::new(), has_lost_a_log, replicas: Vec::new() };
         for files in [layout.files(), layout.quarantined_files()] {
             folder
-                .copies
+                .replicas
                 .extend(list_replicas(&files).inspect_err(|error| warn(&files, error)).unwrap_or_default());
         }
-        folder.clusters.extend(folder.copies.iter().map(|(name, _)| name.cluster));
+        folder.clusters.extend(folder.replicas.iter().map(|(name, _)| name.cluster));
         for log in quarantined.unwrap_or_default().into_iter().chain([layout.log()]) {
             match LogImage::read(&log).and_then(|image| Ok((image.salvage()?, image))) {
                 Ok((contents, image)) => {

@@ -90,7 +90,7 @@ pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
     let listener = retry_while_in_use(|| RpcListener::bind(config.listen).map_err(bind_error))?;
     let me = config.member(listener.address()?)?;
     let tls = config.credentials.is_some();
-    tracing::info!(address = me.address, tls, label = me.failure_domain, memory = %me.memory, slots = memory.slots, "starting");
+    tracing::info!(address = me.address, tls, failure_domain = me.failure_domain, memory = %me.memory, slots = memory.slots, "starting");
     tidewater_sys::check_io_uring();
 
     let data = data_runtime(memory.slots)?;

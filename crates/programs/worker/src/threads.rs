@@ -231,7 +231,7 @@ impl Shared {
             disk_size: ByteCount(disk.size_bytes),
             rss: memory.now,
             peak_rss: memory.peak,
-            speeds: self.io_limits,
+            io_limits: self.io_limits,
         };
         send_event(&self.events, ControlEvent::Resources(vitals));
     }

@@ -252,17 +252,17 @@ impl<'a> TaskContext<'a> {
     /// Starts the attempt's output run.
     pub fn start_output_run(&self, buckets: Buckets) -> Result<RunWriter<OutputSink<'a>>, TaskError> {
         let (path, sink) = self.services.create_run(buckets)?;
-        Ok(RunWriter::new(path, self.seal(), sink))
+        Ok(RunWriter::new(path, self.checksum_seed(), sink))
     }
 
     /// Starts a run that the attempt will read back itself.
     pub fn start_temporary_run(&self, buckets: Buckets) -> RunWriter<RunBuilder> {
         let number = self.temporary_runs.replace(self.temporary_runs.get() + 1);
         let path = self.temp_dir.join(format!("{}-{}-{number}.run", self.task.job, self.task.attempt));
-        RunWriter::local(path, self.seal(), buckets, self.temporary_memory.clone())
+        RunWriter::local(path, self.checksum_seed(), buckets, self.temporary_memory.clone())
     }
 
-    fn seal(&self) -> ChecksumSeed {
+    fn checksum_seed(&self) -> ChecksumSeed {
         ChecksumSeed::new(self.task.job, self.task.attempt)
     }
 

@@ -55,8 +55,10 @@ impl<'a> ShuffleReader<'a> {
             for (number, &(run, mut bytes)) in (1..).zip(&transfer.pieces) {
                 let lost =
                     |corrupt: CorruptBlock| TaskError::RunLost { holder, run, detail: corrupt.0.into() };
-                let seal = ChecksumSeed::new(self.attempt.task.job, run);
-                while let Some(block) = self.blocks.next(&mut bytes, seal, &sub_buckets).map_err(lost)? {
+                let checksum_seed = ChecksumSeed::new(self.attempt.task.job, run);
+                while let Some(block) =
+                    self.blocks.next(&mut bytes, checksum_seed, &sub_buckets).map_err(lost)?
+                {
                     visit(block)?;
                 }
                 if number < transfer.pieces.len() || transfer.is_last_of_source {

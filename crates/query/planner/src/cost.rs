@@ -121,7 +121,7 @@ pub struct ClusterModel {
     pub memory: ByteCount,
     /// The memory that each worker has for keeping runs off its disk.
     pub run_memory: ByteCount,
-    pub speeds: IoLimits,
+    pub io_limits: IoLimits,
     pub shares_one_host: bool,
 }
 
@@ -146,9 +146,9 @@ impl ClusterModel {
         const NORM: i32 = 5;
         let workers = f64::from(self.workers);
         let cores = load.cpu_s / tasks.clamp(1.0, self.slots.into());
-        let links = load.network_bytes / tasks.clamp(1.0, workers) / self.speeds.link().0 as f64;
-        let disks = (load.read_bytes.max(load.written_bytes) / self.speeds.disk().0 as f64)
-            .max(load.disk_operations / self.speeds.iops() as f64)
+        let links = load.network_bytes / tasks.clamp(1.0, workers) / self.io_limits.link().0 as f64;
+        let disks = (load.read_bytes.max(load.written_bytes) / self.io_limits.disk().0 as f64)
+            .max(load.disk_operations / self.io_limits.iops() as f64)
             / workers;
         [cores, links, disks].iter().map(|time| time.powi(NORM)).sum::<f64>().powf(1.0 / f64::from(NORM))
     }

@@ -59,7 +59,7 @@ impl Explanation<'_> {
                 if cluster.shares_one_host { "one machine" } else { "separate machines" },
                 pluralize(cluster.slots, "task")
             ),
-            speeds(cluster.speeds),
+            io_limits(cluster.io_limits),
             format!(
                 "Estimates come from a sample of {} rows. The job needs about {} of disk.",
                 format_count(scans.sampled_rows as f64),
@@ -165,12 +165,12 @@ impl Explanation<'_> {
     }
 }
 
-fn speeds(speeds: IoLimits) -> String {
+fn io_limits(io_limits: IoLimits) -> String {
     format!(
         "Each worker's limits: link {}/s, disk {}/s and {} operations a second",
-        speeds.link(),
-        speeds.disk(),
-        format_count(speeds.iops() as f64)
+        io_limits.link(),
+        io_limits.disk(),
+        format_count(io_limits.iops() as f64)
     )
 }
 

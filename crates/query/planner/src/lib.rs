@@ -48,7 +48,7 @@ pub struct PlanRequest<'a> {
     /// The workers that are up, with the leader first.
     pub workers: &'a [Member],
     /// The limits that the operator has stated for a typical worker.
-    pub speeds: IoLimits,
+    pub io_limits: IoLimits,
     /// Whether the workers use TLS.
     pub is_encrypted: bool,
     pub destination: OutputDestination,
@@ -70,7 +70,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let JobQuery { rows, aggregations } = &request.query;
     let overhead = QueryOverhead::of(rows, &Vec::from_iter(aggregations));
     let mut resources = Resources::new(request.workers, request.is_encrypted, request.tables, overhead)?;
-    let cluster = resources.cluster(overrides.speeds.or(request.speeds));
+    let cluster = resources.cluster(overrides.io_limits.or(request.io_limits));
     let mut job =
         SampledJob::new(&request.query, request.tables, &request.open, &mut resources, cluster, overrides)?;
 

@@ -18,7 +18,7 @@ pub struct PlanOverrides {
     pub split_size: Option<ByteCount>,
     pub compress: Option<bool>,
     /// Link and disk speeds that replace those that the workers state.
-    pub speeds: IoLimits,
+    pub io_limits: IoLimits,
     /// Plans as if the input were this large. Such a plan can be explained, and must not be run.
     pub input_size: Option<ByteCount>,
 }

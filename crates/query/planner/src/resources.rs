@@ -75,7 +75,7 @@ impl<'a> Resources<'a> {
         self.task_budget_with(self.typical.memory)
     }
 
-    pub fn cluster(&self, speeds: IoLimits) -> ClusterModel {
+    pub fn cluster(&self, io_limits: IoLimits) -> ClusterModel {
         let working = &self.workers[usize::from(self.workers.len() >= MIN_WORKERS_FOR_DEDICATED_LEADER)..];
         let hosts =
             || self.workers.iter().map(|worker| worker.address.rsplit_once(':').map(|(host, _)| host));
@@ -84,7 +84,7 @@ impl<'a> Resources<'a> {
             slots: working.iter().map(tidewater_memory::slots).sum(),
             memory: self.typical.memory,
             run_memory: self.memory_with(self.typical.memory).runs,
-            speeds,
+            io_limits,
             shares_one_host: hosts().zip(hosts().skip(1)).all(|(one, next)| one == next),
         }
     }

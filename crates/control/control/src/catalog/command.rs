@@ -32,7 +32,7 @@ pub(crate) enum CatalogCommand {
     BeginUpload {
         id: JobId,
         as_of: CatalogVersion,
-        copies: u8,
+        replicas: u8,
     },
     Publish {
         id: JobId,
@@ -78,7 +78,7 @@ pub(crate) struct NewJob {
     pub reads: Vec<Option<CatalogVersion>>,
     /// The start of the SQL text, for job lists.
     pub sql: String,
-    pub label: JobMetadata,
+    pub metadata: JobMetadata,
     pub destination: OutputDestination,
     pub disk: ByteCount,
     /// The plan stays encoded until a worker gets one of its tasks.

@@ -57,7 +57,7 @@ pub(crate) struct OpenJob {
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct OpenUpload {
     accepted: CatalogVersion,
-    copies: u8,
+    replicas: u8,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -68,7 +68,7 @@ pub(crate) struct EndedJob {
     pub seconds: f64,
     pub sql: String,
     pub table: Option<String>,
-    pub label: JobMetadata,
+    pub metadata: JobMetadata,
     pub report: Bytes,
 }
 
@@ -129,8 +129,8 @@ impl Jobs {
     }
 
     /// Returns the number of replicas that an open upload asked for.
-    pub fn upload_copies(&self, id: JobId) -> Option<u8> {
-        self.uploads.get(&id).map(|upload| upload.copies)
+    pub fn upload_replicas(&self, id: JobId) -> Option<u8> {
+        self.uploads.get(&id).map(|upload| upload.replicas)
     }
 
     pub fn ended(&self) -> impl DoubleEndedIterator<Item = &EndedJob> {
@@ -252,8 +252,8 @@ impl Jobs {
             fingerprint,
         });
         let (progress, seconds, report) = (ending.progress, ending.seconds, ending.report.clone());
-        let (sql, table, label) = (job.sql.clone(), job.destination.table.clone(), job.label.clone());
-        self.reports.push_back(EndedJob { id, outcome, progress, seconds, sql, table, label, report });
+        let (sql, table, metadata) = (job.sql.clone(), job.destination.table.clone(), job.metadata.clone());
+        self.reports.push_back(EndedJob { id, outcome, progress, seconds, sql, table, metadata, report });
         let mut bytes: usize = self.reports.iter().map(|ended| ended.report.len()).sum();
         while self.reports.len() > MAX_REPORTS || (bytes > MAX_REPORT_BYTES && self.reports.len() > 1) {
             bytes -= self.reports.pop_front().map_or(0, |oldest| oldest.report.len());
@@ -265,7 +265,7 @@ impl Jobs {
         &mut self,
         id: JobId,
         as_of: CatalogVersion,
-        copies: u8,
+        replicas: u8,
         at: CatalogVersion,
     ) -> Result<(), Failure> {
         if self.uploads.contains_key(&id) {
@@ -278,7 +278,7 @@ impl Jobs {
         if self.uploads.len() >= MAX_OPEN_UPLOADS {
             return Err(refusal(format!("{MAX_OPEN_UPLOADS} uploads are under way: try again later")));
         }
-        self.uploads.insert(id, OpenUpload { accepted: at, copies });
+        self.uploads.insert(id, OpenUpload { accepted: at, replicas });
         Ok(())
     }
 

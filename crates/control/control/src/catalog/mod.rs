@@ -94,8 +94,8 @@ impl Catalog {
                 changes.push(CatalogChange::JobsAged);
                 Ok(())
             }
-            CatalogCommand::BeginUpload { id, as_of, copies } => {
-                self.jobs.begin_upload(id, as_of, copies, at)
+            CatalogCommand::BeginUpload { id, as_of, replicas } => {
+                self.jobs.begin_upload(id, as_of, replicas, at)
             }
             CatalogCommand::Publish { id, name, schema, files, mode } => {
                 self.publish(id, name, mode, schema, files)
@@ -251,7 +251,7 @@ impl Catalog {
         schema: Bytes,
         last: Chunk,
     ) -> Result<(), Failure> {
-        let Some(copies) = self.jobs.upload_copies(id) else { return self.jobs.published(id) };
+        let Some(replicas) = self.jobs.upload_replicas(id) else { return self.jobs.published(id) };
         let files = self.jobs.complete(id, last).ok_or_else(|| refusal("the list of files is incomplete"))?;
         self.check_memory_budget(listing::unpack(&files).count())?;
         if name.is_some() {
@@ -263,7 +263,7 @@ impl Catalog {
             self.version,
             name,
             mode,
-            TableVersion::new(id, copies, schema, &files, &self.members),
+            TableVersion::new(id, replicas, schema, &files, &self.members),
         );
         Ok(())
     }

@@ -27,7 +27,7 @@ pub(crate) struct TableVersion {
     pub made_by: JobId,
     pub status: TableStatus,
     /// The number of replicas that each file should have.
-    pub copies: u8,
+    pub replicas: u8,
     schema: Bytes,
     pub files: Box<[TableFile]>,
 }
@@ -89,7 +89,13 @@ impl TableFile {
 }
 
 impl TableVersion {
-    pub(super) fn new(made_by: JobId, copies: u8, schema: Bytes, listing: &[u8], members: &Members) -> Self {
+    pub(super) fn new(
+        made_by: JobId,
+        replicas: u8,
+        schema: Bytes,
+        listing: &[u8],
+        members: &Members,
+    ) -> Self {
         let pack = |stored: StoredFile| {
             let mut file =
                 TableFile { id: stored.id, size: stored.size, rows: stored.rows, holders: [0; MAX_REPLICAS] };
@@ -100,7 +106,7 @@ impl TableVersion {
             file
         };
         let files = listing::unpack(listing).map(pack).collect();
-        Self { made_by, status: TableStatus::Unnamed, copies, schema, files }
+        Self { made_by, status: TableStatus::Unnamed, replicas, schema, files }
     }
 
     pub fn manifest(&self) -> TableManifest {

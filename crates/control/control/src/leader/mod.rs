@@ -282,9 +282,9 @@ impl Leader {
         event: WorkerEvent,
     ) {
         match event {
-            WorkerEvent::ExistingOutput { job, accepted, sealed } => {
+            WorkerEvent::ExistingOutput { job, accepted, output } => {
                 if cx.catalog.jobs.open(job).is_some_and(|open| open.accepted == accepted) {
-                    self.jobs.adopt(cx, &self.sessions, worker, job, Arc::unwrap_or_clone(sealed));
+                    self.jobs.adopt(cx, &self.sessions, worker, job, Arc::unwrap_or_clone(output));
                 }
             }
             WorkerEvent::History { job, counts, timeline } => self.jobs.merge_history(job, counts, timeline),

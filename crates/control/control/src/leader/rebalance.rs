@@ -99,7 +99,7 @@ impl<'a> TableLoad<'a> {
     /// alone.
     fn underloaded(&self, is_being_filled: impl Fn(WorkerId) -> bool) -> impl Iterator<Item = WorkerId> {
         const MIN_REPLICAS_PER_WORKER: usize = 4;
-        let is_large = self.table.files.len() * usize::from(self.table.copies)
+        let is_large = self.table.files.len() * usize::from(self.table.replicas)
             >= MIN_REPLICAS_PER_WORKER * self.bytes.len();
         self.bytes.iter().filter_map(move |(&worker, &held)| {
             let percent = if is_being_filled(worker) { 100 } else { UNDERLOADED_PERCENT };

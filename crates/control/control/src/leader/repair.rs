@@ -242,7 +242,7 @@ impl ReplicaHealth {
         Self {
             intact,
             readable,
-            wanted: usize::from(table.copies).min(placement.failure_domain_count()).clamp(1, MAX_REPLICAS),
+            wanted: usize::from(table.replicas).min(placement.failure_domain_count()).clamp(1, MAX_REPLICAS),
         }
     }
 

@@ -50,15 +50,15 @@ pub(super) fn jobs(cx: &ControlContext, jobs: &JobManager) -> Vec<JobSummary> {
         seconds: ended.seconds,
         sql: ended.sql.clone(),
         table: ended.table.clone(),
-        label: ended.label.clone(),
+        metadata: ended.metadata.clone(),
     });
     let mut open: Vec<_> = cx.catalog.jobs.all_open().collect();
     open.sort_by_key(|open| open.accepted);
     let open = open.into_iter().map(|open| {
         let (id, sql) = (open.job.id, open.job.sql.clone());
         let (state, progress) = jobs.progress(id);
-        let (table, label) = (open.job.destination.table.clone(), open.job.label.clone());
-        JobSummary { id, state, progress, seconds: cx.age(id).as_secs_f64(), sql, table, label }
+        let (table, metadata) = (open.job.destination.table.clone(), open.job.metadata.clone());
+        JobSummary { id, state, progress, seconds: cx.age(id).as_secs_f64(), sql, table, metadata }
     });
     ended.chain(open).collect()
 }
@@ -66,7 +66,7 @@ pub(super) fn jobs(cx: &ControlContext, jobs: &JobManager) -> Vec<JobSummary> {
 pub(super) fn tables(cx: &ControlContext, sessions: &Sessions) -> Vec<TableSummary> {
     // This runs on the control thread for every replica of every table, so it must not look up each holder's session.
     let incomplete = sessions.incomplete_holders();
-    let copies = |file: &TableFile| {
+    let live_replicas = |file: &TableFile| {
         let is_readable = |holder: &_| !incomplete.contains(holder) || sessions.has_replica(*holder, file.id);
         file.holders().filter(is_readable).count() as u32
     };
@@ -78,7 +78,7 @@ pub(super) fn tables(cx: &ControlContext, sessions: &Sessions) -> Vec<TableSumma
             rows: table.files.iter().map(|file| file.rows).sum(),
             bytes: table.files.iter().map(|file| file.size).sum(),
             files: table.files.len() as u32,
-            copies: table.files.iter().map(copies).min().unwrap_or(table.copies.into()),
+            copies: table.files.iter().map(live_replicas).min().unwrap_or(table.replicas.into()),
         })
     };
     cx.catalog.tables.names().filter_map(summary).collect()
@@ -105,7 +105,7 @@ pub(super) fn cluster(cx: &ControlContext, sessions: &Sessions, jobs: &JobManage
             peak_rss: resources.peak_rss,
             rss: resources.rss,
             disk_size: resources.disk_size,
-            speeds: resources.speeds,
+            io_limits: resources.io_limits,
             attempts: session.map_or(0, |session| session.attempts.len() as u32),
             suspected: sessions.suspects.contains(member.id),
             slowness: sessions.slow.get(member.id),

@@ -139,7 +139,7 @@ impl RequestHandler<'_> {
         submission: &JobSubmission,
         is_submitting: bool,
     ) -> Result<RequestAction, Failure> {
-        let &JobSubmission { id, ref fingerprint, as_of, ref reads, ref plan, ref label } = submission;
+        let &JobSubmission { id, ref fingerprint, as_of, ref reads, ref plan, ref metadata } = submission;
         if cx.catalog.check_retry(id, fingerprint.as_deref())? {
             return Ok(RequestAction::Reply(ClientReply::Done));
         }
@@ -177,7 +177,7 @@ impl RequestHandler<'_> {
             as_of,
             reads: reads.clone(),
             sql: listed(&plan.sql),
-            label: JobMetadata { request_id: label.request_id.as_deref().map(listed), ..*label },
+            metadata: JobMetadata { request_id: metadata.request_id.as_deref().map(listed), ..*metadata },
             destination: plan.destination.clone(),
             disk: plan.peak_disk,
             plan: Bytes::new(),
@@ -194,7 +194,7 @@ impl RequestHandler<'_> {
         manifest: &TableManifest,
         request: &ClientRequest,
     ) -> Result<RequestAction, Failure> {
-        if cx.catalog.jobs.upload_copies(id).is_none() {
+        if cx.catalog.jobs.upload_replicas(id).is_none() {
             return cx.catalog.jobs.published(id).map(|()| RequestAction::Reply(ClientReply::Done));
         }
         self.leases.renew_upload(cx, id);
@@ -265,17 +265,17 @@ impl RequestHandler<'_> {
     }
 
     fn upload(&mut self, cx: &mut ControlContext, upload: &UploadRequest) -> Result<RequestAction, Failure> {
-        let &UploadRequest { id, as_of, copies, size, first_file, files } = upload;
-        check_replicas(copies)?;
+        let &UploadRequest { id, as_of, replicas, size, first_file, files } = upload;
+        check_replicas(replicas)?;
         cx.catalog.members.check_failure_domains()?;
         let placement = self.placement.get(cx);
-        if cx.catalog.jobs.upload_copies(id).is_none() {
-            let made = usize::from(copies).min(placement.failure_domain_count()) as u64;
+        if cx.catalog.jobs.upload_replicas(id).is_none() {
+            let made = usize::from(replicas).min(placement.failure_domain_count()) as u64;
             if !self.jobs.has_disk(cx, self.sessions, id, ByteCount(size.0.saturating_mul(made)))? {
                 return Ok(RequestAction::Busy);
             }
             let again = ClientRequest::Upload(upload.clone());
-            return Ok(propose(cx, &CatalogCommand::BeginUpload { id, as_of, copies }, None, Some(again)));
+            return Ok(propose(cx, &CatalogCommand::BeginUpload { id, as_of, replicas }, None, Some(again)));
         }
         self.leases.renew_upload(cx, id);
         let usable = |worker| {
@@ -289,12 +289,12 @@ impl RequestHandler<'_> {
         // A slow worker takes a replica only if no other can.
         let choose = |serial| {
             let is_fast = |worker| usable(worker) & self.sessions.slow.get(worker).is_none();
-            let mut holders = placement.choose(&[], copies.into(), serial, is_fast);
-            holders.extend(placement.choose(&holders, copies.into(), serial, usable));
+            let mut holders = placement.choose(&[], replicas.into(), serial, is_fast);
+            holders.extend(placement.choose(&holders, replicas.into(), serial, usable));
             holders
         };
         let copysets: Vec<_> = serials.map(choose).collect();
-        let needed = usize::from(copies).min(placement.failure_domain_count()).min(2);
+        let needed = usize::from(replicas).min(placement.failure_domain_count()).min(2);
         if copysets.iter().any(|copyset| copyset.len() < needed) {
             return Err(refusal(format!(
                 "fewer than {needed} failure domains have a worker up with free disk"
@@ -343,10 +343,10 @@ fn check_name(name: &str) -> Result<(), Failure> {
     Ok(())
 }
 
-fn check_replicas(copies: u8) -> Result<(), Failure> {
-    if !(1..=MAX_REPLICAS).contains(&copies.into()) {
+fn check_replicas(replicas: u8) -> Result<(), Failure> {
+    if !(1..=MAX_REPLICAS).contains(&replicas.into()) {
         return Err(Failure::invalid(format!(
-            "a file can have from 1 to {MAX_REPLICAS} replicas, not {copies}"
+            "a file can have from 1 to {MAX_REPLICAS} replicas, not {replicas}"
         )));
     }
     Ok(())

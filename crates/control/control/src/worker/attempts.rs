@@ -53,7 +53,7 @@ struct LocalJob {
     timeline: Timeline,
     /// The successful attempts. They are kept until the job ends, because a new leader rebuilds the job from
     /// them.
-    sealed: BTreeMap<AttemptId, Arc<TaskOutput>>,
+    outputs: BTreeMap<AttemptId, Arc<TaskOutput>>,
 }
 
 impl Attempts {
@@ -72,9 +72,9 @@ impl Attempts {
     pub fn begin_session(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>) {
         self.waiting.clear();
         self.cancel_running(cx, |_| true);
-        for (&job, LocalJob { accepted, sealed, counts, timeline, .. }) in &self.jobs {
-            for sealed in sealed.values().cloned() {
-                events.push(WorkerEvent::ExistingOutput { job, accepted: *accepted, sealed });
+        for (&job, LocalJob { accepted, outputs, counts, timeline, .. }) in &self.jobs {
+            for output in outputs.values().cloned() {
+                events.push(WorkerEvent::ExistingOutput { job, accepted: *accepted, output });
             }
             events.push(WorkerEvent::History { job, counts: *counts, timeline: timeline.clone() });
         }
@@ -156,9 +156,9 @@ impl Attempts {
     ) {
         let Some(RunningAttempt { status, .. }) = self.running.remove(&(job, attempt)) else { return };
         let result = match (self.jobs.get_mut(&job), status) {
-            (Some(open), AttemptStatus::Active) => result.map(Arc::new).inspect(|sealed| {
-                open.timeline.record_activity(sealed.stage, cx.age(job));
-                open.sealed.insert(attempt, sealed.clone());
+            (Some(open), AttemptStatus::Active) => result.map(Arc::new).inspect(|output| {
+                open.timeline.record_activity(output.stage, cx.age(job));
+                open.outputs.insert(attempt, output.clone());
             }),
             (Some(_), AttemptStatus::Cancelled) => {
                 cx.act(ControlAction::DropRun { job, attempt });
@@ -202,7 +202,7 @@ impl Attempts {
     }
 
     pub fn drop_run(&mut self, cx: &mut ControlContext, job: JobId, attempt: AttemptId) {
-        if self.jobs.get_mut(&job).and_then(|open| open.sealed.remove(&attempt)).is_some() {
+        if self.jobs.get_mut(&job).and_then(|open| open.outputs.remove(&attempt)).is_some() {
             cx.act(ControlAction::DropRun { job, attempt });
         }
     }
@@ -265,7 +265,7 @@ impl Attempts {
                 plan: plan.clone(),
                 counts: AttemptCounts::default(),
                 timeline: Timeline::default(),
-                sealed: BTreeMap::new(),
+                outputs: BTreeMap::new(),
             },
         );
         Ok(plan)

@@ -97,7 +97,7 @@ impl TestCluster {
             as_of: self.cluster_status().as_of,
             reads: Vec::new(),
             plan,
-            label: Default::default(),
+            metadata: Default::default(),
         }
     }
 
@@ -126,7 +126,7 @@ impl TestCluster {
     /// Stores the files of an upload, and does not publish them.
     pub fn upload(&mut self, files: u32) -> (JobId, TableManifest) {
         let (id, as_of) = (JobId(self.next_id()), self.cluster_status().as_of);
-        let upload = UploadRequest { id, as_of, copies: 3, size: ByteCount(100), first_file: 0, files };
+        let upload = UploadRequest { id, as_of, replicas: 3, size: ByteCount(100), first_file: 0, files };
         let ClientReply::Copysets(copysets) = self.request(ClientRequest::Upload(upload)) else { panic!() };
         let store = |holders: Vec<WorkerId>| {
             let file = FileId(self.next_id());
@@ -183,6 +183,6 @@ impl TestCluster {
     }
 
     pub fn is_fully_replicated(&self, table: &TableManifest) -> bool {
-        table.files.iter().all(|file| self.copies(file.id) == 3)
+        table.files.iter().all(|file| self.replicas(file.id) == 3)
     }
 }

@@ -162,7 +162,7 @@ impl TestCluster {
     }
 
     /// Counts the running machines that have an intact replica.
-    pub fn copies(&self, file: FileId) -> usize {
+    pub fn replicas(&self, file: FileId) -> usize {
         let has = |it: &&Machine| it.control.is_some() && it.disk.files.get(&file).is_some_and(|held| held.1);
         self.machines.iter().filter(has).count()
     }
@@ -372,9 +372,9 @@ impl TestCluster {
 
     fn fetch(&mut self, index: usize, file: &StoredFile) {
         let holders = self.machines.iter().filter(|it| it.id.is_some_and(|id| file.holders.contains(&id)));
-        let mut copies =
+        let mut replicas =
             holders.filter(|it| it.control.is_some()).filter_map(|it| it.disk.files.get(&file.id));
-        if let Some(&(owner, _)) = copies.find(|held| held.1) {
+        if let Some(&(owner, _)) = replicas.find(|held| held.1) {
             self.store(index, file.id, owner);
         }
         self.schedule(

@@ -420,7 +420,7 @@ fn a_long_list_of_files_is_published_whole_whoever_dies_while_it_is_sent() {
         assert_eq!(cluster.finish(job).output.rows, FILES as u64);
         let files = cluster.open("totals").unwrap().1.files;
         assert_eq!(files.iter().map(|file| file.id).collect::<BTreeSet<_>>().len(), FILES);
-        assert!(files.len() == FILES && files.iter().all(|file| cluster.copies(file.id) >= 2));
+        assert!(files.len() == FILES && files.iter().all(|file| cluster.replicas(file.id) >= 2));
     }
 }
 

@@ -38,7 +38,7 @@ fn a_job_pins_its_input() {
     cluster.run_for(18 * SECOND);
     assert!(cluster.is_fully_replicated(&table));
     cluster.finish(job);
-    cluster.run_until(3 * SECOND, |cluster| cluster.copies(table.files[0].id) == 0);
+    cluster.run_until(3 * SECOND, |cluster| cluster.replicas(table.files[0].id) == 0);
 }
 
 #[test]
@@ -111,7 +111,7 @@ fn a_result_is_not_saved_on_holders_that_have_just_died() {
     cluster.crash_two_holders(file);
     cluster.finish(job);
     let (_, table) = cluster.open("totals").unwrap();
-    assert!(table.files[0].id != file && cluster.copies(table.files[0].id) >= 2);
+    assert!(table.files[0].id != file && cluster.replicas(table.files[0].id) >= 2);
 }
 
 #[test]
@@ -244,7 +244,7 @@ fn new_workers_get_their_share_of_a_table_and_no_file_ever_lacks_a_replica() {
     let table = cluster.put("scans", 120);
     let added = [cluster.add(), cluster.add(), cluster.add()];
     cluster.run_until(60 * SECOND, |cluster| {
-        assert!(table.files.iter().all(|file| cluster.copies(file.id) >= 3));
+        assert!(table.files.iter().all(|file| cluster.replicas(file.id) >= 3));
         added.iter().all(|&index| replicas_on(cluster, index) >= 36) && cluster.files() == 360
     });
 }
@@ -265,7 +265,7 @@ fn a_last_copy_is_copied_at_once() {
     let mut cluster = TestCluster::new(7);
     let table = cluster.put("scans", 1);
     cluster.crash_two_holders(table.files[0].id);
-    cluster.run_until(5 * SECOND, |cluster| cluster.copies(table.files[0].id) >= 2);
+    cluster.run_until(5 * SECOND, |cluster| cluster.replicas(table.files[0].id) >= 2);
 }
 
 #[test]

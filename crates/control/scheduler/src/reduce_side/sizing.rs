@@ -29,7 +29,7 @@ struct UnsizedParts {
     /// The buckets of the runs that the stage reads. Each part is made of whole ones.
     buckets: u32,
     /// Each worker's throughput in the previous stage.
-    speeds: BTreeMap<WorkerIdx, Throughput>,
+    throughputs: BTreeMap<WorkerIdx, Throughput>,
 }
 
 #[derive(Debug, Default)]
@@ -45,7 +45,7 @@ impl PartSizer {
             graph.stages().iter().map(StageState::shape).enumerate().filter_map(|(stage, shape)| {
                 let StageKind::Merge { exchange, .. } = shape.kind else { return None };
                 let buckets = plan.exchanges[exchange].level_buckets(0);
-                let parts = UnsizedParts { buckets, speeds: BTreeMap::new() };
+                let parts = UnsizedParts { buckets, throughputs: BTreeMap::new() };
                 (shape.is_reduce_side && buckets > shape.parts).then_some((stage, parts))
             });
         Self { pending: pending.collect() }
@@ -63,7 +63,7 @@ impl PartSizer {
         let mean = graph[task.stage].metrics.mean_run_bytes();
         let is_typical = run_bytes / MAX_RUN_OVER_MEAN <= mean && mean / MAX_RUN_OVER_MEAN <= run_bytes;
         if let Some(parts) = self.pending.get_mut(&(task.stage + 1)).filter(|_| is_typical) {
-            let speed = parts.speeds.entry(worker).or_default();
+            let speed = parts.throughputs.entry(worker).or_default();
             speed.tasks += 1;
             speed.run_bytes += run_bytes as f64;
             speed.time += elapsed;
@@ -72,8 +72,8 @@ impl PartSizer {
 
     /// Call this before a stage's batch closes. The first call gives each owner a part in proportion to its speed.
     pub fn size_parts(&mut self, graph: &mut TaskGraph, stage: usize, workers: &Workers) {
-        let Some(UnsizedParts { buckets, speeds }) = self.pending.remove(&stage) else { return };
-        let timed = speeds
+        let Some(UnsizedParts { buckets, throughputs }) = self.pending.remove(&stage) else { return };
+        let timed = throughputs
             .into_iter()
             .filter(|(_, it)| it.tasks >= MIN_TIMED_TASKS && it.run_bytes > 0.0 && !it.time.is_zero());
         let rates: BTreeMap<WorkerIdx, f64> =

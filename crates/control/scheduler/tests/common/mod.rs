@@ -60,7 +60,7 @@ pub fn plan(input: JobInput, exchanges: Vec<Exchange>) -> JobPlan {
 
 /// Returns what a worker would report for a successful attempt.
 #[allow(dead_code, reason = "the fault simulation computes its own output instead")]
-pub fn seal(worker: WorkerId, task: TaskDescription, stats: TaskStats) -> TaskOutput {
+pub fn succeed(worker: WorkerId, task: TaskDescription, stats: TaskStats) -> TaskOutput {
     let holders = [worker].into_iter().chain(task.replica_targets.iter().copied()).collect();
     let file = StoredFile { id: FileId(task.attempt.serial.into()), size: ByteCount(1), rows: 1, holders };
     let files = if task.replica_targets.is_empty() { Vec::new() } else { vec![file] };

@@ -190,7 +190,7 @@ impl SimCluster {
             Event::End(worker, attempt) => self.end(worker, attempt),
             Event::Report(worker, attempt, result) => {
                 match result {
-                    Ok(sealed) => self.scheduler.attempt_succeeded(WorkerId(worker as u64), sealed, now),
+                    Ok(output) => self.scheduler.attempt_succeeded(WorkerId(worker as u64), output, now),
                     Err(error) => self.scheduler.attempt_failed(WorkerId(worker as u64), attempt, error, now),
                 }
                 self.apply_actions();
@@ -277,14 +277,14 @@ impl SimCluster {
                 _ => {}
             }
             let is_late = self.term > 2 && self.random.random_bool(0.2);
-            work.extend(machine.runs.values().map(|(sealed, _)| (worker, is_late, sealed.clone())));
+            work.extend(machine.runs.values().map(|(output, _)| (worker, is_late, output.clone())));
         }
         self.holders.iter().for_each(|(&file, holders)| self.scheduler.file_moved(file, holders, now));
         work.shuffle(&mut self.random);
-        for (worker, is_late, sealed) in work {
+        for (worker, is_late, output) in work {
             match is_late {
-                true => self.after(2_000, Event::Report(worker, sealed.attempt, Ok(sealed))),
-                false => self.scheduler.adopt(WorkerId(worker as u64), sealed, now),
+                true => self.after(2_000, Event::Report(worker, output.attempt, Ok(output))),
+                false => self.scheduler.adopt(WorkerId(worker as u64), output, now),
             }
         }
         (0..self.machines.len()).for_each(|worker| self.request_tasks(worker));
@@ -386,10 +386,10 @@ impl SimCluster {
             return;
         }
         let Some(task) = self.remove(worker, attempt) else { return };
-        let result = self.execute(worker, &task).map(|(mut sealed, value)| {
-            (self.tamper)(&mut sealed);
-            self.machines[worker].runs.insert(attempt, (sealed.clone(), value));
-            sealed
+        let result = self.execute(worker, &task).map(|(mut output, value)| {
+            (self.tamper)(&mut output);
+            self.machines[worker].runs.insert(attempt, (output.clone(), value));
+            output
         });
         let (delay, repeat) = (self.random.random_range(1..20), self.random.random_range(20..5_000));
         if self.random.random_bool(0.05) {
@@ -412,7 +412,7 @@ impl SimCluster {
         let stage = self.plan.stage(task.stage);
         self.check_size(task)?;
         let mut stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
-        let (covers, mut value) =
+        let (coverage, mut value) =
             if stage == StageKind::Map { self.map(task, &mut stats)? } else { self.read(task)? };
         let is_repartition = matches!(task.fragment, Some(Fragment::Repartition(_)));
         if let (StageKind::Reduce { exchange }, false) = (stage, is_repartition) {
@@ -425,7 +425,7 @@ impl SimCluster {
             }
             if (exchange, task.ranges.start, first_bucket) == (0, 0, 0) {
                 stats.grouped_rows =
-                    covers.iter().map(rows_of).sum::<u64>() * u64::from(self.plan.work_factor);
+                    coverage.iter().map(rows_of).sum::<u64>() * u64::from(self.plan.work_factor);
             }
         }
         let holders =
@@ -434,7 +434,7 @@ impl SimCluster {
         let file =
             StoredFile { id: FileId(value), size: ByteCount(1), rows: task.ranges.start.into(), holders };
         let files = if self.plan.is_last(stage) && !is_repartition { vec![file] } else { Vec::new() };
-        Ok((TaskOutput::new(task, covers, files, stats), value))
+        Ok((TaskOutput::new(task, coverage, files, stats), value))
     }
 
     /// A few slices of each stage are oversize, and which they are changes with the leader.
@@ -469,20 +469,20 @@ impl SimCluster {
         let (mut sets, mut sum) = (Vec::new(), 0u64);
         for (holder, run) in task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run))) {
             let lost = || TaskError::RunLost { holder, run, detail: "not found".into() };
-            let (sealed, value) = self.machines[holder.0 as usize].runs.get(&run).ok_or_else(lost)?;
-            assert_eq!(sealed.stage, task.input_stage());
-            sets.push(match (self.plan.stage(sealed.stage), &sealed.fragment) {
+            let (output, value) = self.machines[holder.0 as usize].runs.get(&run).ok_or_else(lost)?;
+            assert_eq!(output.stage, task.input_stage());
+            sets.push(match (self.plan.stage(output.stage), &output.fragment) {
                 (_, Some(Fragment::Repartition(made))) => {
                     assert!(matches!(&task.fragment, Some(Fragment::Reduce(read, _)) if read == made));
-                    assert_eq!(sealed.ranges, task.ranges);
-                    sealed.coverage.clone()
+                    assert_eq!(output.ranges, task.ranges);
+                    output.coverage.clone()
                 }
                 (_, Some(Fragment::Reduce(partitioning, buckets))) => {
-                    Coverage::partial(sealed.ranges.start, *partitioning, buckets.clone())
+                    Coverage::partial(output.ranges.start, *partitioning, buckets.clone())
                 }
-                (StageKind::Reduce { .. }, _) => Coverage::one(sealed.ranges.start),
-                _ if sealed.ranges.contains(task.ranges) => sealed.coverage.clone(),
-                _ => panic!("a run of {} was to be read for {}", sealed.ranges, task.ranges),
+                (StageKind::Reduce { .. }, _) => Coverage::one(output.ranges.start),
+                _ if output.ranges.contains(task.ranges) => output.coverage.clone(),
+                _ => panic!("a run of {} was to be read for {}", output.ranges, task.ranges),
             });
             sum = sum.wrapping_add(*value);
         }

@@ -24,7 +24,7 @@ fn run(
         for (worker, task) in tasks {
             match error_of(worker.0, &task) {
                 Some(error) => script.scheduler.attempt_failed(worker, task.attempt, error, script.now),
-                None => script.seal(worker, &task),
+                None => script.succeed(worker, &task),
             }
         }
     }

@@ -47,8 +47,8 @@ impl Script {
         }
     }
 
-    fn seal(&mut self, worker: WorkerId, task: &TaskDescription) {
-        let sealed = TaskOutput {
+    fn succeed(&mut self, worker: WorkerId, task: &TaskDescription) {
+        let output = TaskOutput {
             attempt: task.attempt,
             stage: task.stage,
             ranges: task.ranges,
@@ -57,7 +57,7 @@ impl Script {
             files: Vec::new(),
             stats: TaskStats::default(),
         };
-        self.scheduler.attempt_succeeded(worker, sealed, self.now);
+        self.scheduler.attempt_succeeded(worker, output, self.now);
     }
 
     fn restart(&mut self, worker: WorkerId) {
@@ -69,7 +69,7 @@ impl Script {
     fn finish(mut self) {
         while self.scheduler.outcome().is_none() {
             let (worker, task) = self.next_task();
-            self.seal(worker, &task);
+            self.succeed(worker, &task);
         }
         assert!(self.scheduler.outcome().unwrap().is_ok(), "{:?}", self.scheduler.outcome());
     }
@@ -81,7 +81,7 @@ fn runs_lost_to_restarts_do_not_use_up_the_retries() {
     let mut script = Script::new(5);
     for _ in 0..ROUNDS {
         let (holder, map) = script.next_task();
-        script.seal(holder, &map);
+        script.succeed(holder, &map);
         let (reader, reduce) = script.next_task();
         let error = TaskError::RunLost { holder, run: map.attempt, detail: "no such run".into() };
         script.scheduler.attempt_failed(reader, reduce.attempt, error, script.now);
@@ -116,7 +116,7 @@ fn separate_outages_of_the_input_do_not_add_up() {
             script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
         }
         let (holder, map) = script.next_task();
-        script.seal(holder, &map);
+        script.succeed(holder, &map);
         script.scheduler.worker_lost(holder, script.now);
     }
     script.finish();

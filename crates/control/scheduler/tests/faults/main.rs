@@ -293,9 +293,9 @@ fn work_that_does_not_add_up_is_never_committed() {
         let failure = cluster.run().unwrap_err();
         assert!(failure.kind == FailureKind::Internal && failure.message.contains(cause), "{failure}");
     };
-    check(|sealed| sealed.stats.routed_rows += 1, "the rows do not add up");
-    check(|sealed| sealed.ranges.end += u32::from(sealed.stage.0 == 1), "was to cover");
-    check(|sealed| sealed.coverage = tidewater_types::Coverage::one(0), "was to cover");
+    check(|output| output.stats.routed_rows += 1, "the rows do not add up");
+    check(|output| output.ranges.end += u32::from(output.stage.0 == 1), "was to cover");
+    check(|output| output.coverage = tidewater_types::Coverage::one(0), "was to cover");
 }
 
 #[test]

@@ -45,10 +45,10 @@ impl Script {
         self.scheduler.next_task(worker, false, self.now)
     }
 
-    pub fn seal(&mut self, worker: WorkerId, task: &TaskDescription) {
+    pub fn succeed(&mut self, worker: WorkerId, task: &TaskDescription) {
         let stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
-        let sealed = TaskOutput::new(task, task.coverage.clone(), Vec::new(), stats);
-        self.scheduler.attempt_succeeded(worker, sealed, self.now);
+        let output = TaskOutput::new(task, task.coverage.clone(), Vec::new(), stats);
+        self.scheduler.attempt_succeeded(worker, output, self.now);
     }
 
     /// Each of these workers runs a task if it is given one. Returns the tasks.
@@ -56,7 +56,7 @@ impl Script {
         let take = |&id: &u64| Some((WorkerId(id), self.take(WorkerId(id))?));
         let tasks: Vec<_> = workers.iter().filter_map(take).collect();
         self.advance(TASK_TIME);
-        tasks.iter().for_each(|(worker, task)| self.seal(*worker, task));
+        tasks.iter().for_each(|(worker, task)| self.succeed(*worker, task));
         tasks.into_iter().map(|(_, task)| task).collect()
     }
 
@@ -122,9 +122,9 @@ fn losing_to_speculative_attempts_does_not_cost_a_worker_its_runs() {
     script.round(&[0, 1, 2, 3]);
     let mut stuck: Vec<TaskDescription> = (0..3).map(|_| script.take(FIRST).unwrap()).collect();
     while !stuck.is_empty() {
-        let sealed = script.round(&[1, 2, 3]);
-        stuck.retain(|task| sealed.iter().all(|other| other.key() != task.key()));
-        if sealed.is_empty() {
+        let output = script.round(&[1, 2, 3]);
+        stuck.retain(|task| output.iter().all(|other| other.key() != task.key()));
+        if output.is_empty() {
             script.advance(Duration::from_secs(7));
         }
     }

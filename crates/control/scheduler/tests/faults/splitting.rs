@@ -67,8 +67,8 @@ fn a_fragment_that_reports_other_buckets_fails_the_job() {
     let shape = Exchange { is_splittable: true, ..exchange(20, &[]) };
     let mut cluster =
         SimCluster::new(0, &members, plan(table(&members, 8, 2, ByteCount::mib(1)), vec![shape]));
-    cluster.tamper = |sealed: &mut TaskOutput| {
-        if let Some(Fragment::Reduce(_, buckets)) = &mut sealed.fragment {
+    cluster.tamper = |output: &mut TaskOutput| {
+        if let Some(Fragment::Reduce(_, buckets)) = &mut output.fragment {
             buckets.end -= 1;
         }
     };

@@ -17,7 +17,7 @@ use tidewater_types::{
     TaskError, TaskStats, WorkerId,
 };
 
-use crate::common::{exchange, member, plan, seal, table};
+use crate::common::{exchange, member, plan, succeed, table};
 
 const STEP_S: f64 = 0.01;
 const STEPS_PER_TICK: u32 = 10;
@@ -175,7 +175,7 @@ impl NightModel {
                 let id = WorkerId(worker as u64);
                 match oversize {
                     Some(error) => cluster.scheduler.attempt_failed(id, task.attempt, error, cluster.now),
-                    None => cluster.scheduler.attempt_succeeded(id, seal(id, task, stats), cluster.now),
+                    None => cluster.scheduler.attempt_succeeded(id, succeed(id, task, stats), cluster.now),
                 }
                 cluster.request_tasks(worker);
             }

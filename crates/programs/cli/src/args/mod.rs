@@ -87,7 +87,7 @@ pub enum ScansCommand {
         /// A new folder
         dir: PathBuf,
         #[command(flatten)]
-        night: DatasetArgs,
+        dataset: DatasetArgs,
     },
     /// Generate scans on a cluster's workers, and save them as a table
     #[command(after_help = examples::SCANS_SAVE)]
@@ -95,7 +95,7 @@ pub enum ScansCommand {
         /// The table's name
         name: String,
         #[command(flatten)]
-        night: DatasetArgs,
+        dataset: DatasetArgs,
         #[command(flatten)]
         replicas: ReplicaArgs,
         #[command(flatten)]
@@ -108,7 +108,7 @@ pub enum ScansCommand {
     #[command(after_help = examples::SCANS_EXPECT)]
     Expect {
         #[command(flatten)]
-        night: DatasetArgs,
+        dataset: DatasetArgs,
     },
     /// Print the digest of a saved rollup
     #[command(after_help = examples::SCANS_DIGEST)]

@@ -108,7 +108,8 @@ struct WorkerDetails {
     memory_bytes: ByteCount,
     peak_rss_bytes: ByteCount,
     free_disk_bytes: ByteCount,
-    speeds: IoLimits,
+    #[serde(rename = "speeds")]
+    io_limits: IoLimits,
 }
 
 #[derive(Serialize)]
@@ -177,7 +178,7 @@ impl Status {
                 memory_bytes: worker.member.memory,
                 peak_rss_bytes: worker.peak_rss,
                 free_disk_bytes: worker.free_disk,
-                speeds: worker.speeds,
+                io_limits: worker.io_limits,
             }),
             process: None,
         });

@@ -71,10 +71,10 @@ fn print_if(as_json: bool, report: &JobReport) -> Result<()> {
 
 fn list(jobs: &[JobSummary], as_json: bool) -> Result<()> {
     if as_json {
-        let entry = |JobSummary { id, state, progress, seconds, sql, table, label }: &JobSummary| {
+        let entry = |JobSummary { id, state, progress, seconds, sql, table, metadata }: &JobSummary| {
             json!({
                 "id": id.to_string(), "state": state, "progress": progress, "seconds": seconds,
-                "sql": sql, "table": table, "label": label,
+                "sql": sql, "table": table, "label": metadata,
             })
         };
         return Ok(print_json(&jobs.iter().map(entry).collect::<Vec<_>>())?);

@@ -68,8 +68,8 @@ fn connect(target: &ClusterArgs) -> Result<Client> {
 }
 
 /// A cluster of one worker can make only one replica, and the user must not assume that it is safe.
-fn warn_of_single_replica(copies: usize) {
-    if copies == 1 {
+fn warn_of_single_replica(replicas: usize) {
+    if replicas == 1 {
         note("warning: there is only one replica, because the cluster has only one worker");
     }
 }

@@ -138,9 +138,10 @@ impl QueryRun<'_> {
         let size = size_for_one_query(self.args.size);
         let options = self.options();
         if query.explain_mode() == ExplainMode::Plan {
-            let speeds =
+            let io_limits =
                 IoLimits { link_bytes_per_s: size.network_rate.map(|rate| rate.0), ..IoLimits::default() };
-            let target = PlanningTarget { workers: hypothetical_members(size), speeds, ..Default::default() };
+            let target =
+                PlanningTarget { workers: hypothetical_members(size), io_limits, ..Default::default() };
             let explanation =
                 interrupts.guard(with_spinner(PLANNING, query.explain(target, &options))).await?;
             return self.print_explanation(&explanation, ExplainMode::Plan);
@@ -277,7 +278,7 @@ impl QueryRun<'_> {
     }
 
     fn labelled(&self, job: PreparedJob) -> PreparedJob {
-        job.with_label(self.args.request_id.clone(), self.monitor.deadline().map(Into::into))
+        job.with_metadata(self.args.request_id.clone(), self.monitor.deadline().map(Into::into))
     }
 
     async fn deliver_rows(&mut self, rows: LocalResult) -> Result<()> {
@@ -404,7 +405,7 @@ impl QueryRun<'_> {
                 task_memory,
                 split_size,
                 compress,
-                speeds: self.args.limits.into(),
+                io_limits: self.args.limits.into(),
                 input_size: self.args.input_size,
             },
         }

@@ -20,17 +20,17 @@ use crate::terminal::{count, note, print};
 
 pub async fn execute(command: ScansCommand) -> Result<()> {
     match command {
-        ScansCommand::Write { dir, night } => write(night.into(), &dir).await,
-        ScansCommand::Save { name, night, replicas, target } => {
+        ScansCommand::Write { dir, dataset } => write(dataset.into(), &dir).await,
+        ScansCommand::Save { name, dataset, replicas, target } => {
             save(
-                night.into(),
+                dataset.into(),
                 OutputDestination { table: Some(name), replicas: replicas.replicas, mode: SaveMode::Replace },
                 &target,
             )
             .await
         }
         ScansCommand::Sql => Ok(print(ROLLUP.trim_end())?),
-        ScansCommand::Expect { night } => Ok(print(DatasetSpec::from(night).reference())?),
+        ScansCommand::Expect { dataset } => Ok(print(DatasetSpec::from(dataset).reference())?),
         ScansCommand::Digest { name, target } => Ok(print(digest(name, &target).await?)?),
     }
 }
@@ -42,26 +42,26 @@ impl From<DatasetArgs> for DatasetSpec {
 }
 
 /// Writes the files into a new folder, using every core.
-pub async fn write(night: DatasetSpec, folder: &Path) -> Result<()> {
+pub async fn write(dataset: DatasetSpec, folder: &Path) -> Result<()> {
     fs::create_dir(folder).map_err(invalid_path(folder))?;
     let writers = usable_cores();
     let mut writing = JoinSet::new();
     for first in 0..writers as u64 {
         let folder = folder.to_owned();
         writing.spawn_blocking(move || {
-            (first..night.files()).step_by(writers).try_for_each(|file| {
+            (first..dataset.files()).step_by(writers).try_for_each(|file| {
                 let out = BufWriter::new(File::create(folder.join(format!("scans-{file:05}.parquet")))?);
-                night.write_file(file, out)?.into_inner().map(drop).map_err(io::Error::from)
+                dataset.write_file(file, out)?.into_inner().map(drop).map_err(io::Error::from)
             })
         });
     }
     writing.join_all().await.into_iter().try_for_each(|written| written.map_err(Error::from))
 }
 
-async fn save(night: DatasetSpec, destination: OutputDestination, target: &ClusterArgs) -> Result<()> {
+async fn save(dataset: DatasetSpec, destination: OutputDestination, target: &ClusterArgs) -> Result<()> {
     let (client, interrupts, name) = (connect(target)?, Interrupts::listen()?, JobIdentity::new(None));
     let prepared = interrupts
-        .guard(PreparedJob::from_plan(&client, crate::generator::plan(night, destination)?))
+        .guard(PreparedJob::from_plan(&client, crate::generator::plan(dataset, destination)?))
         .await?;
     let mut monitor = JobMonitor::new(name.id, DeliveryArgs::default()).await?;
     monitor.expect_save();

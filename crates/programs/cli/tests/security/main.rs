@@ -118,7 +118,7 @@ impl RawClient {
             tables: &[source],
             open,
             workers: &workers,
-            speeds: Default::default(),
+            io_limits: Default::default(),
             is_encrypted: false,
             destination,
             overrides,
@@ -135,7 +135,7 @@ impl RawClient {
             as_of,
             reads: Vec::new(),
             plan,
-            label,
+            metadata,
         };
         if let ClientReply::Refused(failure) = self.ask(&ClientRequest::Submit(submission))? {
             return Ok(Some(failure));

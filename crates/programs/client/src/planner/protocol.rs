@@ -89,7 +89,7 @@ pub struct BoundStatement {
 #[derive(Serialize, Deserialize)]
 pub struct JobRequest {
     pub workers: Vec<Member>,
-    pub speeds: IoLimits,
+    pub io_limits: IoLimits,
     pub is_encrypted: bool,
     pub destination: OutputDestination,
     pub overrides: PlanOverrides,

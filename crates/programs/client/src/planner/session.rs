@@ -240,7 +240,7 @@ impl Session {
             tables: &Vec::from_iter(reads.iter().map(pruned)),
             open: Arc::new(opener),
             workers: &request.workers,
-            speeds: request.speeds,
+            io_limits: request.io_limits,
             is_encrypted: request.is_encrypted,
             destination: if phase.is_final(position) { request.destination.clone() } else { intermediate() },
             overrides: request.overrides,

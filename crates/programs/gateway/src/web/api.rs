@@ -75,7 +75,7 @@ fn describe(view: &ClusterView) -> Value {
 }
 
 fn job_summary(job: &JobView) -> Value {
-    let JobSummary { id, state, progress, seconds, sql, table, label } = &job.summary;
+    let JobSummary { id, state, progress, seconds, sql, table, metadata } = &job.summary;
     let report = job.report.as_ref();
     json!({
         "id": id.to_string(),
@@ -85,9 +85,9 @@ fn job_summary(job: &JobView) -> Value {
         "seconds_left": job.seconds_left(),
         "sql": sql,
         "table": table,
-        "request_id": label.request_id,
-        "submitted_ms": label.submitted_ms,
-        "due_ms": label.due_ms,
+        "request_id": metadata.request_id,
+        "submitted_ms": metadata.submitted_ms,
+        "due_ms": metadata.due_ms,
         "error": report.and_then(|report| report.error.as_ref()),
         "input_rows": report.map(|report| report.input.rows),
         "lost_workers": report.map_or(0, |report| report.redone.lost_workers.len()),

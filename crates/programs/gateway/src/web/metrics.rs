@@ -41,7 +41,7 @@ const OPEN_JOB_METRICS: [Metric<JobView>; 5] = [
     ("job_age_seconds", "The time since the job was accepted", |it| Some(it.summary.seconds)),
     ("job_remaining_seconds", "The job's estimated remaining time", JobView::seconds_left),
     ("job_deadline_timestamp_seconds", "The job's deadline", |it| {
-        Some(it.summary.label.due_ms? as f64 / 1e3)
+        Some(it.summary.metadata.due_ms? as f64 / 1e3)
     }),
     ("job_lost_workers", "Workers lost during the job", |it| {
         Some(it.report.as_ref()?.redone.lost_workers.len() as f64)
@@ -98,7 +98,7 @@ impl JobCounters {
     pub fn count(&self, job: &JobView) {
         let Some(report) = &job.report else { return };
         self.ended.get_or_create(&outcome(report.error.as_ref().map(|failure| failure.kind))).inc();
-        self.late.inc_by(job.summary.label.due_ms.is_some_and(|due_ms| job.ended_ms() > due_ms).into());
+        self.late.inc_by(job.summary.metadata.due_ms.is_some_and(|due_ms| job.ended_ms() > due_ms).into());
         self.seconds.observe(job.summary.seconds);
         for (sum, (.., metric)) in self.sums.iter().zip(ENDED_JOB_METRICS) {
             sum.inc_by(metric(report));

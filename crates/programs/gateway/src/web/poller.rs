@@ -102,8 +102,8 @@ impl ClusterPoller {
 
     /// The leader logs this too, but on whichever machine happens to lead.
     fn record_end(&self, job: &JobView) {
-        let JobSummary { id, seconds, table, label, .. } = &job.summary;
-        let request_id = &label.request_id;
+        let JobSummary { id, seconds, table, metadata, .. } = &job.summary;
+        let request_id = &metadata.request_id;
         match job.report.as_ref().and_then(|report| report.error.as_ref()) {
             None => tracing::info!(job = %id, request_id, table, seconds, "job succeeded"),
             Some(failure) => tracing::warn!(job = %id, request_id, table, seconds, %failure, "job failed"),

@@ -112,7 +112,7 @@ impl JobView {
 
     /// Returns the job's end time, by the clock of the client that submitted it.
     pub fn ended_ms(&self) -> u64 {
-        self.summary.label.submitted_ms.saturating_add((self.summary.seconds * 1000.0) as u64)
+        self.summary.metadata.submitted_ms.saturating_add((self.summary.seconds * 1000.0) as u64)
     }
 
     pub fn seconds_left(&self) -> Option<f64> {
@@ -120,8 +120,8 @@ impl JobView {
     }
 
     fn is_notable(&self) -> bool {
-        let JobSummary { table, label, .. } = &self.summary;
-        table.is_some() || label.request_id.is_some() || label.due_ms.is_some()
+        let JobSummary { table, metadata, .. } = &self.summary;
+        table.is_some() || metadata.request_id.is_some() || metadata.due_ms.is_some()
     }
 }
 
@@ -134,9 +134,10 @@ mod tests {
     #[test]
     fn saves_are_kept_longer_than_small_queries_up_to_a_limit() {
         let job = |id, table: Option<&str>| {
-            let (sql, table, label) = (String::new(), table.map(String::from), Default::default());
+            let (sql, table, metadata) = (String::new(), table.map(String::from), Default::default());
             let state = JobState::Succeeded;
-            let summary = JobSummary { id: JobId(id), state, progress: 1.0, seconds: 1.0, sql, table, label };
+            let summary =
+                JobSummary { id: JobId(id), state, progress: 1.0, seconds: 1.0, sql, table, metadata };
             Arc::new(JobView::new(summary, None))
         };
         let mut view = ClusterView {

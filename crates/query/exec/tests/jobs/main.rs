@@ -72,7 +72,7 @@ fn plan(sql: &str, folder: &Path, overrides: PlanOverrides) -> JobPlan {
         tables: &tables,
         open: Arc::new(PathOpener),
         workers: &Vec::from_iter((1..=WORKERS).map(member)),
-        speeds: Default::default(),
+        io_limits: Default::default(),
         is_encrypted: false,
         destination: OutputDestination { table: None, replicas: 1, mode: Default::default() },
         overrides,

@@ -22,7 +22,7 @@ use crate::protocol::{Delivery, ExecutorCall, SharedLayout};
 /// What an attempt produced: a run, or in the last stage the result's files.
 pub struct AttemptOutput {
     /// For a task that reads runs, this is the coverage that those runs themselves report.
-    pub covers: Coverage,
+    pub coverage: Coverage,
     pub run: Option<Run>,
     pub files: Vec<StoredFile>,
     pub stats: TaskStats,
@@ -106,7 +106,11 @@ impl<'a> AttemptSession<'a> {
         let TaskStats { received_bytes, transfers, .. } = self.traffic;
         Ok(AttemptOutput {
             stats: TaskStats { received_bytes, transfers, ..outcome? },
-            covers: self.fetcher.as_ref().map_or(Ok(&self.task.coverage), ShuffleFetcher::coverage)?.clone(),
+            coverage: self
+                .fetcher
+                .as_ref()
+                .map_or(Ok(&self.task.coverage), ShuffleFetcher::coverage)?
+                .clone(),
             run: self.run.map(RunBuilder::finish),
             files: self.saved_files,
         })

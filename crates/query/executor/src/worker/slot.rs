@@ -65,7 +65,7 @@ impl TaskSlot {
         *self.worker.plans.lock() = plans;
         let output = self.compute(plan, self.worker.memory.reserve_for_plans(plans), task, handle);
         self.idle_since = Instant::now();
-        self.seal(plan, task, output?, &handle.cancel)
+        self.task_output(plan, task, output?, &handle.cancel)
     }
 
     /// A task that runs out of memory is tried again with smaller buffers, and then with the whole worker's memory.
@@ -182,19 +182,19 @@ impl TaskSlot {
         outcome.map_err(|loss| to_task_error(loss, limit))?
     }
 
-    fn seal(
+    fn task_output(
         &self,
         plan: &JobPlan,
         task: &TaskDescription,
         output: AttemptOutput,
         cancel: &CancellationToken,
     ) -> Result<TaskOutput, TaskError> {
-        let AttemptOutput { covers, run, files, mut stats } = output;
+        let AttemptOutput { coverage, run, files, mut stats } = output;
         // Evictions belong to no task, so each is reported by the job's next attempt to end.
         stats.spilled_bytes += ByteCount(self.worker.run_memory.take_evicted_bytes(task.job));
         if let Some(run) = run {
             stats.run_bytes = ByteCount(run.bytes());
-            let covers = task.output_coverage(plan.stage(task.stage), &covers);
+            let coverage = task.output_coverage(plan.stage(task.stage), &coverage);
             let _sealing = self.worker.sealing.lock();
             if cancel.is_cancelled() {
                 return Err(TaskError::Cancelled);
@@ -202,10 +202,10 @@ impl TaskSlot {
             self.worker.shuffle.runs().insert(
                 task.job,
                 task.attempt,
-                StoredRun { run, stage: task.stage, coverage: covers },
+                StoredRun { run, stage: task.stage, coverage: coverage },
             );
         }
-        Ok(TaskOutput::new(task, covers, files, stats))
+        Ok(TaskOutput::new(task, coverage, files, stats))
     }
 }
 

@@ -7,7 +7,7 @@ use super::*;
 use crate::strategy::RecordFlow;
 
 /// The first exchange's topology.
-fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, speeds: IoLimits) -> Topology {
+fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, io_limits: IoLimits) -> Topology {
     let plan = WorkerBudget::new(memory, cores);
     let share = |percent| plan.task.as_usize() * percent / 100;
     let rows = rows_each * f64::from(workers);
@@ -27,14 +27,14 @@ fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, speeds: I
     }];
     let slots = workers * plan.slots;
     let cluster =
-        ClusterModel { workers, slots, memory, run_memory: plan.runs, speeds, shares_one_host: false };
+        ClusterModel { workers, slots, memory, run_memory: plan.runs, io_limits, shares_one_host: false };
     let bytes = ByteCount((rows * 28.0) as u64);
     let splits = (bytes.0 / cluster.split_size(bytes, rows, plan.task).0) as u32;
     let map = Phase { load: Load::scan(6.0 * rows, bytes.0 as f64), tasks: splits };
     exchanges(&flows, cluster, map, PlanOverrides::default())[0].topology
 }
 
-fn speeds(link_mb: u64, disk_mb: u64, reads: u64) -> IoLimits {
+fn io_limits(link_mb: u64, disk_mb: u64, reads: u64) -> IoLimits {
     IoLimits {
         link_bytes_per_s: Some(link_mb * 1_000_000),
         disk_bytes_per_s: Some(disk_mb * 1_000_000),
@@ -44,7 +44,7 @@ fn speeds(link_mb: u64, disk_mb: u64, reads: u64) -> IoLimits {
 
 #[test]
 fn a_low_iops_disk_avoids_the_direct_exchange() {
-    let with_reads = |reads| choice(16, 1, ByteCount::mib(64), 48e6, speeds(215, 2000, reads));
+    let with_reads = |reads| choice(16, 1, ByteCount::mib(64), 48e6, io_limits(215, 2000, reads));
     assert_eq!(with_reads(50_000), Topology::Direct);
     assert_ne!(with_reads(1000), Topology::Direct);
 }
@@ -54,7 +54,7 @@ fn a_low_iops_disk_avoids_the_direct_exchange() {
 fn large_clusters_merge_on_the_reducers() {
     for link_mb in [70, 110, 215] {
         let with_workers =
-            |workers| choice(workers, 1, ByteCount::mib(64), 48e6, speeds(link_mb, 2000, 100_000));
+            |workers| choice(workers, 1, ByteCount::mib(64), 48e6, io_limits(link_mb, 2000, 100_000));
         assert_eq!(with_workers(52), Topology::Direct, "{link_mb} MB/s");
         assert_eq!(with_workers(399), Topology::ReduceSideMerge, "{link_mb} MB/s");
     }

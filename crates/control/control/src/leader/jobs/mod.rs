@@ -167,10 +167,10 @@ impl JobManager {
         sessions: &Sessions,
         worker: WorkerId,
         id: JobId,
-        sealed: TaskOutput,
+        output: TaskOutput,
     ) {
         if let Some(open) = cx.catalog.jobs.open(id) {
-            self.start(cx, sessions, open).schedule.adopt(worker, sealed, cx.uptime);
+            self.start(cx, sessions, open).schedule.adopt(worker, output, cx.uptime);
         }
     }
 
@@ -208,8 +208,8 @@ impl JobManager {
         let Some(job) = self.running.get_mut(&id) else { return };
         job.attempts = job.attempts.saturating_sub(1);
         match result {
-            Ok(sealed) => {
-                job.update_schedule(|schedule| schedule.attempt_succeeded(worker, sealed, cx.uptime))
+            Ok(output) => {
+                job.update_schedule(|schedule| schedule.attempt_succeeded(worker, output, cx.uptime))
             }
             Err(error) => {
                 if !matches!(error, TaskError::Cancelled | TaskError::InputTooLarge { .. }) {
@@ -326,7 +326,7 @@ impl JobManager {
     fn start(&mut self, cx: &ControlContext, sessions: &Sessions, open: &OpenJob) -> &mut RunningJob {
         let id = open.job.id;
         self.running.entry(id).or_insert_with(|| {
-            tracing::info!(job = %id, request_id = open.job.label.request_id, table = open.job.destination.table, "job running");
+            tracing::info!(job = %id, request_id = open.job.metadata.request_id, table = open.job.destination.table, "job running");
             let plan = open.plan();
             let mut schedule =
                 JobScheduler::new(id, cx.term as u32, plan.clone(), cx.catalog.members.iter(), cx.uptime);
