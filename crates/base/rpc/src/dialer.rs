@@ -35,10 +35,10 @@ const PING_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A connection belongs to the tokio runtime that opened it, so [`Dialer::call`] and [`Dialer::release`] must
 /// always be used from the same runtime.
 #[derive(Clone, Debug)]
-pub struct Dialer(Arc<Shared>);
+pub struct Dialer(Arc<DialerState>);
 
 #[derive(Debug)]
-struct Shared {
+struct DialerState {
     directory: watch::Sender<Directory>,
     /// Idle connections, with the oldest first.
     pool: Mutex<VecDeque<(Instant, Box<Connection>)>>,
@@ -63,7 +63,7 @@ impl Dialer {
         credentials: Option<Credentials>,
     ) -> Self {
         let directory = watch::Sender::new(Directory { me, addresses: HashMap::new(), dead: HashSet::new() });
-        Self(Arc::new(Shared {
+        Self(Arc::new(DialerState {
             directory,
             pool: Mutex::default(),
             rate_limiters: [(); 2].map(|()| rate.map(RateLimiter::new)),
@@ -222,7 +222,7 @@ impl Dialer {
     }
 }
 
-impl Ping for Shared {
+impl Ping for DialerState {
     fn ping(self: Arc<Self>, peer: WorkerId, service: Service) -> Pin<Box<dyn Future<Output = ()> + Send>> {
         Box::pin(async move {
             let dialer = Dialer(self);

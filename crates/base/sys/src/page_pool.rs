@@ -25,11 +25,11 @@ pub struct PagePool {
     capacity: usize,
     /// The pool becomes resident, and is given back to the kernel, this many bytes at a time.
     step: usize,
-    state: Mutex<State>,
+    state: Mutex<PoolState>,
 }
 
 #[derive(Debug, Default)]
-struct State {
+struct PoolState {
     /// One bit for each page that may be resident.
     is_used: Vec<u64>,
     /// No earlier word of `is_used` has a free page.
@@ -59,11 +59,11 @@ impl PagePool {
         Arc::new(Self { mapping: OnceLock::new(), capacity, step, state: Mutex::default() })
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
+    fn state(&self) -> MutexGuard<'_, PoolState> {
         self.state.lock().expect("a panic ends the process")
     }
 
-    fn limit_of(&self, state: &State) -> usize {
+    fn limit_of(&self, state: &PoolState) -> usize {
         (self.capacity - state.reserved_bytes) / self.step * self.step
     }
 

@@ -18,11 +18,11 @@ use crate::{align_up, free_list};
 pub struct PageBuffer {
     start: NonNull<u8>,
     len: usize,
-    owner: Owner,
+    owner: PageOwner,
 }
 
 #[derive(Debug)]
-enum Owner {
+enum PageOwner {
     /// The buffer has no memory.
     Empty,
     Reusable(Mapping),
@@ -47,7 +47,7 @@ impl PageBuffer {
 
     /// Creates a buffer that takes no memory until it is resized.
     pub fn empty() -> Self {
-        Self { start: NonNull::<i64>::dangling().cast(), len: 0, owner: Owner::Empty }
+        Self { start: NonNull::<i64>::dangling().cast(), len: 0, owner: PageOwner::Empty }
     }
 
     /// Like [`PageBuffer::new`], but uses huge pages where they fit, so it becomes resident 2 MiB at a time.
@@ -61,26 +61,26 @@ impl PageBuffer {
     /// Like [`PageBuffer::new`], but never reuses retained pages, so only the pages that are touched become
     /// resident.
     pub fn sparse(bytes: usize) -> Self {
-        Self::of(free_list::map_fresh(whole_pages(bytes), false), Owner::Sparse)
+        Self::of(free_list::map_fresh(whole_pages(bytes), false), PageOwner::Sparse)
     }
 
     /// Both [`PageBuffer::sparse`] and [`PageBuffer::huge`].
     pub fn sparse_huge(bytes: usize) -> Self {
-        Self::of(free_list::map_fresh(whole_pages(bytes), bytes >= HUGE_PAGE), Owner::Sparse)
+        Self::of(free_list::map_fresh(whole_pages(bytes), bytes >= HUGE_PAGE), PageOwner::Sparse)
     }
 
     fn reusable(len: usize, is_huge: bool) -> Self {
-        Self::of(free_list::allocate(len, is_huge), Owner::Reusable)
+        Self::of(free_list::allocate(len, is_huge), PageOwner::Reusable)
     }
 
-    fn of(mapping: Mapping, owner: fn(Mapping) -> Owner) -> Self {
+    fn of(mapping: Mapping, owner: fn(Mapping) -> PageOwner) -> Self {
         Self { start: mapping.start, len: mapping.len, owner: owner(mapping) }
     }
 
     /// Resizes the buffer and keeps its contents. A large buffer is remapped, so it is never resident twice.
     pub fn resize(&mut self, bytes: usize) {
         let len = whole_pages(bytes);
-        let Owner::Reusable(mapping) = &mut self.owner else {
+        let PageOwner::Reusable(mapping) = &mut self.owner else {
             let old = std::mem::replace(self, Self::new(len));
             return self[..old.len.min(len)].copy_from_slice(&old[..old.len.min(len)]);
         };
@@ -126,7 +126,7 @@ impl Slab {
             used.fetch_update(Relaxed, Relaxed, |at| Some(at + len).filter(|&end| end <= whole.len)).ok()?;
         // SAFETY: within the mapping, which the buffer keeps alive, and apart from every other buffer.
         // The slab itself never reads or writes it.
-        Some(PageBuffer { start: unsafe { whole.start.add(at) }, len, owner: Owner::Slab(self.clone()) })
+        Some(PageBuffer { start: unsafe { whole.start.add(at) }, len, owner: PageOwner::Slab(self.clone()) })
     }
 }
 
@@ -180,7 +180,7 @@ impl AsRef<[u8]> for PageBuffer {
 
 impl Drop for PageBuffer {
     fn drop(&mut self) {
-        if let Owner::Reusable(mapping) = std::mem::replace(&mut self.owner, Owner::Empty) {
+        if let PageOwner::Reusable(mapping) = std::mem::replace(&mut self.owner, PageOwner::Empty) {
             free_list::free(mapping);
         }
     }

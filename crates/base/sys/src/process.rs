@@ -220,7 +220,7 @@ pub fn relocated_bytes() -> u64 {
     tables.map(|it| it.file_backed.end - it.file_backed.start).sum()
 }
 
-struct Segment {
+struct ElfSegment {
     kind: u32,
     is_writable: bool,
     is_relocated: bool,
@@ -228,15 +228,15 @@ struct Segment {
 }
 
 /// Returns the ELF segments of the program and of its shared libraries.
-fn loaded_segments() -> Vec<Segment> {
+fn loaded_segments() -> Vec<ElfSegment> {
     unsafe extern "C" fn collect(object: *mut libc::dl_phdr_info, _: usize, out: *mut libc::c_void) -> i32 {
         // SAFETY: the loader passes a live description of an object, and `out` is the vector below.
-        let (object, out) = unsafe { (&*object, &mut *out.cast::<Vec<Segment>>()) };
+        let (object, out) = unsafe { (&*object, &mut *out.cast::<Vec<ElfSegment>>()) };
         // SAFETY: the description includes the object's program headers.
         let headers = unsafe { std::slice::from_raw_parts(object.dlpi_phdr, object.dlpi_phnum.into()) };
         out.extend(headers.iter().map(|header| {
             let start = object.dlpi_addr + header.p_vaddr;
-            Segment {
+            ElfSegment {
                 kind: header.p_type,
                 is_writable: header.p_flags & libc::PF_W != 0,
                 is_relocated: object.dlpi_addr != 0,
@@ -245,7 +245,7 @@ fn loaded_segments() -> Vec<Segment> {
         }));
         0
     }
-    let mut segments: Vec<Segment> = Vec::new();
+    let mut segments: Vec<ElfSegment> = Vec::new();
     // SAFETY: the callback uses only its arguments, and does not unwind.
     unsafe { libc::dl_iterate_phdr(Some(collect), (&raw mut segments).cast()) };
     segments

@@ -13,18 +13,18 @@ use crate::ALIGN;
 ///
 /// Only pages that have been touched take memory. Clones refer to the same mapping.
 #[derive(Clone, Debug)]
-pub struct SharedMemory(Arc<Mapping>);
+pub struct SharedMemory(Arc<SharedMapping>);
 
 #[derive(Debug)]
-struct Mapping {
+struct SharedMapping {
     start: NonNull<u8>,
     len: usize,
 }
 
 // SAFETY: the mapping is valid on every thread, and `SharedMemory::slice` makes its callers rule out races.
-unsafe impl Send for Mapping {}
+unsafe impl Send for SharedMapping {}
 // SAFETY: as above.
-unsafe impl Sync for Mapping {}
+unsafe impl Sync for SharedMapping {}
 
 impl SharedMemory {
     /// Also returns the file, for the other process. Its size is sealed, because a process that truncated it would
@@ -58,7 +58,7 @@ impl SharedMemory {
             return Err(io::Error::last_os_error());
         }
         let start = NonNull::new(start.cast()).expect("the kernel maps nothing at null");
-        Ok(Self(Arc::new(Mapping { start, len })))
+        Ok(Self(Arc::new(SharedMapping { start, len })))
     }
 
     pub fn size(&self) -> usize {
@@ -93,7 +93,7 @@ impl SharedMemory {
     }
 }
 
-impl Drop for Mapping {
+impl Drop for SharedMapping {
     fn drop(&mut self) {
         // SAFETY: this is the mapping that `map` made, and every slice of it held a reference to it.
         unsafe { libc::munmap(self.start.as_ptr().cast(), self.len) };

@@ -166,7 +166,7 @@ impl ClusterStatus {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WorkerStatus {
     pub member: Member,
-    pub state: WorkerState,
+    pub state: WorkerLiveness,
     pub draining: bool,
     pub free_disk: ByteCount,
     pub peak_rss: ByteCount,
@@ -196,7 +196,7 @@ pub struct ExclusionStatus {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum WorkerState {
+pub enum WorkerLiveness {
     /// The worker votes and takes tasks.
     Up,
     /// The worker is catching up, or a new leader has not heard from it yet.

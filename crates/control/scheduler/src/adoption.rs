@@ -19,11 +19,11 @@ use crate::ids::{TaskId, WorkerIdx};
 #[derive(Debug, Default)]
 pub struct Adoption {
     /// The runs that were made from each batch, by its stage, its part of the previous level, and its coverage.
-    candidates: BTreeMap<(usize, u32, Coverage), Vec<Candidate>>,
+    candidates: BTreeMap<(usize, u32, Coverage), Vec<ReportedRun>>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
-struct Candidate {
+struct ReportedRun {
     ranges: HashRanges,
     holder: WorkerIdx,
     attempt: AttemptId,
@@ -64,7 +64,7 @@ impl Adoption {
         let ranges = output.ranges;
         if let Some(merge) = merge.filter(|it| ranges.start < ranges.end && ranges.end <= it.shape().ranges) {
             let run_bytes = output.stats.run_bytes.0;
-            let run = Candidate { ranges, holder, attempt: output.attempt, run_bytes };
+            let run = ReportedRun { ranges, holder, attempt: output.attempt, run_bytes };
             let runs = self
                 .candidates
                 .entry((stage, ranges.start / merge.shape().ranges_per_batch(), output.coverage.clone()))
@@ -113,7 +113,13 @@ fn consider_fragment(graph: &TaskGraph, holder: WorkerIdx, output: &TaskOutput) 
 }
 
 /// Rebuilds a batch and accepts its runs, or drops them if it overlaps one that has been kept.
-fn keep_batch(execution: &mut Execution, stage: usize, part: u32, coverage: &Coverage, runs: Vec<Candidate>) {
+fn keep_batch(
+    execution: &mut Execution,
+    stage: usize,
+    part: u32,
+    coverage: &Coverage,
+    runs: Vec<ReportedRun>,
+) {
     let inputs = unbatched_inputs(&execution.graph, stage, part, coverage).filter(|_| !runs.is_empty());
     let batch = inputs.map(|inputs| {
         let group = batching::nearest_group(execution, runs[0].holder, stage, part);

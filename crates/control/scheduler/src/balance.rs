@@ -10,7 +10,7 @@ use tidewater_types::ByteCount;
 
 use crate::execution::Execution;
 use crate::graph::TaskGraph;
-use crate::ids::{Membership, TaskId, WorkerIdx};
+use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 use crate::reduce_side;
 use crate::workers::Workers;
 
@@ -104,7 +104,7 @@ impl LoadBalancer {
         &self,
         execution: &Execution,
         worker: WorkerIdx,
-        membership: Membership,
+        membership: GroupMembership,
     ) -> bool {
         let running = execution.attempts.count_on(worker);
         let worker = &execution.workers[worker];
@@ -166,7 +166,7 @@ fn wake_workers_with_tasks(execution: &mut Execution, now: Duration) {
     for index in execution.workers.all() {
         let worker = &execution.workers[index];
         let is_assigned = worker.remote_group().is_some() || !worker.pinned.is_empty();
-        let has_ready_tasks = |&membership: &Membership| execution.graph.group(membership).ready() > 0;
+        let has_ready_tasks = |&membership: &GroupMembership| execution.graph.group(membership).ready() > 0;
         if worker.is_idle() && (is_assigned || worker.memberships().iter().any(has_ready_tasks)) {
             execution.wake(index, now);
         }

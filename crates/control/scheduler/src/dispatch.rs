@@ -17,7 +17,7 @@ use crate::balance::LoadBalancer;
 use crate::crashes::CrashTracker;
 use crate::execution::Execution;
 use crate::graph::{MemberQueue, QueueKind, TaskState};
-use crate::ids::{Membership, TaskId, WorkerIdx};
+use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 use crate::{balance, reduce_side};
 
 /// A task is queued behind a running one only while each slot has this many more tasks to run. Even a worker
@@ -121,7 +121,7 @@ impl Dispatcher<'_> {
     /// task would never have a free slot, and so would never start that work.
     fn has_task_that_needs_a_free_slot(&self) -> bool {
         let graph = &self.execution.graph;
-        let has_one = |&membership: &Membership| {
+        let has_one = |&membership: &GroupMembership| {
             let group = graph.group(membership);
             group.has_recomputations()
                 || (graph[usize::from(membership.stage)].is_merge() && group.has_shared_tasks())
@@ -168,8 +168,8 @@ impl Dispatcher<'_> {
         if execution.graph[stage].is_merge() {
             return None;
         }
-        let backlog = |&membership: &Membership| execution.graph.group(membership).tasks_per_slot();
-        let own = |&it: &Membership| execution.graph.group(it).members()[it.member as usize].queue.len();
+        let backlog = |&membership: &GroupMembership| execution.graph.group(membership).tasks_per_slot();
+        let own = |&it: &GroupMembership| execution.graph.group(it).members()[it.member as usize].queue.len();
         let memberships = execution.workers[self.worker].memberships_in(stage);
         let membership =
             memberships.max_by(|a, b| backlog(a).total_cmp(&backlog(b)).then(own(a).cmp(&own(b))))?;
@@ -188,7 +188,7 @@ impl Dispatcher<'_> {
 
     /// Takes a task from a group. A member whose own queue is empty steals the back half of the longest
     /// queue.
-    fn take_from_group(&mut self, membership: Membership) -> Option<u32> {
+    fn take_from_group(&mut self, membership: GroupMembership) -> Option<u32> {
         let stage = &mut self.execution.graph[usize::from(membership.stage)];
         let group = membership.group as usize;
         let own = QueueKind::Member(membership.member);
@@ -206,7 +206,7 @@ impl Dispatcher<'_> {
 
     /// Returns whether the worker already runs its share of a group's tasks. When there are fewer ranges than
     /// slots, the first worker to ask must not fill all of its own slots.
-    fn has_fair_share(&self, membership: Membership) -> bool {
+    fn has_fair_share(&self, membership: GroupMembership) -> bool {
         let worker = &self.execution.workers[self.worker];
         let stage = usize::from(membership.stage);
         let group = self.execution.graph.group(membership);
@@ -219,7 +219,7 @@ impl Dispatcher<'_> {
     fn steal_merge(&mut self, stage: usize) -> Option<TaskId> {
         let graph = &self.execution.graph;
         let has_merges =
-            |&membership: &Membership| graph[stage].is_merge() && graph.group(membership).ready() > 0;
+            |&membership: &GroupMembership| graph[stage].is_merge() && graph.group(membership).ready() > 0;
         let rows: Vec<_> =
             self.execution.workers[self.worker].memberships_in(stage).filter(has_merges).collect();
         rows.into_iter().find_map(|membership| {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidewater_types::ExcludedWorkerReport;
 
 use crate::ids::WorkerIdx;
-use crate::workers::{Worker, WorkerState, Workers};
+use crate::workers::{WorkerInfo, WorkerState, Workers};
 
 const MAX_FAILURES: usize = 3;
 const LINK_FAILURE_WINDOW: Duration = Duration::from_secs(120);
@@ -209,6 +209,6 @@ impl ExclusionTracker {
 /// than that fail, the cause is probably not in the workers.
 pub fn has_room_for_exclusion(workers: &Workers) -> bool {
     let is_candidate =
-        |worker: &&Worker| worker.state().holds_replicas() && worker.normal_state().takes_tasks();
+        |worker: &&WorkerInfo| worker.state().holds_replicas() && worker.normal_state().takes_tasks();
     2 * workers.usable().count().saturating_sub(1) >= workers.iter().filter(is_candidate).count()
 }

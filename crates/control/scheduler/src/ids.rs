@@ -28,7 +28,7 @@ impl TaskId {
 
 /// A worker's position in one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Membership {
+pub struct GroupMembership {
     pub stage: u8,
     pub group: u32,
     pub member: u32,

@@ -17,12 +17,12 @@ use crate::adoption::Adoption;
 use crate::containers::splitmix64;
 use crate::execution::Execution;
 use crate::graph::{LocalityGroup, StageState};
-use crate::ids::{Membership, WorkerIdx};
+use crate::ids::{GroupMembership, WorkerIdx};
 use crate::job::JobInfo;
 use crate::reduce_side;
 
 #[derive(Debug, Default)]
-pub struct GroupLayout {
+pub struct GridLayout {
     /// The map stage's group for each set of replica holders. With no holders, every worker is a member.
     map_groups: BTreeMap<Vec<WorkerIdx>, u32>,
     /// Each file's span of splits, sorted. It is built when a file first moves, which is rare.
@@ -38,7 +38,7 @@ struct SubgridMember {
     from: Option<(usize, usize)>,
 }
 
-impl GroupLayout {
+impl GridLayout {
     /// Forms every stage's groups from the workers that are usable now.
     pub fn form_groups(
         &mut self,
@@ -232,5 +232,5 @@ fn join_group(execution: &mut Execution, index: WorkerIdx, stage: usize, group: 
         return;
     }
     let member = execution.graph[stage].groups[group].add_member(index, worker.usable_slots());
-    worker.add_membership(Membership { stage: stage as u8, group: group as u32, member });
+    worker.add_membership(GroupMembership { stage: stage as u8, group: group as u32, member });
 }

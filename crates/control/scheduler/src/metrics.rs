@@ -15,7 +15,7 @@ use crate::graph::{TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
 use crate::reduce_side;
-use crate::result::ResultFiles;
+use crate::result::ResultTracker;
 use crate::workers::Workers;
 
 /// Until a reduce stage shows by how much it shrinks its data, this ratio is assumed.
@@ -179,7 +179,7 @@ impl JobMetrics {
         &self,
         job: &JobInfo,
         execution: &Execution,
-        result: &ResultFiles,
+        result: &ResultTracker,
         receipt: Option<&CoverageReport>,
     ) -> JobReport {
         let members = execution.workers.members();

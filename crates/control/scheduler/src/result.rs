@@ -7,13 +7,13 @@ use tidewater_types::{Failure, FailureKind, OutputDestination, StoredFile, Worke
 
 use crate::ids::{TaskId, WorkerIdx};
 use crate::placement::ReplicaPlacement;
-use crate::workers::{Worker, Workers};
+use crate::workers::{WorkerInfo, Workers};
 
 /// How long a job waits for workers to come back, when those that are left cannot finish it.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
-pub struct ResultFiles {
+pub struct ResultTracker {
     files: BTreeMap<TaskId, Vec<StoredFile>>,
     replicas_wanted: usize,
     /// This is rebuilt on first use after a worker's failure domain has changed.
@@ -26,7 +26,7 @@ pub struct ResultFiles {
     attempts: BTreeMap<WorkerIdx, u64>,
 }
 
-impl ResultFiles {
+impl ResultTracker {
     /// A table always gets at least two replicas, whatever the plan says.
     pub fn new(destination: &OutputDestination) -> Self {
         Self {
@@ -91,11 +91,11 @@ impl ResultFiles {
             )
         });
         let mut holders = vec![workers[writer].id];
-        let mut add = |replicas: usize, admits: fn(&Worker) -> bool| {
+        let mut add = |replicas: usize, admits: fn(&WorkerInfo) -> bool| {
             let usable = |id| workers.find(id).is_some_and(|worker| admits(&workers[worker]));
             holders.extend(placement.choose(&holders, replicas, serial, usable));
         };
-        add(self.replicas_wanted, Worker::is_usable);
+        add(self.replicas_wanted, WorkerInfo::is_usable);
         add(self.replicas_wanted.min(2), is_alive);
         holders.split_off(1)
     }
@@ -118,7 +118,7 @@ impl ResultFiles {
     }
 }
 
-fn is_alive(worker: &Worker) -> bool {
+fn is_alive(worker: &WorkerInfo) -> bool {
     worker.state().holds_replicas()
 }
 

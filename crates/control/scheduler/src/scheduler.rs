@@ -20,10 +20,10 @@ use crate::faults::{FailedAttempt, FaultTracker};
 use crate::graph::{StageShape, TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
-use crate::layout::GroupLayout;
+use crate::layout::GridLayout;
 use crate::metrics::JobMetrics;
-use crate::result::ResultFiles;
-use crate::slow::SlowWorkers;
+use crate::result::ResultTracker;
+use crate::slow::SlowExclusions;
 use crate::{batching, layout, lineage, preemption, speculation, splitting, transitions};
 
 /// The result of a job that has passed every check and is ready to commit.
@@ -41,12 +41,12 @@ pub struct CompletedJob {
 pub struct JobScheduler {
     job: Arc<JobInfo>,
     execution: Execution,
-    layout: GroupLayout,
+    layout: GridLayout,
     adoption: Adoption,
     balancer: LoadBalancer,
     faults: FaultTracker,
-    slow: SlowWorkers,
-    result: ResultFiles,
+    slow: SlowExclusions,
+    result: ResultTracker,
     metrics: JobMetrics,
     outcome: Option<Result<CompletedJob, Failure>>,
 }
@@ -69,12 +69,12 @@ impl JobScheduler {
         let outcome = shapes.as_ref().err().cloned().map(Err);
         let mut scheduler = Self {
             execution: Execution::new(&job.plan, TaskGraph::new(shapes.unwrap_or_default(), term), term),
-            layout: GroupLayout::default(),
+            layout: GridLayout::default(),
             adoption: Adoption::default(),
             balancer: LoadBalancer::default(),
             faults: FaultTracker::new(job.clone()),
-            slow: SlowWorkers::default(),
-            result: ResultFiles::new(&job.plan.destination),
+            slow: SlowExclusions::default(),
+            result: ResultTracker::new(&job.plan.destination),
             metrics: JobMetrics::new(&job.plan.inputs),
             job,
             outcome,

@@ -25,9 +25,9 @@ const MAX_RECOMPUTING_WORKERS: usize = 8;
 
 /// The excluded slow workers, each with the time of its next cost comparison.
 #[derive(Debug, Default)]
-pub struct SlowWorkers(BTreeMap<WorkerIdx, Duration>);
+pub struct SlowExclusions(BTreeMap<WorkerIdx, Duration>);
 
-impl SlowWorkers {
+impl SlowExclusions {
     /// Excludes the workers that are slow now, and reinstates those that have recovered.
     pub fn update(
         &mut self,

@@ -17,7 +17,7 @@ use tidewater_types::{ByteCount, Partitioning, WorkerId};
 
 use crate::containers::splitmix64;
 use crate::execution::Execution;
-use crate::graph::{InputId, SecondStep, SplitPlan, TaskGraph, TaskState};
+use crate::graph::{InputRun, SecondStep, SplitPlan, TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 
 /// A reduce task may exceed the usual size by this much of a slot's *share*: the bytes that each slot
@@ -159,7 +159,7 @@ fn partitioning(graph: &TaskGraph, task: TaskId, fragments: u32, spreads_values:
 
 /// Returns a task's inputs sorted by holder, so that each fragment reads from few sources. One holder's
 /// inputs are shuffled, because a hot value is often in consecutive splits.
-fn ordered_inputs(graph: &TaskGraph, task: TaskId) -> Arc<[InputId]> {
+fn ordered_inputs(graph: &TaskGraph, task: TaskId) -> Arc<[InputRun]> {
     graph.shared_inputs(task).unwrap_or_else(|| {
         let mut inputs: Vec<TaskId> = graph.input_runs(task).collect();
         inputs.sort_by_key(|&input| (graph.record(input).holder, splitmix64(input.index.into())));
@@ -171,10 +171,10 @@ fn ordered_inputs(graph: &TaskGraph, task: TaskId) -> Arc<[InputId]> {
 fn input_sizes(
     execution: &Execution,
     task: TaskId,
-    inputs: &[InputId],
+    inputs: &[InputRun],
     bytes_by_holder: &[(WorkerId, ByteCount)],
 ) -> Vec<f64> {
-    let holder_of = |&(index, fragment): &InputId| {
+    let holder_of = |&(index, fragment): &InputRun| {
         execution.graph.record(TaskId { stage: task.stage - 1, index, fragment }).holder
     };
     let mut holders = BTreeMap::<WorkerIdx, (ByteCount, u32)>::new();

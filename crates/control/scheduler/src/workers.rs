@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewater_types::{AttemptId, ByteCount, Member, TaskStats, WorkerId};
 
 use crate::backoff::backoff;
-use crate::ids::{Membership, TaskId, WorkerIdx};
+use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 
 /// What a job may use a worker for. Each state allows less than the one before it.
 ///
@@ -56,7 +56,7 @@ pub struct PinnedTask {
 }
 
 #[derive(Debug)]
-pub struct Worker {
+pub struct WorkerInfo {
     pub id: WorkerId,
     /// The tasks that only this worker may take.
     pub pinned: VecDeque<PinnedTask>,
@@ -69,7 +69,7 @@ pub struct Worker {
     normal_state: WorkerState,
     availability: Availability,
     /// The locality groups that it belongs to, sorted by stage.
-    memberships: Vec<Membership>,
+    memberships: Vec<GroupMembership>,
     /// The stage and the group, not its own, that it has been assigned to help.
     remote_group: Option<(usize, usize)>,
     spilled: ByteCount,
@@ -87,7 +87,7 @@ struct Availability {
     backoff_until: Duration,
 }
 
-impl Worker {
+impl WorkerInfo {
     fn new(id: WorkerId, now: Duration) -> Self {
         Self {
             id,
@@ -225,16 +225,16 @@ impl Worker {
         std::mem::replace(&mut self.remote_group, group)
     }
 
-    pub fn add_membership(&mut self, membership: Membership) {
+    pub fn add_membership(&mut self, membership: GroupMembership) {
         let position = self.memberships.partition_point(|other| other.stage <= membership.stage);
         self.memberships.insert(position, membership);
     }
 
-    pub fn memberships(&self) -> &[Membership] {
+    pub fn memberships(&self) -> &[GroupMembership] {
         &self.memberships
     }
 
-    pub fn memberships_in(&self, stage: usize) -> impl Iterator<Item = Membership> + '_ {
+    pub fn memberships_in(&self, stage: usize) -> impl Iterator<Item = GroupMembership> + '_ {
         let first = self.memberships.partition_point(|membership| usize::from(membership.stage) < stage);
         self.memberships[first..].iter().copied().take_while(move |it| usize::from(it.stage) == stage)
     }
@@ -247,7 +247,7 @@ impl Worker {
 /// Every worker that the job has heard of. None is ever removed.
 #[derive(Debug, Default)]
 pub struct Workers {
-    list: Vec<Worker>,
+    list: Vec<WorkerInfo>,
     indexes: BTreeMap<WorkerId, WorkerIdx>,
     /// The workers that have died since the job started.
     lost: Vec<WorkerId>,
@@ -271,7 +271,7 @@ impl Workers {
         }
         let index = WorkerIdx::try_from(self.list.len()).ok().filter(|&index| index < WorkerIdx::MAX)?;
         self.indexes.insert(id, index);
-        self.list.push(Worker::new(id, now));
+        self.list.push(WorkerInfo::new(id, now));
         Some(index)
     }
 
@@ -279,7 +279,7 @@ impl Workers {
         0..self.list.len() as WorkerIdx
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Worker> {
+    pub fn iter(&self) -> impl Iterator<Item = &WorkerInfo> {
         self.list.iter()
     }
 
@@ -293,7 +293,7 @@ impl Workers {
     }
 
     /// Returns the workers that the job knows as members of the cluster, whether or not they are alive.
-    pub fn members(&self) -> impl Iterator<Item = &Worker> {
+    pub fn members(&self) -> impl Iterator<Item = &WorkerInfo> {
         self.iter().filter(|worker| worker.failure_domain.is_some())
     }
 
@@ -341,7 +341,7 @@ impl Workers {
     }
 
     /// Returns whether the workers that satisfy `counts` are in more than one failure domain.
-    pub fn span_failure_domains(&self, counts: impl Fn(&Worker) -> bool) -> bool {
+    pub fn span_failure_domains(&self, counts: impl Fn(&WorkerInfo) -> bool) -> bool {
         let mut domain_names =
             self.iter().filter(|worker| counts(worker)).filter_map(|worker| worker.failure_domain.as_ref());
         domain_names.next().is_some_and(|first| domain_names.any(|failure_domain| failure_domain != first))
@@ -349,15 +349,15 @@ impl Workers {
 }
 
 impl Index<WorkerIdx> for Workers {
-    type Output = Worker;
+    type Output = WorkerInfo;
 
-    fn index(&self, worker: WorkerIdx) -> &Worker {
+    fn index(&self, worker: WorkerIdx) -> &WorkerInfo {
         &self.list[usize::from(worker)]
     }
 }
 
 impl IndexMut<WorkerIdx> for Workers {
-    fn index_mut(&mut self, worker: WorkerIdx) -> &mut Worker {
+    fn index_mut(&mut self, worker: WorkerIdx) -> &mut WorkerInfo {
         &mut self.list[usize::from(worker)]
     }
 }

@@ -24,7 +24,7 @@ const THREAD_STACK_BYTES: usize = 256 << 10;
 pub fn prefetch_files(files: &[InputFile], inner: Arc<dyn FileOpener>) -> Arc<dyn FileOpener> {
     let small =
         files.iter().filter(|file| stored_id(file).is_some() && (1..=MAX_FILE_BYTES).contains(&file.size.0));
-    let window = Window { waiting: small.cloned().collect(), ..Window::default() };
+    let window = PrefetchWindow { waiting: small.cloned().collect(), ..PrefetchWindow::default() };
     Arc::new(Prefetcher { inner, window: Mutex::new(window) })
 }
 
@@ -37,17 +37,17 @@ fn stored_id(file: &InputFile) -> Option<FileId> {
 
 struct Prefetcher {
     inner: Arc<dyn FileOpener>,
-    window: Mutex<Window>,
+    window: Mutex<PrefetchWindow>,
 }
 
 #[derive(Default)]
-struct Window {
+struct PrefetchWindow {
     waiting: VecDeque<InputFile>,
     started: HashMap<FileId, JoinHandle<Result<FetchedFile, TaskError>>>,
     started_bytes: u64,
 }
 
-impl Window {
+impl PrefetchWindow {
     fn fill(&mut self, inner: &Arc<dyn FileOpener>) {
         while self.started.len() < MAX_FILES_AHEAD
             && self.started_bytes < MAX_BYTES_AHEAD

@@ -41,23 +41,23 @@ impl FetchPolicy {
     const SAMPLING: Self = Self { segment_bytes: MIN_SEGMENT_BYTES, ahead: 0 };
 }
 
-pub(crate) struct StagedObject(Arc<Shared>);
+pub(crate) struct StagedObject(Arc<Staging>);
 
-struct Shared {
+struct Staging {
     object: S3Object,
     file: DirectFile,
     checksums: BlockChecksums,
     policy: FetchPolicy,
-    state: Mutex<State>,
+    state: Mutex<StagingState>,
     segment_fetched: Condvar,
     /// Serializes reads, so that a segment's slot is never reused while it is being read.
     reading: Mutex<()>,
 }
 
 #[derive(Default)]
-struct State {
+struct StagingState {
     /// The segments in file order. Each starts at a page boundary, and ends at one or at the end of the object.
-    segments: Vec<Segment>,
+    segments: Vec<StagedSegment>,
     queue: VecDeque<usize>,
     free_slots: Vec<u64>,
     file_size: u64,
@@ -66,7 +66,7 @@ struct State {
     failure: Option<TaskError>,
 }
 
-struct Segment {
+struct StagedSegment {
     bytes: Range<u64>,
     /// The bytes of it that the readers have yet to read.
     unread: u64,
@@ -97,9 +97,9 @@ impl StagedObject {
             object.size,
             align_up(share).clamp(MIN_SEGMENT_BYTES, policy.segment_bytes),
         );
-        let state = Mutex::new(State { segments, ..State::default() });
+        let state = Mutex::new(StagingState { segments, ..StagingState::default() });
         let checksums = BlockChecksums::for_new_file();
-        Ok(Self(Arc::new(Shared {
+        Ok(Self(Arc::new(Staging {
             object,
             file,
             checksums,
@@ -115,7 +115,7 @@ impl StagedObject {
     fn read_some(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<u64, TaskError> {
         let mut state = self.0.state.lock();
         let index = state.segments.partition_point(|segment| segment.bytes.end <= bytes.start);
-        let is_held = |segment: &&Segment| {
+        let is_held = |segment: &&StagedSegment| {
             segment.bytes.start <= bytes.start && segment.state != SegmentState::Consumed
         };
         let Some(segment) = state.segments.get(index).filter(is_held).map(|segment| segment.bytes.clone())
@@ -150,7 +150,7 @@ impl StagedObject {
     }
 
     /// Moves a segment to the front of the queue, and appends the segments that follow it.
-    fn request(&self, index: usize, state: &mut State) -> Result<(), TaskError> {
+    fn request(&self, index: usize, state: &mut StagingState) -> Result<(), TaskError> {
         for next in index..state.segments.len().min(index + 1 + self.0.policy.ahead) {
             if state.segments[next].state == SegmentState::Remote {
                 state.segments[next].state = SegmentState::Fetching;
@@ -189,7 +189,7 @@ impl Drop for StagedObject {
     }
 }
 
-impl Shared {
+impl Staging {
     fn fetch_all(&self) {
         let mut buffer = PageBuffer::new(BUFFER_BYTES);
         let mut state = self.state.lock();
@@ -261,7 +261,7 @@ impl Shared {
     }
 }
 
-fn plan_segments(mut wanted: Vec<Range<u64>>, size: u64, segment_bytes: u64) -> Vec<Segment> {
+fn plan_segments(mut wanted: Vec<Range<u64>>, size: u64, segment_bytes: u64) -> Vec<StagedSegment> {
     wanted.sort_by_key(|range| range.start);
     let mut coalesced: Vec<Range<u64>> = Vec::new();
     for range in &wanted {
@@ -275,7 +275,7 @@ fn plan_segments(mut wanted: Vec<Range<u64>>, size: u64, segment_bytes: u64) -> 
         (start..end).step_by(segment_bytes as usize).map(move |start| start..end.min(start + segment_bytes))
     });
     let mut segments: Vec<_> =
-        segments.map(|bytes| Segment { bytes, unread: 0, state: SegmentState::Remote }).collect();
+        segments.map(|bytes| StagedSegment { bytes, unread: 0, state: SegmentState::Remote }).collect();
     for range in wanted {
         let first = segments.partition_point(|segment| segment.bytes.end <= range.start);
         for segment in segments[first..].iter_mut().take_while(|segment| segment.bytes.start < range.end) {
@@ -304,7 +304,7 @@ mod tests {
             let segments = plan_segments(wanted.clone(), size, 1 << 20);
             prop_assert_eq!(segments.iter().map(|it| it.unread).sum::<u64>(), wanted.iter().map(|it| it.end - it.start).sum::<u64>());
             prop_assert!(segments.is_sorted_by(|one, next| one.bytes.end <= next.bytes.start));
-            for Segment { bytes: Range { start, end }, .. } in segments {
+            for StagedSegment { bytes: Range { start, end }, .. } in segments {
                 prop_assert!(start == align_down(start) && end == align_up(end).min(size) && end - start <= 1 << 20);
             }
         }

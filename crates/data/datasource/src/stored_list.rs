@@ -7,7 +7,7 @@ use tidewater_memory::MemoryReservation;
 use tidewater_types::{ByteCount, FileList, InputFile, InputFormat, InputSplits, JobInput, StoredList};
 
 /// One split: its files, and the slice of each.
-type Entry = (FileList, Vec<Range<u64>>);
+type SplitEntry = (FileList, Vec<Range<u64>>);
 
 const READ_BYTES: usize = 128 << 10;
 
@@ -19,7 +19,7 @@ pub fn encode_list(input: &JobInput) -> (StoredList, Vec<u8>) {
         let slices = splits.get(input, split);
         let files =
             slices.iter().map(|slice| InputFile { split_offsets: Vec::new(), ..input.files.get(slice.file) });
-        let entry: Entry = (files.collect(), slices.iter().map(|slice| slice.bytes.clone()).collect());
+        let entry: SplitEntry = (files.collect(), slices.iter().map(|slice| slice.bytes.clone()).collect());
         let start = bytes.len() as u64;
         bytes = postcard::to_extend(&entry, bytes).expect("plain data can be encoded");
         let offsets = [start, bytes.len() as u64].map(u64::to_le_bytes);
@@ -57,7 +57,7 @@ pub(crate) fn read_split(
     let reserved = budget.reserve(2 * length, "a split's list of files and deleted rows")?;
     let mut encoded = Vec::with_capacity(length);
     entry.append_to(&mut encoded, length)?;
-    let (files, ranges): Entry = postcard::from_bytes(&encoded).map_err(|_| invalid())?;
+    let (files, ranges): SplitEntry = postcard::from_bytes(&encoded).map_err(|_| invalid())?;
     drop(encoded);
     let input = JobInput::new(format, files, ByteCount(0));
     input.check().map_err(|_| invalid())?;

@@ -128,11 +128,11 @@ struct PartitionedWriter<'a> {
     keys: &'a [usize],
     stager: &'a Stager,
     memory: usize,
-    open: Option<OpenFile>,
+    open: Option<OpenPart>,
     staged: Vec<StagedFile>,
 }
 
-struct OpenFile {
+struct OpenPart {
     partition: PartitionValues,
     writer: ResultWriter<StagedWriter>,
     rows: u64,
@@ -163,7 +163,7 @@ impl PartitionedWriter<'_> {
             }
             let file = self.stager.create(path + &self.task.file_name())?;
             let writer = ResultWriter::new(file, rows.schema(), self.memory)?;
-            self.open = Some(OpenFile { partition, writer, rows: 0 });
+            self.open = Some(OpenPart { partition, writer, rows: 0 });
         }
         let open = self.open.as_mut().expect("a file was just opened");
         open.rows += rows.num_rows() as u64;
@@ -171,7 +171,7 @@ impl PartitionedWriter<'_> {
     }
 
     fn close(&mut self) -> Result<(), TaskError> {
-        if let Some(OpenFile { partition, writer, rows }) = self.open.take() {
+        if let Some(OpenPart { partition, writer, rows }) = self.open.take() {
             self.staged.push(writer.finish()?.finish(partition, rows)?);
         }
         Ok(())

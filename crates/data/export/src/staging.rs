@@ -86,7 +86,7 @@ impl Stager {
                 let file =
                     rustix::fs::openat(folder, StagedData::file_name(attempt), flags, Mode::from(0o666));
                 let file = file.map_err(|error| write_error(error.into()))?.into();
-                Sink::File(LocalFile { file, attempt, dirty_bytes: 0, max_dirty_bytes: *max_dirty_bytes })
+                Sink::File(StagingFile { file, attempt, dirty_bytes: 0, max_dirty_bytes: *max_dirty_bytes })
             }
             Self::S3(folder) => Sink::Upload(folder.join_path(&path)?.start_upload()?),
         };
@@ -101,18 +101,18 @@ pub(crate) struct StagedWriter {
 }
 
 enum Sink {
-    File(LocalFile),
+    File(StagingFile),
     Upload(MultipartWriter),
 }
 
-struct LocalFile {
+struct StagingFile {
     file: File,
     attempt: u64,
     dirty_bytes: u64,
     max_dirty_bytes: u64,
 }
 
-impl LocalFile {
+impl StagingFile {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all(bytes)?;
         self.dirty_bytes += bytes.len() as u64;
@@ -136,7 +136,7 @@ impl StagedWriter {
 
     pub fn finish(self, partition: PartitionValues, rows: u64) -> Result<StagedFile, TaskError> {
         let data = match self.sink {
-            Sink::File(LocalFile { file, attempt, .. }) => {
+            Sink::File(StagingFile { file, attempt, .. }) => {
                 file.sync_all().map_err(write_error)?;
                 StagedData::File { attempt }
             }

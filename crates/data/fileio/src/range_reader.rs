@@ -36,7 +36,7 @@ const CACHED_TAIL_BYTES: u64 = 16 << 10;
 const HEADROOM: usize = ALIGN;
 const _: () = assert!(MAX_LOOKAHEAD <= HEADROOM);
 
-struct Block {
+struct ReadBlock {
     buffer: PageBuffer,
     /// The bytes of `buffer` that are not yet consumed.
     unread: Range<usize>,
@@ -44,7 +44,7 @@ struct Block {
     position: u64,
 }
 
-impl Block {
+impl ReadBlock {
     fn read(file: &dyn ReadAt, bytes: Range<u64>, mut buffer: PageBuffer) -> Result<Self, TaskError> {
         let at = file.read(bytes.clone(), &mut buffer[HEADROOM..])?;
         Ok(Self { buffer, unread: HEADROOM + at.start..HEADROOM + at.end, position: bytes.start })
@@ -183,10 +183,10 @@ pub struct RangeReader {
     pub file: OpenFile,
     unrequested: VecDeque<Range<u64>>,
     block_size: usize,
-    sender: SyncSender<Result<Block, TaskError>>,
-    receiver: Receiver<Result<Block, TaskError>>,
+    sender: SyncSender<Result<ReadBlock, TaskError>>,
+    receiver: Receiver<Result<ReadBlock, TaskError>>,
     has_pending_read: bool,
-    block: Option<Block>,
+    block: Option<ReadBlock>,
     position: u64,
     /// The end of the current range. The stream ends here until the next `seek`.
     end: u64,
@@ -242,16 +242,16 @@ impl RangeReader {
         if let Some(start) = bytes.start.checked_sub(size - tail.len() as u64) {
             let unread = HEADROOM..HEADROOM + (bytes.end - bytes.start) as usize;
             buffer[unread.clone()].copy_from_slice(&tail[start as usize..][..unread.len()]);
-            let _ = self.sender.send(Ok(Block { buffer, unread, position: bytes.start }));
+            let _ = self.sender.send(Ok(ReadBlock { buffer, unread, position: bytes.start }));
         } else if bytes.end - bytes.start <= MAX_INLINE_READ && file.is_cached(&bytes) {
-            let _ = self.sender.send(Block::read(&**file, bytes, buffer));
+            let _ = self.sender.send(ReadBlock::read(&**file, bytes, buffer));
         } else {
             // The file is closed if the scan has ended meanwhile, and the send fails if the reader was dropped.
             let file = Arc::downgrade(file);
             let sender = self.sender.clone();
             let read = move || {
                 if let Some(file) = file.upgrade() {
-                    let _ = sender.send(Block::read(&*file, bytes, buffer));
+                    let _ = sender.send(ReadBlock::read(&*file, bytes, buffer));
                 }
             };
             if let Err(error) = pool.submit(read) {

@@ -19,19 +19,19 @@ type Read = Box<dyn FnOnce() + Send>;
 
 /// Clones share the threads, which exit when the last clone is dropped.
 #[derive(Clone, Default)]
-pub struct ReadPool(Arc<Owner>);
+pub struct ReadPool(Arc<QueueOwner>);
 
 #[derive(Default)]
-struct Owner(Arc<Queue>);
+struct QueueOwner(Arc<ReadQueue>);
 
 #[derive(Default)]
-struct Queue {
-    state: Mutex<State>,
+struct ReadQueue {
+    state: Mutex<QueueState>,
     changed: Condvar,
 }
 
 #[derive(Default)]
-struct State {
+struct QueueState {
     /// Each range reader has at most one request outstanding, which bounds this queue.
     waiting: VecDeque<Read>,
     threads: usize,
@@ -42,7 +42,7 @@ struct State {
 impl ReadPool {
     /// Reads start in the order in which they are submitted.
     pub fn submit(&self, read: impl FnOnce() + Send + 'static) -> Result<(), TaskError> {
-        let Owner(queue) = &*self.0;
+        let QueueOwner(queue) = &*self.0;
         let mut state = queue.state.lock();
         if state.waiting.len() >= state.idle_threads && state.threads < MAX_THREADS {
             let queue = queue.clone();
@@ -62,7 +62,7 @@ impl ReadPool {
     }
 }
 
-impl Queue {
+impl ReadQueue {
     fn serve(&self) {
         let mut state = self.state.lock();
         while !state.is_closed {
@@ -77,7 +77,7 @@ impl Queue {
     }
 }
 
-impl Drop for Owner {
+impl Drop for QueueOwner {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
         state.is_closed = true;

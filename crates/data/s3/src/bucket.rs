@@ -25,12 +25,12 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Uploads and downloads have different timeouts.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Direction {
+pub(crate) enum TransferDirection {
     Download,
     Upload,
 }
 
-impl Direction {
+impl TransferDirection {
     /// How long the store may send nothing before the request is retried. It sends nothing during an upload.
     fn read_timeout(self) -> Duration {
         Duration::from_secs(if self == Self::Download { 5 } else { 60 })
@@ -49,13 +49,13 @@ static RUNTIME: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
     builder.thread_name("s3").worker_threads(threads).max_blocking_threads(threads).enable_all().build()
 });
 
-static CLIENTS: Mutex<VecDeque<(String, Direction, AmazonS3)>> = Mutex::new(VecDeque::new());
+static CLIENTS: Mutex<VecDeque<(String, TransferDirection, AmazonS3)>> = Mutex::new(VecDeque::new());
 
 impl S3Url {
     /// Makes one call to this bucket, and blocks until it returns or times out.
     pub(crate) fn call<T>(
         &self,
-        direction: Direction,
+        direction: TransferDirection,
         call: impl AsyncFnOnce(AmazonS3) -> object_store::Result<T>,
     ) -> Result<T> {
         let unavailable = |detail: String| S3Error::new(S3ErrorKind::Unavailable, self, &detail);
@@ -70,11 +70,11 @@ impl S3Url {
 
     /// Returns a new client of this bucket, for a library that drives its requests on a runtime of its own.
     pub fn object_store(&self) -> Result<AmazonS3> {
-        let client = connect(&self.bucket, Direction::Download);
+        let client = connect(&self.bucket, TransferDirection::Download);
         client.map_err(|error| S3Error::new(S3ErrorKind::Rejected, self, &error.to_string()))
     }
 
-    fn client(&self, direction: Direction) -> Result<AmazonS3> {
+    fn client(&self, direction: TransferDirection) -> Result<AmazonS3> {
         let mut clients = CLIENTS.lock();
         if let Some((.., client)) = clients.iter().find(|it| (&it.0, it.1) == (&self.bucket, direction)) {
             return Ok(client.clone());
@@ -87,7 +87,7 @@ impl S3Url {
     }
 }
 
-fn connect(bucket: &str, direction: Direction) -> object_store::Result<AmazonS3> {
+fn connect(bucket: &str, direction: TransferDirection) -> object_store::Result<AmazonS3> {
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
     let endpoints = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
     let endpoint = endpoints.iter().find_map(|key| builder.get_config_value(key));

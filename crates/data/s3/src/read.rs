@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 
-use crate::bucket::Direction;
+use crate::bucket::TransferDirection;
 use crate::error::{Result, S3Error, S3ErrorKind};
 use crate::url::S3Url;
 
@@ -52,7 +52,7 @@ impl S3Url {
         for _ in 0..MAX_LISTED_OBJECTS {
             let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
             let page = retry_unavailable(LIST_PAGE_ATTEMPTS, || {
-                self.call(Direction::Download, async |store| {
+                self.call(TransferDirection::Download, async |store| {
                     store.list_paginated(Some(prefix), options.clone()).await
                 })
             })?;
@@ -76,7 +76,7 @@ impl S3Url {
         assert!(folder.is_empty() || folder.ends_with('/'), "{folder} is not a folder's prefix");
         let options = PaginatedListOptions { delimiter: Some("/".into()), ..PaginatedListOptions::default() };
         let page = retry_unavailable(LIST_PAGE_ATTEMPTS, || {
-            self.call(Direction::Download, async |store| {
+            self.call(TransferDirection::Download, async |store| {
                 store.list_paginated(Some(folder), options.clone()).await
             })
         })?;
@@ -88,7 +88,7 @@ impl S3Url {
 
     /// Returns the object's current version.
     pub fn head(&self) -> Result<S3Object> {
-        let found = self.call(Direction::Download, async |store| store.head(&self.key).await)?;
+        let found = self.call(TransferDirection::Download, async |store| store.head(&self.key).await)?;
         let etag = found.e_tag.ok_or_else(|| S3Error::new(S3ErrorKind::Rejected, self, "it has no ETag"))?;
         Ok(S3Object { url: self.clone(), size: found.size, etag })
     }
@@ -135,7 +135,7 @@ impl S3Object {
             ..GetOptions::default()
         };
         let fail = |kind, detail| Ok(Err(S3Error::new(kind, &self.url, detail).into()));
-        self.url.call(Direction::Download, async |store| {
+        self.url.call(TransferDirection::Download, async |store| {
             let response = store.get_opts(&self.url.key, options).await?;
             // Not every store honours `If-Match`.
             let etag = response.meta.e_tag.as_deref().map(|etag| etag.trim_matches('"'));

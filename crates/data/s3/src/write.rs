@@ -4,7 +4,7 @@ use object_store::aws::AmazonS3;
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 
-use crate::bucket::Direction;
+use crate::bucket::TransferDirection;
 use crate::error::{Result, S3ErrorKind};
 use crate::read::retry_unavailable;
 use crate::url::S3Url;
@@ -19,7 +19,7 @@ impl S3Url {
     pub fn create(&self, text: &str) -> Result<String> {
         let put = || {
             let body = text.to_owned().into();
-            self.call(Direction::Upload, async |store| {
+            self.call(TransferDirection::Upload, async |store| {
                 store.put_opts(&self.key, body, PutMode::Create.into()).await
             })
         };
@@ -42,7 +42,7 @@ impl S3Url {
     /// Starts a multipart upload. The object appears only when some process calls [`S3Url::complete_upload`].
     pub fn start_upload(&self) -> Result<MultipartWriter> {
         let id = retry_unavailable(CREATE_ATTEMPTS, || {
-            self.call(Direction::Upload, async |store| store.create_multipart(&self.key).await)
+            self.call(TransferDirection::Upload, async |store| store.create_multipart(&self.key).await)
         })?;
         Ok(MultipartWriter { url: self.clone(), id: Some(id), parts: Vec::new(), buffer: Vec::new() })
     }
@@ -50,8 +50,9 @@ impl S3Url {
     /// Makes an upload's object appear. The arguments come from [`MultipartWriter::finish`].
     pub fn complete_upload(&self, id: &String, parts: &[String]) -> Result<()> {
         let parts = parts.iter().map(|etag| PartId { content_id: etag.clone() }).collect();
-        match self.call(Direction::Upload, async |store| store.complete_multipart(&self.key, id, parts).await)
-        {
+        match self.call(TransferDirection::Upload, async |store| {
+            store.complete_multipart(&self.key, id, parts).await
+        }) {
             // If a response was lost, the repeated request finds that the upload no longer exists.
             Err(error) if error.kind == S3ErrorKind::Unavailable || self.head().is_err() => Err(error),
             _ => Ok(()),
@@ -60,11 +61,12 @@ impl S3Url {
 
     /// Discards an upload's parts, which appear in no listing but are billed. Errors are ignored.
     pub fn abort_upload(&self, id: &String) {
-        let _ = self.call(Direction::Download, async |store| store.abort_multipart(&self.key, id).await);
+        let _ =
+            self.call(TransferDirection::Download, async |store| store.abort_multipart(&self.key, id).await);
     }
 
     pub fn delete(&self) -> Result<()> {
-        match self.call(Direction::Upload, async |store| store.delete(&self.key).await) {
+        match self.call(TransferDirection::Upload, async |store| store.delete(&self.key).await) {
             Err(error) if error.kind != S3ErrorKind::NotFound => Err(error),
             _ => Ok(()),
         }
@@ -104,7 +106,7 @@ impl MultipartWriter {
         let id = self.id.as_ref().expect("it is not finished");
         let body = std::mem::take(&mut self.buffer).into();
         let put = async |store: AmazonS3| store.put_part(&self.url.key, id, self.parts.len(), body).await;
-        let part = self.url.call(Direction::Upload, put)?;
+        let part = self.url.call(TransferDirection::Upload, put)?;
         self.parts.push(part.content_id);
         Ok(())
     }

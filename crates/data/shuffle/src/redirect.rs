@@ -8,10 +8,10 @@ use tokio::sync::watch;
 
 /// All the redirects that one attempt has been sent, in order. Clones share them.
 #[derive(Clone, Debug, Default)]
-pub struct RedirectLog(watch::Sender<State>);
+pub struct RedirectLog(watch::Sender<Redirects>);
 
 #[derive(Debug, Default)]
-struct State {
+struct Redirects {
     moves: Vec<Arc<[RunRedirect]>>,
     is_suspended: bool,
 }
@@ -49,7 +49,7 @@ impl RedirectLog {
         self.wait_for(|state| !state.is_suspended).await;
     }
 
-    async fn wait_for(&self, condition: impl FnMut(&State) -> bool) {
+    async fn wait_for(&self, condition: impl FnMut(&Redirects) -> bool) {
         // The sender is `self`, so the channel cannot close.
         let _ = self.0.subscribe().wait_for(condition).await;
     }

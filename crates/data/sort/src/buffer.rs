@@ -5,7 +5,7 @@ use tidewater_sys::PageBuffer;
 use crate::row::SortRow;
 
 /// The index may be copied as it doubles, so each entry is charged three times over.
-const ENTRY_BYTES: usize = 3 * size_of::<Entry>();
+const ENTRY_BYTES: usize = 3 * size_of::<SortEntry>();
 /// The split of the memory between rows and index is not known in advance, so the rows' part grows in this many
 /// steps.
 const GROWTH_STEPS: usize = 32;
@@ -19,12 +19,12 @@ pub struct SortBuffer {
     peak_filled: usize,
     /// The memory limit for `bytes` and `entries` together.
     memory: usize,
-    entries: Vec<Entry>,
+    entries: Vec<SortEntry>,
     peak_entries: usize,
 }
 
 #[derive(Clone, Copy)]
-struct Entry {
+struct SortEntry {
     /// During a sort, the key's bytes at the first positions where keys differ. They decide most comparisons
     /// without a cache miss.
     prefix: u64,
@@ -62,7 +62,7 @@ impl SortBuffer {
         if end > self.bytes.len() {
             self.bytes.resize(end.next_multiple_of((self.memory / GROWTH_STEPS).max(1)));
         }
-        self.entries.push(Entry { prefix: 0, offset: self.filled });
+        self.entries.push(SortEntry { prefix: 0, offset: self.filled });
         for part in [&row.header(), row.key, row.payload] {
             self.bytes[self.filled..][..part.len()].copy_from_slice(part);
             self.filled += part.len();
@@ -74,8 +74,8 @@ impl SortBuffer {
     /// Sorts the rows, and keeps the first `limit`.
     pub fn sort(&mut self, limit: usize) {
         self.set_prefixes();
-        let row = |entry: &Entry| SortRow::at(&self.bytes[entry.offset..]);
-        let order = |a: &Entry, b: &Entry| a.prefix.cmp(&b.prefix).then_with(|| row(a).cmp(&row(b)));
+        let row = |entry: &SortEntry| SortRow::at(&self.bytes[entry.offset..]);
+        let order = |a: &SortEntry, b: &SortEntry| a.prefix.cmp(&b.prefix).then_with(|| row(a).cmp(&row(b)));
         if limit < self.entries.len() {
             self.entries.select_nth_unstable_by(limit, order);
             self.entries.truncate(limit);
@@ -86,7 +86,7 @@ impl SortBuffer {
     /// Computes each entry's prefix. Most bytes of a sort key, such as NULL markers and the high bytes of numbers,
     /// are the same in every row, so those are skipped.
     fn set_prefixes(&mut self) {
-        let key = |entry: &Entry| SortRow::at(&self.bytes[entry.offset..]).key;
+        let key = |entry: &SortEntry| SortRow::at(&self.bytes[entry.offset..]).key;
         let Some(first) = self.entries.first().map(key) else { return };
         let (mut differences, mut min_len) = ([0; SEARCHED_BYTES], usize::MAX);
         for key in self.entries.iter().map(key) {

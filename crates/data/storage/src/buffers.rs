@@ -27,7 +27,7 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
 }
 
 /// A pool that hands out buffers in first-come order. A transfer holds a buffer for one block at a time.
-pub(crate) struct BufferPool {
+pub(crate) struct TransferBuffers {
     permits: Arc<Semaphore>,
     free: Arc<Mutex<Vec<PageBuffer>>>,
     bytes: usize,
@@ -39,7 +39,7 @@ pub(crate) struct PooledBuffer {
     _permit: OwnedSemaphorePermit,
 }
 
-impl BufferPool {
+impl TransferBuffers {
     pub fn with_memory(memory: usize) -> Self {
         const MIN_BUFFERS: usize = 3;
         let bytes = (1 << (memory / MIN_BUFFERS).max(1).ilog2()).clamp(16 << 10, 1 << 20);

@@ -20,7 +20,7 @@ use tidewater_types::{FileId, TaskError, WorkerId};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
-use crate::buffers::BufferPool;
+use crate::buffers::TransferBuffers;
 use crate::folder::ReplicaMeta;
 use crate::transfer::{BodySource, Digest, StoreRequest, TransferError, receive_response};
 use crate::upload::Upload;
@@ -83,7 +83,7 @@ impl ReplicaClient {
             let count = (bytes.end - bytes.start) as usize;
             read_at(&mut buffer[..count], bytes.start).map(|()| 0..count)
         });
-        let buffers = BufferPool::with_memory(UPLOAD_BUFFER_BYTES);
+        let buffers = TransferBuffers::with_memory(UPLOAD_BUFFER_BYTES);
         let uploads = holders.iter().map(async |&peer| {
             let mut upload = Upload::open(&self.dialer, peer, meta).await?;
             upload.send_all(source.clone(), meta.size.0, &buffers).await?;

@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::buffers::{BufferPool, run_blocking};
+use crate::buffers::{TransferBuffers, run_blocking};
 use crate::checksum::ChecksumWriter;
 use crate::client::{Candidates, ReplicaClient};
 use crate::folder::{ReplicaEvent, ReplicaFolder, ReplicaMeta, ReplicaStatus, TempReplica};
@@ -53,8 +53,8 @@ pub struct ReplicaStore {
     replicas: Arc<ReplicaFolder>,
     replica_client: ReplicaClient,
     /// This pool is separate from `incoming`, so that receiving a replica never waits for sending one.
-    outgoing: BufferPool,
-    incoming: BufferPool,
+    outgoing: TransferBuffers,
+    incoming: TransferBuffers,
     /// Limits the transfers being served. Requesters hold no permit, so workers cannot wait for each other in a
     /// cycle.
     permits: Semaphore,
@@ -69,8 +69,8 @@ impl ReplicaStore {
         Ok(Arc::new(Self {
             replicas: ReplicaFolder::open(config.folder, config.dialer.clone(), config.on_change)?,
             replica_client: ReplicaClient::new(config.dialer, config.runtime),
-            outgoing: BufferPool::with_memory(budget.buffers_each_way),
-            incoming: BufferPool::with_memory(budget.buffers_each_way),
+            outgoing: TransferBuffers::with_memory(budget.buffers_each_way),
+            incoming: TransferBuffers::with_memory(budget.buffers_each_way),
             permits: Semaphore::new((budget.transfer_state / TRANSFER_BYTES).max(1)),
             request_memory: Semaphore::new(MAX_MESSAGE_BYTES),
             relocated: Mutex::default(),

@@ -22,7 +22,7 @@ use tidewater_rpc::{Connection, NetError};
 use tidewater_sys::{ALIGN, align_down};
 use tidewater_types::FileId;
 
-use crate::buffers::{BufferPool, run_blocking};
+use crate::buffers::{TransferBuffers, run_blocking};
 use crate::checksum::ChecksumWriter;
 use crate::folder::ReplicaMeta;
 
@@ -95,7 +95,7 @@ impl Digest {
 /// instead.
 pub(crate) async fn send_body(
     connection: &mut Connection,
-    buffers: &BufferPool,
+    buffers: &TransferBuffers,
     source: BodySource,
     mut bytes: Range<u64>,
     mut preface: Option<ReplicaMeta>,
@@ -121,7 +121,7 @@ pub(crate) async fn send_body(
 /// Receives a body and its digest, and appends the body to a replica.
 pub(crate) async fn receive_into_replica(
     connection: &mut Connection,
-    buffers: &BufferPool,
+    buffers: &TransferBuffers,
     mut writer: ChecksumWriter,
     mut left: u64,
 ) -> Result<ChecksumWriter, TransferError> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT, NetError, NetErrorKind, Service};
 use tidewater_types::{FileId, TaskError, WorkerId};
 
-use crate::buffers::BufferPool;
+use crate::buffers::TransferBuffers;
 use crate::folder::ReplicaMeta;
 use crate::transfer::{BodySource, Section, StoreRequest, TransferError, receive_response, send_body};
 
@@ -55,7 +55,7 @@ impl Upload {
         &mut self,
         source: BodySource,
         bytes: u64,
-        buffers: &BufferPool,
+        buffers: &TransferBuffers,
     ) -> Result<(), TaskError> {
         let connection = &mut self.connection;
         let sending = async {

@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_control::protocol::{
-    ClientReply, ClientRequest, ClusterStatus, MAX_MESSAGE_BYTES, WATCH_TIMEOUT, WorkerState,
+    ClientReply, ClientRequest, ClusterStatus, MAX_MESSAGE_BYTES, WATCH_TIMEOUT, WorkerLiveness,
 };
 use tidewater_rpc::{
     ClusterId, Connection, Credentials, Dialer, NO_WORKER, NetError, NetErrorKind, PeerIdentity,
@@ -360,7 +360,7 @@ impl LeaderClient {
         for worker in &cluster.workers {
             let member = &worker.member;
             self.dialer.set_address(member.id, &member.address);
-            self.dialer.set_dead(member.id, worker.state == WorkerState::Down);
+            self.dialer.set_dead(member.id, worker.state == WorkerLiveness::Down);
             if !old.contains(&member.address) {
                 state.addresses.push(member.address.clone());
             }

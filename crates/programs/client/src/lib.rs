@@ -42,8 +42,8 @@ pub use snapshot::TableSnapshot;
 pub use statement::{CheckedQuery, LocalResult, PlanningTarget, QueryStep};
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
-    ClusterStatus, InputFingerprint, JobSummary, ReadTarget, RequestFingerprint, TableSummary, WorkerState,
-    WorkerStatus,
+    ClusterStatus, InputFingerprint, JobSummary, ReadTarget, RequestFingerprint, TableSummary,
+    WorkerLiveness, WorkerStatus,
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::{ExplainMode, StatementKind, split_script};

@@ -10,7 +10,7 @@
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{
-    CatalogVersion, InputFingerprint, ReadTarget, RequestFingerprint, WorkerState,
+    CatalogVersion, InputFingerprint, ReadTarget, RequestFingerprint, WorkerLiveness,
 };
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
@@ -108,7 +108,7 @@ impl PlanningTarget {
     pub async fn of(client: &Client) -> Result<Self> {
         let cluster = client.cluster().await?;
         // To a leader that was only just elected, healthy workers still appear to be joining.
-        let usable = cluster.workers.into_iter().filter(|w| w.state != WorkerState::Down && !w.draining);
+        let usable = cluster.workers.into_iter().filter(|w| w.state != WorkerLiveness::Down && !w.draining);
         let (slow, fast): (Vec<_>, Vec<_>) = usable.partition(|worker| worker.slowness.is_some());
         // Slow workers get no tasks while there are others, so the plan has no part for them.
         let mut usable = if fast.is_empty() { slow } else { fast };

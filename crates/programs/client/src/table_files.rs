@@ -13,17 +13,17 @@ pub(crate) struct ClusterFileOpener(pub ReplicaClient);
 impl FileOpener for ClusterFileOpener {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
         let FileLocation::Stored { id, holders } = &file.location else { return PathOpener.open(file) };
-        Ok(Arc::new(RemoteFile { replicas: self.0.clone(), id: *id, holders: holders.clone() }))
+        Ok(Arc::new(ReplicaFile { replicas: self.0.clone(), id: *id, holders: holders.clone() }))
     }
 }
 
-struct RemoteFile {
+struct ReplicaFile {
     replicas: ReplicaClient,
     id: FileId,
     holders: Vec<WorkerId>,
 }
 
-impl ReadAt for RemoteFile {
+impl ReadAt for ReplicaFile {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
         self.replicas.read_at(self.id, &self.holders, bytes, buffer)
     }

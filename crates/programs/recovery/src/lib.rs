@@ -25,7 +25,7 @@ use tidewater_types::{ByteCount, Failure, FailureKind, FileId, TableManifest};
 use crate::logs::CollectedLogs;
 use crate::output::{CommitStatus, OutputFolder};
 pub use crate::report::{LogState, MissingFile, RecoveredTable, RecoveryReport, UnlistedFiles, WorkerLog};
-use crate::source::{DataFolder, FileReplicas};
+use crate::source::{FileReplicas, SourceFolder};
 
 /// Collects `data_folders` into `output`, and assembles every table that can be. As each file is
 /// collected, `progress` is given its size and that of all the files to collect.
@@ -35,7 +35,7 @@ pub fn recover(
     progress: impl Fn(ByteCount, ByteCount),
 ) -> Result<RecoveryReport, Failure> {
     let mut warnings = Vec::new();
-    let sources = DataFolder::read_all(data_folders, &mut warnings)?;
+    let sources = SourceFolder::read_all(data_folders, &mut warnings)?;
     let mut folder = OutputFolder::open(output, &sources)?;
     let failed =
         |error: io::Error| Failure::new(FailureKind::Faults, format!("{}: {error}", output.display()));
@@ -45,7 +45,7 @@ pub fn recover(
 
 /// Returns a warning for each file of which these folders hold only corrupt replicas.
 fn collect(
-    sources: &[DataFolder],
+    sources: &[SourceFolder],
     output: &mut OutputFolder,
     progress: impl Fn(ByteCount, ByteCount),
 ) -> io::Result<Vec<String>> {

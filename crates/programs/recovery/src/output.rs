@@ -23,7 +23,7 @@ use tidewater_storage::ReplicaMeta;
 use tidewater_types::{Failure, FileId, JobId, TableManifest};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::source::{DataFolder, Unreadable};
+use crate::source::{SourceFolder, Unreadable};
 
 const MARKER_PREFIX: &str = "tidewater-recovery-";
 const LOG_PREFIX: &str = "log-";
@@ -59,7 +59,7 @@ struct CollectedFile {
 
 impl OutputFolder {
     /// Opens a folder that is new, empty, or from an earlier recovery of the same cluster as `sources`.
-    pub fn open(path: &Path, sources: &[DataFolder]) -> Result<Self, Failure> {
+    pub fn open(path: &Path, sources: &[SourceFolder]) -> Result<Self, Failure> {
         let refuse = |why: String| Failure::invalid(format!("the output folder {} {why}", path.display()));
         let unusable = |error: io::Error| refuse(format!("cannot be used: {error}"));
         let root = path::absolute(path).map_err(unusable)?;

@@ -12,7 +12,7 @@ use tidewater_types::Failure;
 
 const BLOCK_BYTES: usize = 4 << 20;
 
-pub(crate) struct DataFolder {
+pub(crate) struct SourceFolder {
     /// The canonical path, without symbolic links.
     pub path: PathBuf,
     /// The cluster id of each log and table file in the folder.
@@ -24,7 +24,7 @@ pub(crate) struct DataFolder {
     pub replicas: Vec<(ReplicaName, PathBuf)>,
 }
 
-impl DataFolder {
+impl SourceFolder {
     /// Reads as much as possible of each folder, with a warning for every unreadable part. Damage in one
     /// folder never prevents the use of the others. It fails only if nothing can be read in any folder.
     pub fn read_all(paths: &[PathBuf], warnings: &mut Vec<String>) -> Result<Vec<Self>, Failure> {

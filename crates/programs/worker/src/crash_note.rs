@@ -35,7 +35,7 @@ const HEADER_BYTES: usize = 2;
 const DATA_THREAD_TAG: u8 = 1;
 
 /// The boot id, the OOM kill counts of the host and of the cgroup, and the note. A checksum follows in the file.
-type Record<'a> = (&'a str, u64, Option<(u64, u64)>, &'a [u8]);
+type CrashRecord<'a> = (&'a str, u64, Option<(u64, u64)>, &'a [u8]);
 
 /// What the previous process left.
 #[derive(Debug, PartialEq)]
@@ -45,10 +45,10 @@ struct PreviousCrash {
     in_data_thread: bool,
 }
 
-pub(crate) struct CrashNoteWriter(Arc<Shared>);
+pub(crate) struct CrashNoteWriter(Arc<WriterState>);
 
 #[derive(Default)]
-struct Shared {
+struct WriterState {
     /// Empty while the worker runs no task, and has no crash to report.
     note: Mutex<Bytes>,
     changed: Condvar,
@@ -63,7 +63,7 @@ impl CrashNoteWriter {
         if let Some(PreviousCrash { cause: Some(cause), .. }) = &found {
             tracing::error!("{CRASH_MESSAGE}: it {cause}");
         }
-        let shared = Arc::new(Shared::default());
+        let shared = Arc::new(WriterState::default());
         let for_thread = shared.clone();
         thread::Builder::new().name("crash-note".into()).spawn(move || for_thread.keep_writing(&path))?;
         let event = found.map(|PreviousCrash { note, cause, in_data_thread }| ControlEvent::CrashNoteFound {
@@ -107,7 +107,7 @@ fn create(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-impl Shared {
+impl WriterState {
     /// A write that fails, as on a full disk, only loses evidence.
     fn keep_writing(&self, path: &Path) {
         let mut file = create(path);
@@ -135,7 +135,7 @@ impl Shared {
 }
 
 fn encode(note: &[u8], counters: &OomCounters) -> Vec<u8> {
-    let record: Record = (&counters.boot_id, counters.on_host, counters.in_cgroup, note);
+    let record: CrashRecord = (&counters.boot_id, counters.on_host, counters.in_cgroup, note);
     let mut bytes = postcard::to_stdvec(&record).expect("plain data can be encoded");
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes
@@ -154,7 +154,8 @@ fn decode(bytes: &[u8], now: &OomCounters) -> Option<PreviousCrash> {
 
 /// The file is overwritten in place, so the end of a longer record may follow the checksum.
 fn decode_record(bytes: &[u8]) -> Option<(&[u8], OomCounters)> {
-    let ((boot_id, on_host, in_cgroup, note), rest): (Record, _) = postcard::take_from_bytes(bytes).ok()?;
+    let ((boot_id, on_host, in_cgroup, note), rest): (CrashRecord, _) =
+        postcard::take_from_bytes(bytes).ok()?;
     let checksum = xxh3_64(&bytes[..bytes.len() - rest.len()]);
     let counters = OomCounters { boot_id: boot_id.into(), on_host, in_cgroup };
     rest.starts_with(&checksum.to_le_bytes()).then_some((note, counters))

@@ -26,7 +26,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
-struct Queue {
+struct PeerQueue {
     messages: VecDeque<(Instant, Box<ControlMessage>)>,
     enqueued: Arc<Notify>,
 }
@@ -34,7 +34,7 @@ struct Queue {
 #[derive(Clone)]
 pub(crate) struct Outbox {
     /// An address has an entry exactly as long as its task runs.
-    queues: Arc<Mutex<HashMap<Arc<str>, Queue>>>,
+    queues: Arc<Mutex<HashMap<Arc<str>, PeerQueue>>>,
     /// This dialer has no identity, because it must also reach workers with empty disks. Each message names its
     /// recipient.
     dialer: Dialer,
@@ -53,7 +53,8 @@ impl Outbox {
         if !queues.contains_key(address) {
             let address = Arc::<str>::from(address);
             let enqueued = Arc::new(Notify::new());
-            queues.insert(address.clone(), Queue { messages: VecDeque::new(), enqueued: enqueued.clone() });
+            queues
+                .insert(address.clone(), PeerQueue { messages: VecDeque::new(), enqueued: enqueued.clone() });
             tokio::spawn(self.clone().deliver(address, enqueued));
         }
         let queue = queues.get_mut(address).expect("put there above");

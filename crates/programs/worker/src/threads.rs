@@ -55,7 +55,7 @@ struct QueuedAttempt {
     handle: AttemptHandle,
 }
 
-struct Shared {
+struct ThreadContext {
     executors: Arc<ExecutorPool>,
     store: Arc<ReplicaStore>,
     events: EventSender,
@@ -64,7 +64,7 @@ struct Shared {
 }
 
 pub(crate) struct WorkerThreads {
-    shared: Arc<Shared>,
+    shared: Arc<ThreadContext>,
     attempts: crossbeam_channel::Sender<SlotWork>,
     cleanups: Sender<CleanupTask>,
     writes: Sender<LogWrite>,
@@ -81,7 +81,8 @@ impl WorkerThreads {
         events: EventSender,
         io_limits: IoLimits,
     ) -> io::Result<Self> {
-        let shared = Arc::new(Shared { executors, store, events, io_limits, running: Mutex::default() });
+        let shared =
+            Arc::new(ThreadContext { executors, store, events, io_limits, running: Mutex::default() });
         shared.report_vitals();
         let named = |name: &str| thread::Builder::new().name(name.into());
 
@@ -151,7 +152,7 @@ impl WorkerThreads {
     }
 }
 
-impl Shared {
+impl ThreadContext {
     fn run_attempts(&self, mut slot: TaskSlot, waiting: &crossbeam_channel::Receiver<SlotWork>) {
         // The executor inherits this priority.
         process::lower_thread_priority();

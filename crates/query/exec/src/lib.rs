@@ -35,13 +35,15 @@ use tidewater_physical_plan::PhysicalPlan;
 use tidewater_types::{ByteCount, Fragment, JobPlan, StageKind, TaskDescription, TaskError, TaskStats};
 
 use crate::context::{JobContext, TaskContext};
-pub use crate::pipeline::{DimensionTables, JoinTable, LoadProgress, PipelineEvaluator, RowSink, SideInputs};
+pub use crate::pipeline::{
+    BatchSink, DimensionTables, JoinTable, LoadProgress, PipelineEvaluator, SideInputs,
+};
 pub use crate::services::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 
 /// A job's plan, validated and prepared for any of its tasks.
-pub struct PreparedJob(JobContext);
+pub struct ExecutableJob(JobContext);
 
-impl PreparedJob {
+impl ExecutableJob {
     /// The plan is checked against the worker's `memory`. Its tasks divide `budget` among their buffers.
     pub fn new(plan: Arc<JobPlan>, memory: WorkerBudget, budget: ByteCount) -> Result<Self, TaskError> {
         let physical = PhysicalPlan::decode(&plan, memory.task)?;

@@ -16,7 +16,7 @@ use crate::text::{format_count, pluralize, size};
 /// A longer list of inputs or grouping sets is cut short.
 const MAX_SHOWN: usize = 8;
 
-pub struct Explanation<'a> {
+pub struct PlanDescription<'a> {
     pub rows: &'a RowPlan,
     pub job: &'a SampledJob,
     pub strategies: &'a [Strategy],
@@ -27,7 +27,7 @@ pub struct Explanation<'a> {
     pub estimate: CostEstimate,
 }
 
-impl Explanation<'_> {
+impl PlanDescription<'_> {
     pub fn text(&self) -> String {
         let mut lines = self.summary();
         lines.extend(self.map_stage());

@@ -31,7 +31,7 @@ pub struct RowSample {
 
 /// What sampling has shown about the tables that the map tasks read.
 #[derive(Default)]
-pub struct ScanStats {
+pub struct InputEstimate {
     pub sampled_rows: usize,
     pub rows: f64,
     /// The number of values in the columns that are read, and their size.
@@ -71,10 +71,10 @@ impl Sampler<'_> {
         open: &dyn FileOpener,
         wanted: usize,
         scale: f64,
-    ) -> Result<(RowSample, ScanStats), Failure> {
+    ) -> Result<(RowSample, InputEstimate), Failure> {
         let total_bytes = tables.iter().map(size_of_table).sum::<ByteCount>().0.max(1);
         let mut all = RowSample::default();
-        let mut stats = ScanStats::default();
+        let mut stats = InputEstimate::default();
         for (scan, table) in self.rows.scans.iter().zip(tables) {
             let share = size_of_table(table).0 as f64 / total_bytes as f64;
             let wanted = ((wanted as f64 * share) as usize).max(MIN_ROWS_PER_TABLE);

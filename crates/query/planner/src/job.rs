@@ -10,7 +10,7 @@ use tidewater_types::{ByteCount, Failure, JobInput, JobSplits};
 
 use crate::compression::subdivide_map_buckets;
 use crate::cost::ClusterModel;
-use crate::input_sample::{RowSample, Sampler, ScanStats, size_of_table};
+use crate::input_sample::{InputEstimate, RowSample, Sampler, size_of_table};
 use crate::overrides::PlanOverrides;
 use crate::resources::Resources;
 use crate::sample::SampleStats;
@@ -30,7 +30,7 @@ pub struct SampledJob {
     pub splits: u32,
     pub side_inputs: Vec<JobInput>,
     pub dimensions: DimensionTables,
-    pub scans: ScanStats,
+    pub scans: InputEstimate,
     pub aggregations: Vec<AggregationPlan>,
     pub samples: Vec<SampleStats>,
 }

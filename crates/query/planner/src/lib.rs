@@ -34,7 +34,7 @@ pub use cost::CostEstimate;
 pub use overrides::PlanOverrides;
 
 use crate::cost::Load;
-use crate::explain::Explanation;
+use crate::explain::PlanDescription;
 use crate::job::SampledJob;
 use crate::resources::Resources;
 use crate::shape::Phase;
@@ -87,7 +87,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let is_guess = job.samples.iter().any(|sample| sample.ignores_filter);
     let disk =
         if is_guess { 0.0 } else { run_bytes + result_bytes * f64::from(request.destination.replicas) };
-    let explanation = Explanation {
+    let explanation = PlanDescription {
         rows,
         job: &job,
         strategies: &strategies,

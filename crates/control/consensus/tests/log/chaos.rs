@@ -7,10 +7,10 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewater_consensus::PersistentState;
 
-use crate::cluster::{Original, TestCluster, ms};
+use crate::cluster::{Original, RaftCluster, ms};
 
 struct Chaos {
-    cluster: TestCluster,
+    cluster: RaftCluster,
     backups: Vec<Option<PersistentState>>,
     originals: Vec<Option<Original>>,
     /// The one machine whose disk is old or empty and that has not caught up yet.
@@ -109,7 +109,7 @@ impl Chaos {
 fn check(seed: u64, removes: bool, keeps_markers: bool) {
     let size = 2 + seed as usize % 6;
     let mut chaos = Chaos {
-        cluster: TestCluster::bootstrap(size, seed),
+        cluster: RaftCluster::bootstrap(size, seed),
         backups: vec![None; size + 3],
         originals: vec![None; size + 3],
         stale_machine: None,
@@ -132,7 +132,7 @@ fn check(seed: u64, removes: bool, keeps_markers: bool) {
         }
     }
     (0..150).for_each(|_| chaos.work());
-    chaos.cluster.run_until("healthy", ms(5000), TestCluster::is_healthy);
+    chaos.cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
     chaos.cluster.commit(ms(100));
 }
 

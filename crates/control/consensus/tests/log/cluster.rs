@@ -16,7 +16,7 @@ pub const fn ms(count: u64) -> Duration {
 }
 
 #[derive(Default)]
-pub struct Machine {
+pub struct RaftMachine {
     pub process: Option<Consensus>,
     pub disk: Option<PersistentState>,
     /// The restart marker, which names the last write.
@@ -32,7 +32,7 @@ pub struct Machine {
     reads: Vec<(ReadId, usize)>,
 }
 
-impl Machine {
+impl RaftMachine {
     fn write(&mut self, write: LogWrite) {
         self.marker = Some(write.id());
         self.disk = Some(PersistentState::after(self.disk.take(), write));
@@ -42,10 +42,10 @@ impl Machine {
 /// The disk and the marker of a machine that is stopped while a copy of its folder runs at its address.
 pub type Original = (Option<PersistentState>, Option<WriteId>);
 
-pub struct TestCluster {
+pub struct RaftCluster {
     pub now: Duration,
     pub random: SmallRng,
-    pub machines: Vec<Machine>,
+    pub machines: Vec<RaftMachine>,
     /// Pairs (from, to) whose messages are lost.
     pub cuts: BTreeSet<(usize, usize)>,
     /// The probability that a message is lost, and also that it is duplicated, and that it is delayed.
@@ -62,7 +62,7 @@ pub struct TestCluster {
     in_flight: BTreeMap<(Duration, u64), (usize, Bytes)>,
 }
 
-impl TestCluster {
+impl RaftCluster {
     /// Starts a new cluster, and returns once every worker votes.
     pub fn bootstrap(size: usize, seed: u64) -> Self {
         let mut cluster = Self::switched_off(size, seed);
@@ -75,7 +75,7 @@ impl TestCluster {
         Self {
             now: Duration::ZERO,
             random: SmallRng::seed_from_u64(seed),
-            machines: (0..size).map(|_| Machine::default()).collect(),
+            machines: (0..size).map(|_| RaftMachine::default()).collect(),
             cuts: BTreeSet::new(),
             network_fault_rate: 0.0,
             trust_disks: false,
@@ -91,7 +91,7 @@ impl TestCluster {
     }
 
     pub fn add(&mut self) -> usize {
-        self.machines.push(Machine::default());
+        self.machines.push(RaftMachine::default());
         self.start(self.machines.len() - 1);
         self.machines.len() - 1
     }

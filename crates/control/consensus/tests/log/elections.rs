@@ -2,12 +2,12 @@
 
 use rand::seq::SliceRandom;
 
-use crate::cluster::{TestCluster, ms};
+use crate::cluster::{RaftCluster, ms};
 
 /// Kills the leader and `others` more workers for each seed. Returns the sorted times until the next commit.
 fn failovers(size: usize, others: usize, seeds: u64) -> Vec<u128> {
     let failover = |seed| {
-        let mut cluster = TestCluster::bootstrap(size, seed);
+        let mut cluster = RaftCluster::bootstrap(size, seed);
         cluster.run(ms(seed * 70 % 500));
         let (leader, mut followers) = (cluster.leader().unwrap(), cluster.followers());
         followers.shuffle(&mut cluster.random);
@@ -43,7 +43,7 @@ fn a_bare_majority_of_a_thousand_elects_its_longest_log() {
 
 #[test]
 fn an_idle_cluster_sends_four_messages_a_second_for_each_follower() {
-    let mut cluster = TestCluster::bootstrap(101, 1);
+    let mut cluster = RaftCluster::bootstrap(101, 1);
     cluster.run(ms(1000));
     let before = cluster.messages;
     cluster.run(ms(10_000));
@@ -52,7 +52,7 @@ fn an_idle_cluster_sends_four_messages_a_second_for_each_follower() {
 
 #[test]
 fn a_leader_whose_disk_hangs_transfers_leadership() {
-    let mut cluster = TestCluster::bootstrap(5, 1);
+    let mut cluster = RaftCluster::bootstrap(5, 1);
     let leader = cluster.leader().unwrap();
     cluster.machines[leader].write_time = ms(1_000_000);
     cluster.propose(leader);
@@ -65,7 +65,7 @@ fn a_leader_whose_disk_hangs_transfers_leadership() {
 #[test]
 fn slow_disks_everywhere_still_elect_and_commit() {
     for seed in 0..20 {
-        let mut cluster = TestCluster::bootstrap(5, seed);
+        let mut cluster = RaftCluster::bootstrap(5, seed);
         cluster.machines.iter_mut().for_each(|machine| machine.write_time = ms(1500));
         cluster.kill(cluster.leader().unwrap());
         cluster.commit(ms(60_000));
@@ -74,7 +74,7 @@ fn slow_disks_everywhere_still_elect_and_commit() {
 
 #[test]
 fn a_leader_that_is_cut_off_answers_no_read_and_steps_down() {
-    let mut cluster = TestCluster::bootstrap(3, 1);
+    let mut cluster = RaftCluster::bootstrap(3, 1);
     let leader = cluster.leader().unwrap();
     cluster.read(leader);
     cluster.run_until("read", ms(50), |cluster| cluster.reads_answered == 1);
@@ -86,19 +86,19 @@ fn a_leader_that_is_cut_off_answers_no_read_and_steps_down() {
 
 #[test]
 fn a_worker_that_receives_nothing_does_not_disrupt_the_leader() {
-    let mut cluster = TestCluster::bootstrap(5, 1);
+    let mut cluster = RaftCluster::bootstrap(5, 1);
     let (leader, deaf) = (cluster.leader().unwrap(), cluster.followers()[0]);
     let term = cluster.process(leader).term();
     cluster.cuts.extend((0..5).map(|other| (other, deaf)));
     cluster.run(ms(30_000));
     cluster.cuts.clear();
-    cluster.run_until("healthy", ms(1000), TestCluster::is_healthy);
+    cluster.run_until("healthy", ms(1000), RaftCluster::is_healthy);
     assert_eq!(cluster.process(leader).term(), term);
 }
 
 #[test]
 fn slow_follower_disks_do_not_cause_an_election() {
-    let mut cluster = TestCluster::bootstrap(3, 1);
+    let mut cluster = RaftCluster::bootstrap(3, 1);
     let term = cluster.process(0).term();
     for follower in cluster.followers() {
         cluster.machines[follower].write_time = ms(6000);

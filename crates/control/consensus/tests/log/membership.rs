@@ -2,12 +2,12 @@
 
 use tidewater_types::WorkerId;
 
-use crate::cluster::{TestCluster, ms};
+use crate::cluster::{RaftCluster, ms};
 
 #[test]
 fn founders_take_their_ids_from_the_list_and_are_ready_at_once() {
     for size in [1, 2, 3, 12, 200] {
-        let cluster = TestCluster::bootstrap(size, 1);
+        let cluster = RaftCluster::bootstrap(size, 1);
         println!("{size} founded in {:?}", cluster.now);
         assert!(cluster.now < ms(1000));
         assert!((0..size).all(|index| cluster.id(index) == WorkerId(index as u64 + 1)));
@@ -16,17 +16,17 @@ fn founders_take_their_ids_from_the_list_and_are_ready_at_once() {
 
 #[test]
 fn a_wiped_founder_joins_under_a_fresh_id() {
-    let mut cluster = TestCluster::bootstrap(3, 1);
+    let mut cluster = RaftCluster::bootstrap(3, 1);
     cluster.commit(ms(100));
     cluster.restart_with(0, None);
-    cluster.run_until("healthy", ms(5000), TestCluster::is_healthy);
+    cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
     assert_eq!(cluster.id(0), WorkerId(4));
     assert_eq!(cluster.machines[0].state, [1]);
 }
 
 #[test]
 fn wiped_founders_never_found_a_second_cluster() {
-    let mut cluster = TestCluster::bootstrap(3, 1);
+    let mut cluster = RaftCluster::bootstrap(3, 1);
     cluster.kill(2);
     cluster.restart_with(0, None);
     cluster.restart_with(1, None);
@@ -36,19 +36,19 @@ fn wiped_founders_never_found_a_second_cluster() {
 
 #[test]
 fn many_join_at_once_through_a_snapshot() {
-    let mut cluster = TestCluster::bootstrap(3, 1);
+    let mut cluster = RaftCluster::bootstrap(3, 1);
     for _ in 0..100 {
         cluster.commit(ms(100));
     }
     for _ in 0..200 {
         cluster.add();
     }
-    cluster.run_until("healthy", ms(2000), TestCluster::is_healthy);
+    cluster.run_until("healthy", ms(2000), RaftCluster::is_healthy);
 }
 
 #[test]
 fn a_cluster_shrinks_to_one_by_removing_its_leaders() {
-    let mut cluster = TestCluster::bootstrap(4, 1);
+    let mut cluster = RaftCluster::bootstrap(4, 1);
     for _ in 0..3 {
         let leaver = cluster.leader().unwrap();
         let id = cluster.id(leaver);
@@ -69,7 +69,7 @@ fn a_cluster_shrinks_to_one_by_removing_its_leaders() {
 
 #[test]
 fn a_worker_that_the_majority_needs_is_not_removed() {
-    let mut cluster = TestCluster::bootstrap(3, 1);
+    let mut cluster = RaftCluster::bootstrap(3, 1);
     let (leader, followers) = (cluster.leader().unwrap(), cluster.followers());
     cluster.kill(followers[0]);
     cluster.run(ms(5000));
@@ -83,10 +83,10 @@ fn a_worker_that_the_majority_needs_is_not_removed() {
 
 #[test]
 fn a_worker_that_restarts_with_other_settings_keeps_its_id() {
-    let mut cluster = TestCluster::bootstrap(3, 1);
+    let mut cluster = RaftCluster::bootstrap(3, 1);
     cluster.machines[1].cores = 16;
     cluster.start(1);
     let has_changed =
-        |cluster: &TestCluster| cluster.process(2).membership().member(WorkerId(2)).unwrap().cores == 16;
+        |cluster: &RaftCluster| cluster.process(2).membership().member(WorkerId(2)).unwrap().cores == 16;
     cluster.run_until("changed", ms(5000), has_changed);
 }

@@ -1,8 +1,8 @@
 //! Tests of workers that restart with their own disk, an old copy of it, or an empty one.
 
-use crate::cluster::{TestCluster, ms};
+use crate::cluster::{RaftCluster, ms};
 
-fn cut_power(cluster: &mut TestCluster) {
+fn cut_power(cluster: &mut RaftCluster) {
     (0..cluster.machines.len()).for_each(|index| cluster.kill(index));
     cluster.run(ms(1000));
 }
@@ -10,7 +10,7 @@ fn cut_power(cluster: &mut TestCluster) {
 #[test]
 fn a_cluster_comes_back_from_a_power_cut_by_itself() {
     for size in [1, 2, 3, 8, 200] {
-        let mut cluster = TestCluster::bootstrap(size, 1);
+        let mut cluster = RaftCluster::bootstrap(size, 1);
         cluster.commit(ms(100));
         cut_power(&mut cluster);
         let before = cluster.messages;
@@ -25,7 +25,7 @@ fn a_cluster_comes_back_from_a_power_cut_by_itself() {
 #[test]
 fn recovery_from_a_power_cut_needs_a_majority_and_one_more() {
     for (size, needed) in [(3, 3), (4, 3), (5, 4), (15, 9)] {
-        let mut cluster = TestCluster::bootstrap(size, 1);
+        let mut cluster = RaftCluster::bootstrap(size, 1);
         cut_power(&mut cluster);
         (1..needed).for_each(|index| cluster.start(index));
         assert_eq!(cluster.try_commit(ms(60_000)), None);
@@ -37,32 +37,32 @@ fn recovery_from_a_power_cut_needs_a_majority_and_one_more() {
 
 #[test]
 fn three_survive_a_power_cut_that_takes_a_disk_with_it() {
-    let mut cluster = TestCluster::bootstrap(3, 1);
+    let mut cluster = RaftCluster::bootstrap(3, 1);
     cluster.commit(ms(100));
     cut_power(&mut cluster);
     cluster.machines[0].disk = None;
     (0..3).for_each(|index| cluster.start(index));
     cluster.commit(ms(3000));
-    cluster.run_until("healthy", ms(3000), TestCluster::is_healthy);
+    cluster.run_until("healthy", ms(3000), RaftCluster::is_healthy);
 }
 
 #[test]
 fn an_old_disk_catches_up_from_a_leader_that_thinks_it_holds_more() {
     for commands in [1, 100] {
-        let mut cluster = TestCluster::bootstrap(3, 1);
+        let mut cluster = RaftCluster::bootstrap(3, 1);
         let old = cluster.machines[1].disk.clone();
         for _ in 0..commands {
             cluster.commit(ms(100));
         }
         cluster.restart_with(1, old);
-        cluster.run_until("healthy", ms(2000), TestCluster::is_healthy);
+        cluster.run_until("healthy", ms(2000), RaftCluster::is_healthy);
     }
 }
 
 /// The leader and worker 1 commit a command that worker 2 never sees. Then the leader is cut off,
 /// and worker 1 comes back with a disk from before.
-fn old_disk_as_the_only_link(trust_disks: bool) -> TestCluster {
-    let mut cluster = TestCluster::bootstrap(3, 1);
+fn old_disk_as_the_only_link(trust_disks: bool) -> RaftCluster {
+    let mut cluster = RaftCluster::bootstrap(3, 1);
     let old = cluster.machines[1].disk.clone();
     cluster.isolate(2);
     cluster.commit(ms(100));
@@ -89,7 +89,7 @@ fn a_trusted_old_disk_loses_a_commit() {
 
 #[test]
 fn an_old_disk_does_not_help_a_deposed_leader() {
-    let mut cluster = TestCluster::bootstrap(3, 1);
+    let mut cluster = RaftCluster::bootstrap(3, 1);
     let old = cluster.machines[1].disk.clone();
     cluster.machines[0].paused_until = cluster.now + ms(5000);
     cluster.isolate(0);
@@ -106,11 +106,11 @@ fn an_old_disk_does_not_help_a_deposed_leader() {
 
 #[test]
 fn an_old_disk_learns_of_its_removal_from_workers_that_it_never_knew() {
-    let mut cluster = TestCluster::bootstrap(3, 1);
+    let mut cluster = RaftCluster::bootstrap(3, 1);
     let old = cluster.machines[0].disk.clone();
     for index in 0..3 {
         cluster.restart_with(index, None);
-        cluster.run_until("healthy", ms(5000), TestCluster::is_healthy);
+        cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
     }
     cluster.restart_with(0, old);
     cluster.run_until("told", ms(2000), |cluster| cluster.machines[0].removed);
@@ -118,7 +118,7 @@ fn an_old_disk_learns_of_its_removal_from_workers_that_it_never_knew() {
 
 #[test]
 fn a_joiner_with_the_longest_log_does_not_hold_up_an_election() {
-    let mut cluster = TestCluster::bootstrap(3, 1);
+    let mut cluster = RaftCluster::bootstrap(3, 1);
     let joiner = cluster.add();
     cluster.run_until("admitted", ms(2000), |cluster| cluster.process(1).membership().len() == 4);
     cluster.cuts.extend([(0, 1), (0, 2)]);
@@ -135,7 +135,7 @@ fn a_joiner_with_the_longest_log_does_not_hold_up_an_election() {
 
 #[test]
 fn a_rolling_restart_goes_on_while_a_minority_is_down() {
-    let mut cluster = TestCluster::bootstrap(7, 1);
+    let mut cluster = RaftCluster::bootstrap(7, 1);
     cluster.kill(5);
     cluster.kill(6);
     for index in 0..5 {
@@ -145,8 +145,8 @@ fn a_rolling_restart_goes_on_while_a_minority_is_down() {
     }
 }
 
-fn with_markers(size: usize) -> TestCluster {
-    let mut cluster = TestCluster::bootstrap(size, 1);
+fn with_markers(size: usize) -> RaftCluster {
+    let mut cluster = RaftCluster::bootstrap(size, 1);
     cluster.keeps_markers = true;
     cluster.commit(ms(100));
     cluster
@@ -182,7 +182,7 @@ fn a_worker_that_has_rebooted_before_can_restart_in_a_bare_majority() {
 fn an_original_does_not_vote_away_what_its_copy_committed() {
     let mut cluster = with_markers(3);
     let original = cluster.run_copy_elsewhere(1);
-    cluster.run_until("healthy", ms(2000), TestCluster::is_healthy);
+    cluster.run_until("healthy", ms(2000), RaftCluster::is_healthy);
     cluster.isolate(2);
     cluster.commit(ms(1000));
     cluster.cuts.clear();
@@ -195,7 +195,7 @@ fn an_original_does_not_vote_away_what_its_copy_committed() {
 }
 
 /// `holders` of nine hold an entry that was not committed. All restart, and four die before the election.
-fn four_of_nine_die_before_the_election(mut cluster: TestCluster, holders: usize) {
+fn four_of_nine_die_before_the_election(mut cluster: RaftCluster, holders: usize) {
     cluster.cuts.extend((holders..9).map(|follower| (0, follower)));
     cluster.propose(0);
     cluster.run(ms(100));
@@ -214,5 +214,5 @@ fn four_of_nine_die_before_the_election(mut cluster: TestCluster, holders: usize
 fn five_of_nine_elect_a_leader_if_the_longest_logs_die_just_after_a_restart() {
     four_of_nine_die_before_the_election(with_markers(9), 4);
     // After a reboot, an entry that four hold may have been committed with the help of an old disk.
-    four_of_nine_die_before_the_election(TestCluster::bootstrap(9, 1), 3);
+    four_of_nine_die_before_the_election(RaftCluster::bootstrap(9, 1), 3);
 }

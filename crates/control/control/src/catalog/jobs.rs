@@ -33,7 +33,7 @@ pub(crate) type Outcome = Result<(), FailureKind>;
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Jobs {
     open: BTreeMap<JobId, OpenJob>,
-    uploads: BTreeMap<JobId, OpenUpload>,
+    uploads: BTreeMap<JobId, UploadRecord>,
     /// The chunks received so far. They are a plan if the id is not open yet, and otherwise a file list.
     staged: BTreeMap<JobId, Bytes>,
     /// This queue and the next two are ordered oldest first.
@@ -55,7 +55,7 @@ pub(crate) struct OpenJob {
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-struct OpenUpload {
+struct UploadRecord {
     accepted: CatalogVersion,
     replicas: u8,
 }
@@ -278,7 +278,7 @@ impl Jobs {
         if self.uploads.len() >= MAX_OPEN_UPLOADS {
             return Err(refusal(format!("{MAX_OPEN_UPLOADS} uploads are under way: try again later")));
         }
-        self.uploads.insert(id, OpenUpload { accepted: at, replicas });
+        self.uploads.insert(id, UploadRecord { accepted: at, replicas });
         Ok(())
     }
 

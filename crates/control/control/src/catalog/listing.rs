@@ -12,7 +12,7 @@ use tidewater_types::{ByteCount, FileId, StoredFile, WorkerId};
 pub(crate) const MAX_REPLICAS: usize = 4;
 
 /// A file's id, its deltas of size and rows, and its holders.
-type Packed = ([u8; 8], i64, i64, u128);
+type PackedFile = ([u8; 8], i64, i64, u128);
 
 pub(crate) fn pack(files: &[StoredFile]) -> Bytes {
     // Every member's id is in this range, so four of them fit in a `u128`.
@@ -23,7 +23,7 @@ pub(crate) fn pack(files: &[StoredFile]) -> Bytes {
     let base = u128::from(files.iter().flat_map(holders).max().unwrap_or(0)) + 1;
     let (mut bytes, mut size, mut rows) = (crate::encode(&base).to_vec(), 0, 0);
     for file in files {
-        let packed: Packed = (
+        let packed: PackedFile = (
             file.id.0.to_le_bytes(),
             file.size.0.wrapping_sub(size) as i64,
             file.rows.wrapping_sub(rows) as i64,
@@ -39,7 +39,8 @@ pub(super) fn unpack(bytes: &[u8]) -> impl Iterator<Item = StoredFile> + '_ {
     let (base, mut rest) = postcard::take_from_bytes::<u128>(bytes).unwrap_or_default();
     let (base, mut size, mut rows) = (base.max(2), 0u64, 0u64);
     iter::from_fn(move || {
-        let ((id, more_bytes, more_rows, holders), after) = postcard::take_from_bytes::<Packed>(rest).ok()?;
+        let ((id, more_bytes, more_rows, holders), after) =
+            postcard::take_from_bytes::<PackedFile>(rest).ok()?;
         (size, rows, rest) =
             (size.wrapping_add_signed(more_bytes), rows.wrapping_add_signed(more_rows), after);
         let digits = iter::successors(Some(holders), |number| Some(number / base)).take_while(|&it| it > 0);

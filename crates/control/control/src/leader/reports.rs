@@ -6,7 +6,7 @@ use super::jobs::JobManager;
 use super::sessions::Sessions;
 use crate::catalog::{Catalog, TableFile};
 use crate::context::ControlContext;
-use crate::protocol::{ClusterStatus, JobSummary, TableSummary, WorkerState, WorkerStatus};
+use crate::protocol::{ClusterStatus, JobSummary, TableSummary, WorkerLiveness, WorkerStatus};
 
 /// Returns the report of an ended job. Once the report has been evicted, it has only the outcome and the
 /// output.
@@ -89,11 +89,11 @@ pub(super) fn cluster(cx: &ControlContext, sessions: &Sessions, jobs: &JobManage
     let workers = members.iter().map(|member| {
         let session = sessions.get(member.id);
         let state = if sessions.liveness.is_reported_dead(member.id) {
-            WorkerState::Down
+            WorkerLiveness::Down
         } else if session.is_some_and(|session| session.is_ready() && session.votes) {
-            WorkerState::Up
+            WorkerLiveness::Up
         } else {
-            WorkerState::Joining
+            WorkerLiveness::Joining
         };
         let resources = session.map(|session| session.resources).unwrap_or_default();
         let draining = members.is_draining(member.id) || sessions.is_stopping(member.id);

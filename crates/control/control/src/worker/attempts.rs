@@ -16,13 +16,13 @@ use crate::history::{AttemptCounts, Timeline};
 use crate::message::WorkerEvent;
 use crate::protocol::CatalogVersion;
 
-pub(super) struct Attempts {
+pub(super) struct LocalAttempts {
     slots: usize,
     /// The attempts that wait for a slot, or for the catalog to include their job. The leader sends one more
     /// attempt than there are slots.
     waiting: VecDeque<WaitingAttempt>,
     /// Each of these occupies a slot until the driver reports its end, even if it was cancelled.
-    running: BTreeMap<(JobId, AttemptId), RunningAttempt>,
+    running: BTreeMap<(JobId, AttemptId), LocalAttempt>,
     jobs: BTreeMap<JobId, LocalJob>,
     relocations_are_stale: bool,
     has_relocations: bool,
@@ -33,7 +33,7 @@ struct WaitingAttempt {
     accepted: CatalogVersion,
 }
 
-struct RunningAttempt {
+struct LocalAttempt {
     status: AttemptStatus,
     key: TaskKey,
     accepted: CatalogVersion,
@@ -56,7 +56,7 @@ struct LocalJob {
     outputs: BTreeMap<AttemptId, Arc<TaskOutput>>,
 }
 
-impl Attempts {
+impl LocalAttempts {
     pub fn new(slots: u32) -> Self {
         Self {
             slots: slots as usize,
@@ -121,7 +121,7 @@ impl Attempts {
         {
             match self.plan(cx, task.job, accepted) {
                 Ok(plan) => {
-                    let attempt = RunningAttempt { status: AttemptStatus::Active, key: task.key(), accepted };
+                    let attempt = LocalAttempt { status: AttemptStatus::Active, key: task.key(), accepted };
                     self.running.insert((task.job, task.attempt), attempt);
                     self.jobs
                         .entry(task.job)
@@ -154,7 +154,7 @@ impl Attempts {
         attempt: AttemptId,
         result: Result<TaskOutput, TaskError>,
     ) {
-        let Some(RunningAttempt { status, .. }) = self.running.remove(&(job, attempt)) else { return };
+        let Some(LocalAttempt { status, .. }) = self.running.remove(&(job, attempt)) else { return };
         let result = match (self.jobs.get_mut(&job), status) {
             (Some(open), AttemptStatus::Active) => result.map(Arc::new).inspect(|output| {
                 open.timeline.record_activity(output.stage, cx.age(job));

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidewater_consensus::Membership;
 use tidewater_types::{AttemptId, JobId, TaskError, TaskOutput, WorkerId, WorkerLoad};
 
-use self::attempts::Attempts;
+use self::attempts::LocalAttempts;
 use self::crashes::CrashReporter;
 use self::reconciler::ReplicaReconciler;
 use self::stop::Stop;
@@ -42,7 +42,7 @@ pub(crate) struct Worker {
     stop: Option<Stop>,
     /// The workers that the latest leader has declared dead.
     pub down: BTreeSet<WorkerId>,
-    attempts: Attempts,
+    attempts: LocalAttempts,
     crashes: CrashReporter,
     pub reconciler: ReplicaReconciler,
     health: HealthReport,
@@ -59,7 +59,7 @@ impl Worker {
             votes: false,
             stop: None,
             down: BTreeSet::new(),
-            attempts: Attempts::new(slots),
+            attempts: LocalAttempts::new(slots),
             crashes: CrashReporter::new(incarnation),
             reconciler: ReplicaReconciler::default(),
             health: HealthReport::default(),

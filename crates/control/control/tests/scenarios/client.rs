@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidewater_control::protocol::{
     CatalogVersion, ClientReply, ClientRequest, ClusterStatus, JobSubmission, ReadTarget, ReaderId,
-    UploadRequest, WorkerState,
+    UploadRequest, WorkerLiveness,
 };
 use tidewater_control::{CallId, ControlEvent};
 use tidewater_types::{
@@ -78,14 +78,14 @@ impl TestCluster {
         cluster_status
     }
 
-    pub fn state_of(&mut self, id: WorkerId) -> Option<WorkerState> {
+    pub fn state_of(&mut self, id: WorkerId) -> Option<WorkerLiveness> {
         self.cluster_status().workers.iter().find(|worker| worker.member.id == id).map(|worker| worker.state)
     }
 
     #[track_caller]
     pub fn wait_until_up(&mut self, count: usize) {
         let up = |cluster: &mut Self| {
-            cluster.cluster_status().workers.iter().filter(|it| it.state == WorkerState::Up).count()
+            cluster.cluster_status().workers.iter().filter(|it| it.state == WorkerLiveness::Up).count()
         };
         self.run_until(20 * SECOND, |cluster| up(cluster) == count);
     }

@@ -1,6 +1,6 @@
 //! Tests of workers that die, pause, join and leave.
 
-use tidewater_control::protocol::{ClientReply, ClientRequest, WorkerState};
+use tidewater_control::protocol::{ClientReply, ClientRequest, WorkerLiveness};
 
 use crate::client::plan;
 use crate::cluster::{Disk, MS, SECOND, TestCluster};
@@ -90,7 +90,7 @@ fn a_new_leader_keeps_dead_workers_down() {
     cluster.run_for(5 * SECOND);
     cluster.crash(cluster.leader().unwrap());
     cluster.run_until(5 * SECOND, |cluster| cluster.leader().is_some());
-    assert_eq!(cluster.state_of(id), Some(WorkerState::Down));
+    assert_eq!(cluster.state_of(id), Some(WorkerLiveness::Down));
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.deaths.iter().filter(|(_, dead)| *dead == id).count(), 6, "each was told once");
 }
@@ -156,7 +156,10 @@ fn an_empty_disk_comes_back_under_a_fresh_id_and_is_filled_again() {
     cluster.machines[index].disk = Disk::default();
     cluster.restart(index);
     cluster.run_until(10 * SECOND, |cluster| cluster.is_fully_replicated(&table));
-    assert_eq!((cluster.state_of(old), cluster.state_of(cluster.id(index))), (None, Some(WorkerState::Up)));
+    assert_eq!(
+        (cluster.state_of(old), cluster.state_of(cluster.id(index))),
+        (None, Some(WorkerLiveness::Up))
+    );
 }
 
 #[test]
@@ -166,7 +169,7 @@ fn only_a_dead_worker_can_be_removed_and_it_is_told_so_if_it_wakes() {
     let id = cluster.id(index);
     assert!(matches!(cluster.request(ClientRequest::Remove(id)), ClientReply::Refused(_)));
     cluster.crash(index);
-    cluster.run_until(5 * SECOND, |cluster| cluster.state_of(id) == Some(WorkerState::Down));
+    cluster.run_until(5 * SECOND, |cluster| cluster.state_of(id) == Some(WorkerLiveness::Down));
     assert_eq!(cluster.request(ClientRequest::Remove(id)), ClientReply::Done);
     cluster.restart(index);
     cluster.run_until(10 * SECOND, |cluster| cluster.machines[index].removed == Some(false));

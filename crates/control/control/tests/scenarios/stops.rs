@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_control::ControlEvent;
-use tidewater_control::protocol::WorkerState;
+use tidewater_control::protocol::WorkerLiveness;
 
 use crate::client::plan;
 use crate::cluster::{MS, SECOND, TestCluster};
@@ -24,7 +24,7 @@ fn an_idle_worker_stops_at_once_and_keeps_its_replicas() {
     let table = cluster.put("scans", 20);
     let (index, files) = (cluster.follower(), cluster.files());
     assert!(stop(&mut cluster, &[index]) < 300 * MS);
-    assert_eq!(cluster.state_of(cluster.id(index)), Some(WorkerState::Down));
+    assert_eq!(cluster.state_of(cluster.id(index)), Some(WorkerLiveness::Down));
     cluster.run_for(60 * SECOND);
     assert_eq!(cluster.files(), files, "nothing was copied in its place");
     cluster.run_until(300 * SECOND, |cluster| cluster.is_fully_replicated(&table));
@@ -48,7 +48,7 @@ fn a_worker_that_a_long_job_needs_goes_when_its_grace_is_over() {
     cluster.run_for(SECOND);
     let index = cluster.follower();
     assert!(stop(&mut cluster, &[index]) >= GRACE);
-    assert_eq!(cluster.state_of(cluster.id(index)), Some(WorkerState::Down));
+    assert_eq!(cluster.state_of(cluster.id(index)), Some(WorkerLiveness::Down));
     let redone = cluster.finish(job).redone;
     assert!((1..15).contains(&redone.tasks), "it took no tasks meanwhile: {redone:?}");
 }

@@ -24,7 +24,7 @@ use crate::action::SchedulerAction;
 use crate::graph::{QueueKind, SplitPlan, TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::reduce_side::PartSizer;
-use crate::workers::{Worker, Workers};
+use crate::workers::{WorkerInfo, Workers};
 
 /// A straggler has taken this many times the expected time. Machines differ twofold.
 pub const STRAGGLER_FACTOR: u32 = 3;
@@ -99,7 +99,7 @@ impl Execution {
 
     /// The task slots of the usable workers, and at least one.
     pub fn usable_slots(&self) -> u32 {
-        self.workers.iter().map(Worker::usable_slots).sum::<u32>().max(1)
+        self.workers.iter().map(WorkerInfo::usable_slots).sum::<u32>().max(1)
     }
 
     pub fn start_attempt(

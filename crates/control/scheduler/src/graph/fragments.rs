@@ -27,13 +27,13 @@ pub struct FragmentTable {
 }
 
 /// A run of the previous stage: its task's index, and its fragment's number.
-pub type InputId = (u32, u16);
+pub type InputRun = (u32, u16);
 
 /// How a task is to be split.
 #[derive(Debug)]
 pub struct SplitPlan {
     /// All the runs that the task reads. The split tasks of one batch share this list.
-    pub inputs: Arc<[InputId]>,
+    pub inputs: Arc<[InputRun]>,
     /// For each fragment of the first step: its positions in `inputs`, and about how many bytes it reads.
     pub first_step: Vec<(Range<u32>, u64)>,
     /// Only a reduce task has a second step.
@@ -51,7 +51,7 @@ pub struct SecondStep {
 
 #[derive(Debug)]
 struct SplitTask {
-    inputs: Arc<[InputId]>,
+    inputs: Arc<[InputRun]>,
     second_step: Option<SecondStep>,
     /// The fragments of the first step, followed by those of the second. A fragment's number is its position
     /// plus one.
@@ -117,7 +117,7 @@ impl FragmentTable {
     }
 
     /// Returns the list of inputs of the first split task among `tasks`, which are those of one batch.
-    pub(super) fn shared_inputs(&self, tasks: Range<TaskId>) -> Option<Arc<[InputId]>> {
+    pub(super) fn shared_inputs(&self, tasks: Range<TaskId>) -> Option<Arc<[InputRun]>> {
         self.tasks.range(tasks).next().map(|(_, split)| split.inputs.clone())
     }
 

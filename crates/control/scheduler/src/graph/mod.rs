@@ -21,12 +21,12 @@ use std::sync::Arc;
 
 use tidewater_types::{AttemptId, Coverage, Fragment, StageId, StageKind, TaskKey};
 
-pub use self::fragments::{FragmentTable, InputId, SecondStep, SplitPlan};
+pub use self::fragments::{FragmentTable, InputRun, SecondStep, SplitPlan};
 pub use self::locality::{LocalityGroup, MemberQueue, QueueKind};
 pub use self::shape::StageShape;
 pub use self::stage::StageState;
 pub use self::task::{TaskRecord, TaskState};
-use crate::ids::{Membership, TaskId, WorkerIdx};
+use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 
 /// The stages of a job and their tasks. Stages form a chain, so the tasks of stage `n` read runs of stage `n
 /// - 1`.
@@ -121,7 +121,7 @@ impl TaskGraph {
     }
 
     /// Returns the list of inputs of another split task in the same batch, so that it can be shared.
-    pub fn shared_inputs(&self, task: TaskId) -> Option<Arc<[InputId]>> {
+    pub fn shared_inputs(&self, task: TaskId) -> Option<Arc<[InputRun]>> {
         let shape = self[task.stage].shape();
         let batch = shape.tasks_of(shape.batch_number(task.index));
         self.fragments
@@ -148,7 +148,7 @@ impl TaskGraph {
         self[task.stage].group_of(task.index)
     }
 
-    pub fn group(&self, membership: Membership) -> &LocalityGroup {
+    pub fn group(&self, membership: GroupMembership) -> &LocalityGroup {
         &self[usize::from(membership.stage)].groups[membership.group as usize]
     }
 

@@ -19,7 +19,7 @@ use tidewater_types::{Exchange, HashRanges};
 pub use self::sizing::PartSizer;
 use crate::containers::splitmix64;
 use crate::graph::{MemberQueue, QueueKind, StageState, TaskGraph};
-use crate::ids::{Membership, TaskId, WorkerIdx};
+use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 
 /// A source set serves at most this many times its share of the slots while there is other work.
 const MAX_OVERSUBSCRIPTION: f64 = 1.5;
@@ -50,7 +50,7 @@ pub fn reported_fan_in(exchange: &Exchange) -> Option<u32> {
 /// An owner takes the merge whose sources have the fewest readers. Otherwise all workers would read from the same
 /// source set at once, and use only its share of the network. With `can_wait`, it takes no merge whose sources are
 /// busy enough already.
-pub fn pop_own_merge(stage: &mut StageState, membership: Membership, can_wait: bool) -> Option<u32> {
+pub fn pop_own_merge(stage: &mut StageState, membership: GroupMembership, can_wait: bool) -> Option<u32> {
     let own = QueueKind::Member(membership.member);
     if !stage.shape().is_reduce_side {
         return stage.pop(membership.group as usize, own);

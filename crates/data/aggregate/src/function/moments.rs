@@ -36,16 +36,16 @@ static YY: Terms = Terms::of::<1, 1>(&Y, &Y);
 
 /// Whether the rows are a sample, so that the divisor is one less than their number.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Rows {
+pub enum Divisor {
     Sample,
     Population,
 }
 
 #[derive(Clone, Copy)]
 pub enum Moment {
-    Variance(Rows),
-    StandardDeviation(Rows),
-    Covariance(Rows),
+    Variance(Divisor),
+    StandardDeviation(Divisor),
+    Covariance(Divisor),
     Correlation,
 }
 
@@ -62,7 +62,7 @@ impl Moment {
     fn result(self, count: u64, co_moments: &[CoMoments], group: usize) -> Option<f64> {
         let lost_degrees = match self {
             Self::Variance(rows) | Self::StandardDeviation(rows) | Self::Covariance(rows) => {
-                u64::from(rows == Rows::Sample)
+                u64::from(rows == Divisor::Sample)
             }
             Self::Correlation => 1,
         };
@@ -89,12 +89,12 @@ impl Moment {
 impl AggregateFunction for Moment {
     fn names(&self) -> &'static [&'static str] {
         match self {
-            Self::Variance(Rows::Sample) => &["var_samp", "variance", "var"],
-            Self::Variance(Rows::Population) => &["var_pop"],
-            Self::StandardDeviation(Rows::Sample) => &["stddev_samp", "stddev", "std"],
-            Self::StandardDeviation(Rows::Population) => &["stddev_pop"],
-            Self::Covariance(Rows::Sample) => &["covar_samp"],
-            Self::Covariance(Rows::Population) => &["covar_pop"],
+            Self::Variance(Divisor::Sample) => &["var_samp", "variance", "var"],
+            Self::Variance(Divisor::Population) => &["var_pop"],
+            Self::StandardDeviation(Divisor::Sample) => &["stddev_samp", "stddev", "std"],
+            Self::StandardDeviation(Divisor::Population) => &["stddev_pop"],
+            Self::Covariance(Divisor::Sample) => &["covar_samp"],
+            Self::Covariance(Divisor::Population) => &["covar_pop"],
             Self::Correlation => &["corr"],
         }
     }

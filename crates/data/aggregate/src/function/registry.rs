@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, Field};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::boolean::BooleanAggregate;
-use super::moments::{Moment, Rows};
+use super::moments::{Divisor, Moment};
 use super::{AggregateFunction, ParameterType, approx_count_distinct, arg_extreme, count, extreme, sum};
 use crate::state::{Input, State};
 
@@ -24,14 +24,14 @@ static FUNCTIONS: &[&dyn AggregateFunction] = &[
     &extreme::Max,
     &extreme::Min,
     &Moment::Correlation,
-    &Moment::Covariance(Rows::Population),
-    &Moment::Covariance(Rows::Sample),
-    &Moment::StandardDeviation(Rows::Population),
-    &Moment::StandardDeviation(Rows::Sample),
-    &Moment::Variance(Rows::Population),
-    &Moment::Variance(Rows::Sample),
+    &Moment::Covariance(Divisor::Population),
+    &Moment::Covariance(Divisor::Sample),
+    &Moment::StandardDeviation(Divisor::Population),
+    &Moment::StandardDeviation(Divisor::Sample),
+    &Moment::Variance(Divisor::Population),
+    &Moment::Variance(Divisor::Sample),
     &sum::Avg,
-    &sum::Sum,
+    &sum::SumFunction,
 ];
 
 /// What DISTINCT does to a function, which follows from its states.
@@ -53,7 +53,7 @@ impl AggregateFunctionRef {
     pub const COUNT_ROWS: Self = Self(&count::CountRows);
     pub const COUNT: Self = Self(&count::Count);
     pub const MAX: Self = Self(&extreme::Max);
-    pub const SUM: Self = Self(&sum::Sum);
+    pub const SUM: Self = Self(&sum::SumFunction);
 
     pub fn all() -> impl Iterator<Item = Self> {
         FUNCTIONS.iter().map(|&function| Self(function))

@@ -11,9 +11,9 @@ const VALUE: Input = Input::Argument(0);
 /// The digits that Spark adds to a decimal for its sum.
 const SPARK_SUM_DIGITS: u8 = 10;
 
-pub struct Sum;
+pub struct SumFunction;
 
-impl AggregateFunction for Sum {
+impl AggregateFunction for SumFunction {
     fn names(&self) -> &'static [&'static str] {
         &["sum"]
     }

@@ -10,7 +10,7 @@ use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
 use super::folder::{check_depth, unreadable};
 use super::names::{ListedFile, WILDCARDS, check_skippable, format_of, is_hidden};
-use super::table_format::{self, MARKERS, Marker};
+use super::table_format::{self, MARKERS, TableMarker};
 use super::wildcards;
 use crate::open::modified_ns;
 use crate::parallel::parallel_map_with;
@@ -70,7 +70,8 @@ impl Walker {
         let mut entries = entries.map_err(|error| unreadable(path, &error))?;
         // The listing shows which markers could be here, which saves a failed lookup for each of the others.
         let names = Vec::from_iter(entries.iter().map(fs::DirEntry::file_name));
-        let has_entry = |marker: &Marker| names.iter().any(|name| name.eq_ignore_ascii_case(marker.folder));
+        let has_entry =
+            |marker: &TableMarker| names.iter().any(|name| name.eq_ignore_ascii_case(marker.folder));
         self.check_not_table_format(canonical_path, has_entry)?;
         entries.retain(|entry| !is_hidden(&entry.file_name().to_string_lossy()));
         // Sorting makes the same folder always give the same error.
@@ -116,7 +117,7 @@ impl Walker {
     fn check_not_table_format(
         &mut self,
         canonical_path: &Path,
-        may_have: impl Fn(&Marker) -> bool,
+        may_have: impl Fn(&TableMarker) -> bool,
     ) -> Result<(), Failure> {
         for folder in canonical_path.ancestors() {
             if self.plain_folders.contains(folder) {
@@ -133,7 +134,7 @@ impl Walker {
 }
 
 /// An unreadable folder with an ordinary name is no marker, since it may be anybody's, far above the input.
-fn has_marker(root: &Path, marker: &Marker) -> bool {
+fn has_marker(root: &Path, marker: &TableMarker) -> bool {
     let folder = root.join(marker.folder);
     if marker.required_file.is_none() {
         return folder.is_dir();

@@ -11,7 +11,7 @@ use super::names::{
     ListedFile, SHELL_MATCH_OPTIONS, STARTED_MARKER, SUCCESS_MARKER, WILDCARDS, check_skippable,
     format_by_suffix, format_of, is_hidden_by_wildcard,
 };
-use super::table_format::{self, MARKERS, Marker};
+use super::table_format::{self, MARKERS, TableMarker};
 use crate::parallel::{THREADS, parallel_map, parallel_map_with};
 
 pub(super) fn list(url: &S3Url, stated: Option<InputFormat>) -> Result<Vec<ListedFile>, Failure> {
@@ -113,7 +113,7 @@ fn table_roots(
     url: &S3Url,
     prefix: &str,
     listed: &[ListedObject],
-) -> Result<HashMap<String, &'static Marker>, Failure> {
+) -> Result<HashMap<String, &'static TableMarker>, Failure> {
     let mut roots = HashMap::new();
     for key in listed.iter().map(|listed| listed.url.key()) {
         for root in folders_of(key) {
@@ -135,7 +135,7 @@ fn table_roots(
 
 /// Usually makes one request. A folder that the credentials may not list counts as having no marker,
 /// because a policy that allows only one prefix is common.
-fn find_marker(url: &S3Url, folder: &str) -> Result<Option<&'static Marker>, Failure> {
+fn find_marker(url: &S3Url, folder: &str) -> Result<Option<&'static TableMarker>, Failure> {
     let children_of = |folder: &str| match url.list_children(folder) {
         Ok(children) => Ok(Some(children)),
         Err(error) if error.kind == S3ErrorKind::Rejected => Ok(None),
@@ -154,7 +154,10 @@ fn find_marker(url: &S3Url, folder: &str) -> Result<Option<&'static Marker>, Fai
     Ok(None)
 }
 
-fn check_not_table_format(object: &S3Url, table_roots: &HashMap<String, &Marker>) -> Result<(), Failure> {
+fn check_not_table_format(
+    object: &S3Url,
+    table_roots: &HashMap<String, &TableMarker>,
+) -> Result<(), Failure> {
     let location = object.to_string();
     let bucket = location.strip_suffix(object.key()).expect("a location ends in its key");
     match folders_of(object.key()).find_map(|folder| table_roots.get_key_value(folder)) {

@@ -10,7 +10,7 @@ use std::fmt::Display;
 use tidewater_types::Failure;
 
 /// A subfolder that marks its parent as the root of a table.
-pub(super) struct Marker {
+pub(super) struct TableMarker {
     pub format: &'static str,
     pub folder: &'static str,
     /// For a folder with an ordinary name, the test that one of its files must pass.
@@ -20,19 +20,19 @@ pub(super) struct Marker {
 const DELTA: &str = "a Delta Lake table";
 const ICEBERG: &str = "an Iceberg table";
 
-pub(super) static MARKERS: [Marker; 5] = [
-    Marker { format: DELTA, folder: "_delta_log", required_file: None },
-    Marker { format: "a Hudi table", folder: ".hoodie", required_file: None },
-    Marker { format: ICEBERG, folder: "metadata", required_file: Some(is_iceberg_metadata) },
-    Marker { format: "a Paimon table", folder: "snapshot", required_file: Some(is_paimon_snapshot) },
-    Marker {
+pub(super) static MARKERS: [TableMarker; 5] = [
+    TableMarker { format: DELTA, folder: "_delta_log", required_file: None },
+    TableMarker { format: "a Hudi table", folder: ".hoodie", required_file: None },
+    TableMarker { format: ICEBERG, folder: "metadata", required_file: Some(is_iceberg_metadata) },
+    TableMarker { format: "a Paimon table", folder: "snapshot", required_file: Some(is_paimon_snapshot) },
+    TableMarker {
         format: "the output of Spark Structured Streaming",
         folder: "_spark_metadata",
         required_file: None,
     },
 ];
 
-impl Marker {
+impl TableMarker {
     /// Whether a file of this name in the marker's folder shows that there is a table.
     pub fn is_confirmed_by(&self, name: &str) -> bool {
         self.required_file.is_none_or(|is_required| is_required(name))

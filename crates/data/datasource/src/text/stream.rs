@@ -30,12 +30,12 @@ pub(super) const SMALL_READ_BYTES: usize = 128 << 10;
 
 pub(super) struct TextStream {
     file: OpenFile,
-    source: Source,
+    source: TextSource,
     /// The offset of the next byte in the decompressed text.
     position: u64,
 }
 
-enum Source {
+enum TextSource {
     Plain(Box<RangeReader>),
     Compressed(Decompressor),
 }
@@ -60,9 +60,9 @@ impl TextStream {
                     // Decompression is slower than the disk, and its window needs the memory more than read-ahead does.
                     drop(reader);
                     let reader = file.reader_at(bytes.clone(), memory.min(COMPRESSED_READ_BYTES), budget)?;
-                    Source::Compressed(Decompressor::new(reader, budget)?)
+                    TextSource::Compressed(Decompressor::new(reader, budget)?)
                 }
-                false => Source::Plain(reader.into()),
+                false => TextSource::Plain(reader.into()),
             };
         let mut stream = Self { file: file.clone(), source, position: bytes.start };
         if bytes.start == 0 && stream.fill(BYTE_ORDER_MARK.len())?.starts_with(BYTE_ORDER_MARK) {
@@ -76,14 +76,14 @@ impl TextStream {
     }
 
     pub fn is_compressed(&self) -> bool {
-        matches!(self.source, Source::Compressed(_))
+        matches!(self.source, TextSource::Compressed(_))
     }
 
     /// The offset in the file that has been read up to. For a compressed file it is an estimate.
     pub fn file_position(&self) -> u64 {
         match &self.source {
-            Source::Plain(_) => self.position,
-            Source::Compressed(decompressor) => {
+            TextSource::Plain(_) => self.position,
+            TextSource::Compressed(decompressor) => {
                 let produced = self.position + decompressor.unread.len() as u64;
                 let consumed = decompressor.decoder.input().reader.remaining().start;
                 (u128::from(consumed) * u128::from(self.position) / u128::from(produced.max(1))) as u64
@@ -118,8 +118,8 @@ impl ByteStream for TextStream {
     #[inline]
     fn fill(&mut self, at_least: usize) -> Result<&[u8]> {
         match &mut self.source {
-            Source::Plain(reader) => reader.fill(at_least),
-            Source::Compressed(decompressor) => decompressor.fill(at_least),
+            TextSource::Plain(reader) => reader.fill(at_least),
+            TextSource::Compressed(decompressor) => decompressor.fill(at_least),
         }
     }
 
@@ -127,20 +127,20 @@ impl ByteStream for TextStream {
     fn consume(&mut self, count: usize) {
         self.position += count as u64;
         match &mut self.source {
-            Source::Plain(reader) => reader.consume(count),
-            Source::Compressed(decompressor) => decompressor.unread.start += count,
+            TextSource::Plain(reader) => reader.consume(count),
+            TextSource::Compressed(decompressor) => decompressor.unread.start += count,
         }
     }
 }
 
 struct Decompressor {
-    decoder: Decoder,
+    decoder: StreamDecoder,
     buffer: Vec<u8>,
     unread: Range<usize>,
     _reserved: MemoryReservation,
 }
 
-enum Decoder {
+enum StreamDecoder {
     Gzip(Box<MultiGzDecoder<IoAdapter<RangeReader>>>),
     Zstd(Box<zstd::Decoder<'static, IoAdapter<RangeReader>>>),
 }
@@ -158,11 +158,11 @@ impl Decompressor {
         let reserved = budget.reserve(window + DECODER_BYTES, "a compressed file's window")?;
         let input = IoAdapter { reader, error: None };
         let decoder = match window_log {
-            None => Decoder::Gzip(MultiGzDecoder::new(input).into()),
+            None => StreamDecoder::Gzip(MultiGzDecoder::new(input).into()),
             Some(log) => {
                 let mut decoder = zstd::Decoder::with_buffer(input).map_err(corrupt)?;
                 decoder.window_log_max(log).map_err(corrupt)?;
-                Decoder::Zstd(decoder.into())
+                StreamDecoder::Zstd(decoder.into())
             }
         };
         Ok(Self { decoder, buffer: vec![0; BUFFER_BYTES], unread: 0..0, _reserved: reserved })
@@ -181,7 +181,7 @@ impl Decompressor {
     }
 }
 
-impl Decoder {
+impl StreamDecoder {
     fn read(&mut self, out: &mut [u8]) -> Result<usize> {
         let (outcome, input) = match self {
             Self::Gzip(decoder) => (decoder.read(out), decoder.get_mut()),

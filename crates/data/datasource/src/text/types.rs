@@ -20,7 +20,7 @@ use super::values::{self, MAX_DECIMAL_DIGITS, Numeral};
 use crate::merge::ColumnType;
 
 #[derive(Clone, Copy)]
-enum Candidate {
+enum CandidateType {
     Boolean,
     Integer,
     /// An integer of up to 38 digits.
@@ -37,23 +37,23 @@ enum Candidate {
 }
 
 /// The candidates in order of preference.
-const CANDIDATES: [Candidate; 13] = [
-    Candidate::Boolean,
-    Candidate::Integer,
-    Candidate::WideInteger,
-    Candidate::Double,
-    Candidate::Decimal,
-    Candidate::AnyNumber,
-    Candidate::Time(Microsecond),
-    Candidate::Time(Nanosecond),
-    Candidate::Date,
-    Candidate::Timestamp(Microsecond),
-    Candidate::Timestamp(Nanosecond),
-    Candidate::Instant(Microsecond),
-    Candidate::Instant(Nanosecond),
+const CANDIDATES: [CandidateType; 13] = [
+    CandidateType::Boolean,
+    CandidateType::Integer,
+    CandidateType::WideInteger,
+    CandidateType::Double,
+    CandidateType::Decimal,
+    CandidateType::AnyNumber,
+    CandidateType::Time(Microsecond),
+    CandidateType::Time(Nanosecond),
+    CandidateType::Date,
+    CandidateType::Timestamp(Microsecond),
+    CandidateType::Timestamp(Nanosecond),
+    CandidateType::Instant(Microsecond),
+    CandidateType::Instant(Nanosecond),
 ];
 
-impl Candidate {
+impl CandidateType {
     fn accepts(self, text: &str, numeral: Option<&Numeral>) -> bool {
         match self {
             Self::Boolean => values::boolean(text).is_some(),
@@ -125,7 +125,7 @@ impl TypeEvidence {
     pub fn observe_string(&mut self, text: &[u8]) {
         self.observe(if text.is_empty() { b" " } else { text });
         for (ruled_out, candidate) in self.ruled_out.iter_mut().zip(CANDIDATES) {
-            use Candidate::{Date, Instant, Time, Timestamp};
+            use CandidateType::{Date, Instant, Time, Timestamp};
             *ruled_out |= !matches!(candidate, Time(_) | Date | Timestamp(_) | Instant(_));
         }
     }

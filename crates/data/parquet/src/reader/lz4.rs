@@ -64,7 +64,7 @@ fn frame_number(input: &mut impl ByteStream) -> Result<usize> {
 }
 
 fn stream_frames(input: &mut impl ByteStream, size: usize, budget: &ScanMemory) -> Result<SpillableBuffer> {
-    let mut window = Window::new(size, budget)?;
+    let mut window = Lz4Window::new(size, budget)?;
     let mut left = size;
     while left > 0 {
         let mut left_in_frame = frame_number(input)?;
@@ -83,7 +83,7 @@ fn stream_raw(
     size: usize,
     budget: &ScanMemory,
 ) -> Result<SpillableBuffer> {
-    let mut window = Window::new(size, budget)?;
+    let mut window = Lz4Window::new(size, budget)?;
     if stream_block(input, length, size, &mut window)? != size {
         return Err(malformed());
     }
@@ -96,9 +96,9 @@ fn stream_block(
     input: &mut impl ByteStream,
     length: usize,
     max_size: usize,
-    window: &mut Window,
+    window: &mut Lz4Window,
 ) -> Result<usize> {
-    let mut block = Block { input, left: length };
+    let mut block = Lz4Block { input, left: length };
     let mut size = 0;
     loop {
         let [token] = block.array()?;
@@ -122,12 +122,12 @@ fn stream_block(
 }
 
 /// The compressed bytes of one block.
-struct Block<'a, S> {
+struct Lz4Block<'a, S> {
     input: &'a mut S,
     left: usize,
 }
 
-impl<S: ByteStream> Block<'_, S> {
+impl<S: ByteStream> Lz4Block<'_, S> {
     /// The input, from which the caller must consume exactly `count` bytes.
     fn take(&mut self, count: usize) -> Result<&mut S> {
         self.left = self.left.checked_sub(count).ok_or_else(malformed)?;
@@ -152,12 +152,12 @@ impl<S: ByteStream> Block<'_, S> {
 }
 
 /// The latest output. What is too old for a match to reach has moved to the output buffer.
-struct Window {
+struct Lz4Window {
     recent: Vec<u8>,
     output: SpillableBuffer,
 }
 
-impl Window {
+impl Lz4Window {
     fn new(size: usize, budget: &ScanMemory) -> Result<Self> {
         Ok(Self { recent: Vec::with_capacity(WINDOW_BYTES), output: SpillableBuffer::new(size, budget)? })
     }

@@ -140,14 +140,14 @@ fn unpack(packed: &[u8; MAX_GROUP_READ], bit_width: usize) -> [u32; GROUP] {
 pub(super) struct DefinitionLevels {
     bytes: Vec<u8>,
     next_header: usize,
-    run: Run,
+    run: HybridRun,
     run_left: usize,
     /// For a field of an optional struct, whose levels are wider than one bit: their decoder and the maximum level.
     nested: Option<(RleDecoder, u32)>,
     _reserved: MemoryReservation,
 }
 
-enum Run {
+enum HybridRun {
     Rle(bool),
     /// A bit-packed run, with the position of its next bit in `bytes`.
     BitPacked(usize),
@@ -167,7 +167,14 @@ impl DefinitionLevels {
             0 | 1 => None,
             _ => Some((RleDecoder::new(max_level.ilog2() as u8 + 1)?, max_level.into())),
         };
-        Ok(Self { bytes, nested, next_header: 0, run: Run::Rle(true), run_left: 0, _reserved: reserved })
+        Ok(Self {
+            bytes,
+            nested,
+            next_header: 0,
+            run: HybridRun::Rle(true),
+            run_left: 0,
+            _reserved: reserved,
+        })
     }
 
     /// Reads the levels of the next rows. Returns `None` if none of them is NULL.
@@ -189,9 +196,9 @@ impl DefinitionLevels {
             self.run_left -= count;
             match &mut self.run {
                 _ if count == 0 => self.read_header()?,
-                Run::Rle(true) if count == rows => return Ok(None),
-                Run::Rle(bit) => present.append_n(count, *bit),
-                Run::BitPacked(next) => {
+                HybridRun::Rle(true) if count == rows => return Ok(None),
+                HybridRun::Rle(bit) => present.append_n(count, *bit),
+                HybridRun::BitPacked(next) => {
                     present.append_packed_range(*next..*next + count, &self.bytes);
                     *next += count;
                 }
@@ -205,13 +212,14 @@ impl DefinitionLevels {
         let header = rest.varint()? as usize;
         if header & 1 == 1 {
             let length = (header >> 1).min(rest.len());
-            (self.run, self.run_left) = (Run::BitPacked((self.bytes.len() - rest.len()) * 8), length * 8);
+            (self.run, self.run_left) =
+                (HybridRun::BitPacked((self.bytes.len() - rest.len()) * 8), length * 8);
             rest.consume(length);
         } else {
             let [level @ (0 | 1)] = rest.array()? else {
                 return Err(level_too_high());
             };
-            (self.run, self.run_left) = (Run::Rle(level == 1), header >> 1);
+            (self.run, self.run_left) = (HybridRun::Rle(level == 1), header >> 1);
         }
         self.next_header = self.bytes.len() - rest.len();
         Ok(())

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use serde::Serialize;
-use tidewater_client::{ClusterStatus, WorkerState, WorkerStatus};
+use tidewater_client::{ClusterStatus, WorkerLiveness, WorkerStatus};
 use tidewater_rpc::ClusterId;
 use tidewater_types::{ByteCount, IoLimits, QuorumRisk, Resource, WorkerId};
 
@@ -77,14 +77,14 @@ struct Status {
     term: Option<u64>,
     replicas_share_a_machine: bool,
     warnings: Vec<String>,
-    workers: Vec<Worker>,
+    workers: Vec<WorkerJson>,
 }
 
 #[derive(Serialize)]
-struct Worker {
+struct WorkerJson {
     /// This is empty while no leader knows the worker.
     id: String,
-    state: WorkerState,
+    state: WorkerLiveness,
     leader: bool,
     address: String,
     #[serde(flatten)]
@@ -157,7 +157,7 @@ async fn status(target: &ClusterArgs) -> Result<()> {
 
 impl Status {
     fn new(id: Option<ClusterId>, cluster: Option<&ClusterStatus>, local_workers: Vec<LocalWorker>) -> Self {
-        let known = cluster.iter().flat_map(|cluster| &cluster.workers).map(|worker| Worker {
+        let known = cluster.iter().flat_map(|cluster| &cluster.workers).map(|worker| WorkerJson {
             id: worker.member.id.to_string(),
             state: worker.state,
             leader: cluster.is_some_and(|cluster| cluster.leader == worker.member.id),
@@ -206,27 +206,34 @@ impl Status {
             // The worker was drained or removed.
             None if pid.is_none() && self.term.is_some() => return,
             None => {
-                let (id, state, address) = (String::new(), WorkerState::Joining, local.address);
-                self.workers.push(Worker { id, state, leader: false, address, details: None, process: None });
+                let (id, state, address) = (String::new(), WorkerLiveness::Joining, local.address);
+                self.workers.push(WorkerJson {
+                    id,
+                    state,
+                    leader: false,
+                    address,
+                    details: None,
+                    process: None,
+                });
                 self.workers.len() - 1
             }
         };
         self.workers[at].process = Some(Process { pid, data_dir: local.data });
         if pid.is_none() {
-            self.workers[at].state = WorkerState::Down;
+            self.workers[at].state = WorkerLiveness::Down;
         }
     }
 
     fn print(&self) -> std::io::Result<()> {
         let rows = self.workers.iter().map(|worker| {
             let state = match worker.state {
-                WorkerState::Down => "down",
+                WorkerLiveness::Down => "down",
                 _ if worker.details.as_ref().is_some_and(|details| details.draining) => "draining",
                 _ if worker.details.as_ref().is_some_and(|details| details.excluded.is_some()) => "excluded",
                 _ if worker.leader => "leader",
                 _ if worker.details.as_ref().is_some_and(|details| details.slow.is_some()) => "slow",
-                WorkerState::Up => "up",
-                WorkerState::Joining => "joining",
+                WorkerLiveness::Up => "up",
+                WorkerLiveness::Joining => "joining",
             };
             let detail =
                 |text: fn(&WorkerDetails) -> String| worker.details.as_ref().map(text).unwrap_or_default();

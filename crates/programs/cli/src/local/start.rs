@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::process::Pid;
-use tidewater_client::WorkerState;
+use tidewater_client::WorkerLiveness;
 use tidewater_types::{Failure, FailureKind, QuorumRisk};
 use tokio::time::{Instant, sleep};
 
@@ -99,7 +99,7 @@ impl StartedCluster {
             let up: HashSet<_> = match client.cluster().await {
                 Ok(cluster) => {
                     self.quorum_risk = cluster.quorum_risk();
-                    let up = cluster.workers.into_iter().filter(|worker| worker.state == WorkerState::Up);
+                    let up = cluster.workers.into_iter().filter(|worker| worker.state == WorkerLiveness::Up);
                     up.map(|worker| worker.member.address).collect()
                 }
                 Err(_) => HashSet::new(),

@@ -128,7 +128,7 @@ impl RawClient {
 
     /// Runs a plan, and returns its failure if it fails. A job that outlasts `watches` polls is cancelled.
     fn run(&mut self, plan: JobPlan, watches: usize) -> Result<Option<Failure>, NetError> {
-        let (id, as_of, label) = (JobId(rand::random()), self.cluster().as_of, Default::default());
+        let (id, as_of, metadata) = (JobId(rand::random()), self.cluster().as_of, Default::default());
         let submission = tidewater_control::protocol::JobSubmission {
             id,
             fingerprint: None,

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tidewater_control::protocol::WorkerState;
+use tidewater_control::protocol::WorkerLiveness;
 use tidewater_datasource::{AllowedPaths, FileOpener, prefetch_files};
 use tidewater_export::{ExportContext, ExportOutcome, ExportTask, MAX_OUTCOME_BYTES, StagedFile};
 use tidewater_rpc::{Dialer, NetError, Service};
@@ -45,10 +45,10 @@ pub struct ExportSummary {
     pub worker_error: Option<String>,
 }
 
-pub(super) struct Dispatcher<'a> {
+pub(super) struct ExportDispatcher<'a> {
     snapshot: Option<&'a TableSnapshot>,
     opener: Arc<dyn FileOpener>,
-    workers: Mutex<Workers>,
+    workers: Mutex<ExportWorkers>,
     /// One permit for each attempt that may be running on the workers.
     worker_slots: Semaphore,
     local_memory: Semaphore,
@@ -57,14 +57,14 @@ pub(super) struct Dispatcher<'a> {
 
 /// The workers that may be given tasks.
 #[derive(Default)]
-struct Workers {
+struct ExportWorkers {
     /// The number of further attempts that each can run at once. It may be negative.
     free_slots: BTreeMap<WorkerId, i64>,
     failures: usize,
     has_succeeded: bool,
 }
 
-impl Workers {
+impl ExportWorkers {
     fn choose(&mut self, holders: &[WorkerId], tried: &[WorkerId]) -> Option<WorkerId> {
         // Probably no worker can reach the output, so the remaining tasks do not try.
         if self.failures >= MAX_WORKER_ATTEMPTS && !self.has_succeeded || tried.len() == MAX_WORKER_ATTEMPTS {
@@ -89,7 +89,7 @@ impl Workers {
     }
 }
 
-impl<'a> Dispatcher<'a> {
+impl<'a> ExportDispatcher<'a> {
     pub fn local(opener: Arc<dyn FileOpener>) -> Self {
         Self {
             snapshot: None,
@@ -105,8 +105,8 @@ impl<'a> Dispatcher<'a> {
         let mut dispatcher = Self { snapshot: Some(snapshot), ..Self::local(snapshot.client.file_opener()) };
         if snapshot.manifest().size() > MAX_LOCAL_RESULT {
             let workers = snapshot.client.cluster().await?.workers.into_iter();
-            let usable =
-                workers.filter(|it| it.state != WorkerState::Down && !it.draining && it.slowness.is_none());
+            let usable = workers
+                .filter(|it| it.state != WorkerLiveness::Down && !it.draining && it.slowness.is_none());
 
             let free_slots: BTreeMap<_, _> =
                 usable.map(|it| (it.member.id, i64::from(tidewater_memory::slots(&it.member)))).collect();

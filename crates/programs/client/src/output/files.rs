@@ -6,11 +6,11 @@ use tidewater_export::{StagedFile, StagingArea};
 use tidewater_s3::S3Url;
 use tidewater_types::{ByteCount, Failure};
 
-use super::dispatch::Dispatcher;
+use super::dispatch::ExportDispatcher;
 use super::folder::{LocalFolder, StagingFolder};
 use super::partitions;
 use super::s3::S3Folder;
-use super::tasks::{OutputLayout, ResultFiles};
+use super::tasks::{ExportSources, OutputLayout};
 use crate::{Result, run_blocking};
 
 #[derive(Clone)]
@@ -40,9 +40,9 @@ impl FileOutput {
     /// Stages the result and publishes it. Returns its files.
     pub async fn write(
         self,
-        result: ResultFiles,
+        result: ExportSources,
         layout: &OutputLayout,
-        dispatcher: &Dispatcher<'_>,
+        dispatcher: &ExportDispatcher<'_>,
         progress: &dyn Fn(ByteCount),
     ) -> Result<Vec<StagedFile>> {
         let staging = run_blocking(move || match self {

@@ -23,10 +23,10 @@ use tidewater_export::check_partition_columns;
 use tidewater_types::{ByteCount, Failure, FailureKind};
 
 use self::delta::DeltaTable;
-use self::dispatch::Dispatcher;
+use self::dispatch::ExportDispatcher;
 pub use self::dispatch::ExportSummary;
 use self::files::FileOutput;
-use self::tasks::{OutputLayout, ResultFiles};
+use self::tasks::{ExportSources, OutputLayout};
 use crate::{Result, TableSnapshot, run_blocking};
 
 #[derive(Clone, Debug, Default)]
@@ -109,15 +109,15 @@ impl OutputLocation {
         schema: SchemaRef,
         batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
     ) -> Result<()> {
-        let (_spooled, result) = run_blocking(move || ResultFiles::spool(schema, batches)).await?;
-        let dispatcher = Dispatcher::local(Arc::new(PathOpener));
+        let (_spooled, result) = run_blocking(move || ExportSources::spool(schema, batches)).await?;
+        let dispatcher = ExportDispatcher::local(Arc::new(PathOpener));
         self.write(result, &dispatcher, &|_| {}).await
     }
 
     async fn write(
         &self,
-        result: ResultFiles,
-        dispatcher: &Dispatcher<'_>,
+        result: ExportSources,
+        dispatcher: &ExportDispatcher<'_>,
         progress: &dyn Fn(ByteCount),
     ) -> Result<()> {
         let layout = self.layout(&result.schema)?;
@@ -155,8 +155,8 @@ impl TableSnapshot {
         output: &OutputLocation,
         progress: impl Fn(ByteCount),
     ) -> Result<ExportSummary> {
-        let dispatcher = Dispatcher::for_snapshot(self).await?;
-        output.write(ResultFiles::of_snapshot(self), &dispatcher, &progress).await?;
+        let dispatcher = ExportDispatcher::for_snapshot(self).await?;
+        output.write(ExportSources::of_snapshot(self), &dispatcher, &progress).await?;
         Ok(dispatcher.into_summary())
     }
 }

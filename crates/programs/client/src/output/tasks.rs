@@ -35,21 +35,21 @@ impl OutputLayout {
 }
 
 /// The Parquet files that hold a result, in the order of its rows.
-pub(super) struct ResultFiles {
+pub(super) struct ExportSources {
     pub schema: SchemaRef,
-    files: Vec<ResultFile>,
+    files: Vec<ExportSource>,
 }
 
-struct ResultFile {
+struct ExportSource {
     id: FileId,
     file: InputFile,
     rows: u64,
 }
 
-impl ResultFiles {
+impl ExportSources {
     pub fn of_snapshot(snapshot: &TableSnapshot) -> Self {
         let files = snapshot.manifest().files.iter().zip(snapshot.source().files);
-        let files = files.map(|(stored, file)| ResultFile { id: stored.id, file, rows: stored.rows });
+        let files = files.map(|(stored, file)| ExportSource { id: stored.id, file, rows: stored.rows });
         Self { schema: snapshot.schema(), files: files.collect() }
     }
 
@@ -72,7 +72,7 @@ impl ResultFiles {
         let modified_ns = metadata.mtime() * 1_000_000_000 + metadata.mtime_nsec();
         let location = FileLocation::Path { path: spooled.path().to_string_lossy().into(), modified_ns };
         let file = InputFile::new(location, ByteCount(metadata.len()));
-        let files = vec![ResultFile { id: FileId(hasher.digest()), file, rows }];
+        let files = vec![ExportSource { id: FileId(hasher.digest()), file, rows }];
         Ok((spooled, Self { schema, files }))
     }
 
@@ -90,7 +90,7 @@ impl ResultFiles {
             partition_columns: layout.partition_columns.clone(),
         });
         let groups = group(self.files, if is_copy { 1 } else { MAX_FILES_PER_TASK });
-        let task = |(group, index): (Vec<ResultFile>, u32)| ExportTask {
+        let task = |(group, index): (Vec<ExportSource>, u32)| ExportTask {
             index,
             id: FileId(group.iter().fold(0, |id: u64, file| id.rotate_left(1) ^ file.id.0)),
             rows: group.iter().map(|file| file.rows).sum(),
@@ -103,7 +103,7 @@ impl ResultFiles {
 }
 
 /// Groups consecutive files. There is always at least one group.
-fn group(files: Vec<ResultFile>, max_files: usize) -> Vec<Vec<ResultFile>> {
+fn group(files: Vec<ExportSource>, max_files: usize) -> Vec<Vec<ExportSource>> {
     let mut groups = Vec::new();
     let mut current = Vec::new();
     let mut size = ByteCount(0);

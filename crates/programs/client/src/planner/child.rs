@@ -18,7 +18,7 @@ use tidewater_sys::{DirectFile, child, process};
 use tidewater_types::{ByteCount, Failure, InputFile, TaskError};
 
 use super::protocol::{PlannerStep, ToChild, ToParent};
-use super::session::{Session, describe_path, out_of_order};
+use super::session::{PlannerSession, describe_path, out_of_order};
 
 /// Runs steps until the parent closes the socket.
 pub fn main() -> ExitCode {
@@ -56,7 +56,7 @@ fn serve(mut socket: UnixStream) -> io::Result<()> {
 
 /// Runs one step, and returns its encoded outcome.
 fn run_step(
-    session: &mut Option<Session>,
+    session: &mut Option<PlannerSession>,
     step: PlannerStep,
     memory: ByteCount,
     parent: &Arc<Parent>,
@@ -69,15 +69,17 @@ fn run_step(
         PlannerStep::Summarize { sql } => reply(tidewater_sql::summarize(&sql)),
         PlannerStep::DescribePath { path, allowed } => reply(describe_path(&path, allowed)),
         PlannerStep::Bind(request) => {
-            reply(Session::bind(request, Arc::new(TableFiles(parent.clone()))).map(|(new, statement)| {
-                *session = Some(new);
-                statement
-            }))
+            reply(PlannerSession::bind(request, Arc::new(ParentFileOpener(parent.clone()))).map(
+                |(new, statement)| {
+                    *session = Some(new);
+                    statement
+                },
+            ))
         }
         PlannerStep::Explain(request) => reply(bound.and_then(|session| session.explain(&request))),
         PlannerStep::Advance(request) => reply(bound.and_then(|session| session.advance(&request, memory))),
         PlannerStep::AddResult(result) => reply(bound.and_then(|session| session.add_result(&result))),
-        PlannerStep::NextRows => reply(bound.and_then(Session::next_rows)),
+        PlannerStep::NextRows => reply(bound.and_then(PlannerSession::next_rows)),
     }
 }
 
@@ -105,20 +107,20 @@ impl Parent {
 }
 
 /// Opens the files of a cluster table.
-struct TableFiles(Arc<Parent>);
+struct ParentFileOpener(Arc<Parent>);
 
-impl FileOpener for TableFiles {
+impl FileOpener for ParentFileOpener {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
-        Ok(Arc::new(TableFile { parent: self.0.clone(), file: file.clone() }))
+        Ok(Arc::new(ParentFile { parent: self.0.clone(), file: file.clone() }))
     }
 }
 
-struct TableFile {
+struct ParentFile {
     parent: Arc<Parent>,
     file: InputFile,
 }
 
-impl ReadAt for TableFile {
+impl ReadAt for ParentFile {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
         let filled = DirectFile::position_in_buffer(&bytes);
         buffer[filled.clone()].copy_from_slice(&self.parent.read(self.file.clone(), bytes)?);

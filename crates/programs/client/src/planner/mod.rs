@@ -56,10 +56,10 @@ pub struct PlannerLimits {
 #[derive(Clone)]
 pub struct Planner {
     limits: PlannerLimits,
-    state: Arc<Mutex<State>>,
+    state: Arc<Mutex<PlannerState>>,
 }
 
-struct State {
+struct PlannerState {
     /// This is `None` before the first step, and after a step that was interrupted.
     idle: Option<PlannerProcess>,
     time_left: Duration,
@@ -69,7 +69,7 @@ struct State {
 
 impl Planner {
     pub fn new(limits: PlannerLimits) -> Self {
-        let state = State { idle: None, time_left: limits.timeout, table_files: None };
+        let state = PlannerState { idle: None, time_left: limits.timeout, table_files: None };
         Self { limits, state: Arc::new(Mutex::new(state)) }
     }
 

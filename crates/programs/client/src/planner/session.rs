@@ -31,7 +31,7 @@ const OPERATOR_MEMORY_DIVISOR: u64 = 2;
 
 /// A table, and what reads its files.
 #[derive(Clone)]
-struct Input {
+struct BoundTable {
     table: InputTable,
     opener: Arc<dyn FileOpener>,
 }
@@ -39,12 +39,12 @@ struct Input {
 /// What the local plan of a phase reads.
 #[derive(Clone)]
 struct PhaseInputs {
-    tables: Arc<[Input]>,
+    tables: Arc<[BoundTable]>,
     /// The results of the phase's jobs so far.
-    results: Vec<Input>,
+    results: Vec<BoundTable>,
 }
 
-pub struct Session {
+pub struct PlannerSession {
     sql: String,
     plan: QueryPlan,
     inputs: PhaseInputs,
@@ -56,7 +56,7 @@ pub struct Session {
     rows: Option<LocalRows>,
 }
 
-impl Session {
+impl PlannerSession {
     /// Opens a statement's tables and plans it. `stored_files` reads the files of cluster tables.
     pub fn bind(
         request: BindRequest,
@@ -263,7 +263,7 @@ impl FileOpener for JobFiles {
 }
 
 impl PhaseInputs {
-    fn get(&self, input: InputId) -> Option<&Input> {
+    fn get(&self, input: InputId) -> Option<&BoundTable> {
         match input {
             InputId::Table(position) => self.tables.get(position),
             InputId::JobResult(position) => self.results.get(position),
@@ -277,7 +277,7 @@ impl LocalInputs for PhaseInputs {
     }
 
     fn scan(&self, input: InputId, columns: SchemaRef, pruning: Option<PruningPredicate>) -> Batches {
-        let Input { mut table, opener } = self.get(input).expect("a phase runs after its jobs").clone();
+        let BoundTable { mut table, opener } = self.get(input).expect("a phase runs after its jobs").clone();
         if let Some(pruning) = &pruning {
             table.prune(&columns, &|bounds| pruning.may_match(bounds));
         }
@@ -293,15 +293,15 @@ pub fn describe_path(path: &str, allowed: AllowedPaths) -> Result<Bytes, Failure
     Ok(encode_schema(&open_path(path, allowed)?.table.schema))
 }
 
-fn open_path(path: &str, allowed: AllowedPaths) -> Result<Input, Failure> {
+fn open_path(path: &str, allowed: AllowedPaths) -> Result<BoundTable, Failure> {
     let opener = allowed.wrap(Arc::new(PathOpener));
     let table = open_table(path, &opener)?;
-    Ok(Input { table, opener })
+    Ok(BoundTable { table, opener })
 }
 
-fn open_stored(stored: &StoredTable, opener: &Arc<dyn FileOpener>) -> Result<Input, Failure> {
+fn open_stored(stored: &StoredTable, opener: &Arc<dyn FileOpener>) -> Result<BoundTable, Failure> {
     let table = InputTable::new(InputFormat::Parquet, stored.files.clone(), decode_schema(&stored.schema)?);
-    Ok(Input { table, opener: opener.clone() })
+    Ok(BoundTable { table, opener: opener.clone() })
 }
 
 fn prune(table: &mut InputTable, read: &TableRead) {

@@ -52,7 +52,7 @@ const CLOSE_PREPARED: &str = "ClosePreparedStatement";
 type Reply<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
-struct Service {
+struct FlightSql {
     gateway: Arc<Gateway>,
     queries: Arc<QueryRegistry>,
 }
@@ -66,13 +66,13 @@ pub fn router(gateway: Arc<Gateway>, queries: Arc<QueryRegistry>) -> Router {
             "give the gateway's token, as the header `authorization: Bearer TOKEN` or as the password",
         )),
     };
-    let server = FlightServiceServer::new(Service { gateway, queries });
+    let server = FlightServiceServer::new(FlightSql { gateway, queries });
     Routes::new(InterceptedService::new(server.max_decoding_message_size(MAX_REQUEST_BYTES), guard))
         .into_axum_router()
 }
 
 #[tonic::async_trait]
-impl FlightService for Service {
+impl FlightService for FlightSql {
     type HandshakeStream = Replies<HandshakeResponse>;
     type ListFlightsStream = Replies<FlightInfo>;
     type DoGetStream = Replies<FlightData>;

@@ -17,7 +17,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use serde::Serialize;
-use tidewater_client::{TableSummary, WorkerState, WorkerStatus};
+use tidewater_client::{TableSummary, WorkerLiveness, WorkerStatus};
 use tidewater_types::{FailureKind, JobReport, JobState};
 
 use super::view::{ClusterView, JobView, WorkerHealth};
@@ -27,7 +27,9 @@ type Labels = Vec<(&'static str, String)>;
 type Metric<T, Value = Option<f64>> = (&'static str, &'static str, fn(&T) -> Value);
 
 const WORKER_METRICS: [Metric<WorkerStatus>; 7] = [
-    ("worker_up", "Whether the worker votes and takes work", |it| Some((it.state == WorkerState::Up).into())),
+    ("worker_up", "Whether the worker votes and takes work", |it| {
+        Some((it.state == WorkerLiveness::Up).into())
+    }),
     ("worker_attempts", "Attempts that are running or queued on the worker", |it| Some(it.attempts.into())),
     ("worker_memory_cap_bytes", "The worker's memory cap", |it| Some(it.member.memory.0 as f64)),
     ("worker_resident_bytes", "The worker's resident memory", |it| measured(it, it.rss.0)),

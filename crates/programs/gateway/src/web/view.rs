@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use tidewater_client::{ClusterStatus, JobSummary, TableSummary, WorkerState, WorkerStatus};
+use tidewater_client::{ClusterStatus, JobSummary, TableSummary, WorkerLiveness, WorkerStatus};
 use tidewater_types::{JobId, JobReport, WorkerId};
 
 /// An election takes about 3 s, and should not be reported as an outage.
@@ -51,13 +51,13 @@ impl WorkerHealth {
 
     pub fn of(worker: &WorkerStatus) -> Self {
         match worker.state {
-            WorkerState::Down => Self::Down,
+            WorkerLiveness::Down => Self::Down,
             _ if worker.suspected => Self::Silent,
             _ if worker.draining => Self::Draining,
             _ if worker.exclusion.is_some() => Self::Excluded,
             _ if worker.slowness.is_some() => Self::Slow,
-            WorkerState::Joining => Self::Joining,
-            WorkerState::Up => Self::Up,
+            WorkerLiveness::Joining => Self::Joining,
+            WorkerLiveness::Up => Self::Up,
         }
     }
 }

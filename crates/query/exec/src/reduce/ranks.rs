@@ -22,12 +22,12 @@ const HEADER_SECTION: i64 = 0;
 
 /// How far a pass has come through one ranked value of a group.
 #[derive(Clone, Copy, Default, PartialEq)]
-struct Progress {
+struct RankProgress {
     total: u64,
     seen: u64,
 }
 
-impl Progress {
+impl RankProgress {
     /// The arithmetic wraps, so that a difference of two of these can be negative.
     fn add(&mut self, other: Self) {
         self.total = self.total.wrapping_add(other.total);
@@ -57,12 +57,12 @@ impl<'a> Counts<'a> {
     }
 
     /// What a row adds to the progress through a ranked value.
-    fn step(&self, row: usize, value: usize) -> Progress {
+    fn step(&self, row: usize, value: usize) -> RankProgress {
         let count = self.counts[value][row] as u64;
         match self.sections[row] {
-            HEADER_SECTION => Progress { total: count, seen: 0 },
-            section if section == value as i64 + 1 => Progress { total: 0, seen: count },
-            _ => Progress::default(),
+            HEADER_SECTION => RankProgress { total: count, seen: 0 },
+            section if section == value as i64 + 1 => RankProgress { total: 0, seen: count },
+            _ => RankProgress::default(),
         }
     }
 }
@@ -73,13 +73,13 @@ pub struct Carries<'a> {
     range_bounds: &'a [Vec<u8>],
     /// For each range and then each ranked value, its carry minus that of the range before. A row thus changes two
     /// entries, however many ranges its group spans.
-    differences: Vec<Progress>,
+    differences: Vec<RankProgress>,
 }
 
 impl<'a> Carries<'a> {
     pub fn new(selection: &'a RankSelection, range_bounds: &'a [Vec<u8>]) -> Self {
         let ranges = range_bounds.len() + 1;
-        let differences = vec![Progress::default(); (ranges + 1) * selection.ranked_values];
+        let differences = vec![RankProgress::default(); (ranges + 1) * selection.ranked_values];
         Self { selection, range_bounds, differences }
     }
 
@@ -111,7 +111,7 @@ impl<'a> Carries<'a> {
 
     /// Returns each range that is owed a carry, with the payload for [`RankSelector::add_carry`].
     pub fn finish(&self) -> impl Iterator<Item = (u32, Vec<u8>)> {
-        let mut carry = vec![Progress::default(); self.selection.ranked_values];
+        let mut carry = vec![RankProgress::default(); self.selection.ranked_values];
         (0..).zip(self.differences.chunks(carry.len())).filter_map(move |(range, differences)| {
             carry.iter_mut().zip(differences).for_each(|(carry, &difference)| carry.add(difference));
             let words = carry.iter().flat_map(|progress| [progress.total, progress.seen]);
@@ -125,14 +125,14 @@ impl<'a> Carries<'a> {
 pub struct RankSelector<'a> {
     selection: &'a RankSelection,
     /// One entry for each ranked value of the current group.
-    progress: Vec<Progress>,
+    progress: Vec<RankProgress>,
     /// One entry for each percentile of the current group.
     targets: Vec<TargetRanks>,
 }
 
 impl<'a> RankSelector<'a> {
     pub fn new(selection: &'a RankSelection) -> Self {
-        let progress = vec![Progress::default(); selection.ranked_values];
+        let progress = vec![RankProgress::default(); selection.ranked_values];
         let mut selector = Self { selection, progress, targets: Vec::new() };
         selector.find_targets();
         selector
@@ -142,7 +142,7 @@ impl<'a> RankSelector<'a> {
     pub fn add_carry(&mut self, payload: &[u8]) {
         let pairs = payload.as_chunks().0.as_chunks().0;
         for (progress, &[total, seen]) in self.progress.iter_mut().zip(pairs) {
-            progress.add(Progress { total: u64::from_le_bytes(total), seen: u64::from_le_bytes(seen) });
+            progress.add(RankProgress { total: u64::from_le_bytes(total), seen: u64::from_le_bytes(seen) });
         }
         self.find_targets();
     }

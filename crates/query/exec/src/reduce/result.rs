@@ -12,10 +12,10 @@ const ROW_GROUPS_PER_FILE: usize = 64;
 
 pub struct ResultSink<'a> {
     reduce: ReduceContext<'a>,
-    open: Option<OpenFile>,
+    open: Option<OpenResultFile>,
 }
 
-struct OpenFile {
+struct OpenResultFile {
     writer: ResultWriter<Box<dyn ResultFile>>,
     rows: u64,
     bytes: usize,
@@ -34,7 +34,7 @@ impl<'a> ResultSink<'a> {
             None => {
                 let file = attempt.services.create_result_file(budget.result_output_buffer())?;
                 let writer = ResultWriter::new(file, rows.schema(), budget.result_writer())?;
-                self.open.insert(OpenFile { writer, rows: 0, bytes: 0 })
+                self.open.insert(OpenResultFile { writer, rows: 0, bytes: 0 })
             }
         };
         file.writer.write(rows)?;
@@ -45,7 +45,7 @@ impl<'a> ResultSink<'a> {
     }
 
     fn save(&mut self) -> Result<(), TaskError> {
-        let Some(OpenFile { writer, rows, .. }) = self.open.take() else { return Ok(()) };
+        let Some(OpenResultFile { writer, rows, .. }) = self.open.take() else { return Ok(()) };
         writer.finish()?.save(rows)
     }
 

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidewater_datasource::{FileOpener, PathOpener};
-use tidewater_exec::{InputStats, PreparedJob, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
+use tidewater_exec::{ExecutableJob, InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 use tidewater_memory::WorkerBudget;
 use tidewater_run::{Buckets, ChecksumSeed, Run, RunBuilder, RunMemory, SpillSink, SpillSummary};
 use tidewater_types::{
@@ -23,7 +23,7 @@ type OutputRun = (AttemptId, Run);
 
 pub struct InProcessWorker<'a> {
     plan: Arc<JobPlan>,
-    job: PreparedJob,
+    job: ExecutableJob,
     folder: &'a Path,
     memory: RunMemory,
     /// If this is given, every reduce task that can be split runs as fragments.
@@ -40,7 +40,7 @@ impl<'a> InProcessWorker<'a> {
         partitioning: Option<Partitioning>,
     ) -> Result<Self, TaskError> {
         let plan = Arc::new(plan);
-        let job = PreparedJob::new(plan.clone(), memory, memory.task)?;
+        let job = ExecutableJob::new(plan.clone(), memory, memory.task)?;
         fs::create_dir(folder.join("result")).unwrap();
         Ok(Self {
             plan,

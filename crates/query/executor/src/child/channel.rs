@@ -12,13 +12,13 @@ use tidewater_types::TaskError;
 use crate::protocol::{Delivery, ExecutorCall, SharedLayout};
 
 /// Threads make one call at a time. If the worker disconnects during a call, the process exits.
-pub struct Channel {
+pub struct WorkerChannel {
     socket: Mutex<UnixStream>,
     shared: SharedMemory,
     layout: SharedLayout,
 }
 
-impl Channel {
+impl WorkerChannel {
     pub fn new(socket: UnixStream, shared: SharedMemory, layout: SharedLayout) -> Self {
         Self { socket: Mutex::new(socket), shared, layout }
     }

@@ -12,15 +12,15 @@ use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use tidewater_exec::{PreparedJob, WorkerServices};
+use tidewater_exec::{ExecutableJob, WorkerServices};
 use tidewater_export::ExportContext;
 use tidewater_memory::{TaskBudget, WorkerBudget};
 use tidewater_sys::{SharedMemory, child, page_ceiling, process, retain_free_pages, retained_page_bytes};
 use tidewater_types::{ByteCount, Failure, JobId, JobPlan, StageId, TaskDescription, TaskError, TaskStats};
 
 pub use self::allocator::ExecutorAllocator;
-use self::channel::Channel;
-use self::services::{RemoteServices, TableFiles};
+use self::channel::WorkerChannel;
+use self::services::{ExecutorFileOpener, RemoteServices};
 use crate::protocol::{ExecutorCall, ExecutorSetup, Launch, LaunchTask, SharedLayout};
 
 /// The code that an export runs: the Parquet reader and writer, and the S3 client.
@@ -50,8 +50,8 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
     let ExecutorSetup { memory, allowed, temp_dir } = child::receive(&mut socket, usize::MAX)?;
     process::configure_allocator(1, memory.retained_heap().as_usize());
 
-    let channel = Arc::new(Channel::new(socket, shared, SharedLayout::new(&memory)));
-    let opener = allowed.clone().wrap(Arc::new(TableFiles(channel.clone())));
+    let channel = Arc::new(WorkerChannel::new(socket, shared, SharedLayout::new(&memory)));
+    let opener = allowed.clone().wrap(Arc::new(ExecutorFileOpener(channel.clone())));
     let services = RemoteServices::new(channel.clone(), opener.clone());
     let mut job = None;
     let mut last_stage = None;
@@ -133,14 +133,14 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
 /// The latest job's plan, prepared once for all of its tasks that have the same budget.
 struct CachedJob {
     plan: Arc<JobPlan>,
-    prepared: Option<(ByteCount, PreparedJob)>,
+    prepared: Option<(ByteCount, ExecutableJob)>,
 }
 
 impl CachedJob {
-    fn prepare(&mut self, memory: &WorkerBudget, budget: ByteCount) -> Result<&PreparedJob, TaskError> {
+    fn prepare(&mut self, memory: &WorkerBudget, budget: ByteCount) -> Result<&ExecutableJob, TaskError> {
         let prepared = match self.prepared.take().filter(|(prepared_for, _)| *prepared_for == budget) {
             Some((_, prepared)) => prepared,
-            None => PreparedJob::new(self.plan.clone(), *memory, budget)?,
+            None => ExecutableJob::new(self.plan.clone(), *memory, budget)?,
         };
         Ok(&self.prepared.insert((budget, prepared)).1)
     }

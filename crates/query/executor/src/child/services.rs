@@ -18,7 +18,7 @@ use tidewater_storage::{LocalReplica, ReplicaReader};
 use tidewater_sys::{DirectFile, PageBuffer, SharedSlice, align_down};
 use tidewater_types::{FileLocation, InputFile, TaskError};
 
-use super::channel::Channel;
+use super::channel::WorkerChannel;
 use crate::protocol::{Delivery, ExecutorCall};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,13 +26,13 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const RESULT_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct RemoteServices {
-    channel: Arc<Channel>,
+    channel: Arc<WorkerChannel>,
     input_files: Arc<dyn FileOpener>,
     last_progress: Cell<Instant>,
 }
 
 impl RemoteServices {
-    pub fn new(channel: Arc<Channel>, input_files: Arc<dyn FileOpener>) -> Self {
+    pub fn new(channel: Arc<WorkerChannel>, input_files: Arc<dyn FileOpener>) -> Self {
         Self { channel, input_files, last_progress: Cell::new(Instant::now()) }
     }
 }
@@ -78,7 +78,7 @@ impl WorkerServices for RemoteServices {
 }
 
 struct Fetch<'a> {
-    channel: &'a Channel,
+    channel: &'a WorkerChannel,
     delivered: Option<SharedSlice>,
     _reservation: PageBuffer,
 }
@@ -100,7 +100,7 @@ impl ShuffleInput for Fetch<'_> {
 }
 
 struct OutputRun<'a> {
-    channel: &'a Channel,
+    channel: &'a WorkerChannel,
     /// The bytes of the current spill that have been sent.
     appended: usize,
 }
@@ -126,7 +126,7 @@ impl SpillSink for OutputRun<'_> {
     }
 }
 
-struct ResultBytes(Arc<Channel>);
+struct ResultBytes(Arc<WorkerChannel>);
 
 impl Write for ResultBytes {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
@@ -161,26 +161,26 @@ impl ResultFile for RemoteResultFile {
 }
 
 /// Opens the files of cluster tables, and objects in S3.
-pub struct TableFiles(pub Arc<Channel>);
+pub struct ExecutorFileOpener(pub Arc<WorkerChannel>);
 
-impl FileOpener for TableFiles {
+impl FileOpener for ExecutorFileOpener {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
         let FileLocation::Stored { id, .. } = &file.location else { return PathOpener.open(file) };
         let replica: Option<LocalReplica> = self.0.call(&ExecutorCall::FindReplica(*id))?;
         let local = replica.and_then(|replica| replica.open().ok());
-        Ok(Arc::new(TableFile { channel: self.0.clone(), file: file.clone(), local }))
+        Ok(Arc::new(StoredFileReader { channel: self.0.clone(), file: file.clone(), local }))
     }
 }
 
 /// A replica on this machine is read directly. If there is none, or it fails, the worker reads the bytes
 /// instead: it reports the damage, and asks the other holders.
-struct TableFile {
-    channel: Arc<Channel>,
+struct StoredFileReader {
+    channel: Arc<WorkerChannel>,
     file: InputFile,
     local: Option<ReplicaReader>,
 }
 
-impl ReadAt for TableFile {
+impl ReadAt for StoredFileReader {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
         if let Some(Ok(filled)) = self.local.as_ref().map(|local| local.read(bytes.clone(), buffer)) {
             return Ok(filled);

@@ -16,16 +16,16 @@ pub struct MemoryUsage {
 }
 
 #[derive(Default)]
-pub struct MemoryMonitor(Mutex<State>);
+pub struct MemoryMonitor(Mutex<MonitorState>);
 
 #[derive(Default)]
-struct State {
+struct MonitorState {
     /// Each executor's latest measurement, by process id.
     executors: BTreeMap<u32, ResidentMemory>,
     peak: u64,
 }
 
-impl State {
+impl MonitorState {
     fn total_with(&self, worker: ResidentMemory) -> u64 {
         let executors = || self.executors.values();
         let private: u64 = executors().map(|executor| executor.anonymous).sum();

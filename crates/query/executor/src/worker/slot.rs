@@ -202,7 +202,7 @@ impl TaskSlot {
             self.worker.shuffle.runs().insert(
                 task.job,
                 task.attempt,
-                StoredRun { run, stage: task.stage, coverage: coverage },
+                StoredRun { run, stage: task.stage, coverage },
             );
         }
         Ok(TaskOutput::new(task, coverage, files, stats))

@@ -15,7 +15,7 @@ use tidewater_types::{AttemptId, ByteCount, FileId, JobId, WorkerId};
 
 use self::liveness::{DEATH_TIMEOUT, Liveness};
 use self::suspicion::Suspects;
-use super::slow::SlowWorkers;
+use super::slow::SlowWorkerDetector;
 use crate::channel::Channel;
 use crate::context::ControlContext;
 use crate::message::{
@@ -37,7 +37,7 @@ pub(super) struct Sessions {
     pub has_backlog: bool,
     pub liveness: Liveness,
     pub suspects: Suspects,
-    pub slow: SlowWorkers,
+    pub slow: SlowWorkerDetector,
     /// The workers to which a batch must be sent.
     due: BTreeSet<WorkerId>,
     sessions_opened: u64,
@@ -56,7 +56,7 @@ pub(super) struct Session {
     /// The memory that the unacknowledged commands take.
     memory_size: usize,
     last_heartbeat_at: Duration,
-    phase: Phase,
+    phase: SessionPhase,
     /// The latest replica check that the worker has answered, or that began before this session.
     pub last_replica_check: u64,
     pub votes: bool,
@@ -71,7 +71,7 @@ pub(super) struct Session {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Phase {
+enum SessionPhase {
     /// The worker's heartbeats arrive, but it has not yet shown that it receives commands.
     Opening,
     /// The worker is reporting the output that it holds.
@@ -91,11 +91,11 @@ pub(super) enum HeartbeatOutcome {
 
 impl Session {
     pub fn is_up(&self) -> bool {
-        self.phase > Phase::Opening
+        self.phase > SessionPhase::Opening
     }
 
     pub fn is_ready(&self) -> bool {
-        self.phase == Phase::Ready
+        self.phase == SessionPhase::Ready
     }
 
     /// Whether the worker is ready and not stopping, so that it may be given new replicas.
@@ -204,7 +204,7 @@ impl Sessions {
 
     pub fn set_ready(&mut self, worker: WorkerId, stopping: Vec<(JobId, AttemptId)>) {
         if let Some(session) = self.sessions.get_mut(&worker).filter(|session| !session.is_ready()) {
-            (session.phase, session.stopping) = (Phase::Ready, stopping.into_iter().collect());
+            (session.phase, session.stopping) = (SessionPhase::Ready, stopping.into_iter().collect());
             self.ready += 1;
         }
     }
@@ -252,8 +252,8 @@ impl Sessions {
         if heartbeat.session_id != session.session_id {
             return HeartbeatOutcome::Nothing;
         }
-        let is_first = session.phase == Phase::Opening;
-        session.phase = session.phase.max(Phase::Syncing);
+        let is_first = session.phase == SessionPhase::Opening;
+        session.phase = session.phase.max(SessionPhase::Syncing);
         let events = session.channel.receive(heartbeat.batch);
         let left = session.channel.unacknowledged().map(WorkerCommand::memory_size).sum();
         self.memory_size -= mem::replace(&mut session.memory_size, left) - left;
@@ -384,7 +384,7 @@ impl Sessions {
             channel: Channel::new(),
             memory_size: 0,
             last_heartbeat_at: cx.uptime,
-            phase: Phase::Opening,
+            phase: SessionPhase::Opening,
             last_replica_check: self.replica_checks,
             votes: false,
             stop: None,

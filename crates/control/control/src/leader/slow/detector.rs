@@ -51,9 +51,9 @@ const MAX_SLOW_TIME: Duration = Duration::from_secs(600);
 
 /// The detector's state for every worker that has a session with this leader.
 #[derive(Default)]
-pub struct SlowWorkers {
+pub struct SlowWorkerDetector {
     meters: Meters,
-    workers: BTreeMap<WorkerId, History>,
+    workers: BTreeMap<WorkerId, SlowHistory>,
     slow: BTreeMap<WorkerId, SlowStatus>,
     trials: Vec<ProbeTrial>,
     next_trial: Duration,
@@ -65,7 +65,7 @@ pub struct SlowWorkers {
 }
 
 #[derive(Default)]
-struct History {
+struct SlowHistory {
     has_new_load: bool,
     /// For each metric, the number of consecutive windows in which it has shown a symptom.
     symptom_windows: [u8; LoadMetric::ALL.len()],
@@ -88,7 +88,7 @@ struct FailedTrial {
     at: Duration,
 }
 
-impl History {
+impl SlowHistory {
     fn failed_trial_of(&self, metric: LoadMetric) -> Option<FailedTrial> {
         self.failed_trial.filter(|failed| failed.resource == metric.resource())
     }
@@ -119,7 +119,7 @@ struct SlowStatus {
     good_probes: u8,
 }
 
-impl SlowWorkers {
+impl SlowWorkerDetector {
     pub fn get(&self, worker: WorkerId) -> Option<Slowdown> {
         self.slow.get(&worker).map(|status| status.slowness)
     }
@@ -138,7 +138,7 @@ impl SlowWorkers {
         now: Duration,
     ) {
         self.meters.add(worker, address, device);
-        self.workers.insert(worker, History::default());
+        self.workers.insert(worker, SlowHistory::default());
         self.slow
             .extend(slowness.map(|slowness| (worker, SlowStatus { slowness, since: now, good_probes: 0 })));
     }
@@ -294,7 +294,7 @@ impl SlowWorkers {
         let history = self.workers.get_mut(&worker).expect("a worker with a meter has a session");
         let is_relapse = history.cleared_at.is_some_and(|at| now < at + MAX_SLOW_TIME);
         let relapses = if is_relapse { history.relapses + 1 } else { 0 };
-        *history = History { relapses, next_probe: now + PROBE_INTERVAL, ..History::default() };
+        *history = SlowHistory { relapses, next_probe: now + PROBE_INTERVAL, ..SlowHistory::default() };
         let percent_of_peers = (100.0 * slowness.relative_rate()) as u32;
         tracing::warn!(%worker, resource = %slowness.metric.resource(), percent_of_peers, "is slow");
         self.slow.insert(worker, SlowStatus { slowness, since: now, good_probes: 0 });
@@ -351,7 +351,7 @@ impl SlowWorkers {
     /// Returns the workers that report their load, have no symptom, and do not share the resource with this
     /// one.
     fn healthy_peers(&mut self, worker: WorkerId, metric: LoadMetric, now: Duration) -> Vec<WorkerId> {
-        let is_healthy = |&(&peer, history): &(&WorkerId, &History)| {
+        let is_healthy = |&(&peer, history): &(&WorkerId, &SlowHistory)| {
             history.symptom_windows.iter().all(|&windows| windows == 0)
                 && !self.slow.contains_key(&peer)
                 && self.meters.load(peer, now).is_some()

@@ -9,4 +9,4 @@ mod meters;
 #[cfg(test)]
 mod tests;
 
-pub(super) use self::detector::SlowWorkers;
+pub(super) use self::detector::SlowWorkerDetector;

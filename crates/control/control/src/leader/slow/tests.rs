@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use tidewater_types::{LoadMetric, Utilization, WorkerId, WorkerLoad};
 
-use super::SlowWorkers;
+use super::SlowWorkerDetector;
 use crate::message::WorkerCommand;
 
 const WINDOW: Duration = Duration::from_millis(500);
 
-struct TestCluster {
-    slow: SlowWorkers,
+struct DetectorHarness {
+    slow: SlowWorkerDetector,
     size: u64,
     now: Duration,
     /// The rate that each worker's probe measures.
@@ -18,9 +18,9 @@ struct TestCluster {
     probes: usize,
 }
 
-impl TestCluster {
+impl DetectorHarness {
     fn new(size: u64, workers_per_host: u64, capacity: fn(u64) -> u64) -> Self {
-        let mut slow = SlowWorkers::default();
+        let mut slow = SlowWorkerDetector::default();
         for id in 0..size {
             let address = format!("host{}:{id}", id / workers_per_host);
             slow.begin_session(WorkerId(id), &address, 0, None, Duration::ZERO);
@@ -77,7 +77,7 @@ fn saturated(metric: LoadMetric, rate: fn(u64) -> u64) -> impl Fn(u64) -> Worker
 fn a_tenth_of_any_resource_is_slow_after_two_windows_and_its_trials() {
     for metric in LoadMetric::ALL {
         for size in [3, 16, 400] {
-            let mut cluster = TestCluster::new(size, 1, first_has_a_tenth);
+            let mut cluster = DetectorHarness::new(size, 1, first_has_a_tenth);
             let windows = 2 + u32::from(!matches!(metric, LoadMetric::Pauses | LoadMetric::Disk));
             assert_eq!(cluster.run(windows, saturated(metric, first_has_a_tenth)), []);
             assert_eq!(cluster.run(1, saturated(metric, first_has_a_tenth)), [(0, metric)]);
@@ -91,7 +91,7 @@ fn a_slow_link_is_found_while_every_processor_and_disk_is_busy() {
         let busy = usage(100, 1000);
         let load =
             |id| WorkerLoad { processor: busy, disk: busy, ..saturated(metric, first_has_a_tenth)(id) };
-        assert_eq!(TestCluster::new(16, 1, first_has_a_tenth).run(4, load), [(0, metric)]);
+        assert_eq!(DetectorHarness::new(16, 1, first_has_a_tenth).run(4, load), [(0, metric)]);
     }
 }
 
@@ -103,7 +103,7 @@ fn nobody_is_slow_if_all_are_or_if_machines_differ_twofold() {
         for capacity in capacities {
             // Only the first worker is awaited, so by that metric the third cluster has just one suspect.
             if metric != LoadMetric::Outbound || capacity(1) != 100 {
-                assert_eq!(TestCluster::new(16, 1, capacity).run(20, saturated(metric, capacity)), []);
+                assert_eq!(DetectorHarness::new(16, 1, capacity).run(20, saturated(metric, capacity)), []);
             }
         }
     }
@@ -112,7 +112,7 @@ fn nobody_is_slow_if_all_are_or_if_machines_differ_twofold() {
 #[test]
 fn a_worker_that_is_only_short_of_its_share_passes_its_trials_and_is_seldom_probed() {
     for metric in LoadMetric::ALL {
-        let mut cluster = TestCluster::new(16, 1, |_| 1000);
+        let mut cluster = DetectorHarness::new(16, 1, |_| 1000);
         assert_eq!(cluster.run(120, saturated(metric, first_has_a_tenth)), []);
         assert!((3..=30).contains(&cluster.probes), "{}", cluster.probes);
     }
@@ -120,7 +120,7 @@ fn a_worker_that_is_only_short_of_its_share_passes_its_trials_and_is_seldom_prob
 
 #[test]
 fn a_source_that_sends_as_fast_as_the_last_controls_is_not_probed_again() {
-    let mut cluster = TestCluster::new(16, 1, |_| 1000);
+    let mut cluster = DetectorHarness::new(16, 1, |_| 1000);
     assert_eq!(cluster.run(50, saturated(LoadMetric::Outbound, |_| 1000)), []);
     assert_eq!(cluster.probes, 3);
     cluster.capacity = first_has_a_tenth;
@@ -133,7 +133,7 @@ fn a_source_that_sends_as_fast_as_the_last_controls_is_not_probed_again() {
 #[test]
 fn a_link_that_stays_slow_in_either_direction_is_not_cleared() {
     for slow_direction in [LoadMetric::Inbound, LoadMetric::Outbound] {
-        let mut cluster = TestCluster::new(16, 1, first_has_a_tenth);
+        let mut cluster = DetectorHarness::new(16, 1, first_has_a_tenth);
         assert_eq!(
             cluster.run(4, saturated(LoadMetric::Inbound, first_has_a_tenth)),
             [(0, LoadMetric::Inbound)]
@@ -153,8 +153,11 @@ fn the_only_busy_worker_is_tried_once_and_is_slow_only_if_it_fails() {
     for metric in [LoadMetric::Processor, LoadMetric::Disk] {
         let alone =
             |rate| move |id| if id == 0 { saturated(metric, rate)(id) } else { WorkerLoad::default() };
-        assert_eq!(TestCluster::new(3, 1, first_has_a_tenth).run(4, alone(first_has_a_tenth)), [(0, metric)]);
-        let mut healthy = TestCluster::new(3, 1, |_| 1000);
+        assert_eq!(
+            DetectorHarness::new(3, 1, first_has_a_tenth).run(4, alone(first_has_a_tenth)),
+            [(0, metric)]
+        );
+        let mut healthy = DetectorHarness::new(3, 1, |_| 1000);
         assert_eq!(healthy.run(100, alone(|_| 1000)), []);
         assert_eq!(healthy.probes, 3);
     }
@@ -164,14 +167,14 @@ fn the_only_busy_worker_is_tried_once_and_is_slow_only_if_it_fails() {
 fn a_slow_disk_that_keeps_the_processor_busy_is_harmless() {
     let load =
         |id| WorkerLoad { processor: usage(90, 1000), ..saturated(LoadMetric::Disk, first_has_a_tenth)(id) };
-    assert_eq!(TestCluster::new(16, 1, first_has_a_tenth).run(20, load), []);
+    assert_eq!(DetectorHarness::new(16, 1, first_has_a_tenth).run(20, load), []);
 }
 
 #[test]
 fn a_worker_that_loses_out_to_others_on_its_machine_is_not_slow() {
     for metric in [LoadMetric::Processor, LoadMetric::Disk, LoadMetric::Inbound] {
         for workers_per_host in [4, 16] {
-            let mut cluster = TestCluster::new(16, workers_per_host, first_has_a_tenth);
+            let mut cluster = DetectorHarness::new(16, workers_per_host, first_has_a_tenth);
             assert_eq!(cluster.run(20, saturated(metric, first_has_a_tenth)), []);
         }
     }
@@ -181,7 +184,7 @@ fn a_worker_that_loses_out_to_others_on_its_machine_is_not_slow() {
 fn all_the_workers_of_a_slow_machine_are_named_together() {
     for metric in [LoadMetric::Processor, LoadMetric::Disk, LoadMetric::Inbound] {
         let share = |id| first_has_a_tenth(id / 4);
-        let named = TestCluster::new(16, 4, share).run(4, saturated(metric, share));
+        let named = DetectorHarness::new(16, 4, share).run(4, saturated(metric, share));
         assert_eq!(named, [0, 1, 2, 3].map(|id| (id, metric)));
     }
 }
@@ -189,7 +192,7 @@ fn all_the_workers_of_a_slow_machine_are_named_together() {
 #[test]
 fn a_source_that_readers_wait_for_is_slow_only_if_it_sends_little() {
     let check = |sent: fn(u64) -> u64, expected: &[(u64, LoadMetric)]| {
-        assert_eq!(TestCluster::new(16, 1, sent).run(5, saturated(LoadMetric::Outbound, sent)), expected);
+        assert_eq!(DetectorHarness::new(16, 1, sent).run(5, saturated(LoadMetric::Outbound, sent)), expected);
     };
     check(first_has_a_tenth, &[(0, LoadMetric::Outbound)]);
     check(|id| if id == 0 { 500 } else { 1000 }, &[]);
@@ -198,7 +201,7 @@ fn a_source_that_readers_wait_for_is_slow_only_if_it_sends_little() {
 
 #[test]
 fn good_probes_clear_a_worker_and_a_relapse_makes_that_take_longer() {
-    let mut cluster = TestCluster::new(16, 1, first_has_a_tenth);
+    let mut cluster = DetectorHarness::new(16, 1, first_has_a_tenth);
     let idle = |_| WorkerLoad::default();
     let status = [(0, LoadMetric::Disk)];
     cluster.run(3, saturated(LoadMetric::Disk, first_has_a_tenth));
@@ -217,7 +220,7 @@ fn good_probes_clear_a_worker_and_a_relapse_makes_that_take_longer() {
 #[test]
 fn a_recovered_worker_is_cleared_by_the_second_probe_that_the_leader_requests() {
     for slow_windows in 100..104 {
-        let mut cluster = TestCluster::new(16, 1, first_has_a_tenth);
+        let mut cluster = DetectorHarness::new(16, 1, first_has_a_tenth);
         let idle = |_| WorkerLoad::default();
         let status = [(0, LoadMetric::Disk)];
         cluster.run(3, saturated(LoadMetric::Disk, first_has_a_tenth));
