@@ -1,4 +1,4 @@
-"""Every case: an input, a query, a cluster, and the peers that run beside it."""
+"""Defines the benchmark's cases. Each has an input, a query, a cluster, and the other engines that are timed on it."""
 
 from dataclasses import dataclass
 

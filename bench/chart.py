@@ -1,4 +1,4 @@
-"""One SVG of two bar charts: the rollup's seconds for each engine, and the other workloads against DuckDB."""
+"""Draws two bar charts in one SVG: the rollup's seconds for each engine, and the other workloads against DuckDB."""
 
 from dataclasses import dataclass
 

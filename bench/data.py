@@ -61,7 +61,7 @@ HOT_VALUE = Scans(
     columns="* REPLACE (CASE WHEN hash(shipment_id, scanned_at) % 5 = 0 THEN 0 ELSE shipment_id END AS shipment_id)"
 )
 FEW_VALUES = Scans(columns="* EXCLUDE (shipment_id), (hash(shipment_id) % 6)::INT AS service")
-# The same share of the day's scans as the usual hub has, but all of it after 16:48.
+# The hub has its usual share of the day's scans, but all of them come after 16:48.
 LATE_HUB = Scans(
     hub=0,
     columns="""* REPLACE (CASE WHEN scanned_at >= TIMESTAMP '2027-01-01 16:48:00' THEN 'HUB-MEM' ELSE depot END
@@ -80,5 +80,5 @@ OUTLIERS = Scans(
         CASE WHEN hash(shipment_id, scanned_at) % 3000 <> 1 THEN charge END AS charge,
         CASE WHEN hash(shipment_id, scanned_at) % 3000 = 2 THEN 'NEW-' || shipment_id ELSE depot END AS depot)"""
 )
-# The same rows without those, in files from the same writer.
+# This input lacks those unusual rows, and is written in the same way.
 NO_OUTLIERS = Scans(columns="*")

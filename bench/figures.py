@@ -57,7 +57,7 @@ class Scores:
         self.inputs = {run.case: (run.rows, run.seed) for run in results.runs}
 
     def runs(self, case, engine=None, beside=None):
-        """With `beside`, only runs with the size and seed of that other case."""
+        """Returns a case's runs. With `beside`, it keeps only those with the size and seed of that other case."""
         return self.series.get((case.name, engine or self.binary, *self.inputs.get((beside or case).name, ())), [])
 
     def median(self, case, engine=None, beside=None):

@@ -69,7 +69,7 @@ def memory_mib(pid, file, *fields):
 
 
 def peak_mib(pid):
-    """The high-water mark of one process's resident memory, or None once it has ended."""
+    """Returns the high-water mark of one process's resident memory, or None once it has ended."""
     return memory_mib(pid, "status", "VmHWM")
 
 
@@ -114,7 +114,7 @@ def started_at(pid):
 
 
 def cpu_seconds(pid):
-    """User and system time of a process and its descendants, both those that run and those that have ended."""
+    """Returns the user and system time of a process and its descendants, including those that have ended."""
 
     def ticks(process):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):

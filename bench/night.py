@@ -153,7 +153,7 @@ def pin(args):
         os.setsid()
         os.closerange(0, 3)
         with contextlib.suppress(OSError):
-            Path("/proc/self/oom_score_adj").write_text("1000")  # If too little was left, spare the worker.
+            Path("/proc/self/oom_score_adj").write_text("1000")  # The kernel must kill this before the worker.
         held = mmap.mmap(-1, mib << 20, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | mmap.MAP_POPULATE)
         refused = ctypes.CDLL(None).mlock(ctypes.byref(ctypes.c_char.from_buffer(held)), ctypes.c_size_t(len(held)))
         os.write(tell, b"n" if refused else b"y")

@@ -120,7 +120,7 @@ def duckdb_query(parts, table, data, output, scratch, cores, memory_mib=None):
 
 
 def spark_rollup(data, output, scratch, cores):
-    from pyspark.sql import SparkSession  # Not at the top, where it would count as DuckDB's memory.
+    from pyspark.sql import SparkSession  # A top-level import would count as DuckDB's memory.
 
     settings = SPARK_SETTINGS | {"spark.local.dir": f"{scratch}/spill"}
     spark = SparkSession.builder.master(f"local[{cores}]").config(map=settings).getOrCreate()

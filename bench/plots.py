@@ -20,7 +20,7 @@ ALARM = "#c4401f"
 
 
 def scatter(left, top, heading, runs, across):
-    """Seconds against one field, on a logarithmic axis: a dot for each run, and a line through the medians."""
+    """Plots seconds against one field on a logarithmic axis, with a dot for each run and a line through the medians."""
     places = sorted({run[across] for run in runs})
     largest = 10 * math.ceil(max(run["seconds"] for run in runs) / 10)
 
@@ -45,7 +45,7 @@ def scatter(left, top, heading, runs, across):
 
 
 def timelines(top, runs):
-    """Each stage from its first task's start to its last one's end, which after a loss is a redone one."""
+    """Draws each stage from the start of its first task to the end of its last, including recomputed tasks."""
     left, scale = 250, 520 / max(run["seconds"] for run in runs)
     yield title(MARGIN, top, "A clean night and a bad one, on 100 machines")
     top += 28

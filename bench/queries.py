@@ -19,9 +19,9 @@ SCAN_ONLY = """SELECT sum(shipment_id % 7), sum(epoch_us(scanned_at) % 7), sum(s
 class Query:
     sql: str
     table: str = "scans"
-    # One query for each grouping set. DuckDB is faster that way, and needs less memory.
+    # This form has one query for each grouping set. DuckDB is faster that way, and needs less memory.
     sets: tuple[str, ...] = ()
-    # The same, grouping first by the distinct value too. DataFusion otherwise makes a set for every group, and with
+    # This form also groups by the distinct value first. DataFusion otherwise makes a set for every group, and with
     # strings needs over 100 GB.
     two_level_sets: tuple[str, ...] = ()
 

@@ -79,7 +79,7 @@ class Results:
         self.append({name: rounded(value) for name, value in asdict(run).items()})
 
     def series(self):
-        """The runs of each case, engine, size and seed."""
+        """Groups the runs by case, engine, size and seed."""
         series = {}
         for run in self.runs:
             series.setdefault(run.key, []).append(run)

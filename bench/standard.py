@@ -40,7 +40,7 @@ def below(limit, salt):
 
 
 def skewed(limit, salt):
-    """A log-uniform number from 1 to `limit`."""
+    """Returns SQL for a log-uniform number from 1 to `limit`."""
     return f"pow({limit}, {below(10**6, salt)} / 1e6)::BIGINT"
 
 

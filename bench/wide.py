@@ -70,7 +70,7 @@ def columns(rows, seed):
     depot = code("DEP-", 4, f"CAST(2000 * pow({uniform('depot', stay)}, 2) AS INT)")
     route = code("R-", 6, f"{log_uniform(200_000, 'route', haul)} * 7919 % 1000000")
     customer = log_uniform(max(2, rows // 50), "customer", "shipment")
-    # A fifth as many recipients as rows. One row in ten names a frequent one, so that the largest counts differ.
+    # There is one recipient for every five rows. A tenth of the rows name a frequent one, so the top counts differ.
     recipients = max(2, rows // 5)
     recipient = f"IF({below(10, 'often')} = 0, {log_uniform(recipients, 'to', 'id')}, {below(recipients, 'to')})"
     # Names and domains differ in length, so that these strings follow no fixed pattern.
@@ -121,7 +121,7 @@ def columns(rows, seed):
 
 
 def write_with_spark(folder, rows, seed, partitions, scratch):
-    from pyspark.sql import SparkSession  # Not at the top, where it would count as each peer's memory.
+    from pyspark.sql import SparkSession  # A top-level import would count as each peer's memory.
 
     settings = {
         "spark.driver.memory": "6g",

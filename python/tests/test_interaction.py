@@ -1,4 +1,4 @@
-"""Progress and cancelling, in a real terminal and a real notebook kernel."""
+"""Tests progress and cancelling in a real terminal and a real notebook kernel."""
 
 import os
 import pty
@@ -27,7 +27,7 @@ def program(cluster, numbers):
 
 @pytest.fixture
 def in_terminal(program):
-    """Starts the endless query, and gives its process and its job's id, as the progress line shows it."""
+    """Starts the endless query, and returns its process and its job's id, as the progress line shows it."""
     screen, terminal = pty.openpty()
     environment = {**os.environ, "COLUMNS": "200"}
     with subprocess.Popen([sys.executable, "-c", program], stderr=terminal, env=environment, start_new_session=True) as child:

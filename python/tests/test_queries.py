@@ -1,4 +1,4 @@
-"""Results and errors, on files and on a cluster."""
+"""Tests results and errors, on files and on a cluster."""
 
 import datetime
 import decimal

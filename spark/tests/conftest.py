@@ -24,7 +24,7 @@ def jar(request):
 
 @pytest.fixture(scope="session")
 def start_spark(jar, tmp_path_factory):
-    """Gives a function that starts Spark with the plug-in. A JVM has one context at a time, so stop it after use."""
+    """Returns a function that starts Spark with the plug-in. A JVM has one context at a time, so stop it after use."""
     import pyspark
     from pyspark.sql import SparkSession
 

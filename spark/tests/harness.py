@@ -1,4 +1,4 @@
-"""What the plug-in's tests share."""
+"""Helpers for the plug-in's tests."""
 
 import json
 import os
@@ -55,7 +55,7 @@ def plan_of(frame):
 
 
 def rows_of(frame):
-    """Sorted rows of Spark's own text for each value, in which -0 differs from 0 and any date can be written."""
+    """Returns sorted rows of Spark's own text for each value, in which -0 differs from 0 and every date fits."""
     frame = frame.toDF(*(f"c{index}" for index in range(len(frame.columns))))
     text = [functions.hex(name) if kind == "binary" else frame[name].cast("string") for name, kind in frame.dtypes]
     return sorted(map(tuple, frame.select(text).collect()), key=repr)
@@ -86,7 +86,7 @@ def eventually(what, condition):
 
 
 def descendants(pid):
-    """The command line of each living descendant of a process, by its id."""
+    """Returns the command line of each living descendant of a process, by its id."""
     found = {}
     for children in Path(f"/proc/{pid}/task").glob("*/children"):
         with suppress(FileNotFoundError, ProcessLookupError):

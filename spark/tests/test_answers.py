@@ -22,7 +22,7 @@ def spark(start_spark, cluster, tmp_path_factory):
 
 
 def outcome(spark, sql):
-    """The schema and the rows, or else the error."""
+    """Returns the schema and the rows, or else the error."""
     frame = spark.sql(sql)
     try:
         return frame.schema, rows_of(frame)

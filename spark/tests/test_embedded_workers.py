@@ -1,4 +1,4 @@
-"""Workers beside the executors of a real Spark cluster, whose processes are killed."""
+"""Tests workers that run beside the executors of a real Spark cluster, while processes are killed."""
 
 import json
 import os
@@ -25,7 +25,7 @@ def scans(jar, tmp_path_factory):
 
 
 def workers():
-    """The options of each worker that this test's Spark has started, by its process id."""
+    """Returns the options of each worker that this test's Spark has started, by its process id."""
     found = {pid: command for pid, command in descendants(os.getpid()).items() if command[1:2] == ["node"]}
     return {pid: dict(option.partition("=")[::2] for option in command[2:]) for pid, command in found.items()}
 

@@ -1,4 +1,4 @@
-"""How a query runs on a standing cluster: lazily, with metrics, cancellation and fallback."""
+"""Tests lazy execution, metrics, cancellation and fallback on a standing cluster."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -20,7 +20,7 @@ def spark(start_spark, cluster, tmp_path_factory):
 
 
 def metrics_of_last_query(spark):
-    """What Spark's SQL page shows for the operator."""
+    """Returns the metrics that Spark's SQL page shows for the operator."""
     store = spark._jsparkSession.sharedState().statusStore()
     spark.sparkContext._jsc.sc().listenerBus().waitUntilEmpty()
     execution = store.executionsList().last().executionId()

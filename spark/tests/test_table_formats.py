@@ -1,4 +1,4 @@
-"""Delta and Iceberg tables, on a worker that the plug-in starts. Both formats exist only for Spark 4.1."""
+"""Tests Delta and Iceberg tables on a worker that the plug-in starts. Both formats exist only for Spark 4.1."""
 
 import pyspark
 import pytest

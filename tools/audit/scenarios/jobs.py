@@ -43,7 +43,7 @@ def damage(path, fault, random):
 
 
 def flip_temporary_files(cluster, random):
-    """Damages the files without a name that executors have open, until one executor has had some or time is up."""
+    """Damages the unlinked files that executors have open. It stops after one executor, or at the deadline."""
 
     def flip_any():
         executors = [pid for process in cluster.processes.values() for pid in children(process.pid)]

@@ -38,7 +38,7 @@ def exact_total(values, kind):
 
 
 def square(value):
-    """The square of a float, which is exact unless it underflows."""
+    """Returns the square of a float, which is exact unless it underflows."""
     rounded = Fraction(value * value)
     return rounded + Fraction(float(Fraction(value) ** 2 - rounded))
 
@@ -59,7 +59,7 @@ def variance(values, is_sample):
 
 
 def interpolate(values, fraction):
-    """A continuous percentile by Spark's formula, whose two products are each rounded."""
+    """Computes a continuous percentile by Spark's formula, whose two products are each rounded."""
     values = sorted(values, key=lambda value: (value != value, value))
     position = fraction * (len(values) - 1)
     low, high, share = values[math.floor(position)], values[math.ceil(position)], position % 1
@@ -92,7 +92,7 @@ def exact(values, function, is_distinct, kind):
 
 
 def reference(database, query):
-    """Every row, before LIMIT and OFFSET."""
+    """Returns every row of the answer, before LIMIT and OFFSET."""
     table = database.sql(query.reference_sql()).to_arrow_table()
     columns = [
         [exact(values, *output.exact) for values in column.to_pylist()] if output.exact else plain(column)

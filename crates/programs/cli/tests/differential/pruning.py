@@ -1,4 +1,4 @@
-"""Filters over clustered tables in tiny row groups, against DuckDB: pruning.py BINARY SCRATCH FIRST_SEED COUNT.
+"""Compares filters over clustered tables in tiny row groups with DuckDB: pruning.py BINARY SCRATCH FIRST_SEED COUNT.
 
 A filter's constants are the table's own values, so they fall on the very ends of row groups. Ten seeds in a row
 share a table, which is sorted by a column and may be cut into Hive's folders.
@@ -30,7 +30,7 @@ def random_table(random):
     kinds = [random.choice(random.choice(tables.FAMILIES)) for _ in range(3)] + [random.choice(FOLDER_TYPES)]
     columns = [tables.random_column(random, f"c{n}", kind, ROWS, 300) for n, kind in enumerate(kinds)]
     for column in columns[:3]:
-        # Sorted, with NULLs and NaNs either in their own row groups or among the rest.
+        # The rows are sorted, with NULLs and NaNs either in their own row groups or among the rest.
         is_odd = [value is None or value != value for value in column.values]
         ordered = iter(sorted(value for value, odd in zip(column.values, is_odd) if not odd))
         odd_ones = [value for value, odd in zip(column.values, is_odd) if odd]
@@ -63,7 +63,7 @@ def write(random, columns, folder):
 
 class Filters(Generator):
     def condition(self, depth=2):
-        """Also under NOT, with the constant first, and through the casts that keep order and one that does not."""
+        """Returns a random condition. It may be negated, put its constant first, or cast its column."""
         random, column = self.random, self.random.choice(self.columns)
         kind, c, a = column.type, column.name, self.value_of(column)
         sign = random.choice(["<", "<=", ">", ">=", "=", "<>"])

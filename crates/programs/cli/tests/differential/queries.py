@@ -1,4 +1,4 @@
-"""Random queries, in the SQL that Tidewater and DuckDB read alike. No scalar in them can overflow."""
+"""Generates random queries that mean the same in Tidewater and DuckDB. No scalar in them can overflow."""
 
 import math
 from dataclasses import dataclass, field
@@ -32,7 +32,7 @@ class Output:
 class Query:
     outputs: list
     is_distinct: bool = False
-    # From FROM to ORDER BY.
+    # The query's clauses from FROM to ORDER BY.
     clauses: str = ""
     # The outputs whose order is determined by ORDER BY.
     settled: list = field(default_factory=list)
@@ -188,7 +188,7 @@ class Generator:
 
 
 class DialectGenerator(Generator):
-    """Also uses the operators and functions that we define ourselves. It is apart so that old seeds keep their queries."""
+    """Adds the operators and functions that we define ourselves. A separate class lets old seeds keep their queries."""
 
     def term(self, columns=None):
         column = self.random.choice(columns or self.columns)
@@ -228,7 +228,7 @@ class FunctionGenerator(Generator):
             # A sketch is exact while it is small.
             return Output(f"least(approx_count_distinct({value}){only}, 100)", f"least(count(DISTINCT {value}){only}, 100)")
         function, direction = self.random.choice([("arg_min", "ASC"), ("arg_max", "DESC")])
-        # DuckDB's own function breaks ties by chance.
+        # DuckDB's own function breaks ties arbitrarily.
         kept = f"({value}) IS NOT NULL AND ({order}) IS NOT NULL AND {condition or 'true'}"
         first = f"(list({value} ORDER BY {order} {direction}, {value} {direction}) FILTER (WHERE {kept}))[1]"
         return Output(f"{function}({value}, {order}){only}", first)

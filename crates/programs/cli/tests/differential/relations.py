@@ -1,4 +1,4 @@
-"""Random aggregations over joins, unions and other aggregations: relations.py BINARY SCRATCH FIRST_SEED COUNT.
+"""Tests random aggregations over joins, unions and other aggregations: relations.py BINARY SCRATCH FIRST_SEED COUNT.
 
 Each case builds a relation from the table `t` and a dimension table `d`, and runs a query of `queries.py` over it.
 The workers must run all of it.

@@ -30,7 +30,7 @@ SEEDS_PER_TABLE = 10
 TIMEOUT_SECONDS = 180
 # A record may take a sixteenth of a task's memory, and one here may hold a value some twenty times.
 TASK_MEMORY_FOR_LONGEST_VALUE = {4_096: ["2MiB", "2MiB", "3MiB", "8MiB"], 20_000: ["8MiB"], 66_000: ["22MiB"]}
-# Long values are also tried with too little, where a refusal is right only if they could outgrow a record.
+# Long values are also tried with too little memory. A refusal is then right only if they could exceed a record.
 TIGHT_TASK_MEMORY, TIGHT_RECORD_BYTES = "2MiB", (2 << 20) // 16
 
 
@@ -87,7 +87,7 @@ class Fixture:
         return [word for flag, values in choices.items() if random.random() < 0.55 for word in (flag, random.choice(values))]
 
     def could_outgrow_a_tight_record(self, query):
-        """Whether the longest values of the columns do, each counted as often as a record holds it."""
+        """Adds up the longest value of each column, counted as often as a record holds it."""
         def longest(column):
             return max((len(value) for value in column.values if isinstance(value, (str, bytes))), default=0)
 

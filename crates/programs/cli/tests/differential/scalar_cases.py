@@ -1,4 +1,4 @@
-"""Every scalar function and operator on ordinary arguments, listed by who must give the same answers.
+"""Every scalar function and operator on ordinary arguments, grouped by the engines that must agree on them.
 
 Arithmetic, casts, coercions and comparisons have a test of their own, in `crates/query/sql/tests/spark`.
 The columns are in `scalars.ROWS`. A pair is our expression and its equivalent in the other engine.

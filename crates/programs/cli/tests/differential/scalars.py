@@ -79,7 +79,7 @@ def select(expression):
 
 
 def run(expression, *flags):
-    """Gives the values, or else the exit code and the message."""
+    """Returns the values, or else the exit code and the message."""
     with tempfile.TemporaryDirectory(dir=".") as folder:
         command = [harness.BINARY, "run", select(expression), "--table", "t=t.parquet", "--output", folder, *flags]
         done = subprocess.run(command, capture_output=True, text=True, timeout=harness.HANG_TIMEOUT_S)

@@ -25,7 +25,7 @@ TABLES = {
 TOTALS = "(SELECT depot, route, count(*) AS n, sum(weight) AS w, sum(charge) AS c FROM scans GROUP BY ALL)"
 DAILY = "(SELECT day, sum(charge) AS c, count(*) AS n FROM scans GROUP BY day)"
 
-# One statement to a paragraph. The order of the rows is compared if the statement ends with ORDER BY.
+# Blank lines separate the statements. The order of the rows is compared if the statement ends with ORDER BY.
 STATEMENTS = f"""
 SELECT 1 + 1 AS two, 'a' AS a, NULL IS NULL AS yes
 

@@ -38,7 +38,7 @@ class Column:
 
 
 def whole_numbers(random, least, most):
-    """Narrow, wide, clustered far from zero, or narrow with a few extremes: each packs differently."""
+    """Draws integers that are narrow, wide, far from zero, or narrow with outliers. Each kind packs differently."""
     centre = random.randint(least, most)
     low, high = random.choice([(least, most), (-100, 10**6), (0, 10**9), (centre, centre + 10**5)])
     low, high, extremes = max(low, least), min(high, most), random.choice([0, 0, 0.001, 0.2])
@@ -134,7 +134,7 @@ def text_of(kind, value):
 
 
 def cuts(random, rows, least):
-    """Where files start and end. Some are empty."""
+    """Chooses the rows at which files start and end. Some files are empty."""
     inner = sorted(random.randint(least, rows) for _ in range(random.choice([0, 0, 2, 7, 60])))
     return list(zip([0, *inner], [*inner, rows]))
 

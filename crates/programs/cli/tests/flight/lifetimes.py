@@ -71,7 +71,7 @@ def cancelling():
 
 
 def digest(batches):
-    """Rows, a checksum of them in any order, and their size."""
+    """Returns the number of rows, a checksum that ignores their order, and their size."""
     count = checksum = size = 0
     for batch in batches:
         [(more,)] = duckdb.from_arrow(batch).aggregate("sum(hash(n, times, text))").fetchall()

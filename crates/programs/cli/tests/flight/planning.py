@@ -15,7 +15,7 @@ SELECTED = "SELECT misbehave(how) FROM outside"
 
 
 def planners():
-    """The processor time of each of the gateway's children, in clock ticks."""
+    """Returns the processor time of each of the gateway's children, in clock ticks."""
     ticks = []
     for stat in Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError):

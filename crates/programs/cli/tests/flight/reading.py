@@ -1,4 +1,4 @@
-"""What an analyst does: query, browse the tables, and make mistakes. DuckDB gives the right answers."""
+"""Tests an analyst's queries, table listings and mistakes. DuckDB provides the reference answers."""
 
 import contextlib
 import datetime

@@ -25,16 +25,16 @@ class Case:
 
 
 def listed(count, item):
-    """`item(0), item(1), ...` as SQL."""
+    """Returns `item(0), item(1), ...` as SQL."""
     return ", ".join(item(at) for at in range(count))
 
 
 def noise(length, salt):
-    """DuckDB's SQL for a string that differs for each `salt`, and that Snappy cannot compress."""
+    """Returns DuckDB's SQL for a string that differs for each `salt`, and that Snappy cannot compress."""
     pieces = f"list_transform(range({length} // 32 + 1), lambda p: md5(p || '-' || ({salt})))"
     return f"left(array_to_string({pieces}, ''), {length})"
 
 
 def repetitive(length, salt):
-    """DuckDB's SQL for a string that differs for each `salt`, and that compresses very well."""
+    """Returns DuckDB's SQL for a string that differs for each `salt`, and that compresses very well."""
     return f"left(repeat(md5(({salt})::VARCHAR), {length} // 32 + 1), {length})"

@@ -54,7 +54,7 @@ def log_uniform(rng, least, most):
 
 
 def pick_by_row(values, salt):
-    """DuckDB's SQL for one of these constants in each row."""
+    """Returns DuckDB's SQL that picks one of these constants in each row."""
     return f"[{', '.join(values)}][(hash(i, {salt}) % {len(values)})::INT + 1]"
 
 
@@ -70,7 +70,7 @@ class Generator:
         # How many columns of integers, of floats and of strings the table has.
         self.columns = columns
         self.is_extreme = is_extreme
-        # If only the last rows have long strings, how many they are.
+        # The number of rows with long strings, if only the last rows have them.
         self.long_rows = long_rows
 
     def table(self):
@@ -125,7 +125,7 @@ class Generator:
         )
 
     def expression(self, kind, depth):
-        """One operand is as deep as is left and the others are shallow, so the size grows slowly with the depth."""
+        """One operand gets all the remaining depth and the others are shallow, so the size grows slowly."""
         if depth <= 0 or kind not in FORMS:
             return self.leaf(kind)
         first, *pieces = self.rng.choice(FORMS[kind]).split("{")
@@ -264,7 +264,7 @@ def extreme_arguments(rng):
 
 
 def many_groups(rng):
-    """Fills every buffer, so that whatever is not counted shows."""
+    """Fills every buffer, so that any memory outside the budgets exceeds the cap."""
     length = log_uniform(rng, 8, 3000)
     made = Generator(rng, min(500_000, 60_000_000 // length), length)
     outputs = [made.aggregate("IFS", rng.randrange(3), 0.25) for _ in range(log_uniform(rng, 1, 10))]

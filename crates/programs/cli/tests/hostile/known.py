@@ -1,4 +1,4 @@
-"""Queries that once made a worker exceed its cap, or ended it."""
+"""Queries that once made a worker exceed its cap, or crashed it."""
 
 from case import Case, listed, noise, repetitive
 
@@ -43,7 +43,7 @@ def string_columns(columns):
 
 CUBE = "SELECT a, b, c, min(s), max(s) FROM t GROUP BY CUBE (a, b, c)"
 SORTED = "SELECT s, count(*) FROM t GROUP BY s ORDER BY s"
-# Nearly every function, each of which brings its own code into memory.
+# This calls nearly every function, each of which brings its own code into memory.
 CALLS = r"""
 abs(x); acos(u); acosh(x+1); asin(u); asinh(x); atan(x); atan2(x, u); atanh(u); cbrt(x); ceil(p); cos(x); cosh(u)
 cot(x+1); degrees(x); exp(u); factorial(n%9); floor(p); gcd(n, 6); isnan(x); lcm(n%99, 6); ln(x+1); log(2, x+1)

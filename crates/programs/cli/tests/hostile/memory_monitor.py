@@ -18,7 +18,7 @@ def descendants(pid):
 
 
 def kib(pid, file, *fields):
-    """The sum of some fields of a file in /proc, or 0 if the process has ended."""
+    """Returns the sum of some fields of a file in /proc, or 0 if the process has ended."""
     try:
         lines = Path(f"/proc/{pid}/{file}").read_text().splitlines()
     except (FileNotFoundError, ProcessLookupError):
@@ -27,14 +27,14 @@ def kib(pid, file, *fields):
 
 
 def family_kib(pid):
-    """The current memory of a process and its descendants. Shared pages and code count once."""
+    """Returns the current memory of a process and its descendants. Shared pages and code count once."""
     family = [pid, *descendants(pid)]
     data = sum(kib(process, "smaps_rollup", "Pss_Anon", "Pss_Shmem") for process in family)
     return data + max(kib(process, "status", "RssFile") for process in family)
 
 
 def allowed_kib(worker, executor):
-    """The memory of both processes if the executor allocated up to its limit, or 0 before it has a limit."""
+    """Returns the memory of both processes if the executor allocated up to its limit, or 0 before it has a limit."""
     try:
         limit = re.search(r"Max data size +(\d+)", Path(f"/proc/{executor}/limits").read_text())
     except (FileNotFoundError, ProcessLookupError):

@@ -22,10 +22,10 @@ import generate
 import known
 from memory_monitor import MemoryMonitor, is_alive
 
-# Far longer than any case takes, even on a loaded machine.
+# This is far longer than any case takes, even on a loaded machine.
 TIMEOUT_S = 300
 DUCKDB_CONFIG = {"threads": 2, "memory_limit": "2GB"}
-# What a job that fails with exit code 1 may say.
+# The messages that are acceptable from a job that fails with exit code 1.
 CAUSES = re.compile(r"cannot compute|too large for the memory cap|memory cap leaves room|overflow|out of range")
 DEFECTS = re.compile(r"panic|crash|internal error|that a task may use", re.IGNORECASE)
 
@@ -43,7 +43,7 @@ class Cluster:
         return subprocess.run(command, capture_output=True, text=True, errors="replace", timeout=TIMEOUT_S)
 
     def memory_retries(self):
-        """How often a task has reached its hard limit so far, and been run again with smaller buffers."""
+        """Counts the tasks that have reached their hard limit and been retried with smaller buffers."""
         return sum(log.read_text().count("a task ran out of memory") for log in (self.folder / "logs").iterdir())
 
     def stop(self):
@@ -52,7 +52,7 @@ class Cluster:
 
 
 def difference_from_duckdb(case, table, output):
-    """Compares the rows as text, since the two give sums and counts different types."""
+    """Compares the rows as text, since the two engines give sums and counts different types."""
     database = duckdb.connect(config=DUCKDB_CONFIG)
     database.execute(f"CREATE VIEW t AS FROM '{table}'")
 

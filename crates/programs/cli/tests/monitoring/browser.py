@@ -65,10 +65,10 @@ class Browser(webdriver.Chrome):
         self.find_element("css selector", "input[type=password]").send_keys(token + "\n")
 
     def console_messages(self):
-        """The console's lines since the last call."""
+        """Returns the console's lines since the last call."""
         return [entry["message"] for entry in self.get_log("browser")]
 
     def requests(self):
-        """The addresses asked for since the last call."""
+        """Returns the URLs requested since the last call."""
         events = (json.loads(entry["message"])["message"] for entry in self.get_log("performance"))
         return [event["params"]["request"]["url"] for event in events if event["method"] == "Network.requestWillBeSent"]

@@ -16,7 +16,7 @@ BEARER = {"Authorization": f"Bearer {TOKEN}"}
 
 
 def fetch(url, headers=BEARER, body=None):
-    """Gives the status, the headers and the text."""
+    """Returns the status, the headers and the text."""
     trust = ssl.create_default_context(cafile=f"{KEYS}/ca.pem") if KEYS else None
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust))
     try:
@@ -27,7 +27,7 @@ def fetch(url, headers=BEARER, body=None):
 
 
 def trips():
-    """A small table whose hottest key is markup."""
+    """A small table whose hottest key contains HTML."""
     (SCRATCH / "trips.csv").write_text("city,fare\n" + "<img src=x onerror=alert(1)>,1\n" * 30 + "Oslo,2\n" * 10)
     return f"--table=trips={SCRATCH}/trips.csv"
 
@@ -43,7 +43,7 @@ def start_rollup(*arguments):
 
 
 def kill_workers(count, leader=False):
-    """Kills followers, or the leader, and gives their ids."""
+    """Kills followers, or the leader, and returns their ids."""
     workers = ask("cluster", "status")["workers"]
     victims = [worker for worker in workers if worker["pid"] and worker["leader"] == leader][:count]
     for worker in victims:

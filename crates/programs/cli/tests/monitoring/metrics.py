@@ -1,4 +1,4 @@
-"""The metrics and the examples in deploy/prometheus, under promtool and a real Prometheus."""
+"""Tests the metrics and the examples in deploy/prometheus with promtool and a real Prometheus."""
 
 import json
 import re

@@ -1,4 +1,4 @@
-"""A bad night, as the page shows it: from signing in to the loss of the majority, and of the gateway."""
+"""Tests what the page shows on a bad night, from signing in to the loss of the majority and then of the gateway."""
 
 import os
 import signal

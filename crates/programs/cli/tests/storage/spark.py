@@ -99,7 +99,7 @@ for zone, stored in itertools.product(["UTC", "Europe/Oslo"], ["INT96", "TIMESTA
             raise AssertionError(f"{stored}: timestamps of an ambiguous calendar were read")
 spark.conf.set("spark.sql.session.timeZone", SETTINGS["spark.sql.session.timeZone"])
 
-# What Spark never writes, and times that functions make, must still come out as something that it reads.
+# Spark must also be able to read results of types that it never writes, and times that functions compute.
 pq.write_table(pa.table({"huge": pa.array([2**64 - 1], pa.uint64()), "nanos": pa.array([1_000_001_999], pa.timestamp("ns"))}), "odd")
 MADE = {
     "huge": ("decimal(20,0)", "18446744073709551615"),

@@ -1,4 +1,4 @@
-"""Commands on a pseudo-terminal. `main.rs` starts each check in a scratch folder, with a cluster running."""
+"""Tests commands on a pseudo-terminal. `main.rs` starts each check in a scratch folder, with a cluster running."""
 
 import contextlib
 import os

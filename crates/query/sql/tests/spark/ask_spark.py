@@ -77,7 +77,7 @@ class Term:
         return re.match(r"\w+", self.type)[0] in names
 
     def at(self, row):
-        """A row's string or number. Any other value is just `...`, since Python's times have a smaller range."""
+        """Returns a row's string or number. Any other value is `...`, since Python's times have a smaller range."""
         if self.is_a("void") or (self.answers is not None and not self.answers[row].is_valid):
             return None
         return self.answers[row].as_py() if self.is_a("string", *KINDS["n"]) else ...

@@ -4,13 +4,13 @@ import { h } from './dom.js';
 import { exclusion, isShortOfDisk } from './workers.js';
 import { clock, count, duration, jobName, number, percent, some } from './format.js';
 
-/** A failure stays at the top of the page for this long, unless a later job has made up for it. */
+/** A failure stays at the top of the page for this long, unless a later job has replaced it. */
 const FAILURE_LASTS_MS = 12 * 3600e3;
 const MAX_SHOWN = 5;
 
 export const isOpen = job => job.state === 'queued' || job.state === 'running';
 
-/** When a job ended or is expected to, and how that stands against its deadline. */
+/** Returns a job's actual or expected end, and compares it with the deadline. */
 export function outlook(job, nowMs) {
   const expected = job.seconds_left == null ? null : nowMs + 1000 * job.seconds_left;
   const endMs = isOpen(job) ? expected : job.submitted_ms + 1000 * job.seconds;
@@ -22,7 +22,7 @@ export function outlook(job, nowMs) {
   return { endMs, isLate, margin };
 }
 
-/** Each is `{level, title, detail, href}`. There is always at least one. */
+/** Returns at least one alert, each as `{level, title, detail, href}`. */
 export function alerts(cluster) {
   if (cluster.isStale) return [outage(cluster)];
   const all = [...lateJobs(cluster), ...failedJobs(cluster), ...tables(cluster), ...workers(cluster)];

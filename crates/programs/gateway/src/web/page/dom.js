@@ -1,11 +1,12 @@
 // Views are functions from data to descriptions of elements, and `patch` makes the document match.
 //
 // A string only ever becomes a text node, so SQL, keys and names need no escaping. Elements are changed in
-// place, so a selection, the focus and a tap under way all survive the next second's data.
+// place, so a selection, the focus and a tap in progress all survive the next update.
 
 const SVG = 'http://www.w3.org/2000/svg';
 
-/** `h('a.big.red', {href}, ...children)`. The attributes may be left out, and empty children are. */
+/** Describes an element, as in `h('a.big.red', {href}, ...children)`. Attributes are optional, and empty
+ * children are dropped. */
 export function h(name, ...rest) {
   const [tag, ...classes] = name.split('.');
   const given = rest[0]?.constructor === Object && !rest[0].tag ? rest.shift() : {};
@@ -42,7 +43,7 @@ function setAttributes(node, attributes) {
   for (const name of Object.keys({ ...before, ...attributes })) {
     const value = attributes[name];
     if (value === before[name]) continue;
-    // The page's policy forbids the attribute, but not the property.
+    // The Content Security Policy forbids the `style` attribute, but allows the property.
     if (name === 'style') node.style.cssText = value ?? '';
     else if (value == null) node.removeAttribute(name);
     else node.setAttribute(name, value);
@@ -50,7 +51,7 @@ function setAttributes(node, attributes) {
   node.lastAttributes = attributes;
 }
 
-/** A share of some length, for a style. */
+/** Formats a fraction as a CSS percentage. */
 export const along = share => `${(100 * Math.min(1, Math.max(0, share || 0))).toFixed(2)}%`;
 
 export const card = (name, title, aside, ...body) =>
@@ -58,10 +59,10 @@ export const card = (name, title, aside, ...body) =>
 
 export const meter = share => h('span.meter', h('i', { style: `width: ${along(share)}` }));
 
-/** A list of `[name, value, remark]`. */
+/** Renders a list of figures, each given as `[name, value, remark]`. */
 export const facts = (name, rows) => h(`dl.${name}`, rows.filter(Boolean).map(([term, value, remark]) =>
   h('div', h('dt', term), h('dd', value, remark && h('small', remark)))));
 
-/** Buttons of which one is chosen. `main.js` keeps the choice under `name`. */
+/** Renders a group of buttons, of which one is selected. `main.js` keeps the choice under `name`. */
 export const tabs = (name, options, chosen) => h('div.tabs', options.map(option =>
   h('button', { 'data-choice': name, value: option, 'aria-pressed': option === chosen }, option)));

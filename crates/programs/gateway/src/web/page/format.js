@@ -7,7 +7,7 @@ export const count = (value, one, many = `${one}s`) => `${number(value)} ${value
 const SHORT = new Intl.NumberFormat('en-US', { notation: 'compact', maximumSignificantDigits: 3 });
 export const roughly = value => (value < 1e5 ? number(value) : SHORT.format(value));
 
-/** Rounded down, so that nothing unfinished shows as 100%. */
+/** Rounds down, so that nothing unfinished shows as 100%. */
 export const percent = share => `${Math.floor(100 * share)}%`;
 
 export function bytes(value) {
@@ -29,7 +29,7 @@ export function duration(seconds) {
   return whole < 172800 ? pair('h', 3600, 'min', 60) : pair('d', 86400, 'h', 3600);
 }
 
-/** In the reader's own time zone, with the day if that is not plain. */
+/** Formats a time in the browser's zone, and adds the date if the time is far from now. */
 export function clock(ms, nowMs) {
   const day = Math.abs(nowMs - ms) > 12 * 3600e3 ? { day: 'numeric', month: 'short' } : { second: '2-digit' };
   return new Date(ms).toLocaleString('en-GB', { hour: '2-digit', minute: '2-digit', ...day });

@@ -28,7 +28,7 @@ export function stateBadge({ state, error }) {
   return h('span.badge', { class: word }, word);
 }
 
-/** A forecast from old figures would mislead, so a stale page makes none. */
+/** A stale page shows no forecast, because one from old figures would mislead. */
 const forecast = (job, { isStale, now_ms }) => outlook(isStale ? { ...job, seconds_left: null } : job, now_ms);
 
 export function headline(job, cluster) {
@@ -41,7 +41,7 @@ export function headline(job, cluster) {
       h('span', left, left && margin && ' · ', margin && h('b', { class: isLate ? 'bad' : 'good' }, margin))));
 }
 
-/** The time so far, the time still needed and the deadline, on one scale. */
+/** Draws the elapsed time, the estimated remaining time and the deadline on one scale. */
 export function deadlineBar(job, cluster) {
   const { now_ms: now } = cluster;
   if (!isOpen(job) && job.due_ms == null) return null;

@@ -19,7 +19,7 @@ let report = null;
 let isPolling = false;
 /** The start of the current run of unanswered polls. */
 let pollingSince = null;
-/** What the reader has picked, by the `data-choice` of the button. */
+/** The user's selections, keyed by each button's `data-choice`. */
 const choices = {};
 
 const jobId = () => location.hash.match(/^#job\/(\w+)$/)?.[1];
@@ -27,7 +27,7 @@ const findJob = ({ open, ended }) => [...open, ...ended].find(job => job.id === 
 
 async function get(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  // The session is over, and the same address now shows the form.
+  // The session has expired, so reloading shows the sign-in form.
   if (response.status === 401) location.reload();
   if (!response.ok) throw new Error(`${path}: ${response.status}`);
   return response.json();
@@ -79,14 +79,14 @@ function draw() {
 function choose(button) {
   if (!button || choices[button.dataset.choice] === button.value) return;
   choices[button.dataset.choice] = button.value;
-  // Another scale has another worker at its top.
+  // Clear the selected worker, because another metric ranks a different worker first.
   if (button.dataset.choice === 'map') delete choices.worker;
   draw();
 }
 
 addEventListener('click', event => choose(event.target.closest('[data-choice]')));
 addEventListener('mousemove', event => choose(event.target.closest?.('button.worker')));
-// The map is one stop for the Tab key, not a thousand. The arrows move within it.
+// The whole map is a single Tab stop, and the arrow keys move between its workers.
 addEventListener('keydown', ({ target, key }) => {
   const next = target.matches('button.worker') && { ArrowLeft: target.previousSibling, ArrowRight: target.nextSibling }[key];
   if (!next) return;

@@ -1,4 +1,4 @@
-// The front page: jobs under way, the workers, the jobs that have ended, and the tables.
+// The front page: the open jobs, the workers, the jobs that have ended, and the tables.
 
 import { card, h, meter, tabs } from './dom.js';
 import { headline, deadlineBar, stateBadge } from './job.js';
@@ -7,7 +7,7 @@ import { isOpen, outlook } from './alerts.js';
 import { workerMap } from './workers.js';
 import { bytes, clock, count, duration, jobName, number, roughly } from './format.js';
 
-/** More open jobs than this are rows of the list. */
+/** Open jobs beyond this number are shown as rows of the list. */
 const MAX_CARDS = 3;
 const FIRST_ROWS = 8;
 const FILTERS = { All: () => true, Saves: job => job.table, Failed: job => job.state === 'failed' };

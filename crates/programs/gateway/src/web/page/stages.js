@@ -1,4 +1,4 @@
-// A job's stages as one picture: a row each, with the tree of its exchanges beside its timeline.
+// Draws a job's stages, one in each row, with a diagram of the exchanges beside a timeline.
 //
 // The tree is simplified. A row has at most a dozen dots, but they are joined by the rule that joins the real
 // tasks: a task reads one part of the hash space, from one batch of the tasks above. So a direct shuffle, a
@@ -32,7 +32,7 @@ function exchanges(all) {
   });
 }
 
-/** How many batches and parts to draw of each stage, and the same of the row that it reads. */
+/** Chooses how many batches and parts to draw for each stage, and for the row that it reads. */
 function model(all) {
   let above = null;
   return all.map((stage, at) => {
@@ -44,7 +44,7 @@ function model(all) {
       row = { parts, batches: Math.max(1, Math.min(Math.floor(dots / parts), Math.ceil(above.batches / 2))) };
     }
     const reads = above;
-    // The next exchange hashes anew, so each task that feeds it holds some of every range.
+    // The next exchange uses a new hash, so each task that feeds it holds some of every range.
     above = isMerge(stage) ? row : { batches: dots, parts: 1 };
     return { ...row, reads };
   });

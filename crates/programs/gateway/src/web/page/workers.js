@@ -1,17 +1,17 @@
-// The map of workers: one square each, always in the same place, coloured by one figure at a time.
+// Draws the map of workers. Each worker is a square in a fixed place, coloured by the selected metric.
 
 import { along, card, facts, h, meter, tabs } from './dom.js';
 import { bytes, count, duration, number, percent } from './format.js';
 
 const HEALTHS = ['up', 'joining', 'draining', 'excluded', 'slow', 'silent', 'down'];
-/** Up to this many, a square is large enough for its worker's name. */
+/** With up to this many workers, a square is large enough for its worker's name. */
 const MAX_NAMED = 40;
 
 const isMeasured = worker => worker.rss_bytes > 0;
 const diskUsed = worker => 1 - worker.free_disk_bytes / (worker.disk_bytes || 1);
 export const isShortOfDisk = worker => isMeasured(worker) && diskUsed(worker) > 0.9;
 
-/** Each gives a worker's share from 0 to 1, and says when that is too much. */
+/** Each metric gives a worker's value from 0 to 1, and may say when to show a warning. */
 const SCALES = {
   Memory: { share: it => it.rss_bytes / it.memory_bytes, alarming: it => it.rss_bytes > 0.95 * it.memory_bytes, of: 'of its cap' },
   Disk: { share: diskUsed, alarming: isShortOfDisk, of: 'full' },
