@@ -3,8 +3,9 @@
 //! Map tasks run where their input is, so a worker with no replicas leaves its share of the map to the others.
 //! That is the state of a worker that is new, that has lost its disk, or that came back after repair had replaced it.
 //!
-//! A replica moves only if the file has another holder in one of the target's copysets, and first if it has two.
-//! A worker that comes back so gets its own files again, and the copysets that repair added disappear.
+//! A replica moves first if the file's other holders are in one of the target's copysets. A worker that comes back so
+//! gets its own files again, and the copysets that repair added disappear. Each new copyset is one more way to lose a
+//! file, so other replicas move only if the target would otherwise remain underloaded.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -129,9 +130,7 @@ impl<'a> TableLoad<'a> {
                 let nearest = copysets.iter().max_by_key(|partners| shared(file, partners))?;
                 Some((FileRef { version: self.version, position }, file, &nearest[..]))
             })
-            .filter(|&(at, file, partners)| {
-                shared(file, partners) > 0 && !file.is_held_by(target) && is_free(at, file)
-            })
+            .filter(|&(at, file, _)| !file.is_held_by(target) && is_free(at, file))
             .collect();
         let is_on_a_copyset = |file: &TableFile| {
             let sets = file.holders().take(1).flat_map(|first| placement.partners(first));
@@ -143,10 +142,16 @@ impl<'a> TableLoad<'a> {
 
         // Half of the free disk is left for runs.
         let mut room = session.resources.free_disk.0 / 2;
-        let mut moves = Vec::new();
-        for (at, file, partners) in candidates {
-            if moves.len() == limit || self.bytes[&target] >= self.mean {
+        let mut moves: Vec<ReplicaMove> = Vec::new();
+        let suited = candidates.iter().filter(|(_, file, partners)| shared(file, partners) > 0);
+        let suited = suited.map(|&(at, file, partners)| (at, file, partners, 100));
+        let any = candidates.iter().map(|&(at, file, _)| (at, file, &[][..], UNDERLOADED_PERCENT));
+        for (at, file, partners, goal_percent) in suited.chain(any) {
+            if moves.len() == limit || 100 * self.bytes[&target] >= goal_percent * self.mean {
                 break;
+            }
+            if moves.iter().any(|it| it.file == at) {
+                continue;
             }
             if let Some(from) = self.donor(file, target, partners).filter(|_| file.size.0 <= room) {
                 self.bytes.entry(from).and_modify(|held| *held -= file.size.0);

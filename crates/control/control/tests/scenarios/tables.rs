@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidewater_control::ControlEvent;
 use tidewater_control::protocol::{ClientReply, ClientRequest, LEASE_DURATION};
-use tidewater_types::{JobId, SaveMode};
+use tidewater_types::{JobId, SaveMode, TableManifest};
 
 use crate::client::{READER, plan};
 use crate::cluster::{SECOND, TestCluster};
@@ -323,7 +323,15 @@ fn concurrent_inserts_all_count_across_an_election() {
     let inserted: u64 = jobs.iter().map(|&job| cluster.finish(job).output.rows).sum();
     cluster.run_for(2 * LEASE_DURATION);
     let (_, table) = cluster.open("totals").unwrap();
-    assert!(inserted > 0 && table.files.starts_with(&first.files) && cluster.is_fully_replicated(&table));
+    // Rebalancing may have changed the holders by now.
+    let contents = |table: &TableManifest| -> Vec<_> {
+        table.files.iter().map(|it| (it.id, it.size, it.rows)).collect()
+    };
+    assert!(
+        inserted > 0
+            && contents(&table).starts_with(&contents(&first))
+            && cluster.is_fully_replicated(&table)
+    );
     assert_eq!(table.rows(), first.rows() + inserted);
 }
 
@@ -342,4 +350,22 @@ fn a_save_whose_table_has_changed_since_it_was_accepted_fails_and_leaves_nothing
     }
     cluster.run_until(3 * LEASE_DURATION, |cluster| cluster.files() == 6);
     assert_eq!(cluster.open("totals").unwrap().1, latest);
+}
+
+#[test]
+fn a_worker_that_returns_is_filled_even_if_no_file_suits_its_copysets() {
+    for (workers, index) in (4..7).flat_map(|workers| (0..workers).map(move |index| (workers, index))) {
+        let mut cluster = TestCluster::new(workers);
+        let table = cluster.put("scans", 60);
+        cluster.add();
+        cluster.run_for(10 * SECOND);
+        cluster.crash(index);
+        cluster.run_until(40 * SECOND, |cluster| cluster.is_fully_replicated(&table));
+        cluster.run_for(2 * SECOND);
+        cluster.restart(index);
+        cluster.run_for(15 * SECOND);
+        let fewest = (0..=workers).map(|index| replicas_on(&cluster, index)).min().unwrap();
+        let mean = 180 / (workers + 1);
+        assert!(10 * fewest >= 6 * mean, "{fewest} replicas, where the mean is {mean}");
+    }
 }
