@@ -90,6 +90,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [One binary, linked at a fixed address](fixed-address-binary.md) | It saves each worker 5 MiB | `a1a7109` |
 | [Position independence and resident code](position-independence.md) | The fixed address and the unmapping of code stay, but only for small workers | |
 | [Resident code that depended on how the binary was installed](large-folios.md) | Cut the program into mappings of 64 KiB, so that a page fault cannot map a whole folio | |
+| [Why a busy leader exceeded its cap](reply-memory.md) | Requests take turns, so that one step builds few large replies | |
 
 ## Reading input
 

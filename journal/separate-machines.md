@@ -79,7 +79,7 @@ the machines could be had only once. **The measurement was flawed, as described 
 The script that drove the nights had all 200 machines list the tables every 3 s, and it ran out of time before it had checked every answer. Listing the tables looked up a session for each of 42,000 replicas, on the
 leader's control thread. In the first night the leader could hardly hand out tasks, so the map took 25 s with the cores 15% busy. It was then called slow, and handed its leadership on.
 It also **peaked at 81.5 MiB, over its cap.** On one machine, 200 clients that listed the tables at once unseated the leader of 800 workers. `de8b93ad` makes the listing cheap: 600 such requests then
-take 1.7 s, with the leader at 29 MiB. Why a busy control thread lets memory grow was not traced.
+take 1.7 s, with the leader at 29 MiB. [The memory went to replies](reply-memory.md), and that is fixed too.
 
 `120d17b` ran under the same load, and was far slower than before on fewer rows. So **the ratio of 0.44 between the two columns is not evidence.** Against its earlier worst night, scaled to these rows, the ratio is about 0.9.
 

@@ -107,15 +107,23 @@ impl ControlPlane {
         self.drain_log_events();
     }
 
+    /// Returns the next action. `None` ends a *step*.
     pub fn poll_action(&mut self) -> Option<ControlAction> {
         if self.cx.actions.is_empty() {
             self.run_until_idle();
         }
-        self.cx.actions.pop_front()
+        let action = self.cx.actions.pop_front();
+        if let (None, Some(leader)) = (&action, &mut self.leader) {
+            leader.end_step();
+        }
+        action
     }
 
-    /// Returns when [`ControlEvent::Timeout`] is next due.
+    /// Returns when [`ControlEvent::Timeout`] is next due. That is at once if the last step left requests to serve.
     pub fn poll_timeout(&self) -> Duration {
+        if self.leader.as_ref().is_some_and(Leader::has_requests_to_serve) {
+            return self.cx.now;
+        }
         self.next_tick.min(self.cx.consensus.poll_timeout())
     }
 

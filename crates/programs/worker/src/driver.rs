@@ -107,6 +107,11 @@ impl Driver {
                 }
             }
             let due = self.started + self.control.poll_timeout();
+            if due <= Instant::now() {
+                // The connections' tasks must encode this step's replies before the next step builds more.
+                tokio::task::yield_now().await;
+                continue;
+            }
             if due != timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(due);
             }

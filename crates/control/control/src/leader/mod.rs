@@ -123,9 +123,17 @@ impl Leader {
     }
 
     pub fn handle_request(&mut self, cx: &mut ControlContext, call_id: CallId, request: ClientRequest) {
-        let is_syncing = self.sync_deadline.is_some();
-        let (waiting, mut handler) = self.clients();
-        waiting.add(cx, &mut handler, call_id, request, is_syncing);
+        self.waiting.add(cx, call_id, request);
+    }
+
+    /// Whether requests wait for the next step.
+    pub fn has_requests_to_serve(&self) -> bool {
+        self.waiting.has_backlog()
+    }
+
+    /// Call this once the driver has taken all the actions of a step.
+    pub fn end_step(&mut self) {
+        self.waiting.end_step();
     }
 
     /// Answers the requests that waited for the log entry at `version`.
@@ -151,8 +159,7 @@ impl Leader {
             CatalogChange::JobEnded(id) => {
                 reports::log_end(&cx.catalog, *id);
                 self.jobs.ended(cx, &self.sessions, *id);
-                let (waiting, mut handler) = self.clients();
-                waiting.job_ended(cx, &mut handler, *id);
+                self.waiting.job_ended(cx, *id);
                 self.repair.mark_dirty();
             }
             CatalogChange::Draining(worker) => {
@@ -186,8 +193,7 @@ impl Leader {
                     .send(worker, WorkerCommand::CurrentVersion { query_id, version: cx.catalog.version });
             }
         }
-        let (waiting, mut handler) = self.clients();
-        waiting.answer_reads(cx, &mut handler, read);
+        self.waiting.confirm_reads(cx, read);
     }
 
     pub fn tick(&mut self, cx: &mut ControlContext, elapsed: Duration) {
@@ -240,10 +246,10 @@ impl Leader {
             // job.
             self.jobs.tick(cx, &self.sessions);
             self.jobs.advance(cx, &mut self.sessions);
-            let (waiting, mut handler) = self.clients();
-            waiting.serve_deferred(cx, &mut handler);
         }
         if self.sync_deadline.is_none() {
+            let (waiting, mut handler) = self.clients();
+            waiting.serve_turns(cx, &mut handler);
             self.jobs.advance(cx, &mut self.sessions);
             let (waiting, mut handler) = self.clients();
             waiting.publish_uploads(cx, &mut handler);

@@ -41,7 +41,11 @@ pub(super) enum RequestAction {
 }
 
 pub(super) enum WaitFor {
-    Sync(Box<ClientRequest>),
+    /// Waits for older requests to be served, and for the end of a new leader's sync.
+    Turn {
+        request: Box<ClientRequest>,
+        is_confirmed: bool,
+    },
     Confirmation(ReadId, Box<ClientRequest>),
     /// Waits for a log entry. `submits` is the job that the entry submits, if any. `then` is a request to
     /// serve next, in place of replying [`ClientReply::Done`].

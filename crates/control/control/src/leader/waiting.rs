@@ -1,6 +1,10 @@
-//! Client requests that cannot be answered yet. Each waits for one condition, and has a deadline.
+//! Client requests that have not been answered yet. Each waits for one condition, and has a deadline.
+//!
+//! A reply may list every worker, or every file of a table, and hundreds of clients may ask at once. Building all
+//! those replies together would take more memory than a small worker has, and would delay its heartbeats. So requests
+//! take turns, oldest first, and one step of the control plane serves only a few large ones. The driver sends their
+//! replies and reads its peers' messages before the next step.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_consensus::ReadId;
@@ -16,39 +20,61 @@ use crate::protocol::{CatalogVersion, ClientReply, ClientRequest, WATCH_TIMEOUT}
 /// After this long, the client is told to try again.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_WAITING: usize = 1024;
+/// A step serves no further request once its replies have listed this many workers, jobs or files.
+const MAX_LISTED_IN_STEP: usize = 2048;
 
-/// The requests that have not been answered, each with its deadline.
 #[derive(Default)]
-pub(super) struct PendingRequests(BTreeMap<CallId, (WaitFor, Duration)>);
+pub(super) struct PendingRequests {
+    /// Oldest first.
+    waits: Vec<PendingRequest>,
+    listed_in_step: usize,
+    /// Whether the latest step left requests that wait only for their turn.
+    has_backlog: bool,
+}
+
+struct PendingRequest {
+    call_id: CallId,
+    wait: WaitFor,
+    deadline: Duration,
+}
 
 impl PendingRequests {
     fn take(&mut self, mut chosen: impl FnMut(&mut WaitFor, Duration) -> bool) -> Vec<(CallId, WaitFor)> {
-        let taken = self.0.extract_if(.., |_, (wait, deadline)| chosen(wait, *deadline));
-        taken.map(|(call_id, (wait, _))| (call_id, wait)).collect()
+        let taken = self.waits.extract_if(.., |it| chosen(&mut it.wait, it.deadline));
+        taken.map(|it| (it.call_id, it.wait)).collect()
     }
 
     fn is_submitting(&self, id: JobId) -> bool {
-        self.0
-            .values()
-            .any(|(wait, _)| matches!(wait, WaitFor::Entry { submits, .. } if *submits == Some(id)))
+        self.waits.iter().any(|it| matches!(it.wait, WaitFor::Entry { submits, .. } if submits == Some(id)))
     }
 
-    /// Serves a new request, or holds it if the leader's sync has not ended.
-    pub fn add(
-        &mut self,
-        cx: &mut ControlContext,
-        handler: &mut RequestHandler,
-        call_id: CallId,
-        request: ClientRequest,
-        is_syncing: bool,
-    ) {
-        if self.0.len() >= MAX_WAITING {
+    pub fn add(&mut self, cx: &mut ControlContext, call_id: CallId, request: ClientRequest) {
+        if self.waits.len() >= MAX_WAITING {
             cx.redirect(call_id);
-        } else if is_syncing {
-            self.wait(cx, call_id, WaitFor::Sync(Box::new(request)));
         } else {
-            self.serve(cx, handler, call_id, request, false);
+            self.wait(cx, call_id, WaitFor::Turn { request: Box::new(request), is_confirmed: false });
         }
+    }
+
+    /// Serves the requests that wait for their turn, until this step has done enough.
+    pub fn serve_turns(&mut self, cx: &mut ControlContext, handler: &mut RequestHandler) {
+        let is_ready = |it: &PendingRequest| matches!(it.wait, WaitFor::Turn { .. });
+        while self.listed_in_step < MAX_LISTED_IN_STEP
+            && let Some(oldest) = self.waits.iter().position(is_ready)
+            && let PendingRequest { call_id, wait: WaitFor::Turn { request, is_confirmed }, .. } =
+                self.waits.remove(oldest)
+        {
+            self.serve(cx, handler, call_id, *request, is_confirmed);
+        }
+        self.has_backlog = self.waits.iter().any(is_ready);
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.has_backlog
+    }
+
+    pub fn end_step(&mut self) {
+        self.listed_in_step = 0;
     }
 
     pub fn applied(
@@ -62,8 +88,14 @@ impl PendingRequests {
             self.take(|wait, _| matches!(wait, WaitFor::Entry { at, .. } if *at == version))
         {
             match wait {
-                WaitFor::Entry { then: Some(request), .. } if reply == ClientReply::Done => {
+                // A submission does not wait for a turn, because `is_submitting` must hold between its chunks.
+                WaitFor::Entry { then: Some(request), submits: Some(_), .. }
+                    if reply == ClientReply::Done =>
+                {
                     self.serve(cx, handler, call_id, *request, true)
+                }
+                WaitFor::Entry { then: Some(request), .. } if reply == ClientReply::Done => {
+                    self.wait(cx, call_id, WaitFor::Turn { request, is_confirmed: true })
                 }
                 _ => cx.reply(call_id, reply.clone()),
             }
@@ -71,32 +103,25 @@ impl PendingRequests {
     }
 
     pub fn redirect_all(self, cx: &mut ControlContext) {
-        self.0.into_keys().for_each(|call_id| cx.redirect(call_id));
+        self.waits.into_iter().for_each(|it| cx.redirect(it.call_id));
     }
 
-    pub fn serve_deferred(&mut self, cx: &mut ControlContext, handler: &mut RequestHandler) {
-        for (call_id, wait) in self.take(|wait, _| matches!(wait, WaitFor::Sync(_))) {
-            if let WaitFor::Sync(request) = wait {
-                self.serve(cx, handler, call_id, *request, false);
-            }
-        }
-    }
-
-    pub fn answer_reads(&mut self, cx: &mut ControlContext, handler: &mut RequestHandler, read: ReadId) {
+    pub fn confirm_reads(&mut self, cx: &ControlContext, read: ReadId) {
         for (call_id, wait) in
             self.take(|wait, _| matches!(wait, WaitFor::Confirmation(it, _) if *it <= read))
         {
             if let WaitFor::Confirmation(_, request) = wait {
-                self.serve(cx, handler, call_id, *request, true);
+                self.wait(cx, call_id, WaitFor::Turn { request, is_confirmed: true });
             }
         }
     }
 
-    pub fn job_ended(&mut self, cx: &mut ControlContext, handler: &mut RequestHandler, id: JobId) {
+    pub fn job_ended(&mut self, cx: &ControlContext, id: JobId) {
         for (call_id, _) in
             self.take(|wait, _| matches!(wait, WaitFor::Watching(it) | WaitFor::JobEnd(it) if *it == id))
         {
-            self.serve(cx, handler, call_id, ClientRequest::Job(id), false);
+            let request = Box::new(ClientRequest::Job(id));
+            self.wait(cx, call_id, WaitFor::Turn { request, is_confirmed: false });
         }
     }
 
@@ -163,7 +188,7 @@ impl PendingRequests {
         // Deadlines are checked once per tick, so a watch expires one tick before it must be answered.
         let timeout =
             if matches!(wait, WaitFor::Watching(_)) { WATCH_TIMEOUT - crate::TICK } else { REQUEST_TIMEOUT };
-        self.0.insert(call_id, (wait, cx.uptime + timeout));
+        self.waits.push(PendingRequest { call_id, wait, deadline: cx.uptime + timeout });
     }
 
     fn serve(
@@ -174,10 +199,13 @@ impl PendingRequests {
         request: ClientRequest,
         is_confirmed: bool,
     ) {
-        match handler
+        let action = handler
             .handle(cx, &request, |id| self.is_submitting(id))
-            .unwrap_or_else(|failure| RequestAction::IfCurrent(ClientReply::Refused(failure)))
-        {
+            .unwrap_or_else(|failure| RequestAction::IfCurrent(ClientReply::Refused(failure)));
+        if let RequestAction::Reply(reply) | RequestAction::IfCurrent(reply) = &action {
+            self.listed_in_step += listed_items(reply);
+        }
+        match action {
             RequestAction::IfCurrent(_) if !is_confirmed => match cx.confirm() {
                 Some(read) => self.wait(cx, call_id, WaitFor::Confirmation(read, Box::new(request))),
                 None => cx.redirect(call_id),
@@ -192,5 +220,22 @@ impl PendingRequests {
             RequestAction::Wait(wait) => self.wait(cx, call_id, wait),
             RequestAction::Busy => cx.redirect(call_id),
         }
+    }
+}
+
+/// Returns the number of items that the leader visited to build a reply.
+fn listed_items(reply: &ClientReply) -> usize {
+    match reply {
+        ClientReply::Cluster(status) => status.workers.len(),
+        ClientReply::Job(report) => report.workers.len(),
+        ClientReply::Jobs(jobs) => jobs.len(),
+        ClientReply::Tables(tables) => tables.iter().map(|table| 1 + table.files as usize).sum(),
+        ClientReply::Opened { manifest, .. } => manifest.files.len(),
+        ClientReply::Copysets(copysets) => copysets.len(),
+        ClientReply::NotLeader { .. }
+        | ClientReply::Refused(_)
+        | ClientReply::NotFound
+        | ClientReply::Done
+        | ClientReply::SaveConfirmed(_) => 0,
     }
 }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tidewater_control::protocol::{ClientReply, ClientRequest, JobSubmission, LEASE_DURATION};
+use tidewater_control::protocol::{ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, ReadTarget};
 use tidewater_types::{ByteCount, FileLocation, InputFile, SaveMode};
 
-use crate::client::plan;
+use crate::client::{READER, plan};
 use crate::cluster::{MS, SECOND, TestCluster};
 
 /// The time per byte at 100 MB/s.
@@ -93,4 +93,21 @@ fn a_plan_that_only_partly_arrived_gives_its_room_back() {
     assert!(matches!(cluster.request(request.clone()), ClientReply::Refused(_)));
     cluster.run_for(LEASE_DURATION + SECOND);
     assert_eq!(cluster.request(request), ClientReply::Done);
+}
+
+#[test]
+fn long_replies_are_built_one_step_at_a_time() {
+    let mut cluster = TestCluster::new(5);
+    cluster.put("scans", 4000);
+    let leader = cluster.leader().unwrap();
+    let open = ClientRequest::Open { what: ReadTarget::Table("scans".into()), reader: READER };
+    let calls: Vec<_> = (0..200).map(|_| cluster.send_request(leader, open.clone())).collect();
+    let mut answered = 0;
+    cluster.run_until(SECOND, |cluster| {
+        let now = calls.iter().filter(|call| cluster.replies.contains_key(call)).count();
+        assert!(now <= answered + 1, "one step built {} replies", now - answered);
+        answered = now;
+        answered == calls.len()
+    });
+    assert!(calls.iter().all(|call| matches!(cluster.replies[call], ClientReply::Opened { .. })));
 }

@@ -4,7 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use rand::prelude::*;
-use tidewater_control::protocol::{ClientReply, ClientRequest};
+use tidewater_control::protocol::{
+    ClientReply, ClientRequest, MAX_MESSAGE_BYTES, ReadTarget, ReaderId, UploadRequest,
+};
 use tidewater_rpc::{Connection, Credentials, Dialer, NetErrorKind, PeerIdentity, Service};
 use tidewater_types::{ByteCount, FileId, JobId, SaveMode, StoredFile, TableManifest, WorkerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -149,4 +151,55 @@ fn a_flooded_leader_finishes_its_jobs_within_its_cap() {
         println!("{} peaked at {peak:.1} MiB{}", worker.id, if worker.leader { ", and led" } else { "" });
         assert!(peak <= 64.0);
     }
+}
+
+/// Publishes a table `t` of 12,000 files. They are never stored, since only their list is read.
+async fn publish_long_table(leader: &mut Connection) {
+    let mut ask = async |request: &ClientRequest| {
+        leader.send_message(request).await.unwrap();
+        leader.receive_message::<ClientReply>(MAX_MESSAGE_BYTES).await.unwrap()
+    };
+    let ClientReply::Cluster(status) = ask(&ClientRequest::Cluster).await else { panic!() };
+    let id = JobId(1);
+    let size = ByteCount(1);
+    let upload = UploadRequest { id, as_of: status.as_of, replicas: 3, size, first_file: 0, files: 1 };
+    let ClientReply::Copysets(copysets) = ask(&ClientRequest::Upload(upload)).await else { panic!() };
+    let file = |id| StoredFile { id: FileId(id), size, rows: 1, holders: copysets[0].clone() };
+    let manifest = TableManifest { schema: Default::default(), files: (1..=12_000).map(file).collect() };
+    let publish = ClientRequest::Publish { id, name: Some("t".into()), manifest, mode: SaveMode::Replace };
+    assert_eq!(ask(&publish).await, ClientReply::Done);
+}
+
+/// Each reply lists every file, and takes over a megabyte until it is encoded.
+#[test]
+fn many_clients_that_open_a_long_table_at_once_leave_the_leader_within_its_cap() {
+    let cluster = Cluster::start(3);
+    let leader = cluster.leader();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let connect = async || {
+            let dialer = Dialer::new(PeerIdentity::UNKNOWN, None);
+            dialer.connect_to(&leader.address, Service::Client).await.unwrap()
+        };
+        publish_long_table(&mut connect().await).await;
+        let mut connections = Vec::new();
+        for _ in 0..200 {
+            connections.push(connect().await);
+        }
+        for (reader, connection) in (0..).zip(&mut connections) {
+            let open = ClientRequest::Open { what: ReadTarget::Table("t".into()), reader: ReaderId(reader) };
+            connection.send_message(&open).await.unwrap();
+        }
+        let mut opened = 0;
+        for connection in &mut connections {
+            // The leader closes a connection whose reply it has no room for, and a real client then retries.
+            opened += u32::from(matches!(
+                connection.receive_message(MAX_MESSAGE_BYTES).await,
+                Ok(ClientReply::Opened { .. })
+            ));
+        }
+        assert!(opened > 0);
+    });
+    let peak = peak_mib(leader.pid.unwrap());
+    println!("the leader peaked at {peak:.1} MiB");
+    assert!(peak <= 64.0);
 }
