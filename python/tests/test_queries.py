@@ -96,12 +96,12 @@ def test_a_cluster_of_another_version_is_refused():
     def answer(server):
         peer, _ = server.accept()
         with peer:
-            peer.sendall(b"TIDEWR" + (999).to_bytes(2, "little") + bytes(1))
+            peer.sendall(b"TIDEWR" + bytes([200, 200]) + bytes(1))
             while peer.recv(1024):
                 pass
 
     with socket.create_server(("127.0.0.1", 0)) as server:
         threading.Thread(target=answer, args=[server], daemon=True).start()
-        with pytest.raises(tw.IncompatibleClusterError, match="version 999") as raised:
+        with pytest.raises(tw.IncompatibleClusterError, match="version 200") as raised:
             tw.connect("%s:%d" % server.getsockname())
     assert not raised.value.retryable

@@ -7,6 +7,7 @@ use tidewater_control::protocol::{
     CatalogVersion, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest,
 };
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
+use tidewater_types::format::{self, FormatVersion, decode_untrusted};
 use tidewater_types::*;
 
 use crate::encode;
@@ -60,7 +61,7 @@ impl Cluster {
     fn perform(&mut self, at: usize, action: ControlAction) -> Option<(usize, ControlEvent)> {
         match action {
             ControlAction::Send { to, message } => {
-                self.frames.push(message.encode().concat());
+                self.frames.push(frame_of(&message));
                 Some((to.parse().ok()?, ControlEvent::Message(message)))
             }
             ControlAction::Reply { reply, .. } => {
@@ -179,14 +180,17 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
     })
 }
 
+fn frame_of(message: &ControlMessage) -> Vec<u8> {
+    message.encode(FormatVersion::NEWEST).expect("the newest version holds any message").concat()
+}
+
 /// Checks that any message that decodes is encoded to stable bytes.
 pub fn decode(frame: &[u8]) {
-    if let Some(message) = ControlMessage::decode(frame.to_vec().into()) {
-        let again = message.encode().concat();
-        assert_eq!(ControlMessage::decode(again.clone().into()).map(|it| it.encode().concat()), Some(again));
+    if let Ok(message) = ControlMessage::decode(frame.to_vec().into()) {
+        let again = frame_of(&message);
+        assert_eq!(ControlMessage::decode(again.clone().into()).map(|it| frame_of(&it)), Ok(again));
     }
-    let _ =
-        (decode_untrusted::<ClientRequest>(frame, MEMORY_CAP), postcard::from_bytes::<ClientReply>(frame));
+    let _ = (decode_untrusted::<ClientRequest>(frame, MEMORY_CAP), format::decode::<ClientReply>(frame));
 }
 
 /// One frame of each size.

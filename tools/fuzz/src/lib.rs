@@ -47,7 +47,7 @@ pub fn mutate(valid: &[u8], random: &mut impl Rng) -> Vec<u8> {
             3 => vec![byte.wrapping_sub(1)],
             4 => vec![random.random_range(0..8)],
             5 => vec![byte; random.random_range(0..3)],
-            _ => encode(NUMBERS.choose(random).expect("there are some")),
+            _ => postcard::to_stdvec(NUMBERS.choose(random).expect("there are some")).expect("plain data"),
         };
         bytes.splice(at..=at, replacement);
     }
@@ -55,5 +55,5 @@ pub fn mutate(valid: &[u8], random: &mut impl Rng) -> Vec<u8> {
 }
 
 fn encode(value: &impl serde::Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("plain data")
+    tidewater_types::format::encode_oldest(value)
 }

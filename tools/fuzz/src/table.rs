@@ -41,7 +41,7 @@ pub fn manifests() -> Vec<Vec<u8>> {
 
 /// One client publishes a manifest and others decode it, including the gateway, so its bytes are not trusted.
 pub fn open(input: &[u8]) {
-    let Ok(manifest) = postcard::from_bytes::<TableManifest>(input) else { return };
+    let Ok(manifest) = tidewater_types::format::decode::<TableManifest>(input) else { return };
     let _ = (manifest.rows(), manifest.size());
     if let Ok(schema) = decode_schema(&manifest.schema) {
         encode_schema(&schema);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use tidewater_types::format::FormatVersion;
 
 /// The longest delay of a message.
 pub const MAX_DELAY_MS: u64 = 12_000;
@@ -47,6 +48,9 @@ impl Network {
 /// A frame's first byte says whether it belongs to consensus.
 pub fn forge_acknowledgement(frame: &Bytes, forged_sender: usize) -> Option<Bytes> {
     let message = tidewater_consensus::ConsensusMessage::decode(frame.slice(1..)).ok()?;
-    let parts = message.forge_acknowledgement(forged_sender.to_string())?.encode();
+    let parts = message
+        .forge_acknowledgement(forged_sender.to_string())?
+        .encode(FormatVersion::NEWEST)
+        .expect("the newest version holds any message");
     Some([&frame[..1], &parts.concat()].concat().into())
 }

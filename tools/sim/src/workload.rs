@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use rand::rngs::SmallRng;
+use tidewater_types::format::encode_oldest;
 use tidewater_types::{
     ByteCount, Exchange, FileLocation, FileSlice, InputFile, InputFormat, InputSplits, JobInput, JobPlan,
     MergeLevel, OutputDestination, Partitioning, SaveMode, TableManifest, TaskDescription,
@@ -100,7 +101,7 @@ pub fn allow_splitting(random: &mut SmallRng, plan: &mut JobPlan) {
         }
     }
     if random.random_bool(0.5) {
-        plan.physical_plan = vec![random.random_range(50..90)].into();
+        plan.physical_plan = encode_oldest(&random.random_range(50..90u8)).into();
     }
 }
 
@@ -115,7 +116,7 @@ pub fn oversize_bytes(plan: &JobPlan, task: &TaskDescription, workers: usize) ->
 }
 
 pub fn task_time(plan: &JobPlan) -> Duration {
-    Duration::from_millis(u64::from(plan.physical_plan[0]) * 10)
+    Duration::from_millis(u64::from(plan.physical_plan[1]) * 10)
 }
 
 /// A job over `table`, or with none over files that every worker can read.
@@ -142,7 +143,7 @@ pub fn plan(
         side_inputs: Vec::new(),
         exchanges: (0..random.random_range(1..=2)).map(|_| exchange(random, size)).collect(),
         extension: None,
-        physical_plan: vec![random.random_range(2..60)].into(),
+        physical_plan: encode_oldest(&random.random_range(2..60u8)).into(),
         result_schema: Bytes::new(),
         estimates: Default::default(),
         destination: OutputDestination { table: save_as, replicas: REPLICAS, mode: SaveMode::Replace },

@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 use tidewater_consensus::{Consensus, ConsensusConfig, LogWrite, PersistentState};
 use tidewater_control::protocol::ClientReply;
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, FileId, JobId, Member, WorkerId};
 
 use crate::checks::Checker;
@@ -97,7 +98,9 @@ impl World {
     }
 
     fn send(&mut self, from: usize, to: usize, message: &ControlMessage) {
-        let frame = Bytes::from(message.encode().concat());
+        let frame = Bytes::from(
+            message.encode(FormatVersion::NEWEST).expect("the newest version holds any message").concat(),
+        );
         self.recorder.fingerprint(&frame);
         if !self.network.is_cut(from, to) {
             self.transmit(from + to, || SimEvent::Frame { to, frame: frame.clone() });
@@ -453,6 +456,7 @@ impl World {
                     self.recorder.violate(Invariant::AtMostOnce, format!("{id} was given to two machines"));
                 }
             }
+            ControlAction::Unsupported(_) => unreachable!("every build supports the cluster version"),
             ControlAction::Membership(_) | ControlAction::Stop | ControlAction::Removed { .. } => {}
         }
     }

@@ -13,6 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_sys::PageBuffer;
 use tidewater_types::WorkerId;
+use tidewater_types::format::{self, FormatVersion};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -38,6 +39,7 @@ pub const SMALL_FRAME_BYTES: usize = 2 << 10;
 #[derive(Debug)]
 pub struct Connection {
     stream: Transport,
+    version: FormatVersion,
     watchdog: Watchdog,
     sent: TrafficMeter,
     received: TrafficMeter,
@@ -49,9 +51,15 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(stream: Transport, watchdog: Watchdog, [sent, received]: [TrafficMeter; 2]) -> Self {
+    pub(crate) fn new(
+        stream: Transport,
+        version: FormatVersion,
+        watchdog: Watchdog,
+        [sent, received]: [TrafficMeter; 2],
+    ) -> Self {
         Self {
             stream,
+            version,
             watchdog,
             sent,
             received,
@@ -68,6 +76,11 @@ impl Connection {
 
     pub fn service(&self) -> Service {
         self.watchdog.service
+    }
+
+    /// The newest format version that both ends support.
+    pub fn version(&self) -> FormatVersion {
+        self.version
     }
 
     /// Sets how long each later call waits for progress.
@@ -124,8 +137,8 @@ impl Connection {
     }
 
     pub async fn send_message<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), NetError> {
-        let bytes =
-            postcard::to_stdvec(message).map_err(|error| NetErrorKind::from(error).with(self.peer()))?;
+        let bytes = format::encode(self.version, message)
+            .map_err(|error| NetErrorKind::from(error).with(self.peer()))?;
         self.send(&[&bytes]).await
     }
 
@@ -151,7 +164,7 @@ impl Connection {
 
     pub async fn receive_message<T: DeserializeOwned>(&mut self, limit: usize) -> Result<T, NetError> {
         let frame = self.receive(limit).await?;
-        postcard::from_bytes(&frame).map_err(|error| NetErrorKind::from(error).with(self.peer()))
+        format::decode(&frame).map_err(|error| NetErrorKind::from(error).with(self.peer()))
     }
 
     /// Receives a server's next request. It returns `None` if the peer has closed the connection or has been idle
@@ -167,7 +180,7 @@ impl Connection {
         let Some(size) = self.next_length(limit).await? else { return Ok(None) };
         let _taken = self.reserve_memory(memory, size).await?;
         let frame = self.receive_reserved(size, &[memory]).await?;
-        postcard::from_bytes(&frame).map(Some).map_err(|error| NetErrorKind::from(error).with(self.peer()))
+        format::decode(&frame).map(Some).map_err(|error| NetErrorKind::from(error).with(self.peer()))
     }
 
     /// Receives a request's length. This is the first step of [`Connection::next_request`], for a server that

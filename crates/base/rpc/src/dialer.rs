@@ -15,9 +15,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::connection::IDLE_TIMEOUT;
 use crate::directory::{Directory, wait_until_dead};
-use crate::hello::Hello;
+use crate::hello::{Established, Hello};
 use crate::rate_limit::{RateLimiter, TrafficMeter};
-use crate::socket::Transport;
 use crate::watchdog::{Ping, Watchdog};
 use crate::{Connection, Credentials, IO_TIMEOUT, NO_WORKER, NetError, NetErrorKind, PeerIdentity, Service};
 
@@ -137,14 +136,13 @@ impl Dialer {
         service: Service,
         request: &T,
     ) -> Result<Connection, NetError> {
-        let request = postcard::to_stdvec(request).map_err(|error| NetErrorKind::from(error).with(peer))?;
         if let Some(pooled) = self.take_pooled(peer, service) {
-            match send_request(pooled, &request).await {
+            match send_request(pooled, request).await {
                 Err(NetError { kind: NetErrorKind::Closed | NetErrorKind::Io(_), .. }) => {}
                 outcome => return outcome,
             }
         }
-        send_request(self.connect(peer, service).await?, &request).await
+        send_request(self.connect(peer, service).await?, request).await
     }
 
     /// Returns a connection to the pool, unless it was left in the middle of a frame.
@@ -189,9 +187,9 @@ impl Dialer {
     async fn dial(&self, address: &str, hello: Hello) -> Result<(Connection, PeerIdentity), NetError> {
         let Hello { service, to, .. } = hello;
         let hello_exchange = async {
-            let (stream, listener) =
-                hello.connect(TcpStream::connect(address).await?, self.credentials()).await?;
-            Ok((self.wrap(stream, service, listener.worker), listener))
+            let established = hello.connect(TcpStream::connect(address).await?, self.credentials()).await?;
+            let listener = established.hello.from;
+            Ok((self.wrap(service, established), listener))
         };
         let mut directory = self.watch_for(service);
         let outcome = tokio::select! {
@@ -203,7 +201,9 @@ impl Dialer {
         outcome.map_err(|error_kind| error_kind.with(to))
     }
 
-    pub(crate) fn wrap(&self, stream: Transport, service: Service, peer: WorkerId) -> Connection {
+    pub(crate) fn wrap(&self, service: Service, established: Established) -> Connection {
+        let Established { transport, hello, version } = established;
+        let peer = hello.from.worker;
         let meters = [0, 1].map(|direction| match service.is_data() {
             true => TrafficMeter::new(
                 self.0.rate_limiters[direction].clone(),
@@ -213,7 +213,12 @@ impl Dialer {
         });
         let pinger =
             (service.is_data() && peer != NO_WORKER).then(|| Arc::downgrade(&self.0) as Weak<dyn Ping>);
-        Connection::new(stream, Watchdog::new(peer, service, self.watch_for(service), pinger), meters)
+        Connection::new(
+            transport,
+            version,
+            Watchdog::new(peer, service, self.watch_for(service), pinger),
+            meters,
+        )
     }
 
     /// Only data connections watch for deaths. Control messages must reach a dead worker, so that it can rejoin.
@@ -233,8 +238,11 @@ impl Ping for DialerState {
     }
 }
 
-async fn send_request(mut connection: Connection, request: &[u8]) -> Result<Connection, NetError> {
-    connection.send(&[request]).await?;
+async fn send_request<T: Serialize + ?Sized>(
+    mut connection: Connection,
+    request: &T,
+) -> Result<Connection, NetError> {
+    connection.send_message(request).await?;
     connection.readable().await?;
     Ok(connection)
 }

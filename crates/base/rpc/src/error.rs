@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use tidewater_types::format::{FormatError, VersionRange};
 use tidewater_types::{TaskError, WorkerId};
 
 use crate::NO_WORKER;
@@ -27,8 +28,10 @@ pub enum NetErrorKind {
     Closed,
     #[error("it is not a Tidewater worker")]
     BadProtocol,
-    #[error("it speaks version {theirs} of the protocol, and this program speaks version {ours}")]
-    VersionMismatch { theirs: u16, ours: u16 },
+    #[error(
+        "it speaks {theirs} of the protocol, and this program speaks {ours}: upgrade the older of the two"
+    )]
+    VersionMismatch { theirs: VersionRange, ours: VersionRange },
     #[error("it uses credentials, and this program has none: give it the cluster's with --credentials")]
     CredentialsRequired,
     #[error("it has no credentials, and this program requires them")]
@@ -47,8 +50,8 @@ pub enum NetErrorKind {
     WrongWorker,
     #[error("a frame of {size} bytes is over the limit of {limit}")]
     FrameTooLarge { size: usize, limit: usize },
-    #[error("a message is malformed: {0}")]
-    Malformed(#[from] postcard::Error),
+    #[error("a message could not be exchanged: {0}")]
+    Format(#[from] FormatError),
     #[error(transparent)]
     Io(io::Error),
 }

@@ -2,16 +2,17 @@
 //!
 //! The connecting end sends its identity and the id of the worker that it wants. The listener always answers with
 //! its own identity, and closes the connection if it is not that worker. Both ends apply the same check, so the
-//! connecting end can report why it was refused. The magic bytes and the version must keep their positions in all
-//! future versions.
+//! connecting end can report why it was refused. Each end also sends its range of format versions, and the
+//! connection uses the newest that they share. The layout of a hello must stay the same in all future versions.
 //!
-//! With credentials, only a *preface* is sent in clear text. It holds the magic bytes, the version, and a flag that
+//! With credentials, only a *preface* is sent in clear text. It holds the magic bytes, the versions, and a flag that
 //! announces TLS. The hellos follow the TLS handshake. Neither end ever falls back to clear text.
 
 use std::io;
 
 use bytes::{Buf, BufMut};
 use tidewater_types::WorkerId;
+use tidewater_types::format::{FormatVersion, VersionRange};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -22,10 +23,8 @@ use crate::tls::StandardSession;
 use crate::{ClusterId, Credentials, NO_WORKER, NetErrorKind, PeerIdentity, Service};
 
 const MAGIC: [u8; 6] = *b"TIDEWR";
-/// Raise this with any change to any message between processes.
-const VERSION: u16 = 9;
-/// A preface is the magic bytes, the version and a kind. The kind is a [`Service`] if the rest of a hello follows,
-/// and otherwise one of the two constants below.
+/// A preface is the magic bytes, the newest and the oldest format version of its sender, and a kind. The kind is a
+/// [`Service`] if the rest of a hello follows, and otherwise one of the two constants below.
 const PREFACE_BYTES: usize = 9;
 const SECURED: u8 = 0x80;
 /// The response to a client that has requested a service that is only for workers.
@@ -37,6 +36,15 @@ pub(crate) struct Hello {
     pub from: PeerIdentity,
     /// This is [`NO_WORKER`] if any worker at the address is acceptable.
     pub to: WorkerId,
+}
+
+/// The outcome of a hello exchange.
+#[derive(Debug)]
+pub(crate) struct Established {
+    pub transport: Transport,
+    /// The other end's hello.
+    pub hello: Hello,
+    pub version: FormatVersion,
 }
 
 impl Hello {
@@ -76,16 +84,16 @@ impl Hello {
         Ok(Self { service, from, to: WorkerId(rest.get_u64_le()) })
     }
 
-    /// Performs the connecting end's half of the exchange, and also returns the listener's identity.
+    /// Performs the connecting end's half of the exchange.
     pub async fn connect(
         &self,
         mut tcp: TcpStream,
         credentials: Option<&Credentials>,
-    ) -> Result<(Transport, PeerIdentity), NetErrorKind> {
+    ) -> Result<Established, NetErrorKind> {
         tcp.set_nodelay(true)?;
         let transport = if let Some(credentials) = credentials {
             send(&mut tcp, &preface(SECURED)).await?;
-            if read_preface(&mut tcp).await? != SECURED {
+            if read_preface(&mut tcp).await?.0 != SECURED {
                 return Err(NetErrorKind::PeerHasNoCredentials);
             }
             Transport::Tls(
@@ -96,22 +104,21 @@ impl Hello {
         };
         let mut transport = transport.configure(self.service, Side::Dialer, credentials)?;
         send(&mut transport, &self.encode()).await?;
-        let kind = read_preface(&mut transport).await?;
-        let listener = Self::read(&mut transport, kind).await?.from;
-        self.check(listener).map(|()| (transport, listener))
+        let (kind, version) = read_preface(&mut transport).await?;
+        let hello = Self::read(&mut transport, kind).await?;
+        self.check(hello.from).map(|()| Established { transport, hello, version })
     }
 
-    /// Performs the listener's half of the exchange, and also returns the peer's hello. A TLS handshake holds one of
-    /// `handshake_permits`.
+    /// Performs the listener's half of the exchange. A TLS handshake holds one of `handshake_permits`.
     pub async fn accept(
         mut tcp: TcpStream,
         me: impl Fn() -> PeerIdentity,
         credentials: Option<&Credentials>,
         handshake_permits: &Semaphore,
-    ) -> Result<(Transport, Self), NetErrorKind> {
+    ) -> Result<Established, NetErrorKind> {
         tcp.set_nodelay(true)?;
         let refusal = match (read_preface(&mut tcp).await, credentials) {
-            (Ok(SECURED), Some(credentials)) => {
+            (Ok((SECURED, _)), Some(credentials)) => {
                 send(&mut tcp, &preface(SECURED)).await?;
                 tcp.peek(&mut [0]).await?;
                 let _permit = handshake_permits.acquire().await.map_err(io::Error::other)?;
@@ -123,16 +130,16 @@ impl Hello {
                     () = grace_expired_under_contention(&contended) => Err(NetErrorKind::TooSlow),
                 };
             }
-            (Ok(SECURED), None) => NetErrorKind::CredentialsRequired,
+            (Ok((SECURED, _)), None) => NetErrorKind::CredentialsRequired,
             (Ok(_), Some(_)) => NetErrorKind::PeerHasNoCredentials,
-            (Ok(kind), None) => {
+            (Ok((kind, version)), None) => {
                 let hello = Self::read(&mut tcp, kind).await?;
-                return hello.answer(Transport::Plain(tcp), me(), None).await;
+                return hello.answer(Transport::Plain(tcp), version, me(), None).await;
             }
             (Err(mismatch @ NetErrorKind::VersionMismatch { .. }), _) => mismatch,
             (Err(error), _) => return Err(error),
         };
-        // The reply shows the peer this worker's version, and whether it uses credentials.
+        // The reply shows the peer this worker's versions, and whether it uses credentials.
         match credentials {
             Some(_) => send(&mut tcp, &preface(SECURED)).await?,
             None => send(&mut tcp, &Self::of_listener(me()).encode()).await?,
@@ -144,9 +151,9 @@ impl Hello {
         tcp: TcpStream,
         me: impl Fn() -> PeerIdentity,
         credentials: &Credentials,
-    ) -> Result<(Transport, Self), NetErrorKind> {
+    ) -> Result<Established, NetErrorKind> {
         let mut tls = StandardSession::accept(tcp, credentials).await?;
-        let kind = read_preface(&mut tls.stream).await?;
+        let (kind, version) = read_preface(&mut tls.stream).await?;
         let hello = Self::read(&mut tls.stream, kind).await?;
         let is_for_clients = matches!(hello.service, Service::Client | Service::Store | Service::Export)
             && hello.from.worker == NO_WORKER;
@@ -154,18 +161,19 @@ impl Hello {
             send(&mut tls.stream, &preface(FORBIDDEN)).await?;
             return Err(NetErrorKind::Forbidden);
         }
-        hello.answer(Transport::Tls(tls), me(), Some(credentials)).await
+        hello.answer(Transport::Tls(tls), version, me(), Some(credentials)).await
     }
 
     async fn answer(
         self,
         transport: Transport,
+        version: FormatVersion,
         me: PeerIdentity,
         credentials: Option<&Credentials>,
-    ) -> Result<(Transport, Self), NetErrorKind> {
+    ) -> Result<Established, NetErrorKind> {
         let mut transport = transport.configure(self.service, Side::Listener, credentials)?;
         send(&mut transport, &Self::of_listener(me).encode()).await?;
-        self.check(me).map(|()| (transport, self))
+        self.check(me).map(|()| Established { transport, hello: self, version })
     }
 
     /// Only the identity matters in a listener's hello.
@@ -183,22 +191,26 @@ fn preface(kind: u8) -> [u8; PREFACE_BYTES] {
     let mut bytes = [0; PREFACE_BYTES];
     let mut rest = &mut bytes[..];
     rest.put_slice(&MAGIC);
-    rest.put_u16_le(VERSION);
+    rest.put_slice(&[FormatVersion::NEWEST.0, FormatVersion::OLDEST.0]);
     rest.put_u8(kind);
     bytes
 }
 
-/// Reads a preface and returns its kind. Another version's preface may be shorter, so the version is checked as
-/// soon as it has arrived.
-async fn read_preface(stream: &mut (impl AsyncRead + Unpin)) -> Result<u8, NetErrorKind> {
-    let validate = |bytes: &[u8]| {
-        let Some(prefix) = bytes.get(..PREFACE_BYTES - 1) else { return Ok(()) };
-        match prefix.strip_prefix(&MAGIC).ok_or(NetErrorKind::BadProtocol)?.get_u16_le() {
-            VERSION => Ok(()),
-            theirs => Err(NetErrorKind::VersionMismatch { theirs, ours: VERSION }),
-        }
-    };
-    Ok(read_exactly::<PREFACE_BYTES>(stream, validate).await?[PREFACE_BYTES - 1])
+/// Reads a preface, and returns its kind and the version to use. An early build's preface is shorter, so the versions
+/// are checked as soon as they have arrived.
+async fn read_preface(stream: &mut (impl AsyncRead + Unpin)) -> Result<(u8, FormatVersion), NetErrorKind> {
+    let validate = |bytes: &[u8]| bytes.get(..PREFACE_BYTES - 1).map(negotiate).transpose().map(drop);
+    let [prefix @ .., kind] = read_exactly::<PREFACE_BYTES>(stream, validate).await?;
+    Ok((kind, negotiate(&prefix)?))
+}
+
+fn negotiate(prefix: &[u8]) -> Result<FormatVersion, NetErrorKind> {
+    let Some(&[newest, oldest]) = prefix.strip_prefix(&MAGIC) else { return Err(NetErrorKind::BadProtocol) };
+    // Builds before release 0.2.0 sent their only version, followed by a zero.
+    let oldest = if oldest == 0 { newest } else { oldest };
+    let theirs = VersionRange { oldest: FormatVersion(oldest), newest: FormatVersion(newest) };
+    let ours = VersionRange::CURRENT;
+    ours.negotiate(theirs).ok_or(NetErrorKind::VersionMismatch { theirs, ours })
 }
 
 /// Reads `BYTES` bytes, and calls `validate` with the bytes received so far after each read.

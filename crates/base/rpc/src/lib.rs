@@ -1,6 +1,6 @@
 //! Framed TCP connections between workers, and from clients to workers.
 //!
-//! A worker listens on one port. Each connection starts with a fixed-size hello that names the protocol version,
+//! A worker listens on one port. Each connection starts with a fixed-size hello that names the format versions,
 //! the cluster, the intended worker and a [`Service`]. After that it carries frames, each of which is a length
 //! followed by that many bytes.
 //!

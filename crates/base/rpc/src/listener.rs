@@ -13,8 +13,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::hello::Hello;
-use crate::socket::Transport;
+use crate::hello::{Established, Hello};
 use crate::{Connection, Dialer, IO_TIMEOUT, LogThrottle, NetErrorKind, Service};
 
 /// After an election, every worker of the largest cluster may connect at once.
@@ -35,8 +34,7 @@ pub struct RpcListener(std::net::TcpListener);
 /// A connection that has completed the hello exchange. It can be opened on any runtime.
 #[derive(Debug)]
 pub struct IncomingConnection {
-    stream: Transport,
-    hello: Hello,
+    established: Established,
     dialer: Dialer,
 }
 
@@ -102,23 +100,23 @@ async fn accept_hello(
     handshake_permits: &Semaphore,
 ) -> Result<IncomingConnection, NetErrorKind> {
     let accepting = Hello::accept(tcp, || dialer.identity(), dialer.credentials(), handshake_permits);
-    let (stream, hello) =
+    let established =
         timeout(IO_TIMEOUT, accepting).await.unwrap_or(Err(NetErrorKind::TimedOut(IO_TIMEOUT)))?;
-    Ok(IncomingConnection { stream, hello, dialer })
+    Ok(IncomingConnection { established, dialer })
 }
 
 impl IncomingConnection {
     pub fn service(&self) -> Service {
-        self.hello.service
+        self.established.hello.service
     }
 
     pub fn peer(&self) -> WorkerId {
-        self.hello.from.worker
+        self.established.hello.from.worker
     }
 
     /// Registers the connection with the current runtime.
     pub fn open(mut self) -> io::Result<Connection> {
-        self.stream.move_to_current_runtime()?;
-        Ok(self.dialer.wrap(self.stream, self.hello.service, self.hello.from.worker))
+        self.established.transport.move_to_current_runtime()?;
+        Ok(self.dialer.wrap(self.service(), self.established))
     }
 }

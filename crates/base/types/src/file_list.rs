@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::format::{self, FormatVersion};
 use crate::{ByteCount, InputFile};
 
 /// Skipping fewer equal bytes than this takes more space than repeating them.
@@ -25,6 +26,8 @@ pub struct FileList {
     restart_points: Vec<Cursor>,
     len: usize,
     size: ByteCount,
+    /// The newest version of any entry. Each has the oldest version that can hold it.
+    version: FormatVersion,
 }
 
 /// A position between two entries.
@@ -53,7 +56,7 @@ impl Cursor {
     }
 
     fn decode(&self) -> Option<InputFile> {
-        postcard::from_bytes(&self.entry).ok()
+        format::decode(&self.entry).ok()
     }
 }
 
@@ -101,6 +104,7 @@ impl FileList {
             cursor.advance(&packed)?;
             unpacked = Some(unpacked + cursor.entry.len()).filter(|&bytes| bytes <= max_unpacked_bytes)?;
             list.size.0 = list.size.0.checked_add(cursor.decode()?.size.0)?;
+            list.version = list.version.max(format::version_of(&cursor.entry).ok()?);
             let since = cursor.offset - list.restart_points.last().map_or(0, |point| point.offset);
             if since >= RESTART_SPACING * (size_of::<Cursor>() + cursor.entry.len()) {
                 list.restart_points.push(cursor.clone());
@@ -116,7 +120,7 @@ impl FromIterator<InputFile> for FileList {
         let mut packed = Vec::new();
         let mut before = Vec::new();
         for file in files {
-            let entry = append(Vec::new(), &file);
+            let entry = format::encode_oldest(&file);
             let is_same = |at: usize| before.get(at) == entry.get(at);
             let is_skipped = |at: usize| (at..entry.len().min(at + MIN_SKIP_BYTES)).all(is_same);
             packed = append(packed, &entry.len());
@@ -139,6 +143,7 @@ fn append(bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
 
 impl Serialize for FileList {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        format::check_nested(self.version)?;
         self.packed.serialize(serializer)
     }
 }

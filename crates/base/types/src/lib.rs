@@ -10,6 +10,7 @@
 mod coverage;
 mod error;
 mod file_list;
+pub mod format;
 mod fragment;
 mod hot_keys;
 mod ids;
@@ -26,7 +27,6 @@ mod run_set;
 mod table;
 mod task;
 mod units;
-mod untrusted;
 
 pub use coverage::{Coverage, CoverageOverlap};
 pub use error::{Failure, FailureKind, TaskError, ensure_valid};
@@ -54,4 +54,3 @@ pub use run_set::RunSet;
 pub use table::{StoredFile, TableManifest};
 pub use task::{RunRedirect, RunSource, SourceList, TaskDescription, TaskKey, TaskOutput, TaskStats};
 pub use units::{ByteCount, HashRanges};
-pub use untrusted::{DECODE_LIMIT_EXCEEDED, decode_untrusted};

@@ -25,7 +25,7 @@ use crate::message::{
     ConsensusMessage, JoinRequest, JoinToken, MessageBody, PeerMessage, RecoveryQuery, Transmit,
 };
 use crate::state::{ClusterId, HardState, LogPosition, NodeIdentity, PersistentState, Snapshot};
-use crate::{ConsensusConfig, Membership, Output};
+use crate::{ConsensusConfig, ConsensusEvent, Membership, Output};
 
 /// Join requests start at this interval, for a quick start, and back off to [`MAX_JOIN_INTERVAL`].
 const MIN_JOIN_INTERVAL: Duration = Duration::from_millis(50);
@@ -55,7 +55,11 @@ impl Bootstrap {
             let mut founders: BTreeMap<_, _> = config.peers.iter().map(|peer| (peer.clone(), None)).collect();
             founders.insert(
                 me,
-                Some(MemberRecord { member: config.me.clone(), incarnation: IncarnationId(config.seed) }),
+                Some(MemberRecord {
+                    member: config.me.clone(),
+                    incarnation: IncarnationId(config.seed),
+                    build: config.build,
+                }),
             );
             founders
         });
@@ -112,6 +116,11 @@ impl Bootstrap {
             {
                 self.record = Some(PersistentState::new(identity, HardState::default(), Snapshot::default()));
             }
+            MessageBody::JoinRefused { incarnation, cluster_version }
+                if incarnation == self.incarnation() =>
+            {
+                output.events.push_back(ConsensusEvent::Unsupported(cluster_version));
+            }
             MessageBody::Peer {
                 to,
                 payload: PeerMessage::RecoveryQuery(RecoveryQuery { round, .. }),
@@ -141,7 +150,11 @@ impl Bootstrap {
             return;
         };
         if request.token == Some(token) {
-            *slot = Some(MemberRecord { member: request.member, incarnation: request.incarnation });
+            *slot = Some(MemberRecord {
+                member: request.member,
+                incarnation: request.incarnation,
+                build: request.build,
+            });
         } else if slot.as_ref().is_none_or(|record| record.incarnation != request.incarnation) {
             let challenge =
                 MessageBody::JoinChallenge { at: self.config.me.address.clone(), token: Some(token) };
@@ -181,6 +194,7 @@ impl Bootstrap {
             identity: None,
             former_cluster,
             token,
+            build: self.config.build,
         };
         self.send(seed_address, MessageBody::JoinRequest(Box::new(request)), output);
     }

@@ -31,11 +31,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewater_types::format::{Build, FormatVersion};
 use tidewater_types::{ByteCount, Member, WorkerId};
 
 use bootstrap::Bootstrap;
 pub use membership::Membership;
-pub use message::{ConsensusMessage, MAX_CONSENSUS_MESSAGE_BYTES, MalformedMessage, Transmit};
+pub use message::{ConsensusMessage, MAX_CONSENSUS_MESSAGE_BYTES, Transmit};
 use node::RaftNode;
 pub use state::{LogWrite, PersistentState, WriteId};
 
@@ -64,6 +65,7 @@ pub struct ConsensusConfig {
     pub omitted_check: Option<ClaimCheck>,
     /// The log is compacted into a snapshot once it is larger than both this and the last snapshot.
     pub snapshot_threshold: ByteCount,
+    pub build: Build,
 }
 
 impl ConsensusConfig {
@@ -78,6 +80,7 @@ impl ConsensusConfig {
             #[cfg(feature = "forgery")]
             omitted_check: None,
             snapshot_threshold: ByteCount::kib(512),
+            build: Build::CURRENT,
         }
     }
 
@@ -115,6 +118,9 @@ pub enum ConsensusEvent {
     ReadConfirmed(ReadId),
     /// This id has been removed permanently. The worker can rejoin only with an empty log.
     Removed,
+    /// The cluster has this format version, which this build does not support. The process must stop. No entry from
+    /// that point of the log on is delivered.
+    Unsupported(FormatVersion),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -214,6 +220,11 @@ impl Consensus {
         self.as_leader(now, |node| node.remove(id))
     }
 
+    /// Raises the cluster version, if every member supports `version`. Repeat the call until the membership shows it.
+    pub fn finalize(&mut self, now: Duration, version: FormatVersion) -> Result<(), ConsensusError> {
+        self.as_leader(now, |node| node.finalize(version))
+    }
+
     /// Tries to transfer leadership to a worker that `is_allowed` accepts. Repeat the call while this worker
     /// leads.
     pub fn transfer_leadership(
@@ -300,7 +311,13 @@ impl Consensus {
         self.node().is_some_and(RaftNode::is_caught_up)
     }
 
-    /// Whether this worker restarted with other memory or cores than the membership lists for it.
+    /// The format version of everything that this worker writes to the log. It may be ahead of the events that have
+    /// not been polled yet.
+    pub fn cluster_version(&self) -> FormatVersion {
+        self.node().map_or(FormatVersion::OLDEST, |node| node.cx.cluster_version())
+    }
+
+    /// Whether this worker restarted with other memory, cores or build than the membership lists for it.
     pub fn has_outdated_resources(&self) -> bool {
         self.node().is_some_and(|node| node.cx.has_outdated_resources())
     }

@@ -3,12 +3,16 @@
 //! Every change uses joint consensus (section 6 of the Raft paper). [`MembershipChange::EnterJoint`] makes
 //! any number of changes at once. Until [`MembershipChange::LeaveJoint`], a decision needs a majority of the
 //! old voters and a majority of the new ones.
+//!
+//! The membership also holds each member's build, and the *cluster version*, which is the format version of the log.
+//! They change in the same entries, so the cluster version is always one that every listed build supports.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
+use tidewater_types::format::{self, Build, FormatVersion};
 use tidewater_types::{Member, WorkerId};
 
 /// A random number that identifies one run of a worker's process.
@@ -20,6 +24,7 @@ pub(crate) struct MemberRecord {
     pub member: Member,
     /// The process that was admitted. No other process may take this id with an empty disk.
     pub incarnation: IncarnationId,
+    pub build: Build,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +38,7 @@ pub struct Membership {
     last_id: u64,
     /// The index of the log entry that last changed the membership.
     version: u64,
+    cluster_version: FormatVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +48,7 @@ pub(crate) enum MembershipChange {
         records: Vec<MemberRecord>,
         promote: Vec<WorkerId>,
         remove: Vec<WorkerId>,
+        cluster_version: FormatVersion,
     },
     LeaveJoint,
 }
@@ -56,8 +63,10 @@ impl Membership {
     /// promoted.
     pub(crate) fn bootstrap_cluster(founder: WorkerId, records: Vec<MemberRecord>) -> Self {
         let last_id = records.len() as u64;
+        let newest = records.iter().map(|record| record.build.formats.newest);
+        let cluster_version = newest.min().expect("the founder has a record");
         let records = records.into_iter().map(|record| (record.member.id, record)).collect();
-        Self { records, voters: [founder].into(), last_id, version: 1, ..Self::default() }
+        Self { records, voters: [founder].into(), last_id, version: 1, cluster_version, ..Self::default() }
     }
 
     /// Returns the members in the order of their ids, without those that are being removed.
@@ -67,6 +76,15 @@ impl Membership {
 
     pub fn member(&self, id: WorkerId) -> Option<&Member> {
         self.record(id).filter(|_| !self.leaving.contains(&id)).map(|record| &record.member)
+    }
+
+    /// The build that a member ran when it last started.
+    pub fn build(&self, id: WorkerId) -> Option<Build> {
+        self.record(id).map(|record| record.build)
+    }
+
+    pub fn cluster_version(&self) -> FormatVersion {
+        self.cluster_version
     }
 
     /// A member that is not a voter is a learner, which is still catching up.
@@ -133,7 +151,8 @@ impl Membership {
         let conf_change = change.to_raft(self);
         self.version = index;
         match change {
-            MembershipChange::EnterJoint { records, promote, remove } => {
+            MembershipChange::EnterJoint { records, promote, remove, cluster_version } => {
+                self.cluster_version = cluster_version;
                 self.outgoing = self.voters.clone();
                 for record in records {
                     self.last_id = self.last_id.max(record.member.id.0);
@@ -164,8 +183,13 @@ impl Membership {
 }
 
 impl MembershipChange {
+    /// Decodes a committed entry. The cluster version is raised by an earlier entry than any that has that version.
+    pub fn decode(entry: &[u8]) -> Self {
+        format::decode(entry).expect("a leader encoded the change in the cluster version")
+    }
+
     pub fn to_raft(&self, membership: &Membership) -> ConfChangeV2 {
-        let Self::EnterJoint { records, promote, remove } = self else { return ConfChangeV2::default() };
+        let Self::EnterJoint { records, promote, remove, .. } = self else { return ConfChangeV2::default() };
         let step =
             |change_type, id: WorkerId| ConfChangeSingle { change_type, node_id: id.0, ..Default::default() };
         let admitted = records.iter().map(|record| record.member.id).filter(|id| *id > membership.last_id());

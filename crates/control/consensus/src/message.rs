@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
+use tidewater_types::format::{self, Build, FormatError, FormatVersion};
 use tidewater_types::{Member, WorkerId};
 
 use crate::epoch::RecoveryEpoch;
@@ -56,6 +57,11 @@ pub(crate) enum MessageBody {
         to: WorkerId,
         payload: PeerMessage,
     },
+    /// Answers a join request from a build that does not support the cluster version.
+    JoinRefused {
+        incarnation: IncarnationId,
+        cluster_version: FormatVersion,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +72,7 @@ pub(crate) struct JoinRequest {
     /// The only cluster that a worker without an identity may join, if it has belonged to one.
     pub former_cluster: Option<ClusterId>,
     pub token: Option<JoinToken>,
+    pub build: Build,
 }
 
 /// A join request with this token was made after the process `issuer` had seen `last_id` admitted.
@@ -238,30 +245,26 @@ impl RaftMessage {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a consensus message is malformed")]
-pub struct MalformedMessage;
-
 impl ConsensusMessage {
     /// Returns the parts of one frame: a small header, and payloads that are shared and not copied.
-    pub fn encode(&self) -> Vec<Bytes> {
+    pub fn encode(&self, version: FormatVersion) -> Result<Vec<Bytes>, FormatError> {
         let mut bare = self.clone();
         let mut parts: Vec<Bytes> = bare.payloads().map(mem::take).collect();
         let lengths: Vec<usize> = parts.iter().map(Bytes::len).collect();
-        parts.insert(0, postcard::to_stdvec(&(bare, lengths)).expect("a message is plain data").into());
-        parts
+        parts.insert(0, format::encode(version, &(bare, lengths))?.into());
+        Ok(parts)
     }
 
-    pub fn decode(frame: Bytes) -> Result<Self, MalformedMessage> {
-        let ((mut message, lengths), rest) =
-            postcard::take_from_bytes::<(Self, Vec<usize>)>(&frame).map_err(|_| MalformedMessage)?;
+    pub fn decode(frame: Bytes) -> Result<Self, FormatError> {
+        let ((mut message, lengths), rest) = format::decode_prefix::<(Self, Vec<usize>)>(&frame)?;
         let mut rest = frame.slice_ref(rest);
         let mut lengths = lengths.into_iter();
         for payload in message.payloads() {
-            let length = lengths.next().filter(|length| *length <= rest.len()).ok_or(MalformedMessage)?;
+            let length =
+                lengths.next().filter(|length| *length <= rest.len()).ok_or(FormatError::Malformed)?;
             *payload = rest.split_to(length);
         }
-        if rest.is_empty() { Ok(message) } else { Err(MalformedMessage) }
+        if rest.is_empty() { Ok(message) } else { Err(FormatError::Malformed) }
     }
 
     fn payloads(&mut self) -> impl Iterator<Item = &mut Bytes> {
@@ -321,7 +324,7 @@ mod tests {
     fn a_payload_is_shared_and_not_copied() {
         let data = Bytes::from(vec![7; 200_000]);
         let message = append(data.clone());
-        let parts = message.encode();
+        let parts = message.encode(FormatVersion::NEWEST).unwrap();
         assert!(parts[0].len() < 64);
         assert_eq!(parts[1].as_ptr(), data.as_ptr());
         assert_eq!(ConsensusMessage::decode(parts.concat().into()), Ok(message));
@@ -329,9 +332,9 @@ mod tests {
 
     #[test]
     fn damaged_frames_never_panic() {
-        let frame = append("a command".into()).encode().concat();
+        let frame = append("a command".into()).encode(FormatVersion::NEWEST).unwrap().concat();
         for at in 0..frame.len() {
-            assert_eq!(ConsensusMessage::decode(frame[..at].to_vec().into()), Err(MalformedMessage));
+            assert_eq!(ConsensusMessage::decode(frame[..at].to_vec().into()), Err(FormatError::Malformed));
             for byte in 0..=255 {
                 let mut damaged = frame.clone();
                 damaged[at] = byte;

@@ -41,8 +41,7 @@ impl PersistentState {
         deliver(ConsensusEvent::Membership(membership.clone()));
         for entry in self.entries.iter().take_while(|entry| entry.at.index <= last_index) {
             if entry.is_membership_change {
-                let change: MembershipChange =
-                    postcard::from_bytes(&entry.data).expect("a leader encoded the change");
+                let change = MembershipChange::decode(&entry.data);
                 Arc::make_mut(&mut membership).apply(entry.at.index, change);
                 deliver(ConsensusEvent::Membership(membership.clone()));
             } else if !entry.data.is_empty() {

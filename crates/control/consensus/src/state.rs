@@ -5,6 +5,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, EntryType};
 use serde::{Deserialize, Serialize};
 use tidewater_types::WorkerId;
+use tidewater_types::format::{self, FormatVersion};
 
 use crate::Membership;
 use crate::epoch::RecoveryEpoch;
@@ -73,13 +74,14 @@ pub(crate) struct Snapshot {
 
 impl Snapshot {
     pub fn pack(at: LogPosition, membership: &Membership, state_bytes: &[u8]) -> Self {
-        let membership = postcard::to_stdvec(membership).expect("a membership can be encoded");
+        let membership = format::encode(membership.cluster_version(), membership)
+            .expect("it was built from entries of that version");
         Self { at, data: [&membership, state_bytes].concat().into() }
     }
 
     /// Returns `None` for the empty snapshot of a worker that has not received one yet.
     pub fn unpack(&self) -> Option<(Membership, Bytes)> {
-        let (membership, state_bytes) = postcard::take_from_bytes::<Membership>(&self.data).ok()?;
+        let (membership, state_bytes) = format::decode_prefix::<Membership>(&self.data).ok()?;
         membership.is_valid().then(|| (membership, self.data.slice_ref(state_bytes)))
     }
 }
@@ -109,6 +111,9 @@ pub struct WriteId {
 /// One change to the persistent state. The caller must make it atomically.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogWrite {
+    /// The cluster version, so that any build which may be a member can read the write.
+    #[serde(skip)]
+    pub(crate) version: FormatVersion,
     pub(crate) id: WriteId,
     pub(crate) identity: NodeIdentity,
     pub(crate) hard_state: HardState,
@@ -125,6 +130,11 @@ impl LogWrite {
     /// always does.
     pub fn replaces_all(&self) -> bool {
         self.snapshot.is_some()
+    }
+
+    /// The format version in which the write must be stored.
+    pub fn version(&self) -> FormatVersion {
+        self.version
     }
 
     pub fn id(&self) -> WriteId {
@@ -157,6 +167,7 @@ impl PersistentState {
     /// Returns the state after applying `write` to `before`.
     pub fn after(before: Option<Self>, write: LogWrite) -> Self {
         let LogWrite {
+            version: _,
             id: last_write,
             identity,
             hard_state,

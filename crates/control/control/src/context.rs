@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
+use serde::Serialize;
 use tidewater_consensus::{Consensus, ReadId};
-use tidewater_types::{JobId, WorkerId};
+use tidewater_types::format::{self, Build, FormatError};
+use tidewater_types::{Failure, JobId, WorkerId};
 
-use crate::catalog::{Catalog, CatalogCommand, OpenJob};
+use crate::catalog::{Catalog, CatalogCommand, OpenJob, refusal};
 use crate::event::{CallId, ControlAction};
 use crate::message::{ControlMessage, Envelope, MessageKind, SessionMessage};
 use crate::protocol::{CatalogVersion, ClientReply};
@@ -22,6 +25,7 @@ pub(crate) struct ControlContext {
     pub uptime: Duration,
     /// This worker's id. It is 0 until the worker has joined.
     pub me: WorkerId,
+    pub build: Build,
     pub cluster: u64,
     pub term: u64,
     pub leader: Option<WorkerId>,
@@ -42,11 +46,12 @@ struct JobClock {
 }
 
 impl ControlContext {
-    pub fn new(consensus: Consensus, now: Duration) -> Self {
+    pub fn new(build: Build, consensus: Consensus, now: Duration) -> Self {
         Self {
             now,
             uptime: Duration::ZERO,
             me: WorkerId(0),
+            build,
             cluster: 0,
             term: 0,
             leader: None,
@@ -92,7 +97,23 @@ impl ControlContext {
     /// Returns the version at which the command will be applied, unless the leader changes first. Returns
     /// `None` if the log is busy.
     pub fn propose(&mut self, command: &CatalogCommand) -> Option<CatalogVersion> {
-        self.consensus.propose(self.now, crate::encode(command)).ok().map(CatalogVersion)
+        self.propose_encoded(crate::encode_for_log(self.consensus.cluster_version(), command))
+    }
+
+    pub fn propose_encoded(&mut self, command: Bytes) -> Option<CatalogVersion> {
+        self.consensus.propose(self.now, command).ok().map(CatalogVersion)
+    }
+
+    /// Encodes for the log what a client has asked for. A client may be newer than the cluster version.
+    pub fn encode_request(&self, value: &impl Serialize) -> Result<Bytes, Failure> {
+        format::encode(self.consensus.cluster_version(), value).map(Bytes::from).map_err(needs_upgrade)
+    }
+
+    /// Refuses a value that a client has encoded, unless every member can decode it.
+    pub fn check_readable(&self, encoded: &[u8]) -> Result<(), Failure> {
+        let version = self.consensus.cluster_version();
+        let is_newer = encoded.first().is_some_and(|&first| first > version.0);
+        if is_newer { Err(needs_upgrade(FormatError::NeedsNewerVersion(version))) } else { Ok(()) }
     }
 
     /// Asks a majority to confirm that this worker still leads.
@@ -109,4 +130,10 @@ impl ControlContext {
         let clock = |open: &OpenJob| JobClock { age: self.age(open.job.id).max(open.age), at: self.now };
         self.job_clocks = self.catalog.jobs.all_open().map(|open| (open.job.id, clock(open))).collect();
     }
+}
+
+fn needs_upgrade(error: FormatError) -> Failure {
+    refusal(format!(
+        "the request is too new for this cluster, because {error}: upgrade every worker, and then run `tidewater cluster finalize`"
+    ))
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::{LogWrite, Membership};
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     AttemptId, ByteCount, FileId, JobId, JobPlan, ResourceProbe, RunRedirect, StoredFile, TaskDescription,
     TaskError, TaskOutput, WorkerId, WorkerLoad,
@@ -146,4 +147,6 @@ pub enum ControlAction {
     Removed {
         drained: bool,
     },
+    /// The cluster has this format version, which this build does not support. The process must exit.
+    Unsupported(FormatVersion),
 }

@@ -33,6 +33,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use tidewater_consensus::{Consensus, ConsensusConfig, ConsensusEvent, PersistentState};
 use tidewater_types::WorkerId;
+use tidewater_types::format::{self, FormatVersion};
 
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
@@ -64,7 +65,7 @@ impl ControlPlane {
     pub fn new(config: ConsensusConfig, saved: Option<PersistentState>, now: Duration) -> Self {
         Self {
             worker: Worker::new(config.seed, tidewater_memory::slots(&config.me)),
-            cx: ControlContext::new(Consensus::new(config, saved, now), now),
+            cx: ControlContext::new(config.build, Consensus::new(config, saved, now), now),
             leader: None,
             next_tick: now + TICK,
             last_tick_uptime: Duration::ZERO,
@@ -143,7 +144,10 @@ impl ControlPlane {
             Some("its disk has stalled")
         } else if self.cx.leader.is_none() {
             Some("it knows of no leader")
-        } else if !consensus.is_caught_up() || !consensus.membership().is_voter(self.cx.me) {
+        } else if !consensus.is_caught_up()
+            || consensus.has_outdated_resources()
+            || !consensus.membership().is_voter(self.cx.me)
+        {
             Some("it is catching up")
         } else {
             None
@@ -192,7 +196,8 @@ impl ControlPlane {
         }
         let cx = &mut self.cx;
         cx.consensus.set_busy(cx.catalog.jobs.all_open().next().is_some());
-        cx.consensus.compact_if_due(cx.now, || encode(&cx.catalog));
+        let version = cx.consensus.cluster_version();
+        cx.consensus.compact_if_due(cx.now, || encode_for_log(version, &cx.catalog));
         while let Some(transmit) = cx.consensus.poll_transmit() {
             cx.act(ControlAction::Send {
                 to: transmit.to,
@@ -244,6 +249,7 @@ impl ControlPlane {
                 self.set_leader(self.cx.term, None);
                 self.cx.act(ControlAction::Removed { drained: self.draining });
             }
+            ConsensusEvent::Unsupported(version) => cx.act(ControlAction::Unsupported(version)),
         }
     }
 
@@ -286,16 +292,13 @@ impl ControlPlane {
     }
 }
 
-fn encode(value: &impl Serialize) -> Bytes {
-    // The size is computed first, because a buffer that grows by doubling briefly takes three times the
-    // memory.
-    let encoded = postcard::experimental::serialized_size(value)
-        .and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)));
-    encoded.expect("plain data of known length can be encoded").into()
+/// Encodes a value that was decoded from the log, or that this worker has made for a cluster of this version.
+fn encode_for_log(version: FormatVersion, value: &impl Serialize) -> Bytes {
+    format::encode(version, value).expect("a new feature is used only once the cluster version has it").into()
 }
 
-/// The log is checksummed and only this code writes it. A worker that skipped an entry would diverge from the
-/// others, so one that cannot decode an entry must stop.
+/// The log is checksummed, and consensus delivers nothing beyond a cluster version that this build does not support. A
+/// worker that skipped an entry would diverge from the others, so one that cannot decode an entry must stop.
 fn decode_from_log<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> T {
-    postcard::from_bytes(bytes).expect("the log was written by this version of Tidewater")
+    format::decode(bytes).expect("the log has a version that this build supports")
 }

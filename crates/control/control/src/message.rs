@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_types::format::{self, FormatError, FormatVersion};
 use tidewater_types::{
     AttemptId, ByteCount, FileId, IoLimits, JobId, ResourceProbe, RunRedirect, Slowdown, TaskDescription,
     TaskError, TaskOutput, WorkerId, WorkerLoad,
@@ -35,24 +36,23 @@ const SESSION: &[u8] = b"s";
 impl ControlMessage {
     /// Returns the parts of one frame. Large parts are shared with the copies of this message for other
     /// peers.
-    pub fn encode(&self) -> Vec<Bytes> {
-        match &self.0 {
+    pub fn encode(&self, version: FormatVersion) -> Result<Vec<Bytes>, FormatError> {
+        Ok(match &self.0 {
             MessageKind::Consensus(message) => {
-                [CONSENSUS.into()].into_iter().chain(message.encode()).collect()
+                [CONSENSUS.into()].into_iter().chain(message.encode(version)?).collect()
             }
-            MessageKind::Session(envelope) => vec![SESSION.into(), crate::encode(envelope)],
-        }
+            MessageKind::Session(envelope) => vec![SESSION.into(), format::encode(version, envelope)?.into()],
+        })
     }
 
-    pub fn decode(frame: Bytes) -> Option<Self> {
-        let kind = match frame.get(..1)? {
-            CONSENSUS => {
-                MessageKind::Consensus(tidewater_consensus::ConsensusMessage::decode(frame.slice(1..)).ok()?)
+    pub fn decode(frame: Bytes) -> Result<Self, FormatError> {
+        Ok(Self(match frame.get(..1) {
+            Some(CONSENSUS) => {
+                MessageKind::Consensus(tidewater_consensus::ConsensusMessage::decode(frame.slice(1..))?)
             }
-            SESSION => MessageKind::Session(postcard::from_bytes(&frame[1..]).ok()?),
-            _ => return None,
-        };
-        Some(Self(kind))
+            Some(SESSION) => MessageKind::Session(format::decode(&frame[1..])?),
+            _ => return Err(FormatError::Malformed),
+        }))
     }
 }
 

@@ -1,12 +1,12 @@
-//! The version of the log's format, which is recorded in the name of a file beside the log.
+//! The version of the log file's framing, which is recorded in the name of a file beside the log.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-/// The name of an empty file that states the log's format version. Raise the number with any change to what
-/// consensus or the catalog writes to the log, including plans and reports.
-pub(crate) const FORMAT_MARKER: &str = "format-7";
+/// The name of an empty file that states how the log is divided into records. Earlier numbers are those of builds before
+/// release 0.2.0. What a record holds has a format version of its own, so this number need not change again.
+pub(crate) const FORMAT_MARKER: &str = "format-8";
 
 /// Marks the logs in this folder as having this version's format.
 pub(crate) fn mark_format(folder: &Path) -> io::Result<()> {
@@ -24,8 +24,8 @@ pub(crate) fn is_marked_as_other_format(log: &Path) -> bool {
 
 pub(crate) fn other_version(log: &Path) -> io::Error {
     io::Error::other(format!(
-        "{} was written by a version of Tidewater with another format: run that version to `table get` what \
-         you need, and give this one an empty folder",
+        "{} was written by a version of Tidewater with another format, and folders from before release 0.2.0 cannot \
+         be upgraded: run that version to `table get` what you need, and give this one an empty folder",
         log.display()
     ))
 }

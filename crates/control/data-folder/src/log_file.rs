@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 
 use tidewater_consensus::{LogWrite, PersistentState};
 use tidewater_rpc::ClusterId;
+use tidewater_types::format::{self, Build, FormatError, FormatVersion};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::DataFolderLayout;
@@ -36,6 +37,8 @@ pub struct LogContents {
     pub saved: Option<PersistentState>,
     /// Whether records that had been fsynced are corrupt or missing.
     pub is_damaged: bool,
+    /// The cluster version when the last record was written.
+    pub(crate) version: Option<FormatVersion>,
     /// Where the last good record ends.
     end: u64,
 }
@@ -62,15 +65,20 @@ impl LogContents {
         let mut first_bytes = [0; WATERMARK_BYTES as usize];
         reader.read_exact(&mut first_bytes)?;
         let mut saved = None;
+        let mut version = None;
         let mut end = WATERMARK_BYTES;
         while let Some(record) = read_record(&mut reader, length - end)? {
-            let write = postcard::from_bytes(&record).map_err(|_| other_version(path))?;
+            let write = format::decode(&record).map_err(|error| match error {
+                FormatError::Unsupported(version) => io::Error::other(Build::CURRENT.refusal(version)),
+                _ => other_version(path),
+            })?;
+            version = version.max(format::version_of(&record).ok());
             saved = Some(PersistentState::after(saved, write));
             end += HEADER_BYTES + record.len() as u64;
         }
         // Without a watermark, every byte must be assumed to have been fsynced.
         let durable_end = decode_watermark(first_bytes).unwrap_or(length);
-        Ok(Self { is_damaged: end < durable_end || saved.is_none(), saved, end })
+        Ok(Self { is_damaged: end < durable_end || saved.is_none(), saved, version, end })
     }
 }
 
@@ -114,10 +122,9 @@ impl LogFile {
 
     /// Returns once the write is durable. After an error, only the same write may be tried again.
     pub fn write(&mut self, write: &LogWrite) -> io::Result<()> {
-        let size = postcard::experimental::serialized_size(write).map_err(io::Error::other)?;
-        let mut record = vec![0; HEADER_BYTES as usize + size];
+        let mut record = format::append(vec![0; HEADER_BYTES as usize], write.version(), write)
+            .map_err(io::Error::other)?;
         let (header, body) = record.split_at_mut(HEADER_BYTES as usize);
-        postcard::to_slice(write, body).map_err(io::Error::other)?;
         header[..8].copy_from_slice(&(body.len() as u64).to_le_bytes());
         header[8..].copy_from_slice(&xxh3_64(body).to_le_bytes());
         let is_first = self.file.is_none();

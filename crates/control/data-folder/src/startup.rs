@@ -53,6 +53,9 @@ pub fn open_log(
     config: &mut ConsensusConfig,
 ) -> io::Result<(MarkedLog, Option<PersistentState>)> {
     let mut contents = LogContents::read(&layout.log())?;
+    if let Some(version) = contents.version.filter(|&version| version < config.build.formats.oldest) {
+        return Err(io::Error::other(config.build.refusal(version)));
+    }
     let replicas = list_replicas(&layout.files())?;
     let cluster = cluster_of(layout, &contents, &replicas)?;
     let was_discarded = layout.discarded_log_marker().exists();

@@ -20,6 +20,7 @@ use tidewater_fileio::{
 };
 use tidewater_memory::MemoryReservation;
 use tidewater_parquet::ParquetSlice;
+use tidewater_types::format;
 use tidewater_types::{InputFile, ReadOptions};
 
 use crate::schema::decode_schema;
@@ -49,7 +50,7 @@ impl RowDeletes {
         } else if deletes.equality.is_empty() {
             return Bytes::new();
         }
-        postcard::to_stdvec(&deletes).expect("plain data can be encoded").into_boxed_slice().into()
+        format::encode_oldest(&deletes).into_boxed_slice().into()
     }
 }
 
@@ -72,7 +73,7 @@ impl DeleteFilter {
             return Ok(None);
         }
         let reserved = budget.reserve(2 * file.deletes.len(), "a bitmap of deleted rows")?;
-        let RowDeletes { positions, equality } = postcard::from_bytes(&file.deletes).map_err(invalid)?;
+        let RowDeletes { positions, equality } = format::decode(&file.deletes).map_err(invalid)?;
         let positions = match positions.is_empty() {
             true => RoaringTreemap::new(),
             false => RoaringTreemap::deserialize_from(&positions[..]).map_err(invalid)?,

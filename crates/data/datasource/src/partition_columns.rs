@@ -13,6 +13,7 @@ use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, Schema};
 use bytes::Bytes;
 use tidewater_fileio::{Result, ScanError, corrupt};
+use tidewater_types::format;
 use tidewater_types::{Failure, InputFile, PartitionColumns};
 
 use crate::text::{TypeEvidence, parse_stated};
@@ -89,7 +90,7 @@ pub fn encode_partition_values(values: &[(&str, Option<String>)]) -> Bytes {
     if values.is_empty() {
         return Bytes::new();
     }
-    postcard::to_stdvec(values).expect("plain data can be encoded").into_boxed_slice().into()
+    format::encode_oldest(values).into_boxed_slice().into()
 }
 
 /// Returns, for each wanted column that is a partition column of this file, its value as text.
@@ -99,8 +100,7 @@ pub(crate) fn texts(
     columns: &PartitionColumns,
 ) -> Result<Vec<Option<ValueText>>> {
     let values: Vec<(String, ValueText)> = if !file.partition_values.is_empty() {
-        postcard::from_bytes(&file.partition_values)
-            .map_err(|_| corrupt("its partition values are invalid"))?
+        format::decode(&file.partition_values).map_err(|_| corrupt("its partition values are invalid"))?
     } else if columns.are_listed || columns.names.is_empty() {
         Vec::new()
     } else {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use tidewater_fileio::{ByteStream, FileOpener, OpenFile, ReadPool, Result, ScanMemory, corrupt};
 use tidewater_memory::MemoryReservation;
+use tidewater_types::format;
 use tidewater_types::{ByteCount, FileList, InputFile, InputFormat, InputSplits, JobInput, StoredList};
 
 /// One split: its files, and the slice of each.
@@ -21,7 +22,7 @@ pub fn encode_list(input: &JobInput) -> (StoredList, Vec<u8>) {
             slices.iter().map(|slice| InputFile { split_offsets: Vec::new(), ..input.files.get(slice.file) });
         let entry: SplitEntry = (files.collect(), slices.iter().map(|slice| slice.bytes.clone()).collect());
         let start = bytes.len() as u64;
-        bytes = postcard::to_extend(&entry, bytes).expect("plain data can be encoded");
+        bytes.extend(format::encode_oldest(&entry));
         let offsets = [start, bytes.len() as u64].map(u64::to_le_bytes);
         bytes[StoredList::index_bytes(split).start as usize..][..size_of_val(&offsets)]
             .copy_from_slice(offsets.as_flattened());
@@ -57,7 +58,7 @@ pub(crate) fn read_split(
     let reserved = budget.reserve(2 * length, "a split's list of files and deleted rows")?;
     let mut encoded = Vec::with_capacity(length);
     entry.append_to(&mut encoded, length)?;
-    let (files, ranges): SplitEntry = postcard::from_bytes(&encoded).map_err(|_| invalid())?;
+    let (files, ranges): SplitEntry = format::decode(&encoded).map_err(|_| invalid())?;
     drop(encoded);
     let input = JobInput::new(format, files, ByteCount(0));
     input.check().map_err(|_| invalid())?;

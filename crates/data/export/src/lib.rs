@@ -24,6 +24,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::{AllowedPaths, FileOpener};
 use tidewater_sys::{DirectFile, PageBuffer};
+use tidewater_types::format;
 use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError, ensure_valid};
 
 pub use crate::partition::{PartitionValues, check_partition_columns, parse_partition_folder};
@@ -124,8 +125,8 @@ impl ExportTask {
 
 /// Runs an attempt for a worker, which passes the task and the outcome on without decoding them.
 pub fn run_encoded(task: &[u8], context: &ExportContext) -> Result<Vec<u8>, TaskError> {
-    let task: ExportTask = postcard::from_bytes(task)
-        .map_err(|error| TaskError::Local(format!("the export task is malformed: {error}")))?;
+    let task: ExportTask = format::decode(task)
+        .map_err(|error| TaskError::Local(format!("the export task cannot be read: {error}")))?;
     // A copy would otherwise reveal any allowed file, even one that no query can parse.
     let is_stored = |file: &InputFile| matches!(file.location, FileLocation::Stored { .. });
     ensure_valid(task.files.iter().all(is_stored), "a worker exports only the cluster's own files")?;
@@ -137,7 +138,7 @@ pub fn run_encoded(task: &[u8], context: &ExportContext) -> Result<Vec<u8>, Task
 }
 
 pub fn encode_outcome(outcome: &ExportOutcome) -> Vec<u8> {
-    postcard::to_stdvec(outcome).expect("plain data")
+    format::encode_oldest(outcome)
 }
 
 /// Returns whether a file's name is one that an export writes. Spark's names start with `part-` too.

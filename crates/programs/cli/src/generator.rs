@@ -6,6 +6,7 @@
 
 use tidewater_datagen::DatasetSpec;
 use tidewater_executor::{Extension, WorkerServices};
+use tidewater_types::format;
 use tidewater_types::{
     ByteCount, Exchange, Failure, InputFormat, JobInput, JobPlan, OutputDestination, TaskDescription,
     TaskError, TaskStats, ensure_valid,
@@ -36,7 +37,7 @@ pub fn plan(dataset: DatasetSpec, destination: OutputDestination) -> Result<JobP
             is_reduce_side_merge: false,
             is_splittable: false,
         }],
-        physical_plan: postcard::to_stdvec(&dataset).expect("plain data").into(),
+        physical_plan: format::encode_oldest(&dataset).into(),
         result_schema: tidewater_datasource::encode_schema(&DatasetSpec::schema()),
         work_factor: 0,
         estimates: Default::default(),
@@ -64,7 +65,7 @@ fn run(
 }
 
 fn decode(plan: &JobPlan) -> Result<DatasetSpec, Failure> {
-    let dataset: DatasetSpec = postcard::from_bytes(&plan.physical_plan)
+    let dataset: DatasetSpec = format::decode(&plan.physical_plan)
         .map_err(|_| Failure::invalid("the plan is malformed, or from another version of Tidewater"))?;
     let is_direct = matches!(&plan.exchanges[..], [only] if only.merges.is_empty() && !only.is_splittable);
     let has_files = dataset.rows_per_file > 0 && dataset.files() == u64::from(plan.exchanges[0].ranges);

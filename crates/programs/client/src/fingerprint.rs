@@ -11,6 +11,7 @@ use tidewater_datasource::TableSpec;
 use tidewater_planner::PlanOverrides;
 use tidewater_s3::S3Url;
 use tidewater_types::InputFile;
+use tidewater_types::format::encode_oldest;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::JobOptions;
@@ -29,11 +30,8 @@ pub(crate) fn fingerprint(
     let overrides = (fan_in, levels, merge_on_reducers, task_memory, split_size, compress);
     RequestFingerprint {
         sql: digest(sql.trim().as_bytes()),
-        destination: digest(
-            &postcard::to_stdvec(&(&options.destination.table, options.destination.replicas))
-                .expect("plain data"),
-        ),
-        options: digest(&postcard::to_stdvec(&overrides).expect("plain data")),
+        destination: digest(&encode_oldest(&(&options.destination.table, options.destination.replicas))),
+        options: digest(&encode_oldest(&overrides)),
         path: paths.iter().fold(0, |all: u32, path| {
             all.rotate_left(1) ^ digest(normalized(path).as_os_str().as_encoded_bytes())
         }),
@@ -46,7 +44,7 @@ pub(crate) fn combine_inputs(inputs: impl Iterator<Item = InputFingerprint>) -> 
     use InputFingerprint::*;
     let digests = |input| match input {
         Files { listed, read } => [listed, read],
-        other => [xxh3_64(&postcard::to_stdvec(&other).expect("plain data")); 2],
+        other => [xxh3_64(&encode_oldest(&other)); 2],
     };
     let combined = inputs.reduce(|one, other| match (one, other) {
         (Unreadable, _) | (_, Unreadable) => Unreadable,
@@ -69,7 +67,7 @@ pub(crate) fn request_digests(fingerprint: RequestFingerprint) -> [u64; 2] {
         other => [other; 2],
     };
     inputs.map(|input| {
-        let bytes = postcard::to_stdvec(&RequestFingerprint { input, ..fingerprint }).expect("plain data");
+        let bytes = encode_oldest(&RequestFingerprint { input, ..fingerprint });
         xxh3_64(&bytes)
     })
 }
@@ -78,7 +76,7 @@ pub(crate) fn request_digests(fingerprint: RequestFingerprint) -> [u64; 2] {
 pub(crate) fn digest_files(files: &[InputFile]) -> u64 {
     let mut hasher = Xxh3::new();
     for file in files {
-        hasher.update(&postcard::to_stdvec(file).expect("plain data"));
+        hasher.update(&encode_oldest(file));
     }
     hasher.digest()
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidewater_data_folder::DataFolderError;
 use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::{Credentials, NO_WORKER};
+use tidewater_types::format::{Build, FormatVersion};
 use tidewater_types::{ByteCount, Failure, Member};
 
 #[derive(Clone, Debug)]
@@ -54,6 +55,8 @@ pub enum WorkerError {
     Folder(#[from] DataFolderError),
     #[error("this worker was removed from its cluster, and needs --peers to join again")]
     Removed,
+    #[error("{}", Build::CURRENT.refusal(*.0))]
+    Unsupported(FormatVersion),
     #[error("the worker failed: {0}")]
     System(#[from] io::Error),
 }

@@ -13,6 +13,7 @@ use tidewater_rpc::{ClusterId, Dialer, PeerIdentity};
 use tidewater_storage::ReplicaStore;
 use tidewater_types::QuorumRisk;
 use tidewater_types::ResourceProbe;
+use tidewater_types::format::FormatVersion;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
@@ -35,6 +36,8 @@ pub(crate) enum ExitReason {
     Drained,
     /// The cluster removed or replaced the worker's id while the worker was away.
     Removed,
+    /// The cluster has a format version that this build does not support.
+    Unsupported(FormatVersion),
 }
 
 pub(crate) struct Driver {
@@ -165,6 +168,7 @@ impl Driver {
             ControlAction::UpdateFileLocations(holders) => self.store.relocate(holders),
             ControlAction::Membership(membership) => self.update_members(membership),
             ControlAction::Liveness { worker, alive } => self.dialer.set_dead(worker, !alive),
+            ControlAction::Unsupported(version) => return Some(ExitReason::Unsupported(version)),
             ControlAction::Stop => return Some(ExitReason::Stopped),
             ControlAction::Removed { drained } => {
                 return Some(if drained { ExitReason::Drained } else { ExitReason::Removed });

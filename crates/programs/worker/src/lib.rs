@@ -281,6 +281,7 @@ fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: &DataFolder
             folder.forget_identity()?;
             Ok(folder.mark_departure()?)
         }
+        ExitReason::Unsupported(version) => Err(WorkerError::Unsupported(version)),
         // With no peers it would found a second cluster.
         ExitReason::Removed if config.peers.is_empty() => Err(WorkerError::Removed),
         ExitReason::Removed => {

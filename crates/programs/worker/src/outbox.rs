@@ -101,7 +101,9 @@ impl Outbox {
     ) -> Result<(), NetError> {
         loop {
             while let Some((_, message)) = self.with_messages(address, VecDeque::pop_front) {
-                let parts = message.encode();
+                let parts = message
+                    .encode(connection.version())
+                    .map_err(|error| NetError { peer: NO_WORKER, kind: error.into() })?;
                 connection.send(&parts.iter().map(|part| &part[..]).collect::<Vec<_>>()).await?;
             }
             tokio::select! {
@@ -176,7 +178,7 @@ mod tests {
             let mut received = 0;
             while received < 3 {
                 if let Ok(frame) = connections.recv().await.unwrap().open().unwrap().receive(1 << 10).await {
-                    assert!(ControlMessage::decode(frame).is_some());
+                    assert!(ControlMessage::decode(frame).is_ok());
                     received += 1;
                 }
             }

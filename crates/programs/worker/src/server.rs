@@ -20,7 +20,8 @@ use tidewater_rpc::{
 };
 use tidewater_storage::ReplicaStore;
 use tidewater_sys::process;
-use tidewater_types::{ByteCount, DECODE_LIMIT_EXCEEDED, Failure, decode_untrusted};
+use tidewater_types::format::{self, FormatError, decode_untrusted};
+use tidewater_types::{ByteCount, Failure};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 
@@ -133,10 +134,7 @@ impl Server {
             let frame = connection.receive_reserved(size, &[&self.frame_memory]).await?;
             let call =
                 ControlMessage::decode(frame).map(|message| Box::new(Inbound::Peer(message, frame_memory)));
-            let _ = self
-                .inbound
-                .send(call.ok_or(net_error(postcard::Error::DeserializeBadEncoding.into()))?)
-                .await;
+            let _ = self.inbound.send(call.map_err(|error| net_error(error.into()))?).await;
         }
         Ok(())
     }
@@ -178,7 +176,7 @@ impl Server {
         // A valid request is mostly strings and long integers, so it has at most one value for every two bytes.
         let decode_limit = ByteCount((2 * REQUEST_GROWTH * size.max(SMALL_FRAME_BYTES)) as u64);
         let light = (decoded_size <= MAX_MESSAGE_BYTES).then(|| decode_untrusted(&frame, decode_limit));
-        let light = light.filter(|decoded| !matches!(decoded, Err(DECODE_LIMIT_EXCEEDED)));
+        let light = light.filter(|decoded| !matches!(decoded, Err(FormatError::LimitExceeded)));
         let is_heavy = light.is_none();
         let _grant = tokio::select! {
             biased;
@@ -204,7 +202,11 @@ impl Server {
         if is_heavy {
             process::release_free_memory();
         }
-        Ok(reply.map(|reply| postcard::to_stdvec(&reply).expect("plain data")))
+        let too_old = |error| {
+            let why = format!("the reply cannot be sent to this client, because {error}: upgrade the client");
+            format::encode_oldest(&ClientReply::Refused(Failure::invalid(why)))
+        };
+        Ok(reply.map(|reply| format::encode(connection.version(), &reply).unwrap_or_else(too_old)))
     }
 
     fn make_room_for(&self, frame_bytes: usize) {

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tidewater_expr::{AggregateQuery, RowPlan};
 use tidewater_memory::TaskBudget;
-use tidewater_types::{ByteCount, Exchange, Failure, JobPlan, decode_untrusted, ensure_valid};
+use tidewater_types::format::{self, decode_untrusted};
+use tidewater_types::{ByteCount, Exchange, Failure, JobPlan, ensure_valid};
 
 use crate::aggregation::AggregationPlan;
 use crate::overhead::QueryOverhead;
@@ -21,13 +22,12 @@ pub struct PhysicalPlan {
 
 impl PhysicalPlan {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("plain data")
+        format::encode_oldest(self)
     }
 
     /// Decodes and validates a job's physical plan. `task_memory` is the memory that this worker has for one task.
     pub fn decode(plan: &JobPlan, task_memory: ByteCount) -> Result<Self, Failure> {
-        let malformed =
-            |_| Failure::invalid("the plan is malformed, too large, or from another version of Tidewater");
+        let malformed = |error| Failure::invalid(format!("the plan is malformed or too large: {error}"));
         let physical: Self = decode_untrusted(&plan.physical_plan, TaskBudget::max_decoded_plan(task_memory))
             .map_err(malformed)?;
         physical.check(plan, task_memory)?;

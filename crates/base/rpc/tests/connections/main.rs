@@ -133,7 +133,9 @@ async fn a_version_mismatch_is_reported_at_both_ends() {
         stream.write_all(b"TIDEWR\xff\x7f").await.unwrap();
         stream
     });
-    assert!(matches!(error_kind(refusal), NetErrorKind::VersionMismatch { theirs: 0x7fff, .. }));
+    assert!(
+        matches!(error_kind(refusal), NetErrorKind::VersionMismatch { theirs, .. } if theirs.to_string() == "versions 127 to 255")
+    );
 }
 
 #[tokio::test]

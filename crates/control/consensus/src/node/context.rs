@@ -8,6 +8,7 @@ use raft::{INVALID_ID, RawNode, StateRole};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{Member, WorkerId};
 
 use super::write_queue::WriteQueue;
@@ -163,6 +164,12 @@ impl RaftContext {
         self.membership
             .member(me.id)
             .is_some_and(|listed| (listed.memory, listed.cores) != (me.memory, me.cores))
+            || self.membership.build(me.id).is_some_and(|listed| listed != self.config.build)
+    }
+
+    /// A worker that has not received a membership yet assumes the oldest version that it supports.
+    pub fn cluster_version(&self) -> FormatVersion {
+        self.membership.cluster_version().max(self.config.build.formats.oldest)
     }
 
     /// Keeps the address of a sender that the membership does not list, so that it can be answered.

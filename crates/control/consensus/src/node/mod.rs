@@ -23,6 +23,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, SnapshotStatus, StateRole};
 use tidewater_types::WorkerId;
+use tidewater_types::format::FormatVersion;
 
 use self::context::RaftContext;
 use self::election::ElectionTimer;
@@ -47,6 +48,8 @@ pub(crate) struct RaftNode {
     /// The term and leader of the latest [`ConsensusEvent::Leader`].
     announced: (u64, Option<WorkerId>),
     is_removed: bool,
+    /// Whether the cluster version is one that this build does not support. Nothing is applied any more.
+    is_unsupported: bool,
     election: ElectionTimer,
     leadership: Option<Leadership>,
     recovery: Recovery,
@@ -104,6 +107,7 @@ impl RaftNode {
             acknowledged: LogPosition::default(),
             announced: (0, None),
             is_removed: false,
+            is_unsupported: false,
         };
         node.announce_snapshot(state_bytes);
         node.process_ready(output);
@@ -133,6 +137,11 @@ impl RaftNode {
 
     pub fn remove(&mut self, id: WorkerId) -> Result<(), ConsensusError> {
         self.leadership.as_mut().ok_or(ConsensusError::NotLeader)?.pending_changes.remove(id);
+        Ok(())
+    }
+
+    pub fn finalize(&mut self, version: FormatVersion) -> Result<(), ConsensusError> {
+        self.leadership.as_mut().ok_or(ConsensusError::NotLeader)?.pending_changes.finalize(version);
         Ok(())
     }
 
@@ -198,7 +207,12 @@ impl RaftNode {
             MessageBody::JoinChallenge { at, token } => {
                 reconfiguration::send_join_request(&mut self.cx, at, token)
             }
-            MessageBody::JoinAccepted { .. } => {}
+            MessageBody::JoinRefused { incarnation, cluster_version }
+                if incarnation == self.cx.incarnation() =>
+            {
+                self.check_version(cluster_version)
+            }
+            MessageBody::JoinAccepted { .. } | MessageBody::JoinRefused { .. } => {}
             MessageBody::NotAMember { round, id } => {
                 self.recovery.handle_response(&mut self.cx, &mut self.election, id, round, None, &[])
             }
@@ -346,6 +360,7 @@ impl RaftNode {
     pub fn poll_write(&mut self) -> Option<LogWrite> {
         let hard_state = self.cx.hard_state();
         self.cx.write_queue.start_write(
+            self.cx.cluster_version(),
             self.cx.identity,
             hard_state,
             self.cx.raw_node.store(),
@@ -435,12 +450,29 @@ impl RaftNode {
         }
     }
 
+    /// An operator may start an old build just as an upgrade is finalized, or on a disk that missed that entry.
+    fn check_version(&mut self, cluster_version: FormatVersion) {
+        if !self.cx.config.build.formats.contains(cluster_version) && !self.is_unsupported {
+            self.is_unsupported = true;
+            self.cx.events.push(ConsensusEvent::Unsupported(cluster_version));
+        }
+    }
+
     fn apply(&mut self, entry: Entry) {
+        let change = (entry.is_membership_change && !self.is_unsupported)
+            .then(|| MembershipChange::decode(&entry.data));
+        // Older versions are no obstacle, because the log of an upgraded worker may begin before the last finalization.
+        if let Some(MembershipChange::EnterJoint { cluster_version, .. }) = change
+            && cluster_version > self.cx.cluster_version()
+        {
+            self.check_version(cluster_version);
+        }
+        if self.is_unsupported {
+            return;
+        }
         self.cx.applied = entry.at;
         self.applied_bytes_since_snapshot += log::memory_size(&entry);
-        if entry.is_membership_change {
-            let change: MembershipChange =
-                postcard::from_bytes(&entry.data).expect("a leader encoded the change");
+        if let Some(change) = change {
             let change = Arc::make_mut(&mut self.cx.membership).apply(entry.at.index, change);
             self.cx
                 .raw_node

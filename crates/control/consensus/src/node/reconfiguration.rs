@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use raft::Progress;
 use rand::seq::IteratorRandom;
+use tidewater_types::format::{self, FormatVersion};
 use tidewater_types::{Member, WorkerId};
 
 use super::context::{ELECTION_TIMEOUT, RaftContext};
@@ -26,6 +27,8 @@ pub(super) struct PendingChanges {
     /// The join requests, by the sender's address.
     applicants: BTreeMap<String, JoinRequest>,
     removals: BTreeSet<WorkerId>,
+    /// The cluster version that an operator has asked for.
+    finalization: Option<FormatVersion>,
 }
 
 /// Asks the leader to correct this worker's own member record.
@@ -45,6 +48,15 @@ pub(super) fn handle_join_request(
     }
     if let Some(identity) = request.identity.filter(|it| cx.membership.has_removed(it.id)) {
         cx.notify_removed(identity.id, request.member.address);
+    } else if request.build.formats.newest < cx.cluster_version()
+        || (pending.is_some() && !is_supported(cx, &request))
+    {
+        // A follower may be behind, so only the leader knows that the cluster is too old for a build.
+        let refusal = MessageBody::JoinRefused {
+            incarnation: request.incarnation,
+            cluster_version: cx.cluster_version(),
+        };
+        cx.send_to(request.member.address, refusal);
     } else if let Some(pending) = pending {
         pending.add_applicant(cx, request);
     } else if let Some(leader) = cx.membership.member(WorkerId(cx.raw_node.raft.leader_id)) {
@@ -56,6 +68,10 @@ pub(super) fn handle_join_request(
 impl PendingChanges {
     pub fn remove(&mut self, id: WorkerId) {
         self.removals.insert(id);
+    }
+
+    pub fn finalize(&mut self, version: FormatVersion) {
+        self.finalization = Some(version);
     }
 
     fn add_applicant(&mut self, cx: &mut RaftContext, request: JoinRequest) {
@@ -93,11 +109,18 @@ impl PendingChanges {
         if !has_quorum_without(cx, &remove) {
             remove.retain(|id| records.iter().any(|record| displaces(cx, record, *id)));
         }
-        if !(records.is_empty() && promote.is_empty() && remove.is_empty()) {
-            propose_change(
-                cx,
-                &MembershipChange::EnterJoint { records, promote, remove: remove.into_iter().collect() },
-            );
+        let is_supported_by_all = |version: &FormatVersion| {
+            cx.membership.records().chain(&records).all(|record| record.build.formats.contains(*version))
+        };
+        let raised = self
+            .finalization
+            .take()
+            .filter(|&version| version > cx.cluster_version())
+            .filter(is_supported_by_all);
+        if !(records.is_empty() && promote.is_empty() && remove.is_empty() && raised.is_none()) {
+            let remove = remove.into_iter().collect();
+            let cluster_version = raised.unwrap_or(cx.cluster_version());
+            propose_change(cx, &MembershipChange::EnterJoint { records, promote, remove, cluster_version });
         }
     }
 }
@@ -108,10 +131,11 @@ impl RecordUpdater {
     }
 
     /// A worker sends join requests while its member record is wrong, as after a restart with another memory
-    /// cap, failure domain or address. A worker with no membership yet sends them too, because it may have
+    /// cap, failure domain, address or build. A worker with no membership yet sends them too, because it may have
     /// been removed before any leader contacted it.
     pub fn poll_timeout(&self, cx: &RaftContext) -> Option<Duration> {
-        (cx.membership.member(cx.id()) != Some(&cx.config.me)).then_some(self.next_request_at)
+        (cx.membership.member(cx.id()) != Some(&cx.config.me) || cx.has_outdated_resources())
+            .then_some(self.next_request_at)
     }
 
     pub fn handle_timeout(&mut self, cx: &mut RaftContext) {
@@ -140,7 +164,7 @@ pub(super) fn notify_learners(cx: &mut RaftContext) {
 }
 
 fn accept_join(cx: &mut RaftContext, id: WorkerId) {
-    if let Some(MemberRecord { member, incarnation }) = cx.membership.record(id) {
+    if let Some(MemberRecord { member, incarnation, .. }) = cx.membership.record(id) {
         let identity = NodeIdentity { id, ..cx.identity };
         cx.send_to(member.address.clone(), MessageBody::JoinAccepted { incarnation: *incarnation, identity });
     }
@@ -155,6 +179,10 @@ fn is_recent(cx: &RaftContext, request: &JoinRequest) -> bool {
         .is_some_and(|token| token.issuer == cx.incarnation() && occupants.all(|it| it.id <= token.last_id))
 }
 
+fn is_supported(cx: &RaftContext, request: &JoinRequest) -> bool {
+    request.build.formats.contains(cx.cluster_version())
+}
+
 fn admit_applicants(
     cx: &RaftContext,
     applicants: BTreeMap<String, JoinRequest>,
@@ -162,17 +190,21 @@ fn admit_applicants(
 ) -> Vec<MemberRecord> {
     let mut records = Vec::new();
     let mut last_id = cx.membership.last_id();
-    for request in applicants.into_values().filter(|request| is_recent(cx, request)) {
+    for request in
+        applicants.into_values().filter(|request| is_recent(cx, request) && is_supported(cx, request))
+    {
         let record = match request.identity.map(|identity| cx.membership.record(identity.id)) {
             Some(Some(old)) => MemberRecord {
                 member: Member { id: old.member.id, ..request.member },
                 incarnation: old.incarnation,
+                build: request.build,
             },
             None if cx.membership.admitted_as(request.incarnation).is_none() => {
                 last_id.0 += 1;
                 MemberRecord {
                     member: Member { id: last_id, ..request.member },
                     incarnation: request.incarnation,
+                    build: request.build,
                 }
             }
             _ => continue,
@@ -216,7 +248,8 @@ fn may_change_membership(cx: &RaftContext) -> bool {
 }
 
 fn propose_change(cx: &mut RaftContext, change: &MembershipChange) {
-    let encoded = postcard::to_stdvec(change).expect("a change is plain data");
+    let encoded = format::encode(cx.cluster_version(), change)
+        .expect("a change uses only what the cluster version has");
     // If the log is busy, workers repeat their join requests and the next tick computes the change again.
     let _ = cx.raw_node.propose_conf_change(encoded, change.to_raft(&cx.membership));
 }
@@ -236,6 +269,7 @@ pub(super) fn send_join_request(cx: &mut RaftContext, seed_address: String, toke
         identity: Some(cx.identity),
         former_cluster: None,
         token,
+        build: cx.config.build,
     };
     cx.send_to(seed_address, MessageBody::JoinRequest(Box::new(request)));
 }

@@ -4,6 +4,7 @@
 //! the next. The caller never blocks. If the disk stalls, this worker only stops sending messages.
 
 use std::time::Duration;
+use tidewater_types::format::FormatVersion;
 
 use crate::epoch::CrashVector;
 use crate::log::{self, Log};
@@ -122,6 +123,7 @@ impl WriteQueue {
 
     pub fn start_write(
         &mut self,
+        version: FormatVersion,
         identity: NodeIdentity,
         hard_state: HardState,
         log: &Log,
@@ -139,6 +141,7 @@ impl WriteQueue {
             (batch.replaces_all || batch.has_crash_vector).then(|| crash_vector.encoded().clone());
         self.last_write.serial += 1;
         Some(LogWrite {
+            version,
             id: self.last_write,
             identity,
             hard_state,

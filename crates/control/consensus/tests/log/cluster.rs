@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 use tidewater_consensus::{
     Consensus, ConsensusConfig, ConsensusEvent, ConsensusMessage, LogWrite, PersistentState, ReadId, WriteId,
 };
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, Member, WorkerId};
 
 pub const fn ms(count: u64) -> Duration {
@@ -295,7 +296,11 @@ impl RaftCluster {
             self.machines[index].writing = Some((self.now, write));
         }
         while let Some(transmit) = process.poll_transmit() {
-            self.send(index, transmit.to.parse().unwrap(), transmit.message.encode().concat().into());
+            self.send(
+                index,
+                transmit.to.parse().unwrap(),
+                transmit.message.encode(FormatVersion::NEWEST).unwrap().concat().into(),
+            );
         }
         self.machines[index].process = Some(process);
     }
@@ -340,6 +345,7 @@ impl RaftCluster {
                     self.reads_answered += 1;
                 }
             }
+            ConsensusEvent::Unsupported(_) => unreachable!("every worker runs the same build"),
             ConsensusEvent::Removed => machine.removed = true,
             ConsensusEvent::Joined(_) | ConsensusEvent::Membership(_) => {}
         }

@@ -1,10 +1,11 @@
-//! The commands in the replicated log. A change to their encoding, or to the catalog's, needs a new format
-//! number in the log file.
+//! The commands in the replicated log. Every build must give a command the same effect, so a change to what one
+//! does needs a new command, in a new format version.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_types::format;
 use tidewater_types::{
     ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobMetadata, JobPlan, JobReport,
     JobState, OutputDestination, OutputReport, RedoneReport, SaveMode, WorkerId,
@@ -98,7 +99,7 @@ impl NewJob {
                 input.files = table.files.iter().map(input_file).collect();
             }
         }
-        self.plan = crate::encode(&plan);
+        self.plan = encode_like(&self.plan, &plan);
     }
 }
 
@@ -126,7 +127,7 @@ impl JobCompletion {
             coverage: None,
             ..crate::decode_from_log(&self.report)
         };
-        self.report = crate::encode(&report);
+        self.report = encode_like(&self.report, &report);
     }
 }
 
@@ -156,4 +157,9 @@ impl CatalogCommand {
                 | Self::RecordAges(_)
         )
     }
+}
+
+/// Encodes a changed value in the version of the original, so that every build produces the same bytes.
+fn encode_like(original: &[u8], changed: &impl Serialize) -> Bytes {
+    crate::encode_for_log(format::version_of(original).expect("the original has been decoded"), changed)
 }

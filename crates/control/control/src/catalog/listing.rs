@@ -21,7 +21,8 @@ pub(crate) fn pack(files: &[StoredFile]) -> Bytes {
         file.holders.iter().map(|id| id.0).filter(is_possible).take(MAX_REPLICAS).collect()
     };
     let base = u128::from(files.iter().flat_map(holders).max().unwrap_or(0)) + 1;
-    let (mut bytes, mut size, mut rows) = (crate::encode(&base).to_vec(), 0, 0);
+    let mut bytes = postcard::to_stdvec(&base).expect("plain data can be encoded");
+    let (mut size, mut rows) = (0, 0);
     for file in files {
         let packed: PackedFile = (
             file.id.0.to_le_bytes(),

@@ -162,7 +162,8 @@ impl RequestHandler<'_> {
             }
             cx.catalog.check_memory_budget(0)?;
         }
-        let encoded = crate::encode(plan);
+        cx.check_readable(&plan.physical_plan)?;
+        let encoded = cx.encode_request(plan)?;
         if chunked_proposal::is_long(&encoded) {
             // Two tries may have different plans, and their chunks must not mix.
             if is_submitting {
@@ -331,7 +332,11 @@ pub(super) fn propose(
     submits: Option<JobId>,
     then: Option<ClientRequest>,
 ) -> RequestAction {
-    cx.propose(command).map_or(RequestAction::Busy, |at| {
+    let encoded = match cx.encode_request(command) {
+        Ok(encoded) => encoded,
+        Err(failure) => return RequestAction::IfCurrent(ClientReply::Refused(failure)),
+    };
+    cx.propose_encoded(encoded).map_or(RequestAction::Busy, |at| {
         RequestAction::Wait(WaitFor::Entry { at, submits, then: then.map(Box::new) })
     })
 }

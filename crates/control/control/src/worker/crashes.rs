@@ -1,6 +1,8 @@
 //! The worker's side of [`crate::crash`]. It keeps the crash note current, and reports the previous process's
 //! note.
 
+use tidewater_types::format;
+
 use crate::channel::Channel;
 use crate::context::ControlContext;
 use crate::crash::{CrashCause, CrashNote, CrashReport, Suspect};
@@ -22,8 +24,7 @@ impl CrashReporter {
 
     /// Reads the previous process's note. A note that cannot be decoded is ignored.
     pub fn recover(&mut self, note: &[u8], cause: Option<CrashCause>, in_data_thread: bool) {
-        let Ok(CrashNote { incarnation, running, has_several_jobs, mut unreported }) =
-            postcard::from_bytes(note)
+        let Ok(CrashNote { incarnation, running, has_several_jobs, mut unreported }) = format::decode(note)
         else {
             return;
         };
@@ -54,7 +55,7 @@ impl CrashReporter {
         if has_changed {
             (note.running, note.has_several_jobs) = (running, has_several_jobs);
             let is_needed = !note.running.is_empty() || !note.unreported.is_empty();
-            cx.act(ControlAction::SaveCrashNote(is_needed.then(|| crate::encode(note))));
+            cx.act(ControlAction::SaveCrashNote(is_needed.then(|| format::encode_oldest(note).into())));
         }
     }
 }

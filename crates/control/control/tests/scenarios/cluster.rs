@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewater_consensus::{ConsensusConfig, LogWrite, PersistentState};
 use tidewater_control::protocol::ClientReply;
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     AttemptId, ByteCount, FileId, JobId, JobPlan, Member, StageKind, StoredFile, TaskDescription, TaskError,
     TaskOutput, TaskStats, WorkerId,
@@ -338,6 +339,7 @@ impl TestCluster {
                 machine.known_dead.insert(worker);
                 self.deaths.push((index, worker));
             }
+            ControlAction::Unsupported(_) => unreachable!("every build supports the cluster version"),
             ControlAction::Removed { drained } => (machine.removed, machine.control) = (Some(drained), None),
             ControlAction::Stop => self.crash(index),
             ControlAction::CancelAttempt { .. }
@@ -349,7 +351,7 @@ impl TestCluster {
 
     fn send(&mut self, from: usize, to: usize, message: &ControlMessage) {
         self.messages += 1;
-        let bytes: usize = message.encode().iter().map(|part| part.len()).sum();
+        let bytes: usize = message.encode(FormatVersion::NEWEST).unwrap().iter().map(|part| part.len()).sum();
         let free_at = &mut self.machines[from].link_free_at;
         *free_at = self.now.max(*free_at) + self.byte_time * bytes as u32;
         let wait = *free_at - self.now;
@@ -361,7 +363,9 @@ impl TestCluster {
             _ => &[1],
         };
         for &delay in delays {
-            let message = ControlMessage::decode(message.encode().concat().into()).unwrap();
+            let message =
+                ControlMessage::decode(message.encode(FormatVersion::NEWEST).unwrap().concat().into())
+                    .unwrap();
             self.schedule(
                 to,
                 wait + delay * MS,

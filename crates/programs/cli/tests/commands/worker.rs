@@ -25,7 +25,7 @@ fn a_folder_of_another_format_is_refused_and_left_alone() {
     save_trips(&cluster);
     let worker = cluster.leader();
     worker.kill();
-    let (ours, theirs) = (worker.data_dir.join("log/format-7"), worker.data_dir.join("log/format-1"));
+    let (ours, theirs) = (worker.data_dir.join("log/format-8"), worker.data_dir.join("log/format-1"));
     fs::rename(&ours, &theirs).unwrap();
     cluster.run(&["cluster", "up"]).ended_with(1, "another format");
     fs::rename(theirs, ours).unwrap();

@@ -132,8 +132,8 @@ fn a_cluster_of_another_version_is_named_at_once() {
     let address = newer.local_addr().unwrap().to_string();
     std::thread::spawn(move || {
         for mut stream in newer.incoming().flatten() {
-            let _ = stream.read(&mut [0; 1024]).and_then(|_| stream.write_all(b"TIDEWR\xe7\x03"));
+            let _ = stream.read(&mut [0; 1024]).and_then(|_| stream.write_all(b"TIDEWR\xc8\xc8"));
         }
     });
-    tidewater(&["table", "list", "--cluster", &address]).ended_with(2, "speaks version 999 of the protocol");
+    tidewater(&["table", "list", "--cluster", &address]).ended_with(2, "speaks version 200 of the protocol");
 }

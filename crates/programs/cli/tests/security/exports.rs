@@ -6,6 +6,7 @@ use std::os::unix::fs::symlink;
 use tidewater_client::{Client, ReadTarget, TableSnapshot};
 use tidewater_export::{ExportOutcome, ExportTask, Rewrite, StagingArea};
 use tidewater_rpc::{Dialer, PeerIdentity, Service};
+use tidewater_types::format;
 use tidewater_types::{FileLocation, InputFile};
 
 use crate::common::{Cluster, HANG_TIMEOUT, scratch};
@@ -51,7 +52,7 @@ fn a_worker_writes_only_its_own_tables_and_only_in_an_allowed_staging_folder() {
             connection.receive_message(usize::MAX).await.unwrap()
         })
     };
-    let run = |task: ExportTask| send(&postcard::to_stdvec(&task).unwrap());
+    let run = |task: ExportTask| send(&format::encode_oldest(&task));
 
     for staging in
         ["data/plain", "other/.tidewater-staged-b", "data/.tidewater-staged-link", "data/.tidewater-staged-c"]

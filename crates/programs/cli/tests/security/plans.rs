@@ -8,6 +8,7 @@ use std::fs;
 use rand::prelude::*;
 use tidewater_fuzz::mutate;
 use tidewater_planner::PlanOverrides;
+use tidewater_types::format;
 use tidewater_types::{ByteCount, JobPlan};
 
 use crate::common::{Cluster, duckdb, peak_mib, scratch};
@@ -108,7 +109,9 @@ fn corrupt(valid: &JobPlan, random: &mut StdRng) -> Option<JobPlan> {
         1 | 2 => plan.physical_plan = rename(&valid.physical_plan, random).into(),
         _ => plan.physical_plan = mutate(&valid.physical_plan, random).into(),
     }
-    postcard::from_bytes::<tidewater_physical_plan::PhysicalPlan>(&plan.physical_plan).ok().map(|_| plan)
+    format::decode_prefix::<tidewater_physical_plan::PhysicalPlan>(&plan.physical_plan)
+        .is_ok()
+        .then_some(plan)
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::mem;
 use bytes::Bytes;
 use tidewater_consensus::MAX_COMMAND_BYTES;
 use tidewater_scheduler::CompletedJob;
+use tidewater_types::format::{self, FormatVersion};
 use tidewater_types::{Failure, JobId, JobReport, JobState};
 
 use crate::catalog::{JobCompletion, listing};
@@ -33,7 +34,10 @@ impl WorkerLists {
             report.workers.retain(|worker| worker.spilled_bytes.0 + worker.received_bytes.0 > 0);
         }
         if report.workers.len() > MAX_WORKERS_LOGGED {
-            self.0.push_back((id, crate::encode(&mem::take(&mut report.workers))));
+            self.0.push_back((
+                id,
+                crate::encode_for_log(FormatVersion::NEWEST, &mem::take(&mut report.workers)),
+            ));
             while self.0.len() > 1
                 && self.0.iter().map(|(_, list)| list.len()).sum::<usize>() > MAX_LIST_BYTES
             {
@@ -72,12 +76,13 @@ pub(super) fn build(
         report.plan.clear();
     }
     let (progress, seconds, output) = (report.progress, report.seconds, report.output.clone());
-    JobCompletion { result, progress, seconds, output, report: crate::encode(&report) }
+    let report = crate::encode_for_log(cx.consensus.cluster_version(), &report);
+    JobCompletion { result, progress, seconds, output, report }
 }
 
 /// The file list may take half of a log entry. The other half is for the report.
 pub(super) fn fits_in_log(finished: CompletedJob) -> Result<CompletedJob, Failure> {
-    if crate::encode(&finished.manifest).len() > MAX_COMMAND_BYTES / 2 {
+    if format::encode_oldest(&finished.manifest).len() > MAX_COMMAND_BYTES / 2 {
         let files = finished.manifest.files.len();
         return Err(Failure::data(format!("the result has {files} files, too many for one table")));
     }

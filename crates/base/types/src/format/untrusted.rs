@@ -6,6 +6,7 @@
 use postcard::de_flavors::{Flavor, Slice};
 use serde::de::DeserializeOwned;
 
+use super::{FormatError, version_of, with_version};
 use crate::ByteCount;
 
 /// This suffices for any expression that the SQL planner produces, and is half of the smallest thread's stack.
@@ -14,16 +15,21 @@ const MAX_STACK_BYTES: usize = 1 << 20;
 const BYTES_PER_VALUE: u64 = 32;
 
 /// The error for a message that has too many values or is nested too deeply.
-pub const DECODE_LIMIT_EXCEEDED: postcard::Error = postcard::Error::SerializeBufferFull;
+const DECODE_LIMIT_EXCEEDED: postcard::Error = postcard::Error::SerializeBufferFull;
 
 /// Decodes a message, unless the result could take more than about `memory`, not counting its strings.
-pub fn decode_untrusted<T: DeserializeOwned>(bytes: &[u8], memory: ByteCount) -> postcard::Result<T> {
+pub fn decode_untrusted<T: DeserializeOwned>(bytes: &[u8], memory: ByteCount) -> Result<T, FormatError> {
+    let version = version_of(bytes)?;
     let input = LimitedInput {
-        bytes: Slice::new(bytes),
+        bytes: Slice::new(&bytes[1..]),
         values_left: memory.0 / BYTES_PER_VALUE,
         base: stack_pointer(),
     };
-    T::deserialize(&mut postcard::Deserializer::from_flavor(input))
+    let decoded = with_version(version, || T::deserialize(&mut postcard::Deserializer::from_flavor(input)));
+    decoded.map_err(|error| match error {
+        DECODE_LIMIT_EXCEEDED => FormatError::LimitExceeded,
+        _ => FormatError::Malformed,
+    })
 }
 
 struct LimitedInput<'a> {
@@ -70,6 +76,7 @@ impl<'a> Flavor<'a> for LimitedInput<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::format::encode_oldest;
 
     #[derive(serde::Deserialize)]
     struct Tree(#[expect(dead_code, reason = "only decoded")] Option<Box<Tree>>);
@@ -77,10 +84,10 @@ mod tests {
     #[test]
     fn a_message_that_is_too_dense_or_too_deep_is_refused() {
         let memory = ByteCount::mib(64);
-        let lists = |count| postcard::to_stdvec(&vec![Vec::<u64>::new(); count]).unwrap();
+        let lists = |count| encode_oldest(&vec![Vec::<u64>::new(); count]);
         assert!(decode_untrusted::<Vec<Vec<u64>>>(&lists(1 << 20), memory).is_ok());
         assert!(decode_untrusted::<Vec<Vec<u64>>>(&lists(4 << 20), memory).is_err());
-        let tree = |depth| [vec![1; depth], vec![0]].concat();
+        let tree = |depth| [encode_oldest(&()), vec![1; depth], vec![0]].concat();
         assert!(decode_untrusted::<Tree>(&tree(1000), memory).is_ok());
         assert!(decode_untrusted::<Tree>(&tree(1_000_000), memory).is_err());
     }
