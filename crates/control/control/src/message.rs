@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_types::format::{self, FormatError, FormatVersion};
+use tidewater_types::format::{self, Build, FormatError, FormatVersion};
 use tidewater_types::{
     AttemptId, ByteCount, FileId, IoLimits, JobId, ResourceProbe, RunRedirect, Slowdown, TaskDescription,
     TaskError, TaskOutput, WorkerId, WorkerLoad,
@@ -98,6 +98,7 @@ pub(crate) struct Heartbeat {
     pub session_id: SessionId,
     /// A random number that the worker's process draws when it starts.
     pub incarnation: u64,
+    pub build: Build,
     /// Whether the worker has applied its own promotion, and so could vote if the leader died now.
     pub votes: bool,
     pub stopping: Option<ShutdownUrgency>,

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_memory::WorkerBudget;
+use tidewater_types::format::{Build, FormatVersion};
 use tidewater_types::{
     ByteCount, Failure, IoLimits, JobId, JobMetadata, JobPlan, JobReport, JobState, Member, QuorumRisk,
     SaveMode, Slowdown, TableManifest, WorkerId,
@@ -81,6 +82,9 @@ pub enum ClientRequest {
     /// Returns [`ClientReply::SaveConfirmed`] once every table published so far would be recoverable after the loss
     /// of any one machine. Send it after a job or an upload has saved a table, before telling anyone so.
     ConfirmSave,
+    /// Ends an upgrade by raising the cluster version, which cannot be undone. Returns [`ClientReply::Done`], or a
+    /// refusal unless every member supports the version.
+    Finalize(FormatVersion),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -154,10 +158,16 @@ pub struct ClusterStatus {
     pub leader: WorkerId,
     pub term: u64,
     pub as_of: CatalogVersion,
+    pub cluster_version: FormatVersion,
     pub workers: Vec<WorkerStatus>,
 }
 
 impl ClusterStatus {
+    /// The newest format version that any worker supports.
+    pub fn newest_version(&self) -> FormatVersion {
+        self.workers.iter().map(|worker| worker.build.formats.newest).fold(self.cluster_version, Ord::max)
+    }
+
     pub fn quorum_risk(&self) -> Option<QuorumRisk> {
         QuorumRisk::find(self.workers.iter().map(|worker| &worker.member))
     }
@@ -166,6 +176,8 @@ impl ClusterStatus {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WorkerStatus {
     pub member: Member,
+    /// The build that the worker ran when it last started.
+    pub build: Build,
     pub state: WorkerLiveness,
     pub draining: bool,
     pub free_disk: ByteCount,

@@ -21,7 +21,7 @@ use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WorkerState {
     Up,
-    /// The worker is leaving or stopping, or it leads a large cluster.
+    /// The worker is leaving or stopping, runs another build than the leader, or leads a large cluster.
     Draining,
     /// The worker is slow, keeps failing, or cannot run tasks that other workers can.
     Excluded,

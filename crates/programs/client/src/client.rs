@@ -8,6 +8,7 @@ use tidewater_control::protocol::{
 };
 use tidewater_rpc::{ClusterId, Credentials};
 use tidewater_storage::ReplicaClient;
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{JobId, JobReport, QuorumRisk, WorkerId};
 use tokio::runtime::Handle;
 
@@ -78,6 +79,11 @@ impl Client {
     /// Removes a dead worker from the cluster permanently.
     pub async fn remove(&self, worker: WorkerId) -> Result<()> {
         self.change(ClientRequest::Remove(worker), || no_worker(worker)).await
+    }
+
+    /// Ends an upgrade by raising the cluster version. Builds that do not support it can never be members again.
+    pub async fn finalize(&self, version: FormatVersion) -> Result<()> {
+        self.change(ClientRequest::Finalize(version), unexpected_reply).await
     }
 
     pub async fn jobs(&self) -> Result<Vec<JobSummary>> {

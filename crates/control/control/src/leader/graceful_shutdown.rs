@@ -20,7 +20,10 @@ pub(super) fn releasable(cx: &mut ControlContext, sessions: &Sessions, jobs: &Jo
     }
     let has_active_voter = cx.catalog.members.iter().any(|member| sessions.is_active_voter(member.id));
     if has_active_voter && stopping.iter().any(|&(worker, _)| worker == cx.me) {
-        // An error means that this worker no longer leads, which is the goal.
+        // A successor of the same build keeps the jobs' runs, so it is tried first. An error means that this worker no
+        // longer leads, which is the goal.
+        let keeps_runs = |id| sessions.is_active_voter(id) && sessions.shares_build(id);
+        let _ = cx.consensus.transfer_leadership(cx.now, keeps_runs);
         let _ = cx.consensus.transfer_leadership(cx.now, |id| sessions.is_active_voter(id));
         return Vec::new();
     }

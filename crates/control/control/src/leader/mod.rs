@@ -21,6 +21,7 @@ mod reports;
 mod requests;
 mod sessions;
 mod slow;
+mod upgrade;
 mod waiting;
 
 use std::collections::BTreeSet;
@@ -111,7 +112,7 @@ impl Leader {
                 self.sessions.record_health(cx, worker, is_first, health);
                 if is_first {
                     self.expected.remove(&worker);
-                    self.jobs.worker_up(cx, worker);
+                    self.jobs.worker_up(cx, &self.sessions, worker);
                     self.repair.mark_dirty();
                 }
                 events.into_iter().for_each(|event| self.handle_worker_event(cx, worker, session_id, event));
@@ -228,6 +229,7 @@ impl Leader {
         self.jobs.tick(cx, &self.sessions);
         if cx.uptime >= self.next_maintenance {
             self.next_maintenance = cx.uptime + MAINTENANCE_INTERVAL;
+            upgrade::follow_most_workers(cx, &self.sessions);
             self.leases.expire(cx);
             let placement = self.placement.get(cx);
             self.repair.run_pass(cx, &self.sessions, placement);

@@ -99,6 +99,7 @@ pub(super) fn cluster(cx: &ControlContext, sessions: &Sessions, jobs: &JobManage
         let draining = members.is_draining(member.id) || sessions.is_stopping(member.id);
         WorkerStatus {
             member: member.clone(),
+            build: cx.consensus.membership().build(member.id).unwrap_or(cx.build),
             state,
             draining,
             free_disk: resources.free_disk,
@@ -113,7 +114,13 @@ pub(super) fn cluster(cx: &ControlContext, sessions: &Sessions, jobs: &JobManage
             down_for: sessions.liveness.down_since(member.id).map(|since| cx.uptime.saturating_sub(since)),
         }
     });
-    ClusterStatus { leader: cx.me, term: cx.term, as_of: cx.catalog.version, workers: workers.collect() }
+    ClusterStatus {
+        leader: cx.me,
+        term: cx.term,
+        as_of: cx.catalog.version,
+        cluster_version: cx.consensus.cluster_version(),
+        workers: workers.collect(),
+    }
 }
 
 fn final_state(succeeded: bool) -> JobState {

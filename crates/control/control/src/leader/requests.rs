@@ -18,7 +18,7 @@ use super::placement::PlacementCache;
 use super::repair::DISK_RESERVE;
 use super::replica_check::ReplicaCheck;
 use super::sessions::Sessions;
-use super::{chunked_proposal, reports};
+use super::{chunked_proposal, reports, upgrade};
 use crate::catalog::{CatalogCommand, MAX_REPLICAS, NewJob, listing, refusal};
 use crate::context::ControlContext;
 use crate::protocol::{
@@ -134,6 +134,10 @@ impl RequestHandler<'_> {
             }
             &ClientRequest::Drain(worker) => propose(cx, &CatalogCommand::Drain(worker), None, None),
             &ClientRequest::Remove(worker) => self.remove(cx, worker)?,
+            &ClientRequest::Finalize(version) => match upgrade::finalize(cx, version)? {
+                true => RequestAction::Reply(ClientReply::Done),
+                false => RequestAction::Busy,
+            },
         })
     }
 

@@ -209,7 +209,7 @@ impl Worker {
         cx.actions.extend(starting);
         self.reconciler.fetch_next(cx, &self.down);
         // A worker with a stalled disk sends no heartbeats, so that its work is reassigned. Nor does one that
-        // restarted with other resources, until its record is updated: its tasks would be sized by the old
+        // restarted with other resources or another build, until its record is updated: its tasks would be sized by the old
         // figures.
         let is_eligible = cx.consensus.is_caught_up()
             && !cx.consensus.has_outdated_resources()
@@ -223,6 +223,7 @@ impl Worker {
             let report = Heartbeat {
                 session_id: self.session_id,
                 incarnation: self.incarnation,
+                build: cx.build,
                 votes: self.votes,
                 stopping: self.stop.as_mut().map(|stop| stop.report(cx.now)),
                 resources: self.resources,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_consensus::{ConsensusConfig, LogWrite, PersistentState};
 use tidewater_control::protocol::ClientReply;
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
-use tidewater_types::format::FormatVersion;
+use tidewater_types::format::{Build, FormatVersion};
 use tidewater_types::{
     AttemptId, ByteCount, FileId, JobId, JobPlan, Member, StageKind, StoredFile, TaskDescription, TaskError,
     TaskOutput, TaskStats, WorkerId,
@@ -19,6 +19,8 @@ pub const FREE_DISK: ByteCount = ByteCount::mib(1000);
 #[derive(Clone, Default)]
 pub struct Disk {
     pub log: Option<PersistentState>,
+    /// The installed program, if it is not this one.
+    pub build: Option<Build>,
     /// The stored files, each with its owner and whether it is intact.
     pub files: BTreeMap<FileId, (JobId, bool)>,
 }
@@ -32,6 +34,8 @@ pub struct Machine {
     pub known_dead: BTreeSet<WorkerId>,
     pub relocated: BTreeMap<FileId, Vec<WorkerId>>,
     pub removed: Option<bool>,
+    /// The cluster version that made the process exit.
+    pub unsupported: Option<FormatVersion>,
     /// While this is set, the machine's pending events wait.
     pub is_paused: bool,
     /// Whether messages to the machine are lost.
@@ -118,7 +122,8 @@ impl TestCluster {
         let mut config =
             ConsensusConfig::new(me, (0..self.founders).map(address_of).collect(), self.next_id());
         config.snapshot_threshold = ByteCount::kib(2);
-        let Disk { log, files } = self.machines[index].disk.clone();
+        let Disk { log, build, files } = self.machines[index].disk.clone();
+        config.build = build.unwrap_or(Build::CURRENT);
         let mut control = ControlPlane::new(config, log, self.now);
         control.handle(
             self.now,
@@ -266,10 +271,11 @@ impl TestCluster {
             }
         }
         for source in task.sources.iter() {
-            let runs = &self.machines[self.index_of(source.holder)].runs;
+            let Machine { runs, disk, .. } = &self.machines[self.index_of(source.holder)];
             if let Some(run) = source.runs.iter().find(|&run| !runs.contains(&(task.job, run))) {
                 return Err(TaskError::RunLost { holder: source.holder, run, detail: "gone".into() });
             }
+            assert_eq!(disk.build, self.machines[index].disk.build, "a task has read a run of another build");
         }
         let kept_rows = u64::from(stage == StageKind::Map);
         let mut stats = TaskStats { kept_rows, routed_rows: kept_rows, ..TaskStats::default() };
@@ -339,7 +345,9 @@ impl TestCluster {
                 machine.known_dead.insert(worker);
                 self.deaths.push((index, worker));
             }
-            ControlAction::Unsupported(_) => unreachable!("every build supports the cluster version"),
+            ControlAction::Unsupported(version) => {
+                (machine.unsupported, machine.control) = (Some(version), None)
+            }
             ControlAction::Removed { drained } => (machine.removed, machine.control) = (Some(drained), None),
             ControlAction::Stop => self.crash(index),
             ControlAction::CancelAttempt { .. }

@@ -9,3 +9,4 @@ mod members;
 mod request_ids;
 mod stops;
 mod tables;
+mod upgrades;

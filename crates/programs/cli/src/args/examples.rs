@@ -60,6 +60,7 @@ Examples:
 
 pub const CLUSTER_DOWN: &str = "Example:\n  tidewater cluster down --cluster night";
 pub const CLUSTER_DRAIN: &str = "Example:\n  tidewater cluster drain w4 --cluster 10.0.0.1:7440";
+pub const CLUSTER_FINALIZE: &str = "Example:\n  tidewater cluster finalize --cluster 10.0.0.1:7440";
 pub const CLUSTER_REMOVE: &str = "Example:\n  tidewater cluster remove w4 --cluster 10.0.0.1:7440";
 
 pub const RECOVER: &str = "\

@@ -442,6 +442,9 @@ pub enum ClusterCommand {
         #[command(flatten)]
         target: ClusterArgs,
     },
+    /// End an upgrade, once every worker runs the new release. It turns on the new formats, and cannot be undone
+    #[command(after_help = examples::CLUSTER_FINALIZE)]
+    Finalize(ClusterArgs),
     /// Remove a dead worker from the cluster permanently
     #[command(after_help = examples::CLUSTER_REMOVE)]
     Remove {

@@ -1,11 +1,13 @@
 //! `tidewater cluster`.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use serde::Serialize;
 use tidewater_client::{ClusterStatus, WorkerLiveness, WorkerStatus};
 use tidewater_rpc::ClusterId;
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, IoLimits, QuorumRisk, Resource, WorkerId};
 
 use super::{ClusterLocation, connect, warn_of_quorum_risk};
@@ -31,6 +33,7 @@ pub async fn execute(command: ClusterCommand) -> Result<()> {
             connect(&target)?.drain(worker).await?;
             note(format!("Draining {worker}. It leaves `cluster status` once its replicas have moved."));
         }
+        ClusterCommand::Finalize(target) => finalize(&target).await?,
         ClusterCommand::Remove { worker, target } => remove(worker, &target).await?,
     }
     Ok(())
@@ -57,6 +60,21 @@ async fn up(folder: &Path, size: ClusterSize, access: &AccessArgs) -> Result<()>
     Ok(())
 }
 
+async fn finalize(target: &ClusterArgs) -> Result<()> {
+    let client = connect(target)?;
+    let cluster = client.cluster().await?;
+    let version = cluster.newest_version();
+    if version == cluster.cluster_version {
+        note(format!(
+            "There is nothing to finalize. No worker supports a newer format version than {version}."
+        ));
+    } else {
+        client.finalize(version).await?;
+        note(format!("The upgrade is finalized. The cluster has format version {version}."));
+    }
+    Ok(())
+}
+
 async fn remove(worker: WorkerId, target: &ClusterArgs) -> Result<()> {
     let location = ClusterLocation::of(&target.cluster)?;
     let client = location.connect(target.pin, &target.keys, target.leader_timeout)?;
@@ -75,6 +93,8 @@ struct Status {
     cluster_id: Option<String>,
     /// This is `None` when there is no leader.
     term: Option<u64>,
+    /// The cluster version. This is `None` when there is no leader.
+    format_version: Option<FormatVersion>,
     replicas_share_a_machine: bool,
     warnings: Vec<String>,
     workers: Vec<WorkerJson>,
@@ -96,6 +116,8 @@ struct WorkerJson {
 /// What the leader knows about a worker.
 #[derive(Serialize)]
 struct WorkerDetails {
+    /// The release that the worker ran when it last started.
+    version: String,
     draining: bool,
     /// This is set if the worker was found to be slow.
     slow: Option<Slow>,
@@ -163,6 +185,7 @@ impl Status {
             leader: cluster.is_some_and(|cluster| cluster.leader == worker.member.id),
             address: worker.member.address.clone(),
             details: Some(WorkerDetails {
+                version: worker.build.release.to_string(),
                 draining: worker.draining,
                 slow: worker
                     .slowness
@@ -185,12 +208,14 @@ impl Status {
         let (term, workers) = (cluster.map(|cluster| cluster.term), known.collect());
         let mut warnings: Vec<_> =
             cluster.and_then(ClusterStatus::quorum_risk).iter().map(QuorumRisk::to_string).collect();
+        warnings.extend(cluster.and_then(upgrade_warning));
         for worker in cluster.iter().flat_map(|cluster| &cluster.workers) {
             warnings.extend(slowness_warning(worker).into_iter().chain(exclusion_warning(worker)));
         }
         let mut status = Self {
             cluster_id: id.map(|id| id.to_string()),
             term,
+            format_version: cluster.map(|cluster| cluster.cluster_version),
             replicas_share_a_machine: !local_workers.is_empty(),
             warnings,
             workers,
@@ -241,6 +266,7 @@ impl Status {
                 worker.id.clone(),
                 state.into(),
                 worker.address.clone(),
+                detail(|details| details.version.clone()),
                 detail(|details| details.failure_domain.clone()),
                 detail(|details| details.cores.to_string()),
                 detail(|details| format!("{} of {}", details.peak_rss_bytes, details.memory_bytes)),
@@ -248,7 +274,16 @@ impl Status {
             ]
         });
         print(table(
-            &["worker", "state", "address", "failure domain", ">cores", ">peak memory", ">free disk"],
+            &[
+                "worker",
+                "state",
+                "address",
+                "version",
+                "failure domain",
+                ">cores",
+                ">peak memory",
+                ">free disk",
+            ],
             rows,
         ))?;
         if let Some(id) = &self.cluster_id {
@@ -260,6 +295,18 @@ impl Status {
         self.warnings.iter().for_each(|warning| note(format!("warning: {warning}.")));
         Ok(())
     }
+}
+
+fn upgrade_warning(cluster: &ClusterStatus) -> Option<String> {
+    let builds: BTreeSet<_> = cluster.workers.iter().map(|worker| worker.build).collect();
+    if builds.len() > 1 {
+        return Some(
+            "the workers run different versions, and only those of the leader's version run tasks".into(),
+        );
+    }
+    (cluster.newest_version() > cluster.cluster_version).then(|| {
+        "the upgrade can still be rolled back, and its new features are off until `tidewater cluster finalize`".into()
+    })
 }
 
 fn slowness_warning(worker: &WorkerStatus) -> Option<String> {

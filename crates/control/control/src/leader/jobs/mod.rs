@@ -65,13 +65,14 @@ impl JobManager {
         self.offers.insert(worker);
     }
 
-    pub fn worker_up(&mut self, cx: &ControlContext, worker: WorkerId) {
+    pub fn worker_up(&mut self, cx: &ControlContext, sessions: &Sessions, worker: WorkerId) {
         let Some(member) = cx.catalog.members.get(worker) else { return };
+        let is_draining = takes_no_tasks(cx, sessions, worker);
         for job in self.running.values_mut() {
             job.update_schedule(|schedule| schedule.worker_up(member, cx.uptime));
-        }
-        if takes_no_tasks(cx, worker) {
-            self.worker_draining(cx, worker);
+            if is_draining {
+                job.update_schedule(|schedule| schedule.worker_draining(worker, cx.uptime));
+            }
         }
     }
 
@@ -169,7 +170,7 @@ impl JobManager {
         id: JobId,
         output: TaskOutput,
     ) {
-        if let Some(open) = cx.catalog.jobs.open(id) {
+        if let Some(open) = cx.catalog.jobs.open(id).filter(|_| sessions.shares_build(worker)) {
             self.start(cx, sessions, open).schedule.adopt(worker, output, cx.uptime);
         }
     }
@@ -340,7 +341,7 @@ impl JobManager {
                     awaited.push(worker);
                 } else if !is_up {
                     schedule.worker_lost(worker, cx.uptime);
-                } else if takes_no_tasks(cx, worker) || sessions.is_stopping(worker) {
+                } else if takes_no_tasks(cx, sessions, worker) || sessions.is_stopping(worker) {
                     schedule.worker_draining(worker, cx.uptime);
                 } else {
                     self.offers.insert(worker);
@@ -374,11 +375,10 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
     /// trip. With several jobs there is no extra task, because it would delay a small job that needs the next
     /// free slot.
     fn fill(&mut self, cx: &ControlContext, sessions: &mut Sessions, worker: WorkerId) {
-        let Some(slots) =
-            cx.catalog.members.get(worker).map(|member| tidewater_memory::slots(member) as usize)
-        else {
+        let Some(member) = cx.catalog.members.get(worker).filter(|_| sessions.shares_build(worker)) else {
             return;
         };
+        let slots = tidewater_memory::slots(member) as usize;
         let room = slots + usize::from(self.running.len() == 1);
         let mut jobs: Vec<_> = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id)).collect();
         while let Some(session) = sessions.get_mut(worker).filter(|session| session.is_ready())
@@ -403,7 +403,9 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
     }
 }
 
-fn takes_no_tasks(cx: &ControlContext, worker: WorkerId) -> bool {
+fn takes_no_tasks(cx: &ControlContext, sessions: &Sessions, worker: WorkerId) -> bool {
     let members = &cx.catalog.members;
-    members.is_draining(worker) || (worker == cx.me && members.count() >= MIN_WORKERS_FOR_DEDICATED_LEADER)
+    members.is_draining(worker)
+        || !sessions.shares_build(worker)
+        || (worker == cx.me && members.count() >= MIN_WORKERS_FOR_DEDICATED_LEADER)
 }

@@ -60,6 +60,8 @@ pub(super) struct Session {
     /// The latest replica check that the worker has answered, or that began before this session.
     pub last_replica_check: u64,
     pub votes: bool,
+    /// Whether the worker runs another build than the leader, and so takes no part in computing its jobs.
+    has_other_build: bool,
     stop: Option<ShutdownUrgency>,
     pub resources: WorkerResources,
     /// The attempts that were started in this session and have not ended.
@@ -124,6 +126,11 @@ impl Sessions {
     /// Whether a worker could take over as the leader.
     pub fn is_active_voter(&self, worker: WorkerId) -> bool {
         self.get(worker).is_some_and(|session| session.is_active() && session.votes)
+    }
+
+    /// Whether a worker is known to run the leader's build. Only such a worker gets tasks, or has its output adopted.
+    pub fn shares_build(&self, worker: WorkerId) -> bool {
+        self.get(worker).is_some_and(|session| !session.has_other_build)
     }
 
     pub fn is_stopping(&self, worker: WorkerId) -> bool {
@@ -247,6 +254,7 @@ impl Sessions {
         }
         session.last_heartbeat_at = cx.uptime;
         session.votes = heartbeat.votes;
+        session.has_other_build = heartbeat.build != cx.build;
         session.resources = heartbeat.resources;
         session.stop = session.stop.max(heartbeat.stopping);
         if heartbeat.session_id != session.session_id {
@@ -387,6 +395,7 @@ impl Sessions {
             phase: SessionPhase::Opening,
             last_replica_check: self.replica_checks,
             votes: false,
+            has_other_build: true,
             stop: None,
             resources: WorkerResources::default(),
             attempts: BTreeSet::new(),

@@ -1,0 +1,80 @@
+//! Tests of clusters whose workers run different builds. The `upgrade` suite of the command has real ones.
+
+use tidewater_control::protocol::{ClientReply, ClientRequest};
+use tidewater_types::format::{Build, FormatVersion, Release, VersionRange};
+
+use crate::client::plan;
+use crate::cluster::{SECOND, TestCluster};
+
+const NEXT_VERSION: FormatVersion = FormatVersion(FormatVersion::NEWEST.0 + 1);
+
+fn next_build(oldest: FormatVersion) -> Build {
+    Build { release: Release([99, 0, 0]), formats: VersionRange { oldest, newest: NEXT_VERSION } }
+}
+
+fn upgrade(cluster: &mut TestCluster, index: usize) {
+    cluster.machines[index].disk.build = Some(next_build(FormatVersion::NEWEST));
+    cluster.restart(index);
+    cluster.run_for(2 * SECOND);
+    cluster.wait_until_up(cluster.machines.len());
+}
+
+fn is_upgraded(cluster: &TestCluster, index: usize) -> bool {
+    cluster.machines[index].disk.build.is_some()
+}
+
+#[test]
+fn a_job_is_computed_wholly_by_the_build_that_most_workers_run() {
+    for upgraded in 1..=4 {
+        for delay in 0..6 {
+            let mut cluster = TestCluster::new(5);
+            let job = cluster.submit(plan(1000, 100, Some("totals")));
+            cluster.run_for(delay * SECOND);
+            (0..upgraded).for_each(|index| upgrade(&mut cluster, (index + delay as usize) % 5));
+            cluster.finish(job);
+            assert_eq!(is_upgraded(&cluster, cluster.leader().unwrap()), upgraded > 2);
+            for file in cluster.open("totals").unwrap().1.files {
+                let holders = file.holders.iter().map(|&holder| cluster.index_of(holder));
+                assert!(holders.into_iter().any(|holder| is_upgraded(&cluster, holder) == (upgraded > 2)));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_worker_of_another_build_takes_the_second_replica() {
+    let mut cluster = TestCluster::new(2);
+    upgrade(&mut cluster, 0);
+    let job = cluster.submit(plan(10, 10, Some("totals")));
+    assert_eq!(cluster.finish(job).output.copies, 2);
+}
+
+#[test]
+fn finalizing_is_refused_while_a_member_that_is_down_has_the_old_build() {
+    let mut cluster = TestCluster::new(3);
+    (0..2).for_each(|index| upgrade(&mut cluster, index));
+    let behind = cluster.id(2).to_string();
+    cluster.crash(2);
+    let reply = cluster.request(ClientRequest::Finalize(NEXT_VERSION));
+    assert!(matches!(&reply, ClientReply::Refused(why) if why.message.contains(&behind)), "{reply:?}");
+    assert_eq!(cluster.cluster_status().cluster_version, FormatVersion::NEWEST);
+}
+
+#[test]
+fn a_build_that_has_dropped_the_cluster_version_is_not_admitted() {
+    let mut cluster = TestCluster::new(3);
+    let index = cluster.add();
+    cluster.machines[index].disk.build = Some(next_build(NEXT_VERSION));
+    cluster.restart(index);
+    cluster.run_until(5 * SECOND, |cluster| cluster.machines[index].unsupported.is_some());
+    assert_eq!(cluster.cluster_status().workers.len(), 3);
+}
+
+#[test]
+fn a_plan_that_is_newer_than_the_cluster_version_is_refused() {
+    let mut cluster = TestCluster::new(3);
+    let mut submission = cluster.submission(plan(1, 10, None));
+    submission.plan.physical_plan = vec![NEXT_VERSION.0].into();
+    let reply = cluster.request(ClientRequest::Submit(submission));
+    assert!(matches!(&reply, ClientReply::Refused(why) if why.message.contains("finalize")), "{reply:?}");
+}
