@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use tidewater_types::format::encode_oldest;
 use tidewater_types::{
     ByteCount, Exchange, FileLocation, FileSlice, InputFile, InputFormat, InputSplits, JobInput, JobPlan,
-    MergeLevel, OutputDestination, Partitioning, SaveMode, TableManifest, TaskDescription,
+    MergeLevel, OutputDestination, Partitioning, TableManifest, TaskDescription,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -146,7 +146,7 @@ pub fn plan(
         physical_plan: encode_oldest(&random.random_range(2..60u8)).into(),
         result_schema: Bytes::new(),
         estimates: Default::default(),
-        destination: OutputDestination { table: save_as, replicas: REPLICAS, mode: SaveMode::Replace },
+        destination: OutputDestination::new(save_as, REPLICAS),
         work_factor: random.random_range(1..=3),
         peak_disk: if random.random_bool(0.2) {
             ByteCount::mib(6_000 * workers as u64)

@@ -26,6 +26,11 @@ pub struct DiskSpace {
     pub size_bytes: u64,
 }
 
+/// Makes the creation, renaming and removal of a folder's entries durable.
+pub fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
 /// Returns the size and the free space of the file system that contains `folder`.
 pub fn disk_space(folder: &Path) -> io::Result<DiskSpace> {
     let folder = File::open(folder)?;

@@ -11,6 +11,7 @@ pub mod crash;
 mod disk_meter;
 mod file;
 mod free_list;
+mod hashing;
 mod mapping;
 mod page_pool;
 mod pages;
@@ -23,10 +24,11 @@ mod uring;
 pub use cancel::CancellationToken;
 pub use cgroup::available_memory;
 pub use disk_meter::{DISK_METER_BYTES, DiskStats};
-pub use file::{ALIGN, DirectFile, DiskSpace, align_down, align_up, disk_space};
+pub use file::{ALIGN, DirectFile, DiskSpace, align_down, align_up, disk_space, sync_folder};
 pub use free_list::{
     page_ceiling, release_retained_pages, retain_free_pages, retained_page_bytes, spawn_thread,
 };
+pub use hashing::HashingWriter;
 pub use mapping::HUGE_PAGE;
 pub use page_pool::{PAGE_BYTES, Page, PagePool, PagePoolReservation};
 pub use pages::{PageBuffer, Slab, prefetch, prefetch_to_l2};

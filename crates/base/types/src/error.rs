@@ -91,3 +91,14 @@ pub enum TaskError {
     #[error("{peer} does not respond: {detail}")]
     Unresponsive { peer: WorkerId, detail: String },
 }
+
+impl TaskError {
+    /// Converts an error in a client, which has no other worker to retry the work on.
+    pub fn into_client_failure(self) -> Failure {
+        match self {
+            Self::Fatal(failure) | Self::UnsuitableWorker(failure) => failure,
+            Self::Cancelled => Failure::new(FailureKind::Cancelled, "cancelled"),
+            fault => Failure::new(FailureKind::Faults, fault.to_string()),
+        }
+    }
+}

@@ -50,6 +50,13 @@ pub struct OutputDestination {
     pub mode: SaveMode,
 }
 
+impl OutputDestination {
+    /// A destination that replaces any table of that name.
+    pub fn new(table: Option<String>, replicas: u8) -> Self {
+        Self { table, replicas, mode: SaveMode::Replace }
+    }
+}
+
 /// What a save does about a table that exists. It is checked when the save commits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SaveMode {

@@ -15,7 +15,6 @@
 mod allowed_paths;
 
 mod deletes;
-mod error;
 mod listing;
 mod merge;
 mod open;
@@ -35,11 +34,10 @@ mod text;
 
 pub use allowed_paths::AllowedPaths;
 pub use deletes::{EqualityDeletes, RowDeletes};
-pub use error::into_client_failure;
 pub use listing::{STARTED_MARKER, SUCCESS_MARKER};
-pub use open::PathOpener;
+pub use open::{PathOpener, modified_ns};
 pub use parallel::parallel_map_with;
-pub use partition_columns::encode_partition_values;
+pub use partition_columns::{HIVE_NULL, encode_partition_values, parse_partition_folder};
 pub use prefetch::prefetch_files;
 pub use resolve::{open_files, resolve_table};
 pub use sample::{InputSample, columns_fit_in_memory, sample};

@@ -104,7 +104,7 @@ impl ReadAt for LocalFile {
     }
 }
 
-pub(crate) fn modified_ns(metadata: &Metadata) -> i64 {
+pub fn modified_ns(metadata: &Metadata) -> i64 {
     metadata.mtime().wrapping_mul(1_000_000_000).wrapping_add(metadata.mtime_nsec())
 }
 

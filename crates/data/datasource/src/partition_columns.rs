@@ -18,14 +18,19 @@ use tidewater_types::{Failure, InputFile, PartitionColumns};
 
 use crate::text::{TypeEvidence, parse_stated};
 
-const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
+pub const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// Returns the partition names and values in a file's path, starting with the outermost folder.
 fn partition_values(path: &str) -> impl Iterator<Item = (String, Option<String>)> {
     let folders = path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
-    let partition_values =
-        folders.filter_map(|folder| folder.split_once('=')).filter(|(name, _)| !name.is_empty());
-    partition_values.map(|(name, value)| (unescape(name), (value != HIVE_NULL).then(|| unescape(value))))
+    folders.filter_map(parse_partition_folder).filter(|(name, _)| !name.is_empty())
+}
+
+/// Returns the column and the value in a folder's name. Writers differ in what they escape, so folders must be
+/// compared in this form.
+pub fn parse_partition_folder(name: &str) -> Option<(String, Option<String>)> {
+    let (column, value) = name.split_once('=')?;
+    Some((unescape(column), (value != HIVE_NULL).then(|| unescape(value))))
 }
 
 /// Decodes percent escapes. Text that would not decode to UTF-8 was never escaped, and is kept as it is.

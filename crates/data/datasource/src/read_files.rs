@@ -1,9 +1,8 @@
 //! Reads a little of each of many files, in the client.
 
 use tidewater_fileio::{FileOpener, OpenFile, ReadPool, Result, ScanMemory};
-use tidewater_types::{Failure, InputFile};
+use tidewater_types::{Failure, InputFile, TaskError};
 
-use crate::error::{into_client_failure, retry_local};
 use crate::parallel::parallel_map_with;
 
 /// Opens and reads the files concurrently. `judge` sees each file's outcome, and its first error ends the work.
@@ -17,7 +16,7 @@ pub(crate) fn read_each<T, U: Send>(
     parallel_map_with(files, state, |file, (pool, budget)| {
         let attempt =
             || read(OpenFile::new(file, open, pool)?, budget).map_err(|error| error.in_file(&file.name()));
-        judge(retry_local(attempt).map_err(into_client_failure))
+        judge(retry_local(attempt).map_err(TaskError::into_client_failure))
     })
 }
 
@@ -28,4 +27,12 @@ pub(crate) fn read_all<T: Send>(
     read: impl Fn(OpenFile, &ScanMemory) -> Result<T> + Sync,
 ) -> Result<Vec<T>, Failure> {
     read_each(files, open, read, |outcome| outcome)
+}
+
+/// Retries once after a failure of the client's own disk.
+pub(crate) fn retry_local<T>(mut attempt: impl FnMut() -> Result<T, TaskError>) -> Result<T, TaskError> {
+    match attempt() {
+        Err(TaskError::Local(_)) => attempt(),
+        outcome => outcome,
+    }
 }

@@ -11,8 +11,8 @@ use arrow::datatypes::SchemaRef;
 use tidewater_fileio::{FileOpener, ScanMemory, ScanStats};
 use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, TaskError};
 
-use crate::error::{into_client_failure, retry_local};
 use crate::parallel::{THREADS, parallel_map};
+use crate::read_files::retry_local;
 use crate::scan::{FileLayout, SliceSequence};
 use crate::table::InputTable;
 
@@ -49,7 +49,7 @@ pub fn sample(
     open: &dyn FileOpener,
 ) -> Result<InputSample, Failure> {
     table.check_columns(columns, open)?;
-    retry_local(|| take_sample(table, columns, rows, open)).map_err(into_client_failure)
+    retry_local(|| take_sample(table, columns, rows, open)).map_err(TaskError::into_client_failure)
 }
 
 fn take_sample(

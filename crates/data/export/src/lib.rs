@@ -27,7 +27,7 @@ use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::format;
 use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError, ensure_valid};
 
-pub use crate::partition::{PartitionValues, check_partition_columns, parse_partition_folder};
+pub use crate::partition::{PartitionValues, check_partition_columns};
 use crate::staging::Stager;
 pub use crate::staging::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagingArea};
 

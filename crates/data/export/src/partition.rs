@@ -9,10 +9,9 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Schema};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use percent_encoding::percent_decode_str;
+use tidewater_datasource::HIVE_NULL;
 use tidewater_types::Failure;
 
-const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 const ESCAPED: &str = "\"#%'*/:=?\\{[]^";
 /// The longest name that Linux's file systems allow.
 const MAX_FOLDER_NAME_BYTES: usize = 255;
@@ -93,15 +92,6 @@ fn escape(text: &str) -> String {
     escaped
 }
 
-/// Returns the column and the value in a folder's name. Writers differ in what they escape, so folders must be
-/// compared in this form.
-pub fn parse_partition_folder(name: &str) -> Option<(String, Option<String>)> {
-    let unescape =
-        |text: &str| percent_decode_str(text).decode_utf8().map_or_else(|_| text.into(), String::from);
-    let (column, value) = name.split_once('=')?;
-    Some((unescape(column), (value != HIVE_NULL).then(|| unescape(value))))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -112,7 +102,10 @@ mod tests {
         {
             let name = folder_name("a=b", value).unwrap();
             assert!(!name.contains(['/', '\n']), "{name}");
-            assert_eq!(parse_partition_folder(&name), Some(("a=b".into(), value.map(String::from))));
+            assert_eq!(
+                tidewater_datasource::parse_partition_folder(&name),
+                Some(("a=b".into(), value.map(String::from)))
+            );
         }
         assert!(folder_name("k", Some(&"x".repeat(254))).is_err());
     }

@@ -7,9 +7,9 @@ use arrow::array::{Array, ArrayRef, BinaryArray, BinaryBuilder, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options, partition};
 use arrow::datatypes::{Field, SchemaRef};
 use arrow::error::ArrowError;
-use tidewater_datasource::{ResultWriter, cast_to_schema, decode_schema, scan};
+use tidewater_datasource::{InputTable, ResultWriter, cast_to_schema, decode_schema, scan_file};
 use tidewater_sort::ExternalSorter;
-use tidewater_types::{Failure, FileSlice, InputFile, InputFormat, JobInput, TaskError, ensure_valid};
+use tidewater_types::{Failure, InputFile, InputFormat, TaskError, ensure_valid};
 
 use crate::partition::{PartitionValues, folder_name, format_value};
 use crate::staging::{StagedWriter, Stager};
@@ -66,9 +66,8 @@ fn read(
     memory: usize,
     context: &ExportContext,
 ) -> impl Iterator<Item = Result<RecordBatch, TaskError>> + use<> {
-    let input = JobInput::new(InputFormat::Parquet, [file.clone()].into_iter().collect(), file.size);
-    let whole = vec![FileSlice { file: 0, bytes: 0..file.size.0 }];
-    scan(&input, whole, schema.clone(), memory, context.opener.clone()).with_spill_dir(context.temp_dir)
+    let table = InputTable::new(InputFormat::Parquet, Vec::new(), schema.clone());
+    scan_file(&table, file.clone(), memory, context.opener.clone()).with_spill_dir(context.temp_dir)
 }
 
 /// Returns each row's partition values followed by its position, which keeps the order within a partition.

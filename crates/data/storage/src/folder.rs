@@ -4,7 +4,7 @@
 //! a replica. Temporary files that are found at startup were left by a crash, and are removed.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::PathBuf;
@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_rpc::{ClusterId, Dialer};
-use tidewater_sys::DirectFile;
+use tidewater_sys::{DirectFile, sync_folder};
 use tidewater_types::{ByteCount, FileId, JobId};
 
 use crate::checksum::ChecksumWriter;
@@ -86,7 +86,7 @@ impl ReplicaFolder {
         }
         // The last process may have died between a rename and its fsync.
         if !inventory.is_empty() {
-            File::open(&folder)?.sync_all()?;
+            sync_folder(&folder)?;
         }
         Ok(Arc::new(Self {
             folder,
@@ -173,7 +173,7 @@ impl TempReplica {
         self.file.file().sync_all()?;
         let path = self.replicas.path_of(meta);
         fs::rename(&self.path, &path)?;
-        File::open(&self.replicas.folder)?.sync_all()?;
+        sync_folder(&self.replicas.folder)?;
         let mut inventory = self.replicas.inventory.lock();
         inventory.insert(meta.id, ReplicaStatus { meta, is_damaged: false });
         (self.replicas.on_change)(ReplicaEvent::Stored(meta));

@@ -24,6 +24,6 @@ mod writer;
 pub use client::ReplicaClient;
 pub use folder::{ReplicaEvent, ReplicaMeta, ReplicaStatus};
 pub use local::{LocalReplica, ReplicaReader};
-pub use offline::{OfflineReplica, ReplicaName, list_replicas};
+pub use offline::{ReplicaName, list_replicas};
 pub use store::{ReplicaStore, ReplicaStoreConfig};
 pub use writer::ReplicatedWriter;

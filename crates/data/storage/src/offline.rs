@@ -1,16 +1,13 @@
 //! Lists and reads a folder of replicas without a running worker, and without changing the folder.
 
-use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::{fmt, fs, io};
 
+use crate::local::{LocalReplica, ReplicaReader};
 use tidewater_rpc::ClusterId;
-use tidewater_sys::DirectFile;
 use tidewater_types::ByteCount;
 
 use crate::ReplicaMeta;
-use crate::checksum::ChecksumReader;
 
 /// A replica's file name. It includes the cluster id, so the replica's origin is known even if the log is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +23,11 @@ impl fmt::Display for ReplicaName {
 }
 
 impl ReplicaName {
+    /// Opens the replica of this name at `path`, for sequential reading.
+    pub fn open(self, path: &Path) -> io::Result<ReplicaReader> {
+        LocalReplica { path: path.into(), file: self.meta.id, size: self.meta.size }.open_caching(1)
+    }
+
     /// Returns `None` unless the file has exactly the name that the store would give a replica.
     pub(crate) fn parse(path: &Path) -> Option<Self> {
         let text = path.file_name()?.to_str()?;
@@ -52,18 +54,4 @@ pub fn list_replicas(folder: &Path) -> io::Result<Vec<(ReplicaName, PathBuf)>> {
         replicas.extend(ReplicaName::parse(&path).map(|name| (name, path)));
     }
     Ok(replicas)
-}
-
-/// A replica that is open for reading only.
-pub struct OfflineReplica(ChecksumReader);
-
-impl OfflineReplica {
-    pub fn open(name: ReplicaName, path: &Path) -> io::Result<Self> {
-        Ok(Self(ChecksumReader::new(Arc::new(DirectFile::open(path)?), name.meta.id, 1)))
-    }
-
-    /// Reads as [`DirectFile::read`] does, and verifies the checksum of every page.
-    pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
-        self.0.read(bytes, buffer)
-    }
 }

@@ -29,16 +29,7 @@ pub enum Error {
 
 impl From<TaskError> for Error {
     fn from(error: TaskError) -> Self {
-        Self::Failed(to_failure(error))
-    }
-}
-
-/// Converts a task's error to a final failure, because a client has no other worker to retry it on.
-pub(crate) fn to_failure(error: TaskError) -> Failure {
-    match error {
-        TaskError::Fatal(failure) | TaskError::UnsuitableWorker(failure) => failure,
-        TaskError::Cancelled => Failure::new(FailureKind::Cancelled, "cancelled"),
-        fault => Failure::new(FailureKind::Faults, fault.to_string()),
+        Self::Failed(error.into_client_failure())
     }
 }
 

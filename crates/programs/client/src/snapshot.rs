@@ -9,9 +9,8 @@ use tidewater_datasource::{
     FileOpener, InputTable, cast_to_schema, decode_schema, prefetch_files, scan_file,
 };
 use tidewater_expr::PruningPredicate;
-use tidewater_types::{Failure, FileLocation, InputFile, InputFormat, TableManifest};
+use tidewater_types::{Failure, FileLocation, InputFile, InputFormat, TableManifest, TaskError};
 
-use crate::error::to_failure;
 use crate::lease::Lease;
 use crate::table_names::find;
 use crate::upload::READER_MEMORY_PER_COLUMN;
@@ -110,6 +109,6 @@ pub(crate) fn read(
             scan = scan.with_pruning(Box::new(move |extents| pruning.may_match(extents)));
         }
         scan.with_spill_dir(&std::env::temp_dir())
-            .map(move |batch| cast_to_schema(&batch.map_err(to_failure)?, &schema))
+            .map(move |batch| cast_to_schema(&batch.map_err(TaskError::into_client_failure)?, &schema))
     })
 }

@@ -20,8 +20,9 @@ use tidewater_data_folder::{LogContents, LogImage};
 use tidewater_datasource::{ResultWriter, decode_schema};
 use tidewater_rpc::ClusterId;
 use tidewater_storage::ReplicaMeta;
+use tidewater_sys::{HashingWriter, sync_folder};
 use tidewater_types::{Failure, FileId, JobId, TableManifest};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::source::{SourceFolder, Unreadable};
 
@@ -158,7 +159,7 @@ impl OutputFolder {
         if let Err(unreadable) = write(&mut writer)? {
             return Ok(Err(unreadable));
         }
-        let hash = writer.hasher.digest();
+        let hash = writer.finish().1;
         temp.as_file().sync_all()?;
         let folder = self.folder_of(tag.owner);
         fs::create_dir_all(&folder)?;
@@ -175,7 +176,7 @@ impl OutputFolder {
         let path = self.path_of(id);
         let mut sink = HashingWriter::new(io::sink());
         io::copy(&mut File::open(&path)?, &mut sink)?;
-        if sink.hasher.digest() == self.files[&id].hash {
+        if sink.finish().1 == self.files[&id].hash {
             return Ok(None);
         }
         self.files.remove(&id);
@@ -235,30 +236,6 @@ impl OutputFolder {
     }
 }
 
-/// A writer that hashes the bytes that pass through it.
-struct HashingWriter<W> {
-    inner: W,
-    hasher: Xxh3,
-}
-
-impl<W> HashingWriter<W> {
-    fn new(inner: W) -> Self {
-        Self { inner, hasher: Xxh3::new() }
-    }
-}
-
-impl<W: Write> Write for HashingWriter<W> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written = self.inner.write(bytes)?;
-        self.hasher.update(&bytes[..written]);
-        Ok(written)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.inner.flush()
-    }
-}
-
 fn only_cluster<'a>(mut found: impl Iterator<Item = (ClusterId, &'a Path)>) -> Result<ClusterId, Failure> {
     let nothing =
         || Failure::invalid("found no readable log and no table file: name data folders with --data");
@@ -310,10 +287,6 @@ fn temp_builder(mode: u32) -> tempfile::Builder<'static, 'static> {
 /// Some network file systems have no hard links.
 fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
     fs::hard_link(from, to).or_else(|_| fs::copy(from, to).and_then(|_| File::open(to)?.sync_all()))
-}
-
-fn sync_folder(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
 }
 
 /// A folder that does not exist has no entries.

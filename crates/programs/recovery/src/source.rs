@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use tidewater_data_folder::{DataFolderLayout, LogImage};
 use tidewater_rpc::ClusterId;
-use tidewater_storage::{OfflineReplica, ReplicaName, list_replicas};
+use tidewater_storage::{ReplicaName, ReplicaReader, list_replicas};
 use tidewater_sys::{ALIGN, PageBuffer};
 use tidewater_types::Failure;
 
@@ -92,7 +92,7 @@ impl FileReplicas {
     /// Writes the file's bytes, taking each page from any replica in which its checksum verifies. The outer
     /// error is the writer's. The inner error means that some page is corrupt in every replica.
     pub fn write_to(&self, writer: &mut dyn Write) -> io::Result<Result<(), Unreadable>> {
-        let opened: Vec<_> = self.paths.iter().map(|path| OfflineReplica::open(self.name, path)).collect();
+        let opened: Vec<_> = self.paths.iter().map(|path| self.name.open(path)).collect();
         let mut buffer = PageBuffer::new(BLOCK_BYTES);
         for block in split(0..self.name.meta.size.0, BLOCK_BYTES) {
             if let Ok(place) = self.read_any(&opened, block.clone(), &mut buffer) {
@@ -111,7 +111,7 @@ impl FileReplicas {
 
     fn read_any(
         &self,
-        opened: &[io::Result<OfflineReplica>],
+        opened: &[io::Result<ReplicaReader>],
         bytes: Range<u64>,
         buffer: &mut [u8],
     ) -> Result<Range<usize>, Unreadable> {

@@ -35,11 +35,7 @@ pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
         extension: None,
         physical_plan: Bytes::new(),
         result_schema: Bytes::new(),
-        destination: OutputDestination {
-            table: table.map(String::from),
-            replicas: 3,
-            mode: SaveMode::Replace,
-        },
+        destination: OutputDestination::new(table.map(String::from), 3),
         work_factor: 1,
         peak_disk: size,
         estimates: Default::default(),

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use iceberg::spec::{DataContentType, DataFile, DataFileFormat, ManifestContentType, Struct};
 use roaring::RoaringTreemap;
 use tidewater_datasource::{
-    EqualityDeletes, FileOpener, InputTable, RowDeletes, cast_to_schema, encode_schema, into_client_failure,
-    parallel_map_with, scan_file,
+    EqualityDeletes, FileOpener, InputTable, RowDeletes, cast_to_schema, encode_schema, parallel_map_with,
+    scan_file,
 };
-use tidewater_types::{Failure, InputFile, InputFormat};
+use tidewater_types::{Failure, InputFile, InputFormat, TaskError};
 
 use super::manifests::{Entry, Manifests, parquet_file};
 use super::schema::Columns;
@@ -116,7 +116,7 @@ fn read_position_deletes(
     let table = InputTable::new(InputFormat::Parquet, Vec::new(), Schema::new(fields).into());
     let mut by_path: HashMap<String, RoaringTreemap> = HashMap::new();
     for batch in scan_file(&table, file, SCAN_BYTES, open.clone()) {
-        let batch = cast_to_schema(&batch.map_err(into_client_failure)?, &table.schema)?;
+        let batch = cast_to_schema(&batch.map_err(TaskError::into_client_failure)?, &table.schema)?;
         let rows = batch.column(0).as_string::<i32>().iter().zip(batch.column(1).as_primitive::<Int64Type>());
         let rows = Vec::from_iter(rows);
         for same_path in rows.chunk_by(|one, next| one.0 == next.0) {

@@ -7,7 +7,7 @@ use tidewater_client::{
     QueryStep,
 };
 use tidewater_datagen::{DatasetSpec, ROLLUP};
-use tidewater_types::{OutputDestination, SaveMode};
+use tidewater_types::OutputDestination;
 
 use super::monitor::JobMonitor;
 use super::run::run_job;
@@ -68,8 +68,7 @@ async fn run_query(
     save: Option<&str>,
     interrupts: &Interrupts,
 ) -> Result<JobMonitor> {
-    let destination =
-        OutputDestination { table: save.map(String::from), replicas: 3, mode: SaveMode::Replace };
+    let destination = OutputDestination::new(save.map(String::from), 3);
     let options = JobOptions { destination, overrides: PlanOverrides::default() };
     let planning = async {
         let environment = QueryEnvironment::unrestricted(tables);

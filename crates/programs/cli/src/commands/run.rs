@@ -5,7 +5,7 @@ use tidewater_client::{
     PlanOverrides, Planner, PlanningTarget, PreparedJob, QueryEnvironment, QueryStep, StatementKind,
     check_table_names, split_script,
 };
-use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, OutputDestination, SaveMode};
+use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, OutputDestination};
 
 use super::monitor::JobMonitor;
 use super::{ClusterLocation, warn_of_quorum_risk, warn_of_single_replica};
@@ -393,11 +393,7 @@ impl QueryRun<'_> {
         let PlanOverrideArgs { fan_in, levels, merge_on_reducers, task_memory, split_size, compress } =
             self.args.tuning;
         JobOptions {
-            destination: OutputDestination {
-                table: self.save.clone(),
-                replicas: self.args.replicas.replicas,
-                mode: SaveMode::Replace,
-            },
+            destination: OutputDestination::new(self.save.clone(), self.args.replicas.replicas),
             overrides: PlanOverrides {
                 fan_in,
                 levels,

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use tidewater_client::{JobIdentity, PreparedJob, ReadTarget, TableSnapshot};
 use tidewater_datagen::{DatasetSpec, ROLLUP, ResultDigest};
-use tidewater_types::{Failure, OutputDestination, SaveMode};
+use tidewater_types::{Failure, OutputDestination};
 use tokio::task::JoinSet;
 
 use super::connect;
@@ -22,12 +22,7 @@ pub async fn execute(command: ScansCommand) -> Result<()> {
     match command {
         ScansCommand::Write { dir, dataset } => write(dataset.into(), &dir).await,
         ScansCommand::Save { name, dataset, replicas, target } => {
-            save(
-                dataset.into(),
-                OutputDestination { table: Some(name), replicas: replicas.replicas, mode: SaveMode::Replace },
-                &target,
-            )
-            .await
+            save(dataset.into(), OutputDestination::new(Some(name), replicas.replicas), &target).await
         }
         ScansCommand::Sql => Ok(print(ROLLUP.trim_end())?),
         ScansCommand::Expect { dataset } => Ok(print(DatasetSpec::from(dataset).reference())?),

@@ -4,7 +4,7 @@ use serde_json::json;
 use tidewater_client::{
     OutputLocation, OutputOptions, ReadTarget, TableSnapshot, TableSummary, upload_files,
 };
-use tidewater_types::{ByteCount, OutputDestination, SaveMode, TableManifest};
+use tidewater_types::{ByteCount, OutputDestination, TableManifest};
 
 use super::{connect, export, print_rows, warn_of_quorum_risk, warn_of_single_replica};
 use crate::args::{ClusterArgs, TableCommand};
@@ -21,11 +21,7 @@ pub async fn execute(command: TableCommand) -> Result<()> {
                 bar.set_length(total.0);
                 bar.inc(size.0);
             };
-            let destination = OutputDestination {
-                table: Some(name.clone()),
-                replicas: replicas.replicas,
-                mode: SaveMode::Replace,
-            };
+            let destination = OutputDestination::new(Some(name.clone()), replicas.replicas);
             let (manifest, risk) = upload_files(&client, destination, &path, stored).await?;
             drop(bar);
             warn_of_quorum_risk(risk);

@@ -211,7 +211,7 @@ impl LocalCluster {
         for name in SUBFOLDERS {
             fs::create_dir_all(self.folder.join(name))?;
         }
-        File::open(&self.folder)?.sync_all()
+        tidewater_sys::sync_folder(&self.folder)
     }
 
     pub fn workers(&self) -> Vec<LocalWorker> {

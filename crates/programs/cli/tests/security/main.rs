@@ -19,7 +19,7 @@ use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_datasource::{PathOpener, resolve_table};
 use tidewater_planner::PlanOverrides;
 use tidewater_rpc::{Connection, Dialer, NetError, PeerIdentity, Service};
-use tidewater_types::{Failure, JobId, JobPlan, OutputDestination, SaveMode};
+use tidewater_types::{Failure, JobId, JobPlan, OutputDestination};
 
 use crate::common::{Cluster, HANG_TIMEOUT, scratch, tidewater};
 
@@ -108,10 +108,7 @@ impl RawClient {
         let workers: Vec<_> = self.cluster().workers.into_iter().map(|worker| worker.member).collect();
         let source = resolve_table(path).unwrap();
         let query = tidewater_sql::plan(sql, &source.schema).unwrap().query;
-        let (destination, open) = (
-            OutputDestination { table: None, replicas: 2, mode: SaveMode::Replace },
-            std::sync::Arc::new(PathOpener),
-        );
+        let (destination, open) = (OutputDestination::new(None, 2), std::sync::Arc::new(PathOpener));
         let request = tidewater_planner::PlanRequest {
             sql,
             query: tidewater_expr::JobQuery::over_table(0, query),

@@ -14,9 +14,10 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tidewater_export::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagedFile};
+use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
-use super::partitions::{self, sync_folder};
+use super::partitions;
 use crate::{Error, Result};
 
 const OUTPUT: &str = "output";

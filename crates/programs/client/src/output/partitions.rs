@@ -12,7 +12,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
-use tidewater_export::{PartitionValues, STAGING_PREFIX, StagedFile, parse_partition_folder};
+use tidewater_datasource::parse_partition_folder;
+use tidewater_export::{PartitionValues, STAGING_PREFIX, StagedFile};
+use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
 use crate::{Error, Result};
@@ -124,10 +126,6 @@ fn swap_all(table: &Path, swaps: &[Swap]) -> io::Result<()> {
         }
     }
     parents.into_iter().try_for_each(sync_folder)
-}
-
-pub(super) fn sync_folder(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
 }
 
 #[cfg(test)]

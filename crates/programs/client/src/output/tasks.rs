@@ -3,7 +3,7 @@
 //! The division depends only on the result, so two exports of one result give their files the same names and rows.
 
 use std::env::temp_dir;
-use std::io::{self, Write};
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 
 use arrow::array::RecordBatch;
@@ -11,8 +11,8 @@ use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use tempfile::NamedTempFile;
 use tidewater_datasource::{ResultWriter, encode_schema};
 use tidewater_export::{ExportTask, Rewrite, StagingArea};
+use tidewater_sys::HashingWriter;
 use tidewater_types::{ByteCount, FileId, FileLocation, InputFile};
-use xxhash_rust::xxh3::Xxh3;
 
 use crate::{Error, Result, TableSnapshot};
 
@@ -59,7 +59,7 @@ impl ExportSources {
         batches: impl Iterator<Item = Result<RecordBatch>>,
     ) -> Result<(NamedTempFile, Self)> {
         let failed = |error| Error::local(&temp_dir(), error);
-        let out = HashingWriter { file: NamedTempFile::new().map_err(failed)?, hasher: Xxh3::new() };
+        let out = HashingWriter::new(NamedTempFile::new().map_err(failed)?);
         let mut writer = ResultWriter::new(out, schema.clone(), SPOOL_WRITER_MEMORY)?;
         let mut rows = 0;
         for batch in batches {
@@ -67,12 +67,12 @@ impl ExportSources {
             rows += batch.num_rows() as u64;
             writer.write(&batch)?;
         }
-        let HashingWriter { file: spooled, hasher } = writer.finish()?;
+        let (spooled, hash) = writer.finish()?.finish();
         let metadata = spooled.as_file().metadata().map_err(failed)?;
-        let modified_ns = metadata.mtime() * 1_000_000_000 + metadata.mtime_nsec();
+        let modified_ns = tidewater_datasource::modified_ns(&metadata);
         let location = FileLocation::Path { path: spooled.path().to_string_lossy().into(), modified_ns };
         let file = InputFile::new(location, ByteCount(metadata.len()));
-        let files = vec![ExportSource { id: FileId(hasher.digest()), file, rows }];
+        let files = vec![ExportSource { id: FileId(hash), file, rows }];
         Ok((spooled, Self { schema, files }))
     }
 
@@ -117,21 +117,4 @@ fn group(files: Vec<ExportSource>, max_files: usize) -> Vec<Vec<ExportSource>> {
     }
     groups.push(current);
     groups
-}
-
-struct HashingWriter {
-    file: NamedTempFile,
-    hasher: Xxh3,
-}
-
-impl Write for HashingWriter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written = self.file.write(bytes)?;
-        self.hasher.update(&bytes[..written]);
-        Ok(written)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.file.flush()
-    }
 }

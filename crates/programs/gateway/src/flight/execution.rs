@@ -11,7 +11,7 @@ use tidewater_client::{
     CheckedQuery, Client, Error, ExplainMode, JobIdentity, JobOptions, LocalResult, Planner, PlanningTarget,
     PreparedJob, QueryStep, ReadTarget, Result, StatementKind, TableSnapshot,
 };
-use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination, SaveMode};
+use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination};
 use tokio::runtime::Handle;
 
 use crate::Gateway;
@@ -74,7 +74,7 @@ pub async fn execute(
     let client = &gateway.client;
     let mut abandoned = std::pin::pin!(abandoned);
     let mut query = cancellable(&mut abandoned, bind(gateway, sql)).await?;
-    let destination = OutputDestination { table: None, replicas: RESULT_REPLICAS, mode: SaveMode::Replace };
+    let destination = OutputDestination::new(None, RESULT_REPLICAS);
     let options = JobOptions { destination, overrides: Default::default() };
     let explain = query.explain_mode();
     let mut text = Vec::new();
