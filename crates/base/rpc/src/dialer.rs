@@ -109,10 +109,6 @@ impl Dialer {
         });
     }
 
-    pub fn is_dead(&self, worker: WorkerId) -> bool {
-        self.0.directory.borrow().dead.contains(&worker)
-    }
-
     /// While a worker is marked dead, all data calls to or from it fail immediately, including those in progress.
     pub fn set_dead(&self, worker: WorkerId, dead: bool) {
         let died = self.0.directory.send_if_modified(|directory| {

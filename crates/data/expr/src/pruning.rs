@@ -21,7 +21,6 @@ use datafusion_physical_expr::PhysicalExprRef;
 
 use crate::budget;
 use crate::compile::compile;
-use crate::query::AggregateQuery;
 use crate::scalar::{Operation, ScalarExpr};
 
 /// A longer IN list is evaluated as one leaf, since each of its values would need two.
@@ -44,17 +43,12 @@ enum Node {
 const ALWAYS_TRUE: Node = Node::All(Vec::new());
 
 impl PruningPredicate {
-    /// Returns `None` if the query has no filter.
-    pub fn new(query: &AggregateQuery) -> Option<Self> {
-        Some(Self::for_filter(query.columns(), &query.filter.as_ref()?.scalar))
-    }
-
     pub fn for_filter(columns: SchemaRef, filter: &ScalarExpr) -> Self {
         let node = PredicateBuilder { columns: &columns, leaves: 0 }.build(filter, true);
         Self { node, columns }
     }
 
-    /// Takes the bounds of each of [`AggregateQuery::columns`], or `None` where they are unknown.
+    /// Takes the bounds of each of the predicate's columns, or `None` where they are unknown.
     pub fn may_match(&self, bounds: &[Option<ArrayRef>]) -> bool {
         self.evaluate(&self.node, bounds)
     }

@@ -36,10 +36,9 @@ const REWRITE_MEMORY_MIB: u32 = 40;
 /// A task's reader gets a fifth of its memory.
 const REWRITE_MEMORY_PER_COLUMN: usize = 5 * READER_MEMORY_PER_COLUMN;
 
-/// Who wrote an export.
+/// How much of an export the client wrote itself, and why.
 #[derive(Clone, Debug, Default)]
 pub struct ExportSummary {
-    pub bytes_by_workers: ByteCount,
     pub bytes_by_client: ByteCount,
     /// The latest reason why a worker did not finish a task.
     pub worker_error: Option<String>,
@@ -152,7 +151,6 @@ impl<'a> ExportDispatcher<'a> {
     ) -> Result<Vec<StagedFile>> {
         let size = task.size();
         let files = if let Some(files) = self.run_on_workers(&task).await {
-            self.summary.lock().bytes_by_workers += size;
             files
         } else {
             self.summary.lock().bytes_by_client += size;
