@@ -255,6 +255,7 @@ fn eventually(is_so: impl Fn() -> bool) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
 fn a_replica_grows_with_the_file_and_counts_only_once_saved() {
     let cluster = Cluster::new(3);
     let bytes = content(SEGMENT + 77);

@@ -153,6 +153,7 @@ async fn a_byte_at_a_time_is_not_progress() {
 }
 
 #[tokio::test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
 async fn a_silent_peer_is_waited_for_only_while_it_answers_pings() {
     let answer_late = async |mut connection: Connection| {
         if connection.receive(LIMIT).await.is_ok() {

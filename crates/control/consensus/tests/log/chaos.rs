@@ -148,11 +148,13 @@ fn the_log_never_forks_and_always_recovers() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
 fn the_log_never_forks_while_live_workers_are_removed() {
     check_seeds(true, false);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
 fn the_log_never_forks_when_processes_restart_and_folders_are_copied() {
     check_seeds(false, true);
     check_seeds(true, true);

@@ -37,6 +37,7 @@ fn a_lost_leader_is_soon_replaced() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
 fn a_bare_majority_of_a_thousand_elects_its_longest_log() {
     assert!(failovers(1000, 498, 1)[0] < 5000);
 }

@@ -11,6 +11,7 @@ use crate::common::{exchange, member, plan, table};
 use crate::{plan_random_faults, random_cluster, random_plan, reduce_side_exchange, seeds};
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
 fn splits_under_faults_never_change_the_answer() {
     let mut split_stages = BTreeSet::new();
     let mut redirects_to_fragments = 0;

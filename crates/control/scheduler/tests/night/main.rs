@@ -1,7 +1,7 @@
 //! The nightly rollup on a model of one-core machines. All times are the model's, so none depends on
 //! the machine that runs these tests.
 //!
-//! `cargo test --release -p tidewater-scheduler --test night -- --ignored --nocapture` prints a table.
+//! `cargo xtask test --test night -- --ignored --nocapture` prints a table.
 
 #[path = "../common/mod.rs"]
 mod common;

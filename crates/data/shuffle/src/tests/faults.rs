@@ -35,6 +35,7 @@ impl Cluster {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
 fn a_broken_connection_is_retried_once() {
     for estimate in [None, Some(100)] {
         for (resets, is_survived) in [(1, true), (2, false)] {
@@ -77,6 +78,7 @@ fn a_suspended_reader_waits_for_as_long_as_the_runs_of_a_restarted_source_take_t
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
 fn a_source_that_misreports_its_size_fails_the_attempt_and_takes_no_memory() {
     for claimed_bytes in [1500, u64::MAX] {
         let mut cluster = Cluster::start(2);
