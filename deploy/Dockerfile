@@ -1,6 +1,6 @@
 # One image for workers, the gateway and clients. From the repository's root:
 #   docker build --file deploy/Dockerfile --tag tidewater:0.1.0 .
-FROM rust:1.95-bookworm AS build
+FROM rust:1.95.0-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY .cargo .cargo
