@@ -39,6 +39,28 @@ fn check(scenario: Scenario) -> Result<SimulationSummary, String> {
     outcome.map_err(|failure| format!("seed {seed} ({workers} workers, {profile:?}): {failure}"))
 }
 
+/// The sum of the counts of many simulations.
+#[derive(Default)]
+struct Totals(Mutex<BTreeMap<&'static str, u64>>);
+
+impl Totals {
+    fn add(&self, counts: impl IntoIterator<Item = (&'static str, u64)>) {
+        let mut totals = self.0.lock().unwrap();
+        counts.into_iter().for_each(|(what, count)| *totals.entry(what).or_default() += count);
+    }
+
+    fn into_counts(self) -> BTreeMap<&'static str, u64> {
+        self.0.into_inner().unwrap()
+    }
+
+    fn assert_occurred(self, expected: &[&str]) {
+        let counts = self.into_counts();
+        for what in expected {
+            println!("{:9} {what}", counts.get(what).unwrap_or_else(|| panic!("there were no {what}")));
+        }
+    }
+}
+
 #[test]
 fn every_seed_keeps_every_promise() {
     if let Ok(seed) = env::var("TIDEWATER_SEED") {
@@ -47,16 +69,17 @@ fn every_seed_keeps_every_promise() {
     }
     let seeds = env::var("TIDEWATER_SEEDS").unwrap_or("0..10000".into());
     let (first, end) = seeds.split_once("..").expect("a range of seeds");
-    let (counts, failures) = (Mutex::new(BTreeMap::<_, u64>::new()), Mutex::new(Vec::new()));
+    let totals = Totals::default();
+    let failures = Mutex::new(Vec::new());
     for_seeds(first.parse().unwrap()..end.parse().unwrap(), |scenario| match check(scenario) {
         Ok(summary) => {
-            let mut counts = counts.lock().unwrap();
-            summary.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
-            *counts.entry("virtual seconds").or_default() += summary.virtual_time.as_secs();
+            totals.add(summary.counts);
+            totals.add([("virtual seconds", summary.virtual_time.as_secs())]);
         }
         Err(failure) => failures.lock().unwrap().push(failure),
     });
-    let (counts, failures) = (counts.into_inner().unwrap(), failures.into_inner().unwrap());
+    let counts = totals.into_counts();
+    let failures = failures.into_inner().unwrap();
     counts.iter().for_each(|(what, count)| println!("{count:9} {what}"));
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
     // A simulation in which little happens would pass too, so check that these cases occurred.
@@ -108,14 +131,13 @@ fn workers_that_are_asked_to_stop_keep_every_promise() {
 
 /// The history checks that every poisoned job fails for its crashes, and that no other job does.
 fn check_poison(poison: Poison, profile: FaultProfile) -> BTreeMap<&'static str, u64> {
-    let counts = Mutex::new(BTreeMap::new());
+    let totals = Totals::default();
     for_seeds(0..500, |scenario| {
         let workers = scenario.workers.min(30);
         let summary = check(Scenario { poison: Some(poison), profile, workers, ..scenario }).unwrap();
-        let mut counts = counts.lock().unwrap();
-        summary.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
+        totals.add(summary.counts);
     });
-    let counts = counts.into_inner().unwrap();
+    let counts = totals.into_counts();
     println!("{poison:?} with {profile:?}:");
     for (what, count) in counts.iter().filter(|(what, _)| what.contains("crash") || what.starts_with("jobs"))
     {
@@ -181,7 +203,7 @@ fn reduce_side_merges_on_hundreds_of_workers_keep_every_promise() {
 
 #[test]
 fn split_tasks_keep_every_promise() {
-    let counts = Mutex::new(BTreeMap::<_, u64>::new());
+    let totals = Totals::default();
     for_seeds(40_000..42_000, |scenario| {
         let summary = check(Scenario {
             splits_tasks: true,
@@ -190,29 +212,21 @@ fn split_tasks_keep_every_promise() {
             workers: scenario.workers.min(60),
             ..scenario
         });
-        let mut counts = counts.lock().unwrap();
-        summary
-            .unwrap()
-            .counts
-            .into_iter()
-            .for_each(|(what, count)| *counts.entry(what).or_default() += count);
+        totals.add(summary.unwrap().counts);
     });
-    let counts = counts.into_inner().unwrap();
-    for what in [
+    totals.assert_occurred(&[
         "fragments of merges",
         "fragments that spread values",
         "fragments by hash",
         "merges of unequal parts",
-    ] {
-        println!("{:9} {what}", counts.get(what).unwrap_or_else(|| panic!("there were no {what}")));
-    }
+    ]);
 }
 
 /// Without other faults, the simulator also checks that the right workers are reported as slow, and later
 /// cleared.
 #[test]
 fn slow_links_disks_and_processors_keep_every_promise() {
-    let counts = Mutex::new(BTreeMap::<_, u64>::new());
+    let totals = Totals::default();
     for_seeds(30_000..30_600, |scenario| {
         let scenario = Scenario {
             workers: scenario.workers.min(30),
@@ -222,19 +236,20 @@ fn slow_links_disks_and_processors_keep_every_promise() {
         };
         for profile in [scenario.profile, FaultProfile::NoFaults] {
             let summary = check(Scenario { profile, ..scenario }).unwrap();
-            let mut counts = counts.lock().unwrap();
-            summary.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
+            totals.add(summary.counts);
         }
     });
-    let counts = counts.into_inner().unwrap();
-    for what in ["slow processors named", "slow disks named", "slow links named", "slow leaders replaced"] {
-        assert!(counts.contains_key(what), "there were no {what}");
-    }
+    totals.assert_occurred(&[
+        "slow processors named",
+        "slow disks named",
+        "slow links named",
+        "slow leaders replaced",
+    ]);
 }
 
 #[test]
 fn slow_workers_are_found_by_meters_that_follow_the_tasks() {
-    let counts = Mutex::new(BTreeMap::<_, u64>::new());
+    let totals = Totals::default();
     for_seeds(32_000..32_600, |scenario| {
         let scenario = Scenario {
             workers: scenario.workers.min(30),
@@ -245,13 +260,14 @@ fn slow_workers_are_found_by_meters_that_follow_the_tasks() {
             ..scenario
         };
         let summary = check(scenario).unwrap();
-        let mut counts = counts.lock().unwrap();
-        summary.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
+        totals.add(summary.counts);
     });
-    let counts = counts.into_inner().unwrap();
-    for what in ["slow resources", "slow processors named", "slow disks named", "slow links named"] {
-        println!("{:9} {what}", counts.get(what).unwrap_or_else(|| panic!("there were no {what}")));
-    }
+    totals.assert_occurred(&[
+        "slow resources",
+        "slow processors named",
+        "slow disks named",
+        "slow links named",
+    ]);
 }
 
 #[test]
@@ -298,13 +314,12 @@ fn with_rollbacks(rollback: Rollback, scenario: Scenario) -> Scenario {
 #[test]
 fn a_folder_that_was_rolled_back_or_copied_never_votes() {
     for rollback in [Rollback::InPlace, Rollback::AfterCopy] {
-        let counts = Mutex::new(BTreeMap::<_, u64>::new());
+        let totals = Totals::default();
         for_seeds(41_000..42_500, |scenario| {
             let summary = check(with_rollbacks(rollback, scenario)).unwrap();
-            let mut counts = counts.lock().unwrap();
-            summary.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
+            totals.add(summary.counts);
         });
-        let counts = counts.into_inner().unwrap();
+        let counts = totals.into_counts();
         for what in ["disks that had forgotten something", "restart markers torn", "joins", "workers drained"]
         {
             println!("{rollback:?}: {} {what}", counts[what]);

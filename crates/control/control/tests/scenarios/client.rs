@@ -134,16 +134,17 @@ impl TestCluster {
 
     pub fn put(&mut self, name: &str, files: u32) -> TableManifest {
         let (id, manifest) = self.upload(files);
-        assert_eq!(
-            self.request(ClientRequest::Publish {
-                id,
-                name: Some(name.into()),
-                manifest: manifest.clone(),
-                mode: SaveMode::Replace
-            }),
-            ClientReply::Done
-        );
+        assert_eq!(self.publish(id, name, manifest.clone()), ClientReply::Done);
         manifest
+    }
+
+    pub fn publish(&mut self, id: JobId, name: &str, manifest: TableManifest) -> ClientReply {
+        self.request(ClientRequest::Publish {
+            id,
+            name: Some(name.into()),
+            manifest,
+            mode: SaveMode::Replace,
+        })
     }
 
     pub fn open(&mut self, name: &str) -> Option<(CatalogVersion, TableManifest)> {

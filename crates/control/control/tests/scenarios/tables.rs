@@ -59,15 +59,7 @@ fn an_abandoned_upload_is_collected_and_can_no_longer_be_published() {
     cluster.run_for(LEASE_DURATION - SECOND);
     assert_eq!(cluster.files(), 6);
     cluster.run_until(4 * SECOND, |cluster| cluster.files() == 0);
-    assert!(matches!(
-        cluster.request(ClientRequest::Publish {
-            id,
-            name: Some("late".into()),
-            manifest,
-            mode: SaveMode::Replace
-        }),
-        ClientReply::Refused(_)
-    ));
+    assert!(matches!(cluster.publish(id, "late", manifest), ClientReply::Refused(_)));
 }
 
 #[test]
@@ -75,15 +67,7 @@ fn a_table_with_one_copy_is_not_saved() {
     let mut cluster = TestCluster::new(3);
     let (id, mut manifest) = cluster.upload(2);
     manifest.files[1].holders.truncate(1);
-    assert!(matches!(
-        cluster.request(ClientRequest::Publish {
-            id,
-            name: Some("frail".into()),
-            manifest,
-            mode: SaveMode::Replace
-        }),
-        ClientReply::Refused(_)
-    ));
+    assert!(matches!(cluster.publish(id, "frail", manifest), ClientReply::Refused(_)));
 }
 
 #[test]
@@ -91,15 +75,7 @@ fn an_upload_is_not_saved_on_holders_that_have_just_died() {
     let mut cluster = TestCluster::new(7);
     let (id, manifest) = cluster.upload(1);
     cluster.crash_two_holders(manifest.files[0].id);
-    assert!(matches!(
-        cluster.request(ClientRequest::Publish {
-            id,
-            name: Some("frail".into()),
-            manifest,
-            mode: SaveMode::Replace
-        }),
-        ClientReply::Refused(_)
-    ));
+    assert!(matches!(cluster.publish(id, "frail", manifest), ClientReply::Refused(_)));
 }
 
 #[test]
@@ -150,15 +126,7 @@ fn a_worker_whose_log_lags_keeps_the_files_of_an_upload_that_it_has_not_heard_of
     cluster.machines[index].drops_inbound = false;
     cluster.run_for(2 * SECOND);
     assert!(cluster.is_fully_replicated(&manifest));
-    assert_eq!(
-        cluster.request(ClientRequest::Publish {
-            id,
-            name: Some("scans".into()),
-            manifest,
-            mode: SaveMode::Replace
-        }),
-        ClientReply::Done
-    );
+    assert_eq!(cluster.publish(id, "scans", manifest), ClientReply::Done);
 }
 
 #[test]

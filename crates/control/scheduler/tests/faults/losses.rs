@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use tidewater_scheduler::{CrashRecord, JobScheduler};
 use tidewater_types::{
-    ByteCount, Failure, FileId, FileLocation, InputFile, JobId, Member, TaskDescription, TaskError, TaskKey,
-    TaskOutput, TaskStats, WorkerId,
+    Failure, FileId, JobId, Member, TaskDescription, TaskError, TaskKey, TaskOutput, TaskStats, WorkerId,
 };
 
-use crate::common::{exchange, member, plan, table};
+use crate::common::{exchange, member, plan};
+use crate::external_table;
 
 const TICK: Duration = Duration::from_millis(100);
 /// More than the failures that one task is allowed.
@@ -24,10 +24,7 @@ struct Script {
 impl Script {
     fn new(workers: u64) -> Self {
         let members: Vec<_> = (0..workers).map(|id| member(id, id, 1)).collect();
-        let mut input = table(&members, 1, 1, ByteCount::mib(1));
-        let location = || FileLocation::Path { path: "scans".into(), modified_ns: 0 };
-        input.files = input.files.iter().map(|file| InputFile { location: location(), ..file }).collect();
-        let plan = plan(input, vec![exchange(1, &[])]);
+        let plan = plan(external_table(&members, 1), vec![exchange(1, &[])]);
         let scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
         Self { scheduler, members, now: Duration::ZERO }
     }
@@ -48,15 +45,7 @@ impl Script {
     }
 
     fn succeed(&mut self, worker: WorkerId, task: &TaskDescription) {
-        let output = TaskOutput {
-            attempt: task.attempt,
-            stage: task.stage,
-            ranges: task.ranges,
-            fragment: None,
-            coverage: task.coverage.clone(),
-            files: Vec::new(),
-            stats: TaskStats::default(),
-        };
+        let output = TaskOutput::new(task, task.coverage.clone(), Vec::new(), TaskStats::default());
         self.scheduler.attempt_succeeded(worker, output, self.now);
     }
 

@@ -20,7 +20,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    ByteCount, Exchange, FailureKind, FileLocation, InputFile, JobId, JobPlan, Member, WorkerId,
+    ByteCount, Exchange, FailureKind, FileLocation, InputFile, JobId, JobInput, JobPlan, Member, WorkerId,
 };
 
 fn seeds(default: u64) -> Range<u64> {
@@ -107,6 +107,14 @@ fn random_simulation(seed: u64, has_faults: bool) -> SimCluster {
         plan_random_faults(&mut random, &members, &mut cluster);
     }
     cluster
+}
+
+/// Returns a table of one file, which every worker can read.
+fn external_table(members: &[Member], splits: u64) -> JobInput {
+    let mut input = table(members, 1, splits, ByteCount::mib(1));
+    let location = || FileLocation::Path { path: "scans".into(), modified_ns: 0 };
+    input.files = input.files.iter().map(|file| InputFile { location: location(), ..file }).collect();
+    input
 }
 
 #[test]

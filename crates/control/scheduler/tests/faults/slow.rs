@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    ByteCount, FileLocation, InputFile, JobId, LoadMetric, Member, Slowdown, TaskDescription, TaskError,
-    TaskOutput, TaskStats, WorkerId,
+    ByteCount, JobId, LoadMetric, Member, Slowdown, TaskDescription, TaskError, TaskOutput, TaskStats,
+    WorkerId,
 };
 
-use crate::common::{exchange, member, plan, table};
+use crate::common::{exchange, member, plan};
+use crate::external_table;
 
 const TASK_TIME: Duration = Duration::from_millis(100);
 const FIRST: WorkerId = WorkerId(0);
@@ -26,10 +27,7 @@ impl Script {
     }
 
     pub fn with_members(members: &[Member]) -> Self {
-        let mut input = table(members, 1, 40, ByteCount::mib(1));
-        let location = || FileLocation::Path { path: "scans".into(), modified_ns: 0 };
-        input.files = input.files.iter().map(|file| InputFile { location: location(), ..file }).collect();
-        let plan = plan(input, vec![exchange(40, &[])]);
+        let plan = plan(external_table(members, 40), vec![exchange(40, &[])]);
         Self {
             scheduler: JobScheduler::new(JobId(1), 1, plan.into(), members, Duration::ZERO),
             now: Duration::ZERO,

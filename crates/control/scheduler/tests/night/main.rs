@@ -18,31 +18,27 @@ fn nights(night: NightModel) -> (NightResult, [NightResult; 3]) {
     (clean, bad)
 }
 
-#[test]
-fn a_bad_night_on_800_workers_keeps_its_limits() {
-    let (clean, bad) = nights(NightModel::new(800, 0));
+fn check_limits(model: NightModel, min_transfer: ByteCount) {
+    let (clean, bad) = nights(model);
     assert!(clean.report.redone.tasks + clean.report.redone.speculative_attempts < 20);
     assert!(clean.progress_error < 0.2, "{}", clean.progress_error);
     for night in bad.iter().chain([&clean]) {
         assert!(night.seconds < 1.15 * clean.seconds + 5.0, "{} s against {}", night.seconds, clean.seconds);
         assert!(night.reread_fraction() < 0.015, "{}", night.reread_fraction());
         assert!(night.receive_skew() < 1.5, "{}", night.receive_skew());
-        assert!(night.report.shuffle.median_transfer_bytes >= ByteCount::mib(1));
+        assert!(night.report.shuffle.median_transfer_bytes >= min_transfer);
     }
+}
+
+#[test]
+fn a_bad_night_on_800_workers_keeps_its_limits() {
+    check_limits(NightModel::new(800, 0), ByteCount::mib(1));
 }
 
 /// This is the plan that 800 workers get. Its transfers are smaller than a grid's, at about 640 KiB.
 #[test]
 fn a_bad_night_with_a_reduce_side_merge_keeps_its_limits() {
-    let (clean, bad) = nights(NightModel::as_planned(800, 0));
-    assert!(clean.report.redone.tasks + clean.report.redone.speculative_attempts < 20);
-    assert!(clean.progress_error < 0.2, "{}", clean.progress_error);
-    for night in bad.iter().chain([&clean]) {
-        assert!(night.seconds < 1.15 * clean.seconds + 5.0, "{} s against {}", night.seconds, clean.seconds);
-        assert!(night.reread_fraction() < 0.015, "{}", night.reread_fraction());
-        assert!(night.receive_skew() < 1.5, "{}", night.receive_skew());
-        assert!(night.report.shuffle.median_transfer_bytes >= ByteCount::kib(512));
-    }
+    check_limits(NightModel::as_planned(800, 0), ByteCount::kib(512));
 }
 
 #[test]

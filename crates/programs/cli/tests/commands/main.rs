@@ -22,7 +22,7 @@ mod worker;
 use std::fs;
 use std::path::Path;
 
-use common::duckdb;
+use common::{duckdb, names_in};
 
 const TOTALS: &str = "SELECT city, count(*) AS trips, sum(fare) AS fares FROM t GROUP BY city ORDER BY city";
 const TOTALS_CSV: &str = "city,trips,fares\nBergen,1,7\nOslo,2,15\n";
@@ -47,11 +47,4 @@ fn endless(folder: impl AsRef<Path>) -> String {
         fs::hard_link(&first, folder.join(format!("{name}.parquet"))).unwrap();
     }
     format!("t={}", folder.display())
-}
-
-fn names_in(folder: impl AsRef<Path>) -> Vec<String> {
-    let entries = fs::read_dir(folder).unwrap();
-    let mut names: Vec<_> = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
-    names.sort();
-    names
 }

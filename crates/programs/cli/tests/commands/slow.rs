@@ -7,17 +7,8 @@ use std::time::Duration;
 
 use serde_json::Value;
 
-use crate::common::{Cluster, Signal, Worker, eventually};
+use crate::common::{Cluster, SetOnDrop, Signal, Worker, eventually};
 use crate::{TOTALS, TOTALS_CSV, trips};
-
-/// Sets the flag even if the test panics, so that the thread that waits for it ends.
-struct SetOnDrop<'a>(&'a AtomicBool);
-
-impl Drop for SetOnDrop<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
-    }
-}
 
 fn while_mostly_paused(worker: &Worker, test: impl FnOnce()) {
     let is_over = AtomicBool::new(false);

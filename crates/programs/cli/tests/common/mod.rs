@@ -11,6 +11,7 @@ use std::ffi::OsStr;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -197,4 +198,30 @@ impl Outcome {
     pub fn json(self) -> Value {
         serde_json::from_str(&self.succeeded().stdout).unwrap()
     }
+}
+
+/// Returns the sorted names in a folder. A missing folder has none.
+pub fn names_in(folder: impl AsRef<Path>) -> Vec<String> {
+    let entries = std::fs::read_dir(folder).into_iter().flatten();
+    let mut names: Vec<_> = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
+    names.sort();
+    names
+}
+
+/// Sets a flag when it is dropped, so that a helper thread stops even if the test panics.
+pub struct SetOnDrop<'a>(pub &'a AtomicBool);
+
+impl Drop for SetOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Runs a script of the tests, which takes the binary and a scratch folder before its own arguments.
+pub fn check_cases(script: &str, arguments: &[&str]) {
+    let scratch = scratch();
+    let mut command = Command::new(python_path());
+    command.arg("-B").arg(format!("{}/tests/{script}", env!("CARGO_MANIFEST_DIR")));
+    let status = command.arg(BINARY).arg(scratch.path()).args(arguments).status().unwrap();
+    assert!(status.success(), "some cases failed: see above");
 }

@@ -10,7 +10,7 @@ use std::thread;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::common::{Outcome, Running, Signal, eventually, python, scratch, signal, tidewater};
+use crate::common::{Outcome, Running, SetOnDrop, Signal, eventually, python, scratch, signal, tidewater};
 use crate::{BINARY, ROWS, await_probe, expected_digest, in_repository, own_network, rollup, validate};
 
 const MANIFEST: &str = "deploy/kubernetes/tidewater.yaml";
@@ -169,15 +169,6 @@ impl Kubernetes {
             .iter()
             .map(|worker| (worker["id"].clone(), worker["address"].clone()))
             .collect()
-    }
-}
-
-/// Stops the load however the restart ends, so that a failure does not become a hang.
-struct SetOnDrop<'a>(&'a AtomicBool);
-
-impl Drop for SetOnDrop<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
     }
 }
 

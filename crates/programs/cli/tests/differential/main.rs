@@ -73,15 +73,5 @@ fn check_chosen_seeds(script: &str, cases: &str, more: &[&str]) {
 }
 
 fn check(script: &str, first_seed: &str, cases: &str, more: &[&str]) {
-    let scratch = common::scratch();
-    let status = Command::new(common::python_path())
-        .arg("-B")
-        .arg(format!("{}/tests/differential/{script}", env!("CARGO_MANIFEST_DIR")))
-        .arg(common::BINARY)
-        .arg(scratch.path())
-        .args([first_seed, cases])
-        .args(more)
-        .status()
-        .unwrap();
-    assert!(status.success(), "some cases failed: see above");
+    common::check_cases(&format!("differential/{script}"), &[&[first_seed, cases], more].concat());
 }

@@ -7,7 +7,6 @@
 mod common;
 
 use std::env;
-use std::process::Command;
 
 #[test]
 fn random_hostile_queries_stay_within_the_cap() {
@@ -37,14 +36,5 @@ fn the_code_of_many_different_functions_stays_within_the_smallest_cap() {
 }
 
 fn check(arguments: &[&str]) {
-    let scratch = common::scratch();
-    let status = Command::new(common::python_path())
-        .arg("-B")
-        .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/hostile/run.py"))
-        .arg(common::BINARY)
-        .arg(scratch.path())
-        .args(arguments)
-        .status()
-        .unwrap();
-    assert!(status.success(), "some cases failed: see above");
+    common::check_cases("hostile/run.py", arguments);
 }

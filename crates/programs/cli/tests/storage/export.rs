@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use crate::answer;
-use crate::common::{Cluster, Outcome, Running, Signal, check_workers, duckdb, eventually, signal};
+use crate::common::{Cluster, Outcome, Running, Signal, check_workers, duckdb, eventually, names_in, signal};
 use crate::proxy::Fault;
 use crate::server::Server;
 
@@ -33,13 +33,6 @@ fn check_rows(folder: &str, expected: &str) {
     assert_eq!(duckdb(&format!("SELECT count(*) FROM ({differences})")), ["0"]);
 }
 
-fn names(folder: &str) -> Vec<String> {
-    let entries = fs::read_dir(folder).into_iter().flatten();
-    let mut names: Vec<_> = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
-    names.sort();
-    names
-}
-
 #[track_caller]
 fn check_written_by_workers(outcome: Outcome) {
     let stderr = outcome.succeeded().stderr;
@@ -50,8 +43,8 @@ fn check_written_by_workers(outcome: Outcome) {
 fn await_staged_file(parent: &str, client: &mut Running) {
     eventually("a staged file", || {
         assert!(!client.has_ended(), "the export ended unseen");
-        let staging = names(parent).into_iter().find(|name| name.starts_with(".tidewater-staged"))?;
-        names(&format!("{parent}/{staging}")).pop()
+        let staging = names_in(parent).into_iter().find(|name| name.starts_with(".tidewater-staged"))?;
+        names_in(format!("{parent}/{staging}")).pop()
     });
 }
 
@@ -67,9 +60,9 @@ fn workers_write_partitions_that_duckdb_and_tidewater_read_back_within_their_cap
         );
         check_rows(&output, &format!("FROM '{input}'"));
     }
-    assert_eq!(names(&cluster.path("out")), ["flat", "partitioned"]);
+    assert_eq!(names_in(cluster.path("out")), ["flat", "partitioned"]);
     assert_eq!(
-        names(&cluster.path("out/partitioned/day=2027-01-02")),
+        names_in(cluster.path("out/partitioned/day=2027-01-02")),
         ["city=Oslo", "city=Tromsø", "city=__HIVE_DEFAULT_PARTITION__", "city=a%2Fb%3Dc 100%25"]
     );
     let sql = "SELECT day, city, count(*), sum(n) FROM t GROUP BY ALL";
@@ -121,7 +114,7 @@ fn workers_that_die_or_resume_late_during_an_export_change_nothing() {
     let mut killed = cluster.spawn(&wait);
     await_staged_file(&cluster.path("out"), &mut killed);
     drop(killed);
-    assert!(!names(&cluster.path("out")).contains(&"totals".into()));
+    assert!(!names_in(cluster.path("out")).contains(&"totals".into()));
     fs::rename(cluster.path("out"), cluster.path("abandoned")).unwrap();
 
     // The workers that are exporting are the ones with an executor, since the job has ended.
@@ -167,7 +160,7 @@ fn a_rerun_replaces_only_its_partitions_and_no_reader_sees_one_half_replaced() {
     let outcomes = std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_over.load(SeqCst) {
-                assert_eq!(names(&format!("{output}/day=2027-01-02")).len(), 1);
+                assert_eq!(names_in(format!("{output}/day=2027-01-02")).len(), 1);
             }
         });
         let outcomes = [(); 5].map(|()| replace("day > '2027-01-01'"));
@@ -178,7 +171,7 @@ fn a_rerun_replaces_only_its_partitions_and_no_reader_sees_one_half_replaced() {
     replace("n < 0").succeeded();
     replace("1 / (n - 7) > 0").ended_with(1, "ivide by zero");
     check_rows(&output, &format!("FROM '{input}' WHERE day > '2027-01-01' OR n < 100"));
-    assert_eq!(names(&cluster.path("out")), ["totals"]);
+    assert_eq!(names_in(cluster.path("out")), ["totals"]);
 }
 
 #[test]

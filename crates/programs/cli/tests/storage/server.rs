@@ -94,9 +94,6 @@ def upload(folder):
 
     /// The names in a folder of the bucket, in order.
     pub fn names(&self, folder: &str) -> Vec<String> {
-        let entries = fs::read_dir(self.path(&format!("buckets/lake/{folder}"))).into_iter().flatten();
-        let mut names: Vec<_> = entries.map(|it| it.unwrap().file_name().into_string().unwrap()).collect();
-        names.sort();
-        names
+        crate::common::names_in(self.path(&format!("buckets/lake/{folder}")))
     }
 }
