@@ -3,8 +3,6 @@
 //! The division depends only on the result, so two exports of one result give their files the same names and rows.
 
 use std::env::temp_dir;
-use std::io::Write;
-use std::os::unix::fs::MetadataExt;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};

@@ -101,17 +101,12 @@ pub async fn execute(
                 break 0;
             }
         };
-        cancellable(&mut abandoned, async { Ok(()) }).await?;
-        job.submit(client, prepared).await?;
-        let report = cancellable(&mut abandoned, job.follow(client)).await?;
-        match explain {
-            ExplainMode::No if is_final && !is_update => {
-                return Ok(QueryResult::Stored(
-                    TableSnapshot::open(client, ReadTarget::Result(job.name.id)).await?.into(),
-                ));
-            }
-            ExplainMode::No => {}
-            _ => text.push((gateway.describe)(&report)),
+        let report = job.run(client, prepared, &mut abandoned).await?;
+        if explain != ExplainMode::No {
+            text.push((gateway.describe)(&report));
+        } else if is_final && !is_update {
+            let result = TableSnapshot::open(client, ReadTarget::Result(job.name.id)).await?;
+            return Ok(QueryResult::Stored(result.into()));
         }
         if is_final {
             if is_update {
@@ -157,11 +152,18 @@ impl JobGuard {
         self.state.map(|_| self.name.id)
     }
 
-    async fn submit(&mut self, client: &Client, prepared: PreparedJob) -> Result<()> {
+    /// Submits the job unless the query has been abandoned, and follows it until either of them ends.
+    async fn run(
+        &mut self,
+        client: &Client,
+        prepared: PreparedJob,
+        mut abandoned: impl Future<Output = ()> + Unpin,
+    ) -> Result<JobReport> {
+        cancellable(&mut abandoned, async { Ok(()) }).await?;
         self.state = Some(JobState::Queued);
         prepared.submit(client, self.name).await?;
         tracing::info!(job = %self.name.id, "job submitted for a Flight SQL client");
-        Ok(())
+        cancellable(abandoned, self.follow(client)).await
     }
 
     /// The cluster bounds every job's time, and the client each wait for the leader.
