@@ -63,6 +63,8 @@ pub fn eventually<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
 /// Runs a script that can import `duckdb` and `pyarrow`, and returns its output.
 #[track_caller]
 pub fn python(script: &str, arguments: &[&str]) -> String {
+    // Without `__file__`, DuckDB takes the script for an interactive session, and prints a progress bar when it is slow.
+    let script = format!("__file__ = 'script'\n{script}");
     Running::start(Command::new(python_path()).arg("-c").arg(script).args(arguments))
         .wait()
         .succeeded()
@@ -79,7 +81,6 @@ pub fn python_path() -> PathBuf {
 #[track_caller]
 pub fn duckdb(sql: &str) -> Vec<String> {
     let script = "import duckdb, sys\n\
-        duckdb.execute('SET enable_progress_bar = false')\n\
         for row in duckdb.execute(sys.argv[1]).fetchall(): print(*row, sep=',')";
     python(script, &[sql]).lines().map(String::from).collect()
 }
