@@ -84,6 +84,10 @@ def children(pid):
     return [int(child) for thread in threads for child in read_proc(f"/proc/{pid}/task/{thread}/children").split()]
 
 
+def descendants(pid):
+    return [it for child in children(pid) for it in [child, *descendants(child)]]
+
+
 def kib(text, name):
     return next((int(line.split()[1]) for line in text.splitlines() if line.startswith(name)), 0)
 
@@ -91,7 +95,7 @@ def kib(text, name):
 def process_tree_mib(pid, record_mib):
     """Returns the memory of a worker and its executors, measured as in `src/process_tree.rs`."""
     command = read_proc(f"/proc/{pid}/cmdline")
-    processes = [pid] + [it for it in children(pid) if read_proc(f"/proc/{it}/cmdline") not in ("", command)]
+    processes = [pid] + [it for it in descendants(pid) if read_proc(f"/proc/{it}/cmdline") not in ("", command)]
     statuses = [read_proc(f"/proc/{it}/status") for it in processes]
     text = max(kib(it, "RssFile:") for it in statuses)
     peak = max(kib(it, "VmHWM:") for it in statuses)
