@@ -23,7 +23,7 @@ const MIN_UNPACKED_LIMIT: usize = 256 << 20;
 pub struct FileList {
     /// Each entry is its length, followed by pairs of a number of bytes to keep and a string of bytes to replace.
     packed: Bytes,
-    restart_points: Vec<Cursor>,
+    restart_points: Vec<ListCursor>,
     len: usize,
     size: ByteCount,
     /// The newest version of any entry. Each has the oldest version that can hold it.
@@ -32,14 +32,14 @@ pub struct FileList {
 
 /// A position between two entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct Cursor {
+struct ListCursor {
     file: usize,
     offset: usize,
     /// The serialized form of the previous entry.
     entry: Vec<u8>,
 }
 
-impl Cursor {
+impl ListCursor {
     /// Advances over one entry, and leaves its serialized form in `entry`.
     fn advance(&mut self, packed: &[u8]) -> Option<()> {
         let (len, mut rest) = postcard::take_from_bytes::<usize>(&packed[self.offset..]).ok()?;
@@ -98,7 +98,7 @@ impl FileList {
     /// Builds the restart points. It decodes every entry once, so later reads cannot fail.
     fn index(packed: Bytes, max_unpacked_bytes: usize) -> Option<Self> {
         let mut list = Self::default();
-        let mut cursor = Cursor::default();
+        let mut cursor = ListCursor::default();
         let mut unpacked = 0;
         while cursor.offset < packed.len() {
             cursor.advance(&packed)?;
@@ -106,7 +106,7 @@ impl FileList {
             list.size.0 = list.size.0.checked_add(cursor.decode()?.size.0)?;
             list.version = list.version.max(format::version_of(&cursor.entry).ok()?);
             let since = cursor.offset - list.restart_points.last().map_or(0, |point| point.offset);
-            if since >= RESTART_SPACING * (size_of::<Cursor>() + cursor.entry.len()) {
+            if since >= RESTART_SPACING * (size_of::<ListCursor>() + cursor.entry.len()) {
                 list.restart_points.push(cursor.clone());
             }
         }

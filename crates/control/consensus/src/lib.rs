@@ -137,11 +137,11 @@ pub enum ConsensusError {
 
 /// One worker's instance of the replicated log. After any call, poll it until it returns nothing.
 pub struct Consensus {
-    phase: Phase,
+    phase: Lifecycle,
     output: Output,
 }
 
-enum Phase {
+enum Lifecycle {
     Bootstrap(Box<Bootstrap>),
     Joined(Box<RaftNode>),
 }
@@ -157,8 +157,8 @@ impl Consensus {
     pub fn new(config: ConsensusConfig, state: Option<PersistentState>, now: Duration) -> Self {
         let mut output = Output::default();
         let phase = match state {
-            Some(state) => Phase::Joined(Box::new(RaftNode::restart(config, state, now, &mut output))),
-            None => Phase::Bootstrap(Box::new(Bootstrap::new(config, now))),
+            Some(state) => Lifecycle::Joined(Box::new(RaftNode::restart(config, state, now, &mut output))),
+            None => Lifecycle::Bootstrap(Box::new(Bootstrap::new(config, now))),
         };
         let mut consensus = Self { phase, output };
         consensus.handle_timeout(now);
@@ -167,8 +167,8 @@ impl Consensus {
 
     pub fn handle_message(&mut self, now: Duration, message: ConsensusMessage) {
         match &mut self.phase {
-            Phase::Bootstrap(bootstrap) => bootstrap.handle_message(message, &mut self.output),
-            Phase::Joined(node) => node.handle_message(now, message),
+            Lifecycle::Bootstrap(bootstrap) => bootstrap.handle_message(message, &mut self.output),
+            Lifecycle::Joined(node) => node.handle_message(now, message),
         }
         self.process_ready(now);
     }
@@ -177,8 +177,8 @@ impl Consensus {
     /// [`Self::poll_timeout`].
     pub fn handle_timeout(&mut self, now: Duration) {
         match &mut self.phase {
-            Phase::Bootstrap(bootstrap) => bootstrap.handle_timeout(now, &mut self.output),
-            Phase::Joined(node) => node.handle_timeout(now),
+            Lifecycle::Bootstrap(bootstrap) => bootstrap.handle_timeout(now, &mut self.output),
+            Lifecycle::Joined(node) => node.handle_timeout(now),
         }
         self.process_ready(now);
     }
@@ -186,7 +186,7 @@ impl Consensus {
     /// Reports that the last [`LogWrite`] is durable. The caller must retry a failed write, and never report
     /// it.
     pub fn handle_written(&mut self, now: Duration) {
-        if let Phase::Joined(node) = &mut self.phase {
+        if let Lifecycle::Joined(node) = &mut self.phase {
             node.handle_written(now);
         }
         self.process_ready(now);
@@ -241,7 +241,7 @@ impl Consensus {
     /// Sets whether jobs depend on the leader, in which case a silent leader is replaced sooner. Every worker
     /// should derive this from the replicated state, so that all of them agree.
     pub fn set_busy(&mut self, is_busy: bool) {
-        if let Phase::Joined(node) = &mut self.phase {
+        if let Lifecycle::Joined(node) = &mut self.phase {
             node.cx.is_busy = is_busy;
         }
     }
@@ -253,7 +253,7 @@ impl Consensus {
 
     /// Takes a snapshot if one is needed. `encode` must return the state with every event so far applied.
     pub fn compact_if_due(&mut self, now: Duration, encode: impl FnOnce() -> Bytes) {
-        if let Phase::Joined(node) = &mut self.phase
+        if let Lifecycle::Joined(node) = &mut self.phase
             && self.output.events.is_empty()
             && node.wants_snapshot()
         {
@@ -269,8 +269,8 @@ impl Consensus {
     /// Returns nothing while a write is in progress. The changes made in the meantime share the next write.
     pub fn poll_write(&mut self) -> Option<LogWrite> {
         match &mut self.phase {
-            Phase::Bootstrap(_) => None,
-            Phase::Joined(node) => node.poll_write(),
+            Lifecycle::Bootstrap(_) => None,
+            Lifecycle::Joined(node) => node.poll_write(),
         }
     }
 
@@ -280,8 +280,8 @@ impl Consensus {
 
     pub fn poll_timeout(&self) -> Duration {
         match &self.phase {
-            Phase::Bootstrap(bootstrap) => bootstrap.poll_timeout(),
-            Phase::Joined(node) => node.poll_timeout(),
+            Lifecycle::Bootstrap(bootstrap) => bootstrap.poll_timeout(),
+            Lifecycle::Joined(node) => node.poll_timeout(),
         }
     }
 
@@ -340,8 +340,8 @@ impl Consensus {
 
     fn node(&self) -> Option<&RaftNode> {
         match &self.phase {
-            Phase::Bootstrap(_) => None,
-            Phase::Joined(node) => Some(node),
+            Lifecycle::Bootstrap(_) => None,
+            Lifecycle::Joined(node) => Some(node),
         }
     }
 
@@ -350,7 +350,7 @@ impl Consensus {
         now: Duration,
         act: impl FnOnce(&mut RaftNode) -> Result<T, ConsensusError>,
     ) -> Result<T, ConsensusError> {
-        let Phase::Joined(node) = &mut self.phase else { return Err(ConsensusError::NotLeader) };
+        let Lifecycle::Joined(node) = &mut self.phase else { return Err(ConsensusError::NotLeader) };
         node.advance_clock(now);
         let result = if node.cx.is_leading() { act(node) } else { Err(ConsensusError::NotLeader) };
         self.process_ready(now);
@@ -358,12 +358,12 @@ impl Consensus {
     }
 
     fn process_ready(&mut self, now: Duration) {
-        if let Phase::Bootstrap(bootstrap) = &mut self.phase
+        if let Lifecycle::Bootstrap(bootstrap) = &mut self.phase
             && let Some((config, state)) = bootstrap.take_initial_state()
         {
-            self.phase = Phase::Joined(Box::new(RaftNode::fresh(config, state, now, &mut self.output)));
+            self.phase = Lifecycle::Joined(Box::new(RaftNode::fresh(config, state, now, &mut self.output)));
         }
-        if let Phase::Joined(node) = &mut self.phase {
+        if let Lifecycle::Joined(node) = &mut self.phase {
             node.process_ready(&mut self.output);
         }
     }

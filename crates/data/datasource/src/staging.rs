@@ -41,9 +41,9 @@ impl FetchPolicy {
     const SAMPLING: Self = Self { segment_bytes: MIN_SEGMENT_BYTES, ahead: 0 };
 }
 
-pub(crate) struct StagedObject(Arc<Staging>);
+pub(crate) struct StagedObject(Arc<ObjectStager>);
 
-struct Staging {
+struct ObjectStager {
     object: S3Object,
     file: DirectFile,
     checksums: BlockChecksums,
@@ -99,7 +99,7 @@ impl StagedObject {
         );
         let state = Mutex::new(StagingState { segments, ..StagingState::default() });
         let checksums = BlockChecksums::for_new_file();
-        Ok(Self(Arc::new(Staging {
+        Ok(Self(Arc::new(ObjectStager {
             object,
             file,
             checksums,
@@ -189,7 +189,7 @@ impl Drop for StagedObject {
     }
 }
 
-impl Staging {
+impl ObjectStager {
     fn fetch_all(&self) {
         let mut buffer = PageBuffer::new(BUFFER_BYTES);
         let mut state = self.state.lock();

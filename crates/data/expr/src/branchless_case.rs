@@ -20,7 +20,7 @@ use crate::scalar::as_literal;
 /// One word of the condition's bitmap covers this many rows.
 const CHUNK_ROWS: usize = 64;
 
-type Kernel = fn(&BooleanBuffer, &Branch, &Branch) -> Buffer;
+type BlendFn = fn(&BooleanBuffer, &Branch, &Branch) -> Buffer;
 
 struct Branch {
     /// A constant has the values of only one chunk.
@@ -55,7 +55,7 @@ pub(crate) fn function(operands: &[PhysicalExprRef], input: &Schema) -> Option<A
     let types = vec![DataType::Boolean, data_type.clone(), data_type.clone()];
     let is_typed =
         [condition, then, otherwise].map(|it| it.data_type(input).ok()).iter().flatten().eq(&types);
-    let kernel: Kernel = match data_type.primitive_width() {
+    let kernel: BlendFn = match data_type.primitive_width() {
         _ if !(is_typed && is_column_or_literal(then) && is_column_or_literal(otherwise)) => return None,
         Some(4) => select_values::<i32>,
         Some(8) => select_values::<i64>,
@@ -76,7 +76,7 @@ pub(crate) fn function(operands: &[PhysicalExprRef], input: &Schema) -> Option<A
     reads_rows.then(|| Arc::new(create_udf("case", types, data_type, Volatility::Immutable, body)))
 }
 
-fn select(kernel: Kernel, condition: &ArrayRef, then: &Branch, otherwise: &Branch) -> Result<ArrayRef> {
+fn select(kernel: BlendFn, condition: &ArrayRef, then: &Branch, otherwise: &Branch) -> Result<ArrayRef> {
     let condition = condition.as_boolean();
     let mask =
         condition.nulls().map_or(condition.values().clone(), |nulls| nulls.inner() & condition.values());

@@ -285,7 +285,7 @@ impl FilterProject {
             // A single slice has been found to fit, so only those that are followed by another are counted.
             let earlier = slices.last().into_iter().flat_map(|(_, arrays)| arrays);
             for (output, array) in self.outputs.outputs.iter().zip(earlier) {
-                let Output::Computed(_, column) = output else { continue };
+                let CompiledOutput::Computed(_, column) = output else { continue };
                 bytes += budget::bytes_of(array).unwrap_or(0);
                 if bytes > WHOLE_BYTES {
                     return Err(too_large("one batch", &column.name, WHOLE_BYTES));
@@ -321,7 +321,7 @@ impl FilterProject {
 }
 
 struct Projection {
-    outputs: Vec<Output>,
+    outputs: Vec<CompiledOutput>,
     /// The input schema of the computed outputs. A column that they read has its logical type, and any other
     /// has the type Null. The results of the `conditions` come last.
     operands: SchemaRef,
@@ -330,7 +330,7 @@ struct Projection {
     temporaries: Temporaries,
 }
 
-enum Output {
+enum CompiledOutput {
     PassThrough(usize),
     /// A column that an earlier output also passes through. It is shared here, but the consumer copies it, so
     /// it counts against the budget.
@@ -361,11 +361,11 @@ impl Projection {
         let mut is_passed_through = vec![false; input.len()];
         let outputs = outputs.zip(scalars).map(|(NamedExpr { column, scalar }, extracted)| match scalar {
             ScalarExpr::Column(position) if std::mem::replace(&mut is_passed_through[*position], true) => {
-                Ok(Output::Repeated(*position, column.clone()))
+                Ok(CompiledOutput::Repeated(*position, column.clone()))
             }
-            ScalarExpr::Column(position) => Ok(Output::PassThrough(*position)),
+            ScalarExpr::Column(position) => Ok(CompiledOutput::PassThrough(*position)),
             _ => compile_as(&extracted, &operands, &column.data_type.0)
-                .map(|compiled| Output::Computed(compiled, column.clone()))
+                .map(|compiled| CompiledOutput::Computed(compiled, column.clone()))
                 .map_err(|error| Failure::internal(format!("cannot compile {}: {error}", column.name))),
         });
         Ok(Self { outputs: outputs.collect::<Result<_, _>>()?, operands, conditions, temporaries })
@@ -374,16 +374,16 @@ impl Projection {
     fn evaluate(&self, count: usize, columns: &[ArrayRef]) -> Result<Vec<ArrayRef>, EvaluationError> {
         let mut operands = None;
         let outputs = self.outputs.iter().map(|output| match output {
-            Output::PassThrough(position) => Ok(columns[*position].clone()),
-            Output::Repeated(position, column) => {
+            CompiledOutput::PassThrough(position) => Ok(columns[*position].clone()),
+            CompiledOutput::Repeated(position, column) => {
                 let taken = budget::bytes_of(&columns[*position]).and_then(budget::reserve);
                 taken
                     .map(|()| columns[*position].clone())
                     .map_err(|error| EvaluationError::of(&error, column))
             }
             // A failing constant must not fail the query if no row needs it.
-            Output::Computed(_, column) if count == 0 => Ok(new_null_array(&column.data_type.0, 0)),
-            Output::Computed(compiled, column) => {
+            CompiledOutput::Computed(_, column) if count == 0 => Ok(new_null_array(&column.data_type.0, 0)),
+            CompiledOutput::Computed(compiled, column) => {
                 let failed = |error| EvaluationError::of(&error, column);
                 let operands = match &operands {
                     Some(operands) => operands,

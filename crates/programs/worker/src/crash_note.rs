@@ -35,7 +35,7 @@ const HEADER_BYTES: usize = 2;
 const DATA_THREAD_TAG: u8 = 1;
 
 /// The boot id, the OOM kill counts of the host and of the cgroup, and the note. A checksum follows in the file.
-type CrashRecord<'a> = (&'a str, u64, Option<(u64, u64)>, &'a [u8]);
+type NoteFile<'a> = (&'a str, u64, Option<(u64, u64)>, &'a [u8]);
 
 /// What the previous process left.
 #[derive(Debug, PartialEq)]
@@ -135,7 +135,7 @@ impl WriterState {
 }
 
 fn encode(note: &[u8], counters: &OomCounters) -> Vec<u8> {
-    let record: CrashRecord = (&counters.boot_id, counters.on_host, counters.in_cgroup, note);
+    let record: NoteFile = (&counters.boot_id, counters.on_host, counters.in_cgroup, note);
     let mut bytes = postcard::to_stdvec(&record).expect("plain data can be encoded");
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes
@@ -154,8 +154,7 @@ fn decode(bytes: &[u8], now: &OomCounters) -> Option<PreviousCrash> {
 
 /// The file is overwritten in place, so the end of a longer record may follow the checksum.
 fn decode_record(bytes: &[u8]) -> Option<(&[u8], OomCounters)> {
-    let ((boot_id, on_host, in_cgroup, note), rest): (CrashRecord, _) =
-        postcard::take_from_bytes(bytes).ok()?;
+    let ((boot_id, on_host, in_cgroup, note), rest): (NoteFile, _) = postcard::take_from_bytes(bytes).ok()?;
     let checksum = xxh3_64(&bytes[..bytes.len() - rest.len()]);
     let counters = OomCounters { boot_id: boot_id.into(), on_host, in_cgroup };
     rest.starts_with(&checksum.to_le_bytes()).then_some((note, counters))

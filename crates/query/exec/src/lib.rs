@@ -36,7 +36,7 @@ use tidewater_types::{ByteCount, Fragment, JobPlan, StageKind, TaskDescription, 
 
 use crate::context::{JobContext, TaskContext};
 pub use crate::pipeline::{
-    BatchSink, DimensionTables, JoinTable, LoadProgress, PipelineEvaluator, SideInputs,
+    DimensionTables, JoinTable, LoadProgress, PipelineEvaluator, PipelineSink, SideInputs,
 };
 pub use crate::services::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 

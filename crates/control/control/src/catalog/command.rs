@@ -20,11 +20,11 @@ use crate::protocol::{CatalogVersion, RequestFingerprint};
 pub(crate) enum CatalogCommand {
     Drain(WorkerId),
     /// Accepts a job. Its `plan` field is empty, and the chunk completes the staged plan.
-    Accept(NewJob, Chunk),
+    Accept(NewJob, CommandChunk),
     /// Stores part of a long plan or file list ahead of the entry that uses it.
     StageChunk {
         id: JobId,
-        chunk: Chunk,
+        chunk: CommandChunk,
     },
     End {
         id: JobId,
@@ -40,7 +40,7 @@ pub(crate) enum CatalogCommand {
         /// An unnamed table is kept like an unnamed result, until it is released.
         name: Option<String>,
         schema: Bytes,
-        files: Chunk,
+        files: CommandChunk,
         mode: SaveMode,
     },
     /// Abandons an upload, or a plan that has only partly arrived.
@@ -106,7 +106,7 @@ impl NewJob {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct JobCompletion {
     /// On success, the result's schema and the last chunk of its packed file list.
-    pub result: Result<(Bytes, Chunk), FailureKind>,
+    pub result: Result<(Bytes, CommandChunk), FailureKind>,
     pub progress: f64,
     pub seconds: f64,
     pub output: OutputReport,
@@ -132,13 +132,13 @@ impl JobCompletion {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Chunk {
+pub(crate) struct CommandChunk {
     /// How many of the bytes staged so far are kept. `bytes` follows them.
     pub kept: u32,
     pub bytes: Bytes,
 }
 
-impl Chunk {
+impl CommandChunk {
     /// Returns `None` if the staged bytes that this chunk continues have been abandoned.
     pub(super) fn add_to(self, staged: Option<Bytes>) -> Option<Bytes> {
         Some([staged.unwrap_or_default().get(..self.kept as usize)?, &self.bytes].concat().into())

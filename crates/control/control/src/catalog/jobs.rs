@@ -16,7 +16,7 @@ use tidewater_types::{
     ByteCount, Failure, FailureKind, JobId, JobMetadata, JobPlan, OutputReport, RedoneReport, WorkerId,
 };
 
-use super::{Chunk, JobCompletion, NewJob, refusal};
+use super::{CommandChunk, JobCompletion, NewJob, refusal};
 use crate::crash::{CrashHistory, CrashReport, Suspect, TaskCrash};
 use crate::protocol::{CatalogVersion, LEASE_DURATION, MAX_MESSAGE_BYTES, RequestFingerprint};
 
@@ -207,14 +207,14 @@ impl Jobs {
         Ok(())
     }
 
-    pub(super) fn stage_chunk(&mut self, id: JobId, chunk: Chunk) {
+    pub(super) fn stage_chunk(&mut self, id: JobId, chunk: CommandChunk) {
         if let Some(bytes) = self.complete(id, chunk).filter(|_| self.outcome(id).is_none()) {
             self.staged.insert(id, bytes);
         }
     }
 
     /// Removes the staged bytes, and returns them with the chunk appended.
-    pub(super) fn complete(&mut self, id: JobId, last: Chunk) -> Option<Bytes> {
+    pub(super) fn complete(&mut self, id: JobId, last: CommandChunk) -> Option<Bytes> {
         last.add_to(self.staged.remove(&id))
     }
 

@@ -21,7 +21,7 @@ use tidewater_types::{
     ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, SaveMode, WorkerId,
 };
 
-pub(crate) use self::command::{CatalogCommand, Chunk, JobCompletion, NewJob};
+pub(crate) use self::command::{CatalogCommand, CommandChunk, JobCompletion, NewJob};
 pub(crate) use self::jobs::{Jobs, OpenJob};
 pub(crate) use self::listing::MAX_REPLICAS;
 pub(crate) use self::members::Members;
@@ -200,7 +200,7 @@ impl Catalog {
     fn accept(
         &mut self,
         mut job: NewJob,
-        plan: Chunk,
+        plan: CommandChunk,
         changes: &mut Vec<CatalogChange>,
     ) -> Result<(), Failure> {
         if self.check_retry(job.id, job.fingerprint.as_deref())? {
@@ -249,7 +249,7 @@ impl Catalog {
         name: Option<String>,
         mode: SaveMode,
         schema: Bytes,
-        last: Chunk,
+        last: CommandChunk,
     ) -> Result<(), Failure> {
         let Some(replicas) = self.jobs.upload_replicas(id) else { return self.jobs.published(id) };
         let files = self.jobs.complete(id, last).ok_or_else(|| refusal("the list of files is incomplete"))?;

@@ -8,7 +8,7 @@
 
 use tidewater_types::JobId;
 
-use crate::catalog::{CatalogCommand, Chunk};
+use crate::catalog::{CatalogCommand, CommandChunk};
 use crate::context::ControlContext;
 
 /// A gigabit link takes half a second to send this much to a thousand workers.
@@ -18,13 +18,13 @@ const MAX_BYTES: usize = 48 << 10;
 pub(super) fn next(cx: &ControlContext, id: JobId, list: &[u8]) -> Option<CatalogCommand> {
     let kept = staged_prefix_len(cx, id, list);
     let bytes = list[kept..].get(..=MAX_BYTES)?[..MAX_BYTES].to_vec().into();
-    Some(CatalogCommand::StageChunk { id, chunk: Chunk { kept: kept as u32, bytes } })
+    Some(CatalogCommand::StageChunk { id, chunk: CommandChunk { kept: kept as u32, bytes } })
 }
 
 /// Returns the chunk that completes a list. For a long list, call it only when no other chunk is pending.
-pub(super) fn last(cx: &ControlContext, id: JobId, list: &[u8]) -> Chunk {
+pub(super) fn last(cx: &ControlContext, id: JobId, list: &[u8]) -> CommandChunk {
     let kept = staged_prefix_len(cx, id, list);
-    Chunk { kept: kept as u32, bytes: list[kept..].to_vec().into() }
+    CommandChunk { kept: kept as u32, bytes: list[kept..].to_vec().into() }
 }
 
 pub(super) fn is_long(list: &[u8]) -> bool {

@@ -44,7 +44,7 @@ const MAX_REPORTED_FILES: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct ReplicaReconciler {
-    files: BTreeMap<FileId, LocalReplica>,
+    files: BTreeMap<FileId, HeldReplica>,
     arrivals: u64,
     is_query_pending: bool,
     has_changed: bool,
@@ -61,7 +61,7 @@ pub(crate) struct ReplicaReconciler {
     reported_received: BTreeSet<(FileId, CatalogVersion)>,
 }
 
-struct LocalReplica {
+struct HeldReplica {
     owner: JobId,
     state: FileState,
     is_intact: bool,
@@ -80,7 +80,7 @@ enum FileState {
     Deleting,
 }
 
-impl LocalReplica {
+impl HeldReplica {
     /// A file that is being deleted is fetched only afterwards, because the deletion could remove the new
     /// replica.
     fn needs_fetch(&self) -> bool {
@@ -93,7 +93,7 @@ impl ReplicaReconciler {
         self.arrivals += 1;
         self.files.insert(
             file,
-            LocalReplica {
+            HeldReplica {
                 owner,
                 state: FileState::New(self.arrivals),
                 is_intact: true,
@@ -168,7 +168,7 @@ impl ReplicaReconciler {
             && let Some(&at) = self.to_fetch.last()
         {
             let is_missing = |file: &&TableFile| {
-                is_listed(cx, file) && self.files.get(&file.id).is_none_or(LocalReplica::needs_fetch)
+                is_listed(cx, file) && self.files.get(&file.id).is_none_or(HeldReplica::needs_fetch)
             };
             if let Some(file) = cx.catalog.tables.file(at).filter(is_missing) {
                 let jobs_run = cx.catalog.jobs.all_open().next().is_some();

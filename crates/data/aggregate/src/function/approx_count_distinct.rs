@@ -32,8 +32,8 @@ const RANK_MASK: u32 = 63;
 const MAX_ENTRIES: usize = 256;
 
 /// A sparse sketch is its entries, big-endian and in falling order, and then zeros up to a power of two.
-type Entry = [u8; 4];
-const UNUSED: Entry = [0; 4];
+type SparseEntry = [u8; 4];
+const UNUSED: SparseEntry = [0; 4];
 
 pub struct ApproxCountDistinct;
 
@@ -62,7 +62,7 @@ impl AggregateFunction for ApproxCountDistinct {
 
 fn sketch_each_row(arguments: &[Argument]) -> Result<ArrayRef, Failure> {
     let Argument { field, array } = arguments[0];
-    let entries: Vec<Entry> = match ordinal::class(field.data_type()) {
+    let entries: Vec<SparseEntry> = match ordinal::class(field.data_type()) {
         StorageClass::Narrow | StorageClass::Wide => {
             ordinal::words(field, array)?.iter().map(|word| entry_of(&word.to_le_bytes())).collect()
         }
@@ -71,11 +71,11 @@ fn sketch_each_row(arguments: &[Argument]) -> Result<ArrayRef, Failure> {
             (0..array.len()).map(|row| entry_of(strings.value(row))).collect()
         }
     };
-    let offsets = OffsetBuffer::from_repeated_length(size_of::<Entry>(), entries.len());
+    let offsets = OffsetBuffer::from_repeated_length(size_of::<SparseEntry>(), entries.len());
     Ok(Arc::new(BinaryArray::new(offsets, Buffer::from_vec(entries.into_flattened()), ordinal::nulls(array))))
 }
 
-fn entry_of(value: &[u8]) -> Entry {
+fn entry_of(value: &[u8]) -> SparseEntry {
     let hash = xxh3_64(value);
     let rank = ((hash << INDEX_BITS).leading_zeros() + 1).min(MAX_RANK as u32);
     ((hash >> 32) as u32 & !RANK_MASK | rank).to_be_bytes()
@@ -85,7 +85,7 @@ fn is_dense(sketch: &[u8]) -> bool {
     sketch.len() == REGISTERS
 }
 
-fn entries(sparse: &[u8]) -> &[Entry] {
+fn entries(sparse: &[u8]) -> &[SparseEntry] {
     let slots = sparse.as_chunks().0;
     &slots[..slots.partition_point(|&entry| entry != UNUSED)]
 }
@@ -95,13 +95,13 @@ fn merge(held: &mut [u8], other: &[u8], replacement: &mut Vec<u8>) {
         return add_to_registers(held, other);
     }
     if !is_dense(other) {
-        if let Ok(entry) = Entry::try_from(other)
+        if let Ok(entry) = SparseEntry::try_from(other)
             && insert(held.as_chunks_mut().0, entry)
         {
             return;
         }
         write_union(entries(held), entries(other), replacement);
-        if replacement.len() <= MAX_ENTRIES * size_of::<Entry>() {
+        if replacement.len() <= MAX_ENTRIES * size_of::<SparseEntry>() {
             return replacement.resize(replacement.len().next_power_of_two(), 0);
         }
         replacement.clear();
@@ -123,7 +123,7 @@ fn add_to_registers(registers: &mut [u8], sketch: &[u8]) {
 }
 
 /// Returns whether the entry is there afterwards. It is not if it is new and no slot is unused.
-fn insert(slots: &mut [Entry], entry: Entry) -> bool {
+fn insert(slots: &mut [SparseEntry], entry: SparseEntry) -> bool {
     let Err(at) = slots.binary_search_by(|slot| entry.cmp(slot)) else { return true };
     let has_room = slots.last() == Some(&UNUSED);
     if has_room {
@@ -133,7 +133,7 @@ fn insert(slots: &mut [Entry], entry: Entry) -> bool {
     has_room
 }
 
-fn write_union(mut left: &[Entry], mut right: &[Entry], union: &mut Vec<u8>) {
+fn write_union(mut left: &[SparseEntry], mut right: &[SparseEntry], union: &mut Vec<u8>) {
     while let (Some(a), Some(b)) = (left.first(), right.first()) {
         union.extend_from_slice(a.max(b));
         let order = a.cmp(b);

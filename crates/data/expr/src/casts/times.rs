@@ -170,9 +170,9 @@ pub fn time_to_text(times: &ArrayRef, _: &DataType) -> Result<ArrayRef> {
 }
 
 /// The text that is still to be read.
-struct Cursor<'a>(&'a str);
+struct TextCursor<'a>(&'a str);
 
-impl<'a> Cursor<'a> {
+impl<'a> TextCursor<'a> {
     fn skip(&mut self, any: &[char]) -> bool {
         self.0.strip_prefix(any).map(|rest| self.0 = rest).is_some()
     }
@@ -209,7 +209,7 @@ impl<'a> Cursor<'a> {
 
 /// Parses a date, and ignores whatever follows a space or a `T` after the day.
 pub fn parse_date(text: &str) -> Option<i32> {
-    let mut cursor = Cursor(text);
+    let mut cursor = TextCursor(text);
     let days = cursor.date(7)?;
     (cursor.0.is_empty() || cursor.skip(&[' ', 'T'])).then_some(days)?.try_into().ok()
 }
@@ -220,7 +220,7 @@ pub fn text_to_timestamp(text: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let is_instant = matches!(to, DataType::Timestamp(_, Some(_)));
     let zone = zone_of(to)?;
     parse::<Int64Type>(text, to, |text| {
-        let mut cursor = Cursor(text);
+        let mut cursor = TextCursor(text);
         let mut seconds = cursor.date(6)? * SECONDS_PER_DAY;
         seconds += cursor.field(&[' ', 'T'], 0..=23)? * 3600;
         seconds += cursor.field(&[':'], 0..=59)? * 60;
@@ -250,7 +250,7 @@ fn zone_offset(zone: &str, local_seconds: i64) -> Option<i64> {
         return Some(0);
     }
     let offset = offset.unwrap_or(zone);
-    let mut cursor = Cursor(offset);
+    let mut cursor = TextCursor(offset);
     if !cursor.skip(&['+', '-']) {
         return offset_at_local(zone.parse().ok()?, local_seconds);
     }

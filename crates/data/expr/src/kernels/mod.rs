@@ -92,7 +92,7 @@ const PRIVATE: [Kernel; 21] = [
 ];
 
 /// Appends the result for one string to an empty buffer.
-type Rewrite = fn(&str, &mut String) -> Result<()>;
+type RewriteFn = fn(&str, &mut String) -> Result<()>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Kernel {
@@ -107,7 +107,7 @@ enum Body {
         result_type: fn(&[DataType]) -> DataType,
         compute: fn(&[ArrayRef]) -> Result<ArrayRef>,
     },
-    Text(Rewrite),
+    Text(RewriteFn),
 }
 
 pub fn named(name: &str) -> Option<Arc<ScalarUDF>> {
@@ -129,7 +129,7 @@ impl Kernel {
         Self::of_arrays(name, 3, |operands| operands[2].clone(), compute)
     }
 
-    const fn of_text(name: &'static str, rewrite: Rewrite) -> Self {
+    const fn of_text(name: &'static str, rewrite: RewriteFn) -> Self {
         Self { name, body: Body::Text(rewrite) }
     }
 
@@ -159,7 +159,7 @@ impl Kernel {
     }
 }
 
-fn rewrite_each(strings: &ArrayRef, rewrite: Rewrite) -> Result<ArrayRef> {
+fn rewrite_each(strings: &ArrayRef, rewrite: RewriteFn) -> Result<ArrayRef> {
     let strings = convert(strings, &DataType::Utf8)?;
     let mut results = StringBuilder::with_capacity(strings.len(), 0);
     let mut result = String::new();

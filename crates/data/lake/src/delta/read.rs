@@ -21,7 +21,7 @@ use super::statistics::DeltaStatistics;
 use crate::storage;
 
 /// A top-level column, or a field of a struct.
-struct Column {
+struct DeltaColumn {
     field: Field,
     /// The names on its path in the data files and in the log.
     physical_path: Vec<String>,
@@ -44,7 +44,7 @@ pub(crate) fn open_table(mut spec: TableSpec) -> Result<InputTable, Failure> {
     flatten(&snapshot.schema(), mode, None, &mut columns).map_err(|error| table.failure(error))?;
     let partition_names = snapshot.table_configuration().logical_partition_columns();
     let is_partition =
-        |column: &&Column| partition_names.iter().any(|it| it.eq_ignore_ascii_case(column.field.name()));
+        |column: &&DeltaColumn| partition_names.iter().any(|it| it.eq_ignore_ascii_case(column.field.name()));
     let partitions = Vec::from_iter(columns.iter().filter(is_partition));
 
     let schema = Schema::new(Vec::from_iter(columns.iter().map(|column| column.field.clone())));
@@ -64,7 +64,7 @@ pub(crate) fn open_table(mut spec: TableSpec) -> Result<InputTable, Failure> {
     Ok(input)
 }
 
-impl Column {
+impl DeltaColumn {
     fn mapping(&self, mode: ColumnMappingMode) -> ColumnMapping {
         let is_by_id = mode == ColumnMappingMode::Id;
         ColumnMapping {
@@ -80,7 +80,7 @@ fn flatten(
     fields: &StructType,
     mode: ColumnMappingMode,
     parent: Option<usize>,
-    columns: &mut Vec<Column>,
+    columns: &mut Vec<DeltaColumn>,
 ) -> Result<(), KernelError> {
     for field in fields.fields() {
         let (name, mut physical_path) = match parent.map(|parent| &columns[parent]) {
@@ -91,7 +91,7 @@ fn flatten(
         };
         physical_path.push(field.physical_name(mode).into());
         let field_id = field.column_mapping_id().and_then(|id| id.try_into().ok());
-        columns.push(Column {
+        columns.push(DeltaColumn {
             field: Field::new(name, arrow_type(field.data_type())?, true),
             physical_path,
             field_id,
@@ -118,7 +118,7 @@ fn arrow_type(data_type: &schema::DataType) -> Result<DataType, KernelError> {
 fn list_files(
     table: &DeltaEngine,
     snapshot: &SnapshotRef,
-    partitions: &[&Column],
+    partitions: &[&DeltaColumn],
 ) -> Result<Vec<InputFile>, Failure> {
     let failed = |error| table.failure(error);
     let scan = snapshot.clone().scan_builder().with_stats(StatsOptions::none()).without_row_transforms();
@@ -128,7 +128,7 @@ fn list_files(
         let collect = |listed: &mut Vec<ScanFile>, file| listed.push(file);
         let listed = batch.and_then(|batch| batch.visit_scan_files(Vec::new(), collect)).map_err(failed)?;
         let file = |listed: &ScanFile, (): &mut ()| {
-            let value = |column: &Column| listed.partition_values.get(&column.physical_path[0]).cloned();
+            let value = |column: &DeltaColumn| listed.partition_values.get(&column.physical_path[0]).cloned();
             // The protocol takes an empty string for NULL, whatever the type.
             let values =
                 partitions.iter().map(|it| (it.field.name().as_str(), value(it).filter(|it| !it.is_empty())));

@@ -14,8 +14,8 @@ use tidewater_datasource::{
 };
 use tidewater_types::{Failure, InputFile, InputFormat, TaskError};
 
-use super::manifests::{Entry, Manifests, parquet_file};
-use super::schema::Columns;
+use super::manifests::{LiveFile, Manifests, parquet_file};
+use super::schema::IcebergColumns;
 use crate::storage;
 
 /// The memory of each scan of a position delete file.
@@ -44,7 +44,7 @@ struct EqualityFile {
 impl DeleteIndex {
     pub fn read(manifests: &Manifests, open: &Arc<dyn FileOpener>) -> Result<Self, Failure> {
         let mut files = Vec::new();
-        let own = |entry: Entry| {
+        let own = |entry: LiveFile| {
             let partition =
                 (!entry.spec.is_unpartitioned()).then(|| (entry.spec_id, entry.file.partition().clone()));
             Ok(Some((entry.file.clone(), partition, entry.sequence_number)))
@@ -76,7 +76,7 @@ impl DeleteIndex {
     }
 
     /// Returns a data file's [`InputFile::deletes`].
-    pub fn for_file(&self, data: &Entry, columns: &Columns) -> Result<Bytes, Failure> {
+    pub fn for_file(&self, data: &LiveFile, columns: &IcebergColumns) -> Result<Bytes, Failure> {
         // A deletion vector includes all earlier position deletes, so their union is right with or without one.
         let positions = self.positions.get(data.file.file_path()).into_iter().flatten();
         let positions = positions.filter(|deletes| deletes.sequence_number >= data.sequence_number);

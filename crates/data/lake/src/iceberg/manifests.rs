@@ -9,7 +9,7 @@ use iceberg::spec::{
 use tidewater_datasource::{FileStatistics, parallel_map_with};
 use tidewater_types::{Failure, InputFile};
 
-use super::schema::Columns;
+use super::schema::IcebergColumns;
 use crate::storage;
 
 /// A decoded manifest is many times as large as its file, so only this many bytes of them are read at once.
@@ -18,11 +18,11 @@ const MAX_CONCURRENT_BYTES: i64 = 16 << 20;
 #[derive(Debug)]
 pub(super) struct Manifests {
     files: Vec<ManifestFile>,
-    pub columns: Columns,
+    pub columns: IcebergColumns,
 }
 
 /// A data file or a delete file that is part of the snapshot.
-pub(super) struct Entry<'a> {
+pub(super) struct LiveFile<'a> {
     pub file: &'a DataFile,
     pub spec_id: i32,
     pub spec: &'a PartitionSpec,
@@ -34,7 +34,7 @@ impl Manifests {
     pub fn of(
         snapshot: Option<&SnapshotRef>,
         metadata: &TableMetadata,
-        columns: Columns,
+        columns: IcebergColumns,
     ) -> Result<Self, Failure> {
         let Some(snapshot) = snapshot else { return Ok(Self { files: Vec::new(), columns }) };
         let location = snapshot.manifest_list();
@@ -52,7 +52,7 @@ impl Manifests {
     pub fn map_entries<T: Send>(
         &self,
         content: ManifestContentType,
-        map: impl Fn(Entry) -> Result<Option<T>, Failure> + Sync,
+        map: impl Fn(LiveFile) -> Result<Option<T>, Failure> + Sync,
         mut consume: impl FnMut(T),
     ) -> Result<(), Failure> {
         let mut manifests = self.files.iter().filter(|manifest| manifest.content == content).peekable();
@@ -72,7 +72,7 @@ impl Manifests {
 
 fn map_manifest<T>(
     listed: &ManifestFile,
-    map: impl Fn(Entry) -> Result<Option<T>, Failure>,
+    map: impl Fn(LiveFile) -> Result<Option<T>, Failure>,
 ) -> Result<Vec<T>, Failure> {
     let location = &listed.manifest_path;
     if listed.key_metadata.is_some() {
@@ -80,7 +80,7 @@ fn map_manifest<T>(
     }
     let manifest = Manifest::parse_avro(&storage::read(location, None)?)
         .map_err(|error| unreadable(location, &error))?;
-    let entries = manifest.entries().iter().filter(|entry| entry.is_alive()).map(|entry| Entry {
+    let entries = manifest.entries().iter().filter(|entry| entry.is_alive()).map(|entry| LiveFile {
         file: entry.data_file(),
         spec_id: listed.partition_spec_id,
         spec: manifest.metadata().partition_spec(),
@@ -98,7 +98,7 @@ impl FileStatistics for Manifests {
     ) -> Result<(), Failure> {
         let find = |name: &String| self.columns.iter().find(|column| column.field.name() == name);
         let columns = Vec::from_iter(columns.fields().iter().map(|field| find(field.name())));
-        let bounds = |entry: Entry| {
+        let bounds = |entry: LiveFile| {
             let name = storage::normalize(entry.file.file_path())?;
             Ok(is_wanted(&name).then(|| (name, columns.iter().map(|it| (*it)?.bounds(entry.file)).collect())))
         };

@@ -19,7 +19,7 @@ use tidewater_types::{Failure, InputFile, InputFormat};
 use self::deletes::DeleteIndex;
 use self::manifests::{Manifests, parquet_file};
 pub(crate) use self::metadata_file::{has_metadata, is_metadata_file};
-use self::schema::Columns;
+use self::schema::IcebergColumns;
 
 pub(crate) fn open_table(mut spec: TableSpec, open: &Arc<dyn FileOpener>) -> Result<InputTable, Failure> {
     let reference = spec.take("snapshot");
@@ -40,7 +40,7 @@ pub(crate) fn open_table(mut spec: TableSpec, open: &Arc<dyn FileOpener>) -> Res
             (Some(snapshot), snapshot.schema(&metadata).map_err(invalid)?)
         }
     };
-    let columns = Columns::new(&schema, &metadata).map_err(invalid)?;
+    let columns = IcebergColumns::new(&schema, &metadata).map_err(invalid)?;
     let manifests = Manifests::of(snapshot, &metadata, columns)?;
     let files = list_files(&manifests, open)?;
 
@@ -76,7 +76,7 @@ fn find_snapshot<'a>(metadata: &'a TableMetadata, reference: &str) -> Option<&'a
 fn list_files(manifests: &Manifests, open: &Arc<dyn FileOpener>) -> Result<Vec<InputFile>, Failure> {
     let deletes = DeleteIndex::read(manifests, open)?;
     let mut files = Vec::new();
-    let file = |entry: manifests::Entry| {
+    let file = |entry: manifests::LiveFile| {
         if entry.file.content_type() != DataContentType::Data {
             return Err(Failure::data(format!(
                 "{} is listed as data, but holds deletes",

@@ -20,7 +20,7 @@ const NAME_MAPPING: &str = "schema.name-mapping.default";
 
 /// A top-level column, or a field of a struct.
 #[derive(Debug)]
-pub(super) struct Column {
+pub(super) struct IcebergColumn {
     pub id: i32,
     pub field: Field,
     pub has_initial_default: bool,
@@ -29,9 +29,9 @@ pub(super) struct Column {
 
 /// A table's columns, with the fields of each struct after the struct itself.
 #[derive(Debug)]
-pub(super) struct Columns(Vec<Column>);
+pub(super) struct IcebergColumns(Vec<IcebergColumn>);
 
-impl Columns {
+impl IcebergColumns {
     pub fn new(schema: &Schema, metadata: &TableMetadata) -> iceberg::Result<Self> {
         let mut columns = Self(Vec::new());
         columns.add(schema.as_struct(), "");
@@ -45,7 +45,7 @@ impl Columns {
     fn add(&mut self, fields: &StructType, prefix: &str) {
         for field in fields.fields() {
             let name = format!("{prefix}{}", field.name);
-            self.0.push(Column {
+            self.0.push(IcebergColumn {
                 id: field.id,
                 field: arrow_field(field).with_name(&name),
                 has_initial_default: field.initial_default.is_some(),
@@ -67,11 +67,11 @@ impl Columns {
         }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Column> {
+    pub fn iter(&self) -> impl Iterator<Item = &IcebergColumn> {
         self.0.iter()
     }
 
-    pub fn by_id(&self, id: i32) -> Option<&Column> {
+    pub fn by_id(&self, id: i32) -> Option<&IcebergColumn> {
         self.0.iter().find(|column| column.id == id)
     }
 
@@ -99,7 +99,7 @@ impl Columns {
     }
 }
 
-impl Column {
+impl IcebergColumn {
     pub fn mapping(&self) -> ColumnMapping {
         let name = self.field.name().clone();
         ColumnMapping { name, field_id: Some(self.id), physical_names: self.physical_names.clone() }

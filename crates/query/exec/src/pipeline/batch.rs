@@ -9,7 +9,7 @@ use tidewater_types::TaskError;
 
 /// Receives a pipeline's output. A batch without rows may lack columns too. It is a sign of progress, which an
 /// operator gives after each piece of work that produced nothing.
-pub type BatchSink<'a> = dyn FnMut(&RecordBatch) -> Result<(), TaskError> + 'a;
+pub type PipelineSink<'a> = dyn FnMut(&RecordBatch) -> Result<(), TaskError> + 'a;
 
 /// Evaluators find columns by position, and accept any of their physical types. So the batch has no names.
 pub fn batch_of(rows: usize, columns: Vec<ArrayRef>) -> RecordBatch {

@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use tidewater_expr::{Dimension, JoinKind, Pipeline, RowEvaluator, RowOperator};
 use tidewater_types::{Failure, TaskError};
 
-use super::batch::{BatchSink, batch_of};
+use super::batch::{PipelineSink, batch_of};
 use super::join::HashJoin;
 use super::join_table::JoinTable;
 
@@ -71,12 +71,16 @@ impl PipelineEvaluator {
         }
     }
 
-    pub fn push(&self, batch: &RecordBatch, sink: &mut BatchSink) -> Result<(), TaskError> {
+    pub fn push(&self, batch: &RecordBatch, sink: &mut PipelineSink) -> Result<(), TaskError> {
         push_through(&self.operators, batch, sink)
     }
 }
 
-fn push_through(operators: &[Operator], batch: &RecordBatch, sink: &mut BatchSink) -> Result<(), TaskError> {
+fn push_through(
+    operators: &[Operator],
+    batch: &RecordBatch,
+    sink: &mut PipelineSink,
+) -> Result<(), TaskError> {
     let Some((first, rest)) = operators.split_first().filter(|_| batch.num_rows() > 0) else {
         return sink(batch);
     };

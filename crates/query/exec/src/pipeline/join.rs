@@ -17,7 +17,7 @@ use tidewater_expr::{ColumnDef, Dimension, Join, JoinKind, RowEvaluator};
 use tidewater_record::BATCH_BYTES;
 use tidewater_types::{Failure, TaskError};
 
-use super::batch::{BatchSink, RowSizes, batch_of};
+use super::batch::{PipelineSink, RowSizes, batch_of};
 use super::join_table::{JoinTable, NO_ROW, join_failure};
 
 /// A piece of output has at most as many rows as a batch from a scan.
@@ -64,7 +64,7 @@ impl HashJoin {
         })
     }
 
-    pub fn probe(&self, batch: &RecordBatch, sink: &mut BatchSink) -> Result<(), TaskError> {
+    pub fn probe(&self, batch: &RecordBatch, sink: &mut PipelineSink) -> Result<(), TaskError> {
         let first_rows = self.first_rows(batch)?;
         let adds_payload = matches!(self.kind, JoinKind::Inner | JoinKind::Left);
         let has_match = match &self.condition {
@@ -97,7 +97,7 @@ impl HashJoin {
         batch: &RecordBatch,
         first_rows: &[u32],
         condition: &RowEvaluator,
-        sink: &mut BatchSink,
+        sink: &mut PipelineSink,
     ) -> Result<BooleanBuffer, TaskError> {
         let mut has_match = vec![false; batch.num_rows()];
         self.for_each_piece(batch, first_rows, false, |candidates| {

@@ -9,7 +9,7 @@ mod evaluator;
 mod join;
 mod join_table;
 
-pub use self::batch::BatchSink;
+pub use self::batch::PipelineSink;
 pub(crate) use self::dimensions::open_scan;
 pub use self::dimensions::{DimensionTables, LoadProgress, SideInputs};
 pub use self::evaluator::PipelineEvaluator;

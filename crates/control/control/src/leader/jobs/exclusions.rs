@@ -12,9 +12,9 @@ use crate::protocol::ExclusionStatus;
 const EXCLUSION_RETENTION: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
-pub(in crate::leader) struct Exclusions(BTreeMap<(WorkerId, JobId), Exclusion>);
+pub(in crate::leader) struct Exclusions(BTreeMap<(WorkerId, JobId), ExclusionRecord>);
 
-struct Exclusion {
+struct ExclusionRecord {
     reason: String,
     last_in_force: Duration,
 }
@@ -23,7 +23,7 @@ impl Exclusions {
     /// Records the exclusions that a job has in force now.
     pub fn sync(&mut self, job: JobId, schedule: &JobScheduler, now: Duration) {
         for (worker, exclusion) in schedule.excluded_workers() {
-            let entry = Exclusion { reason: exclusion.reason.clone(), last_in_force: now };
+            let entry = ExclusionRecord { reason: exclusion.reason.clone(), last_in_force: now };
             if self.0.insert((worker, job), entry).is_none_or(|known| known.reason != exclusion.reason) {
                 let are_runs_recomputed = exclusion.are_runs_recomputed;
                 tracing::warn!(%job, %worker, reason = exclusion.reason, are_runs_recomputed, "job excluded a living worker");

@@ -27,7 +27,7 @@ pub(super) fn decompress(input: &mut impl ByteStream, out: &mut [u8]) -> Result<
 }
 
 /// Decodes some elements from its input, and returns the bytes used and how much of its output is filled.
-type Kernel = fn(&[u8], &mut [u8], usize) -> (usize, usize);
+type DecodeFn = fn(&[u8], &mut [u8], usize) -> (usize, usize);
 
 fn vectorized_elements(input: &[u8], out: &mut [u8], filled: usize) -> (usize, usize) {
     #[cfg(target_arch = "x86_64")]
@@ -40,7 +40,7 @@ fn vectorized_elements(input: &[u8], out: &mut [u8], filled: usize) -> (usize, u
     short_elements(input, out, filled)
 }
 
-fn decompress_with(kernel: Kernel, input: &mut impl ByteStream, out: &mut [u8]) -> Result<bool> {
+fn decompress_with(kernel: DecodeFn, input: &mut impl ByteStream, out: &mut [u8]) -> Result<bool> {
     let mut filled = 0;
     while filled < out.len() {
         let used;
