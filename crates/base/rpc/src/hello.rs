@@ -11,8 +11,8 @@
 use std::io;
 
 use bytes::{Buf, BufMut};
-use tidewater_types::WorkerId;
 use tidewater_types::format::{FormatVersion, VersionRange};
+use tidewater_types::{ClusterId, WorkerId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 use crate::contention::grace_expired_under_contention;
 use crate::socket::{Side, Transport};
 use crate::tls::StandardSession;
-use crate::{ClusterId, Credentials, NO_WORKER, NetErrorKind, PeerIdentity, Service};
+use crate::{Credentials, NO_WORKER, NetErrorKind, PeerIdentity, Service};
 
 const MAGIC: [u8; 6] = *b"TIDEWR";
 /// A preface is the magic bytes, the newest and the oldest format version of its sender, and a kind. The kind is a

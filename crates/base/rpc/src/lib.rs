@@ -32,7 +32,7 @@ pub use contention::LogThrottle;
 pub use credentials::Credentials;
 pub use dialer::Dialer;
 pub use error::{NetError, NetErrorKind};
-pub use identity::{ClusterId, NO_WORKER, PeerIdentity, Service};
+pub use identity::{NO_WORKER, PeerIdentity, Service};
 pub use limiter::ConnectionLimiter;
 pub use listener::{IncomingConnection, RpcListener};
 pub use tls::MAX_STANDARD_SESSION_BYTES;

@@ -5,6 +5,26 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+/// Identifies a cluster. The founder draws it at random, so that two clusters on the same addresses never mix.
+/// Zero means that it is not known yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for ClusterId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let id = u64::from_str_radix(text, 16).ok().filter(|&id| id != 0);
+        id.map(Self).ok_or("a cluster's id is 16 hexadecimal digits, as `cluster status` shows it")
+    }
+}
+
 /// Identifies a member of the cluster. A worker that loses its disk rejoins under a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WorkerId(pub u64);

@@ -33,7 +33,7 @@ pub use error::{Failure, FailureKind, TaskError, ensure_valid};
 pub use file_list::FileList;
 pub use fragment::{Fragment, Partitioning};
 pub use hot_keys::HotKeyTracker;
-pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};
+pub use ids::{AttemptId, ClusterId, FileId, JobId, StageId, WorkerId};
 pub use input::{
     FileLocation, FileSlice, InputFile, InputFormat, InputSplits, JobInput, MAX_FILE_SIZE, PartitionColumns,
     Split, StoredList,

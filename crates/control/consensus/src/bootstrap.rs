@@ -18,13 +18,13 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tidewater_types::{Member, WorkerId};
+use tidewater_types::{ClusterId, Member, WorkerId};
 
 use crate::membership::{IncarnationId, MemberRecord};
 use crate::message::{
     ConsensusMessage, JoinRequest, JoinToken, MessageBody, PeerMessage, RecoveryQuery, Transmit,
 };
-use crate::state::{ClusterId, HardState, LogPosition, NodeIdentity, PersistentState, Snapshot};
+use crate::state::{HardState, LogPosition, NodeIdentity, PersistentState, Snapshot};
 use crate::{ConsensusConfig, ConsensusEvent, Membership, Output};
 
 /// Join requests start at this interval, for a quick start, and back off to [`MAX_JOIN_INTERVAL`].
@@ -187,12 +187,11 @@ impl Bootstrap {
     }
 
     fn send_join_request(&self, seed_address: &str, token: Option<JoinToken>, output: &mut Output) {
-        let former_cluster = self.config.former_cluster.map(ClusterId);
         let request = JoinRequest {
             member: self.config.me.clone(),
             incarnation: self.incarnation(),
             identity: None,
-            former_cluster,
+            former_cluster: self.config.former_cluster,
             token,
             build: self.config.build,
         };

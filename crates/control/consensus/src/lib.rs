@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_types::format::{Build, FormatVersion};
-use tidewater_types::{ByteCount, Member, WorkerId};
+use tidewater_types::{ByteCount, ClusterId, Member, WorkerId};
 
 use bootstrap::Bootstrap;
 pub use membership::Membership;
@@ -52,7 +52,7 @@ pub struct ConsensusConfig {
     pub peers: Vec<String>,
     /// The cluster that a worker with no log belonged to, if its disk still says so. Such a worker
     /// joins only that cluster, and never takes part in founding one.
-    pub former_cluster: Option<u64>,
+    pub former_cluster: Option<ClusterId>,
     /// The random seed. It must differ at every start, because it is also the id of this incarnation.
     pub seed: u64,
     /// The operator asserts that the disk is not an old copy, so the worker may vote without a recovery
@@ -290,8 +290,8 @@ impl Consensus {
     }
 
     /// The cluster's id, which the founder drew at random. It is known as soon as this worker's id is.
-    pub fn cluster(&self) -> Option<u64> {
-        self.node().map(|node| node.cx.identity.cluster.0)
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.node().map(|node| node.cx.identity.cluster)
     }
 
     pub fn term(&self) -> u64 {

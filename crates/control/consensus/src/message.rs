@@ -11,11 +11,11 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use tidewater_types::format::{self, Build, FormatError, FormatVersion};
-use tidewater_types::{Member, WorkerId};
+use tidewater_types::{ClusterId, Member, WorkerId};
 
 use crate::epoch::RecoveryEpoch;
 use crate::membership::IncarnationId;
-use crate::state::{ClusterId, ContinuityClaim, Entry, LogPosition, NodeIdentity, Snapshot};
+use crate::state::{ContinuityClaim, Entry, LogPosition, NodeIdentity, Snapshot};
 
 /// The size limit of an encoded message. Only a snapshot can come near it.
 pub const MAX_CONSENSUS_MESSAGE_BYTES: usize = 64 << 20;

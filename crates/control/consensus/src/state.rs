@@ -4,16 +4,12 @@
 use bytes::Bytes;
 use raft::eraftpb::{self, EntryType};
 use serde::{Deserialize, Serialize};
-use tidewater_types::WorkerId;
 use tidewater_types::format::{self, FormatVersion};
+use tidewater_types::{ClusterId, WorkerId};
 
 use crate::Membership;
 use crate::epoch::RecoveryEpoch;
 use crate::membership::IncarnationId;
-
-/// The founder draws this at random, so that two clusters that use the same addresses never mix.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ClusterId(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct NodeIdentity {
@@ -145,8 +141,8 @@ impl LogWrite {
         self.identity.id
     }
 
-    pub fn cluster(&self) -> u64 {
-        self.identity.cluster.0
+    pub fn cluster(&self) -> ClusterId {
+        self.identity.cluster
     }
 }
 
@@ -211,7 +207,7 @@ impl PersistentState {
         self.identity.id
     }
 
-    pub fn cluster(&self) -> u64 {
-        self.identity.cluster.0
+    pub fn cluster(&self) -> ClusterId {
+        self.identity.cluster
     }
 }

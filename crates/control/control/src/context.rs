@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use tidewater_consensus::{Consensus, ReadId};
 use tidewater_types::format::{self, Build, FormatError};
-use tidewater_types::{Failure, JobId, WorkerId};
+use tidewater_types::{ClusterId, Failure, JobId, WorkerId};
 
 use crate::catalog::{Catalog, CatalogCommand, OpenJob, refusal};
 use crate::event::{CallId, ControlAction};
@@ -26,7 +26,7 @@ pub(crate) struct ControlContext {
     /// This worker's id. It is 0 until the worker has joined.
     pub me: WorkerId,
     pub build: Build,
-    pub cluster: u64,
+    pub cluster: ClusterId,
     pub term: u64,
     pub leader: Option<WorkerId>,
     pub consensus: Consensus,
@@ -52,7 +52,7 @@ impl ControlContext {
             uptime: Duration::ZERO,
             me: WorkerId(0),
             build,
-            cluster: 0,
+            cluster: ClusterId::default(),
             term: 0,
             leader: None,
             consensus,

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use tidewater_consensus::{LogWrite, Membership};
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{
-    AttemptId, ByteCount, FileId, JobId, JobPlan, ResourceProbe, RunRedirect, StoredFile, TaskDescription,
-    TaskError, TaskOutput, WorkerId, WorkerLoad,
+    AttemptId, ByteCount, ClusterId, FileId, JobId, JobPlan, ResourceProbe, RunRedirect, StoredFile,
+    TaskDescription, TaskError, TaskOutput, WorkerId, WorkerLoad,
 };
 
 use crate::crash::CrashCause;
@@ -130,7 +130,7 @@ pub enum ControlAction {
     /// The ids of this worker and of its cluster. This comes once, before any task or fetch.
     Joined {
         id: WorkerId,
-        cluster: u64,
+        cluster: ClusterId,
     },
     /// The membership has changed. A worker that has left never returns under the same id.
     Membership(Arc<Membership>),

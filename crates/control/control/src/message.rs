@@ -12,8 +12,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::format::{self, Build, FormatError, FormatVersion};
 use tidewater_types::{
-    AttemptId, ByteCount, FileId, IoLimits, JobId, ResourceProbe, RunRedirect, Slowdown, TaskDescription,
-    TaskError, TaskOutput, WorkerId, WorkerLoad,
+    AttemptId, ByteCount, ClusterId, FileId, IoLimits, JobId, ResourceProbe, RunRedirect, Slowdown,
+    TaskDescription, TaskError, TaskOutput, WorkerId, WorkerLoad,
 };
 
 use crate::channel::Batch;
@@ -59,7 +59,7 @@ impl ControlMessage {
 /// The receiver ignores an envelope unless it is the worker `to`, and has the same cluster and term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
-    pub cluster: u64,
+    pub cluster: ClusterId,
     pub from: WorkerId,
     pub to: WorkerId,
     pub term: u64,

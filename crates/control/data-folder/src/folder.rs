@@ -17,9 +17,8 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use tidewater_rpc::ClusterId;
-
 use crate::format::other_version;
+use tidewater_types::ClusterId;
 
 const OWNERSHIP_MARKER: &str = "tidewater-data";
 const CLUSTER_MARKER_PREFIX: &str = "cluster-";

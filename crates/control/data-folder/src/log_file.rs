@@ -15,7 +15,6 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use tidewater_consensus::{LogWrite, PersistentState};
-use tidewater_rpc::ClusterId;
 use tidewater_types::format::{self, Build, FormatError, FormatVersion};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -108,7 +107,7 @@ impl LogFile {
             file.sync_all()?;
             log.file = Some(file);
             log.advance_watermark();
-            layout.mark_member(ClusterId(saved.cluster()));
+            layout.mark_member(saved.cluster());
         } else {
             layout.remove_log()?;
             mark_format(&log.folder)?;
@@ -133,7 +132,7 @@ impl LogFile {
             let _ = fs::remove_file(self.folder.join("ballast"));
         }
         if is_first && result.is_ok() {
-            self.layout.mark_member(ClusterId(write.cluster()));
+            self.layout.mark_member(write.cluster());
         }
         result
     }

@@ -14,8 +14,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{Mode, OFlags};
 use tidewater_consensus::WriteId;
-use tidewater_rpc::ClusterId;
-use tidewater_types::WorkerId;
+use tidewater_types::{ClusterId, WorkerId};
 
 pub const DEFAULT_RUNTIME_DIR: &str = "/dev/shm";
 const TMPFS_MAGIC: u64 = 0x0102_1994;

@@ -18,8 +18,8 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use tidewater_consensus::{ConsensusConfig, LogWrite, PersistentState};
-use tidewater_rpc::ClusterId;
 use tidewater_storage::{ReplicaName, list_replicas};
+use tidewater_types::ClusterId;
 
 use crate::folder::{DataFolderLayout, QUARANTINED_LOG_PREFIX, create_dir_durably};
 use crate::log_file::{LogContents, LogFile};
@@ -37,7 +37,7 @@ pub struct MarkedLog {
 impl MarkedLog {
     /// Returns once the write is durable. After an error, only the same write may be tried again.
     pub fn write(&mut self, write: &LogWrite) -> io::Result<()> {
-        let open = || RestartMarker::open(&self.runtime_dir, ClusterId(write.cluster()), write.worker());
+        let open = || RestartMarker::open(&self.runtime_dir, write.cluster(), write.worker());
         let marker = self.marker.get_or_init(open);
         marker.iter().for_each(|marker| marker.set_pending(write.id()));
         self.file.write(write)?;
@@ -75,7 +75,7 @@ pub fn open_log(
             "the data folder has no usable log, so this worker waits until its own cluster admits it again. \
              If that cluster is gone, use `tidewater recover`. To join another, use an empty folder"
         );
-        config.former_cluster = Some(cluster.0);
+        config.former_cluster = Some(cluster);
     }
     if is_lost {
         quarantine(layout, &contents, &replicas)?;
@@ -83,9 +83,7 @@ pub fn open_log(
     let file = LogFile::resume(layout, &contents)?;
     let log = MarkedLog { file, runtime_dir: runtime_dir.into(), marker: OnceCell::new() };
     if let Some(saved) = &contents.saved {
-        let marker = log
-            .marker
-            .get_or_init(|| RestartMarker::open(runtime_dir, ClusterId(saved.cluster()), saved.id()));
+        let marker = log.marker.get_or_init(|| RestartMarker::open(runtime_dir, saved.cluster(), saved.id()));
         config.is_log_current =
             !contents.is_damaged && marker.as_ref().is_some_and(|it| it.confirm(saved.last_write()));
         if !config.is_log_current {
@@ -103,7 +101,7 @@ fn cluster_of(
     contents: &LogContents,
     replicas: &[(ReplicaName, PathBuf)],
 ) -> io::Result<Option<ClusterId>> {
-    let of_log = contents.saved.iter().map(|saved| (ClusterId(saved.cluster()), "its log"));
+    let of_log = contents.saved.iter().map(|saved| (saved.cluster(), "its log"));
     let of_marks = layout.marked_clusters()?.into_iter().map(|cluster| (cluster, "its mark"));
     let of_replicas = replicas.iter().map(|(name, _)| (name.cluster, "a table file"));
     let mut named = of_log.chain(of_marks).chain(of_replicas);

@@ -5,12 +5,12 @@ mod faults;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_rpc::{ClusterId, Dialer, PeerIdentity, RpcListener, Service};
+use tidewater_rpc::{Dialer, PeerIdentity, RpcListener, Service};
 use tidewater_run::{Buckets, ChecksumSeed, RunBuilder, RunMemory, SpillSink, SpillSummary};
 use tidewater_sys::{SharedMemory, SharedSlice};
 use tidewater_types::{
-    AttemptId, ByteCount, Coverage, FailureKind, HashRanges, JobId, Partitioning, RunRedirect, RunSource,
-    SourceList, StageId, TaskDescription, TaskError, TaskStats, WorkerId,
+    AttemptId, ByteCount, ClusterId, Coverage, FailureKind, HashRanges, JobId, Partitioning, RunRedirect,
+    RunSource, SourceList, StageId, TaskDescription, TaskError, TaskStats, WorkerId,
 };
 use tokio::runtime::Runtime;
 

@@ -13,9 +13,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_rpc::{ClusterId, Dialer};
+use tidewater_rpc::Dialer;
 use tidewater_sys::{DirectFile, sync_folder};
-use tidewater_types::{ByteCount, FileId, JobId};
+use tidewater_types::{ByteCount, ClusterId, FileId, JobId};
 
 use crate::checksum::ChecksumWriter;
 use crate::local::{LocalReplica, ReplicaReader};

@@ -4,8 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
 use crate::local::{LocalReplica, ReplicaReader};
-use tidewater_rpc::ClusterId;
-use tidewater_types::ByteCount;
+use tidewater_types::{ByteCount, ClusterId};
 
 use crate::ReplicaMeta;
 

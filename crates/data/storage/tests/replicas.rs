@@ -8,12 +8,12 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tidewater_rpc::{ClusterId, Dialer, PeerIdentity, RpcListener, Service};
+use tidewater_rpc::{Dialer, PeerIdentity, RpcListener, Service};
 use tidewater_storage::{
     ReplicaClient, ReplicaEvent, ReplicaMeta, ReplicaStore, ReplicaStoreConfig, ReplicatedWriter,
 };
 use tidewater_sys::{CancellationToken, DirectFile, PageBuffer};
-use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TaskError, WorkerId};
+use tidewater_types::{ByteCount, ClusterId, FileId, JobId, StoredFile, TaskError, WorkerId};
 use tokio::runtime::Runtime;
 
 const JOB: JobId = JobId(5);

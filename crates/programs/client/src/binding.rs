@@ -7,8 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rpc::ClusterId;
-use tidewater_types::Failure;
+use tidewater_types::{ClusterId, Failure};
 
 pub(crate) struct ClusterBinding {
     /// This is `None` until a worker has answered, unless the user pinned an id.

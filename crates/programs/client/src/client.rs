@@ -6,10 +6,10 @@ use std::time::Duration;
 use tidewater_control::protocol::{
     ClientReply, ClientRequest, ClusterStatus, JobSummary, RequestFingerprint, TableSummary,
 };
-use tidewater_rpc::{ClusterId, Credentials};
+use tidewater_rpc::Credentials;
 use tidewater_storage::ReplicaClient;
 use tidewater_types::format::FormatVersion;
-use tidewater_types::{JobId, JobReport, QuorumRisk, WorkerId};
+use tidewater_types::{ClusterId, JobId, JobReport, QuorumRisk, WorkerId};
 use tokio::runtime::Handle;
 
 use crate::error::{Error, Result, no_job, no_table, no_worker, unexpected_reply};

@@ -16,10 +16,8 @@ use parking_lot::Mutex;
 use tidewater_control::protocol::{
     ClientReply, ClientRequest, ClusterStatus, MAX_MESSAGE_BYTES, WATCH_TIMEOUT, WorkerLiveness,
 };
-use tidewater_rpc::{
-    ClusterId, Connection, Credentials, Dialer, NO_WORKER, NetError, NetErrorKind, PeerIdentity,
-};
-use tidewater_types::{ByteCount, Failure, FailureKind};
+use tidewater_rpc::{Connection, Credentials, Dialer, NO_WORKER, NetError, NetErrorKind, PeerIdentity};
+use tidewater_types::{ByteCount, ClusterId, Failure, FailureKind};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 

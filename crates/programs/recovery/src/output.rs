@@ -18,10 +18,9 @@ use std::path::{self, Path, PathBuf};
 
 use tidewater_data_folder::{LogContents, LogImage};
 use tidewater_datasource::{ResultWriter, decode_schema};
-use tidewater_rpc::ClusterId;
 use tidewater_storage::ReplicaMeta;
 use tidewater_sys::{HashingWriter, sync_folder};
-use tidewater_types::{Failure, FileId, JobId, TableManifest};
+use tidewater_types::{ClusterId, Failure, FileId, JobId, TableManifest};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::source::{SourceFolder, Unreadable};

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use serde::Serialize;
-use tidewater_rpc::ClusterId;
-use tidewater_types::StoredFile;
+use tidewater_types::{ClusterId, StoredFile};
 
 #[derive(Debug, Serialize)]
 pub struct RecoveryReport {

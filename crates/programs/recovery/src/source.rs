@@ -5,10 +5,9 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use tidewater_data_folder::{DataFolderLayout, LogImage};
-use tidewater_rpc::ClusterId;
 use tidewater_storage::{ReplicaName, ReplicaReader, list_replicas};
 use tidewater_sys::{ALIGN, PageBuffer};
-use tidewater_types::Failure;
+use tidewater_types::{ClusterId, Failure};
 
 const BLOCK_BYTES: usize = 4 << 20;
 
@@ -62,7 +61,7 @@ impl SourceFolder {
                         warn(&log, error);
                         folder.has_lost_a_log = true;
                     }
-                    folder.clusters.extend(contents.saved.map(|saved| ClusterId(saved.cluster())));
+                    folder.clusters.extend(contents.saved.map(|saved| saved.cluster()));
                     folder.logs.push(image);
                 }
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}

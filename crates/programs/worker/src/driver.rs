@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewater_consensus::Membership;
 use tidewater_control::protocol::ClientReply;
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlPlane};
-use tidewater_rpc::{ClusterId, Dialer, PeerIdentity};
+use tidewater_rpc::{Dialer, PeerIdentity};
 use tidewater_storage::ReplicaStore;
 use tidewater_types::QuorumRisk;
 use tidewater_types::ResourceProbe;
@@ -160,7 +160,7 @@ impl Driver {
             ControlAction::FetchReplica(file) => self.blocking.fetch(file),
             ControlAction::Probe(probe) => self.prober.send(probe).expect("the monitor outlives the driver"),
             ControlAction::Joined { id, cluster } => {
-                let me = PeerIdentity { cluster: ClusterId(cluster), worker: id };
+                let me = PeerIdentity { cluster, worker: id };
                 tracing::info!(worker = %me.worker, cluster = %me.cluster, "this worker is a member");
                 self.dialer.set_identity(me);
             }

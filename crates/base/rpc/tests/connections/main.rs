@@ -8,10 +8,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_rpc::{
-    ClusterId, Connection, ConnectionLimiter, Dialer, IO_TIMEOUT, NetError, NetErrorKind, PeerIdentity,
-    RpcListener, Service,
+    Connection, ConnectionLimiter, Dialer, IO_TIMEOUT, NetError, NetErrorKind, PeerIdentity, RpcListener,
+    Service,
 };
-use tidewater_types::{ByteCount, WorkerId};
+use tidewater_types::{ByteCount, ClusterId, WorkerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;

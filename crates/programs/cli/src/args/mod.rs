@@ -13,8 +13,7 @@ use std::time::Duration;
 use clap::{ArgGroup, Args, Parser, Subcommand, value_parser};
 use tidewater_client::{OutputOptions, PlannerLimits};
 use tidewater_memory::WorkerBudget;
-use tidewater_rpc::ClusterId;
-use tidewater_types::{ByteCount, IoLimits, JobId, WorkerId};
+use tidewater_types::{ByteCount, ClusterId, IoLimits, JobId, WorkerId};
 
 use self::deadline::Deadline;
 use self::security::{AccessArgs, CredentialArgs, CredentialsCommand};

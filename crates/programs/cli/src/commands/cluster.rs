@@ -6,9 +6,8 @@ use std::time::Instant;
 
 use serde::Serialize;
 use tidewater_client::{ClusterStatus, WorkerLiveness, WorkerStatus};
-use tidewater_rpc::ClusterId;
 use tidewater_types::format::FormatVersion;
-use tidewater_types::{ByteCount, IoLimits, QuorumRisk, Resource, WorkerId};
+use tidewater_types::{ByteCount, ClusterId, IoLimits, QuorumRisk, Resource, WorkerId};
 
 use super::{ClusterLocation, connect, warn_of_quorum_risk};
 use crate::args::security::AccessArgs;

@@ -33,9 +33,8 @@ use tidewater_data_folder::{
     DEFAULT_RUNTIME_DIR, DataFolderLayout, departure_marker, mark_departure, remove_restart_markers,
 };
 use tidewater_datasource::AllowedPaths;
-use tidewater_rpc::ClusterId;
 use tidewater_sys::available_memory;
-use tidewater_types::{ByteCount, Failure, FailureKind, Member, WorkerId};
+use tidewater_types::{ByteCount, ClusterId, Failure, FailureKind, Member, WorkerId};
 
 pub use process::{die_with, lock_exclusive};
 pub use start::StartedCluster;
@@ -172,14 +171,14 @@ impl LocalCluster {
     /// Returns the id of the cluster that most of the data folders belong to. The id is not stored anywhere
     /// else, so it cannot be stale after the cluster is founded again.
     pub fn id(&self) -> Option<ClusterId> {
-        let mut folders = BTreeMap::<u64, usize>::new();
+        let mut folders = BTreeMap::<ClusterId, usize>::new();
         for worker in self.workers() {
             for cluster in DataFolderLayout::new(&worker.data).marked_clusters().unwrap_or_default() {
-                *folders.entry(cluster.0).or_default() += 1;
+                *folders.entry(cluster).or_default() += 1;
             }
         }
         let marks: usize = folders.values().sum();
-        folders.into_iter().find(|&(_, count)| 2 * count > marks).map(|(id, _)| ClusterId(id))
+        folders.into_iter().find(|&(_, count)| 2 * count > marks).map(|(id, _)| id)
     }
 
     /// Creates a client that is pinned to this cluster's id, unless another id is given.
