@@ -46,7 +46,8 @@ impl DatasetSpec {
         }
         let schema = Self::schema();
         let mut writer = ArrowWriter::try_new(out, schema.clone(), Some(properties.build()))?;
-        let (generator, rows) = (Generator::of(self), self.rows_of(file));
+        let generator = Generator::of(self);
+        let rows = self.rows_of(file);
         let depots: Vec<String> = (0..=ORDINARY_DEPOTS).map(depot_name).collect();
         for start in rows.clone().step_by(BATCH_ROWS as usize) {
             let columns = columns(&generator, &depots, start..rows.end.min(start + BATCH_ROWS));

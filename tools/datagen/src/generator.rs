@@ -104,7 +104,8 @@ impl Generator {
 
     /// The leg and the shipment of each of these rows.
     pub fn visits(&self, rows: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
-        let (mut leg, mut step) = (rows.start / self.shipments, rows.start % self.shipments);
+        let mut leg = rows.start / self.shipments;
+        let mut step = rows.start % self.shipments;
         let mut shipment = self.wrap(self.multiply(step, self.stride) + self.first_shipment(leg));
         rows.map(move |_| {
             let visit = (leg, shipment);
@@ -118,8 +119,8 @@ impl Generator {
 
     /// The leg and the row of each of a shipment's scans: the inverse of [`Generator::visits`].
     pub fn scans_of(&self, shipment: u64) -> impl Iterator<Item = (u64, u64)> {
-        let (mut step, lag) =
-            (self.multiply(shipment, self.inverse_stride), self.shipments - self.steps_per_shift);
+        let mut step = self.multiply(shipment, self.inverse_stride);
+        let lag = self.shipments - self.steps_per_shift;
         (0..).map_while(move |leg| {
             let row = leg * self.shipments + step;
             step = self.wrap(step + lag);
@@ -225,7 +226,8 @@ fn portable_exp2(power: f64) -> f64 {
 
 /// The modular inverse of `a`, if it has one, by the extended Euclidean algorithm.
 fn modular_inverse(a: u64, modulus: u64) -> Option<u64> {
-    let (mut rest, mut factor) = ((i128::from(modulus), i128::from(a)), (0, 1));
+    let mut rest = (i128::from(modulus), i128::from(a));
+    let mut factor = (0, 1);
     while rest.1 != 0 {
         let quotient = rest.0 / rest.1;
         rest = (rest.1, rest.0 - quotient * rest.1);

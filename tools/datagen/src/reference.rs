@@ -108,7 +108,8 @@ impl ThreadTotals {
         let mut scans = [Totals::NONE; MAX_LEGS];
         let mut legs = 0;
         for (leg, row) in generator.scans_of(shipment) {
-            let (at, charge_cents) = (generator.scanned_at_us(row), generator.charge_cents(row));
+            let at = generator.scanned_at_us(row);
+            let charge_cents = generator.charge_cents(row);
             scans[leg as usize] = Totals {
                 scans: 1,
                 weight_g,

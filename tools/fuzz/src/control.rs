@@ -30,7 +30,8 @@ struct Cluster {
 impl Cluster {
     fn start() -> Self {
         let worker = |at: u64| {
-            let (address, metadata) = (at.to_string(), at.to_string());
+            let address = at.to_string();
+            let metadata = at.to_string();
             let me =
                 Member { id: WorkerId(0), address, failure_domain: metadata, memory: MEMORY_CAP, cores: 1 };
             let config = ConsensusConfig::new(me, (0..3).map(|peer| peer.to_string()).collect(), at);
@@ -96,7 +97,9 @@ pub fn serve(conversation: &[u8]) {
 }
 
 pub fn conversations() -> Vec<Vec<u8>> {
-    let (id, as_of, reader) = (JobId(1), CatalogVersion(0), ReaderId(1));
+    let id = JobId(1);
+    let as_of = CatalogVersion(0);
+    let reader = ReaderId(1);
     let upload = ClientRequest::Upload(UploadRequest {
         id,
         as_of,

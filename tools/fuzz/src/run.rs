@@ -63,7 +63,8 @@ pub fn write(path: &Path, memory: usize, rows: i64) -> Run {
     {
         let words: ColumnVector = (0..rows).map(|row| row * step).collect();
         let vectors = vec![words.clone(), (0..rows).map(|row| -row * row).collect(), words, last];
-        let (batch, mut hashes) = (ColumnarBatch { rows: rows as usize, vectors }, Vec::new());
+        let batch = ColumnarBatch { rows: rows as usize, vectors };
+        let mut hashes = Vec::new();
         hash_vectors(&batch.vectors, batch.rows, 1, &mut hashes);
         writer.add(&mut buffer, RecordKindId(kind), &batch, &hashes).expect("room on the disk");
     }

@@ -38,7 +38,8 @@ struct Worker {
 static WORKER: LazyLock<Worker> = LazyLock::new(|| {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().expect("threads");
-    let (folder, dialer) = (tempfile::tempdir().expect("a folder"), Dialer::new(PeerIdentity::UNKNOWN, None));
+    let folder = tempfile::tempdir().expect("a folder");
+    let dialer = Dialer::new(PeerIdentity::UNKNOWN, None);
     let runs = RunStore::new(1 << 20);
     let run = run::write(Path::new(""), 1 << 20, 40);
     runs.insert(JOB, ATTEMPT, StoredRun { run, stage: StageId(0), coverage: Coverage::one(0) });
@@ -53,13 +54,16 @@ static WORKER: LazyLock<Worker> = LazyLock::new(|| {
     credentials::generate(&folder.path().join("keys"), &[]).expect("credentials");
     let listen = |dialer| {
         let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).expect("a port");
-        let (address, runs, store) = (listener.address().expect("a port"), runs.clone(), store.clone());
+        let address = listener.address().expect("a port");
+        let runs = runs.clone();
+        let store = store.clone();
         runtime.spawn(
             listener.serve(dialer, move |it| drop(tokio::spawn(serve(it, runs.clone(), store.clone())))),
         );
         address
     };
-    let (open, secured) = (listen(dialer), listen(secured(&folder)));
+    let open = listen(dialer);
+    let secured = listen(secured(&folder));
     Worker { runtime, folder, store, open, secured }
 });
 
@@ -82,7 +86,8 @@ async fn serve(arrival: IncomingConnection, runs: Arc<RunStore>, store: Arc<Repl
 /// Sends the bytes and returns the worker's whole reply. The worker must close the connection, and may do so at
 /// any point.
 fn exchange(address: SocketAddr, bytes: &[u8]) -> Vec<u8> {
-    let (mut stream, mut answer) = (TcpStream::connect(address).expect("the port is open"), Vec::new());
+    let mut stream = TcpStream::connect(address).expect("the port is open");
+    let mut answer = Vec::new();
     let _ = stream.write_all(bytes).and_then(|()| stream.shutdown(Shutdown::Write));
     let _ = stream.read_to_end(&mut answer);
     answer
@@ -108,10 +113,13 @@ pub fn call(input: &[u8]) {
 pub fn calls() -> Vec<Vec<u8>> {
     let frame = |message: Vec<u8>| [&(message.len() as u32).to_le_bytes(), &message[..]].concat();
     let selection = (JOB, StageId(0), vec![(ATTEMPT, 1u32)], 0..BUCKETS);
-    let (describe, transfer) = (encode(&(0u8, &selection)), encode(&(1u8, &selection, 0u8, 10..900u64)));
+    let describe = encode(&(0u8, &selection));
+    let transfer = encode(&(1u8, &selection, 0u8, 10..900u64));
     // The digest is the CRC-32 of the body.
-    let (body, digest) = (b"123456789".to_vec(), encode(&0xcbf4_3926u32));
-    let (put, read) = (encode(&(1u8, FileId(1), JOB, 9u64)), encode(&(0u8, FileId(1), 2..7u64)));
+    let body = b"123456789".to_vec();
+    let digest = encode(&0xcbf4_3926u32);
+    let put = encode(&(1u8, FileId(1), JOB, 9u64));
+    let read = encode(&(0u8, FileId(1), 2..7u64));
     let shuffle = [vec![SHUFFLE], frame(describe), frame(transfer)].concat();
     let store =
         [vec![STORE], frame(put), frame(encode(&(9u64, true))), body, frame(digest), frame(read)].concat();
@@ -124,7 +132,8 @@ pub fn calls() -> Vec<Vec<u8>> {
 /// Returns the first bytes that a caller with credentials sends.
 fn client_hello() -> Vec<u8> {
     let listener = TcpListener::bind("127.0.0.1:0").expect("a port");
-    let (address, dialer) = (listener.local_addr().expect("a port").to_string(), secured(&WORKER.folder));
+    let address = listener.local_addr().expect("a port").to_string();
+    let dialer = secured(&WORKER.folder);
     WORKER.runtime.spawn(async move { dialer.connect_to(&address, Service::Client).await });
     let mut bytes = vec![0; 4096];
     let count = listener.accept().and_then(|(mut stream, _)| stream.read(&mut bytes)).expect("a call");

@@ -78,7 +78,8 @@ impl Checker<'_> {
     pub fn record_effect(&mut self, id: ChangeId) {
         let change = &mut self.history.changes[id.0];
         change.seen.get_or_insert(self.now);
-        let (owner, rejected_because) = (change.owner, change.rejected_because);
+        let owner = change.owner;
+        let rejected_because = change.rejected_because;
         if let Some(reason) = rejected_because {
             self.recorder
                 .violate(Invariant::AtMostOnce, format!("{id:?} by {owner} was published, though {reason}"));
@@ -196,7 +197,8 @@ impl Checker<'_> {
         let contents: Vec<Content> =
             ranges.map(|files| files.iter().map(|file| file.content).sum()).collect();
         let change = &mut self.history.changes[id.0];
-        let (owner, is_exact) = (change.owner, change.expected.as_ref() == Some(&contents));
+        let owner = change.owner;
+        let is_exact = change.expected.as_ref() == Some(&contents);
         let is_first_sight = change.version.is_none();
         if *change.version.get_or_insert(version) != version {
             self.recorder.violate(
@@ -241,7 +243,8 @@ impl Checker<'_> {
     /// it.
     pub fn check_replicas(&mut self, manifest: &TableManifest) {
         for file in &manifest.files {
-            let (domains, record) = (self.machines.domains_of(file.id), &self.history.files[&file.id]);
+            let domains = self.machines.domains_of(file.id);
+            let record = &self.history.files[&file.id];
             if domains + record.losses.min(1) < 2 && !record.may_be_lost() {
                 let detail =
                     format!("file {} is in {domains} places after {} losses", file.id, record.losses);

@@ -125,7 +125,8 @@ impl Client {
         let input = if self.sim.chance(0.4) { self.open_table(TABLES[0]).await } else { None };
         let (change, submission) = {
             let world = &mut *self.sim.world();
-            let (manifest, table) = (input.as_ref().map(|it| &it.manifest), save_as.map(String::from));
+            let manifest = input.as_ref().map(|it| &it.manifest);
+            let table = save_as.map(String::from);
             let mut plan = workload::plan(&mut world.random, world.scenario.workers, manifest, table.clone());
             if world.scenario.merges_on_reducers {
                 let workers = world.scenario.workers as u32;
@@ -145,7 +146,8 @@ impl Client {
                 .recorder
                 .trace(format_args!("submitting {id} as {change:?} to {save_as:?}: {:?}", plan.exchanges));
             let is_lost = world.has_bug(InjectedBug::RequestIdLost) && world.history.jobs.contains_key(&id);
-            let (id, reads) = (JobId(id.0 ^ u64::from(is_lost)), input.as_ref().map(|it| it.version));
+            let id = JobId(id.0 ^ u64::from(is_lost));
+            let reads = input.as_ref().map(|it| it.version);
             if reads.is_some() {
                 plan.inputs[0].files = Default::default();
             }
@@ -273,7 +275,8 @@ impl Client {
         let renewals = if self.sim.chance(0.1) { 12 } else { 0 };
         for _ in 0..renewals {
             self.sim.sleep(LEASE_DURATION / 10).await;
-            let (asked, Opened { version, reader, .. }) = (self.sim.now(), &opened);
+            let asked = self.sim.now();
+            let Opened { version, reader, .. } = &opened;
             let reply = self.request(ClientRequest::Renew { version: *version, reader: *reader }).await;
             if reply == ClientReply::Done && self.sim.now() < opened.safe_until {
                 opened.safe_until = asked + LEASE_DURATION - LEASE_MARGIN;
@@ -299,7 +302,8 @@ impl Client {
         let ClientReply::Copysets(copysets) = self.request(ClientRequest::Upload(upload)).await else {
             return;
         };
-        let (mut files, mut contents) = (Vec::new(), Vec::new());
+        let mut files = Vec::new();
+        let mut contents = Vec::new();
         for holders in copysets {
             contents.push(Content { sum: self.sim.world().random.random(), rows: 1 });
             files.push(self.put_file(id, contents[files.len()], holders));

@@ -76,7 +76,9 @@ async fn watchdog(sim: Sim, deadline: Duration) {
         sim.sleep(2 * CLEANUP_BOUND).await;
     }
     let mut world = sim.world();
-    let (clients, faults, problem) = (world.busy_clients, world.faults.active, membership_problem(&world));
+    let clients = world.busy_clients;
+    let faults = world.faults.active;
+    let problem = membership_problem(&world);
     world
         .recorder
         .violate(Invariant::Ends, format!("{clients} clients and {faults} faults still wait; {problem:?}"));

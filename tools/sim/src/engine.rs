@@ -235,7 +235,8 @@ impl WorkerThread {
 
     /// Reads a task's input runs. Like the real engine, it reports their coverage and rejects an overlap.
     async fn gather(&self, task: &TaskDescription) -> Result<(Coverage, Content), TaskError> {
-        let (mut coverage, mut content) = (Vec::new(), Content::default());
+        let mut coverage = Vec::new();
+        let mut content = Content::default();
         let mut unread = task.sources.iter().cloned().collect();
         while let Some((at, source)) = self.next_source(task, &mut unread).await? {
             let world = self.sim.world();

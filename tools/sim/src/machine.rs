@@ -86,8 +86,8 @@ impl Machines {
     /// Whether a machine is a voter that has caught up, both in its own view and on its own disk.
     pub fn is_full_member(&self, at: usize) -> bool {
         self[at].process.as_ref().is_some_and(|process| {
-            let (consensus, membership) =
-                (process.control.consensus(), process.control.consensus().membership());
+            let consensus = process.control.consensus();
+            let membership = process.control.consensus().membership();
             let votes = membership.is_stable() && consensus.id().is_some_and(|id| membership.is_voter(id));
             votes && consensus.is_caught_up() && process.writing.is_none()
         })

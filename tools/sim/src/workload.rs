@@ -57,7 +57,8 @@ impl Content {
                 rows: self.rows * u64::from(bucket) / u64::from(partitioning.buckets),
             },
         };
-        let (start, end) = (before(buckets.start), before(buckets.end));
+        let start = before(buckets.start);
+        let end = before(buckets.end);
         Self { sum: end.sum.wrapping_sub(start.sum), rows: end.rows - start.rows }
     }
 }

@@ -379,7 +379,8 @@ impl World {
         let now = self.now;
         let Some(process) = &mut self.machines[at].process else { return };
         let leadership = |it: &Consensus| (it.term(), it.leader());
-        let (pid, before) = (process.pid, leadership(process.control.consensus()));
+        let pid = process.pid;
+        let before = leadership(process.control.consensus());
         process.control.handle(now - process.started, event);
         while let Some(action) = self.machines.process(pid).control.poll_action() {
             if let ControlAction::Removed { drained } = action {
@@ -391,7 +392,8 @@ impl World {
             self.perform(pid, action);
         }
         let process = self.machines.process(pid);
-        let (id, after) = (process.control.consensus().id(), leadership(process.control.consensus()));
+        let id = process.control.consensus().id();
+        let after = leadership(process.control.consensus());
         // A timer that is always due must not stop the clock.
         let due = (process.started + process.control.poll_timeout()).max(now + Duration::from_micros(100));
         if due < process.timer {
@@ -507,7 +509,8 @@ impl World {
     fn recover_crash_note(&mut self, at: usize) -> Option<ControlEvent> {
         let machine = &mut self.machines[at];
         let crash = machine.crash.take();
-        let (cause, in_data_thread) = (crash.map(|it| it.0), crash.is_some_and(|it| it.1));
+        let cause = crash.map(|it| it.0);
+        let in_data_thread = crash.is_some_and(|it| it.1);
         Some(ControlEvent::CrashNoteFound { note: machine.disk.crash_note.take()?, cause, in_data_thread })
     }
 

@@ -218,7 +218,8 @@ async fn read_exactly<const BYTES: usize>(
     stream: &mut (impl AsyncRead + Unpin),
     validate: impl Fn(&[u8]) -> Result<(), NetErrorKind>,
 ) -> Result<[u8; BYTES], NetErrorKind> {
-    let (mut bytes, mut filled) = ([0; BYTES], 0);
+    let mut bytes = [0; BYTES];
+    let mut filled = 0;
     while filled < BYTES {
         match stream.read(&mut bytes[filled..]).await? {
             0 => return Err(NetErrorKind::Closed),

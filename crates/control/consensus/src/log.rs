@@ -114,7 +114,8 @@ impl Storage for Log {
             return Err(StorageError::Compacted.into());
         }
         // Raft requires at least one entry, even if it exceeds the limit.
-        let (limit, mut size) = (max_size.into().unwrap_or(u64::MAX), 0);
+        let limit = max_size.into().unwrap_or(u64::MAX);
+        let mut size = 0;
         let fitting = self.entries_from(low).take_while(|entry| {
             size += memory_size(entry) as u64;
             entry.at.index < high && (size <= limit || entry.at.index == low)

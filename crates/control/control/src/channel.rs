@@ -122,9 +122,11 @@ mod tests {
         /// Each pair says how many times a batch is delivered, and how many batches old the delivered one is.
         #[test]
         fn items_arrive_once_and_in_order(count in 0u32..700, deliveries_and_delays in prop::collection::vec((0..3, 0usize..9), 0..80)) {
-            let (mut sender, mut receiver) = (Channel::new(), Channel::<()>::new());
+            let mut sender = Channel::new();
+            let mut receiver = Channel::<()>::new();
             (0..count).for_each(|item| sender.push(item));
-            let (mut history, mut arrived) = (Vec::new(), Vec::new());
+            let mut history = Vec::new();
+            let mut arrived = Vec::new();
             for (deliveries, reach) in deliveries_and_delays.into_iter().chain([(1, 0); 60]) {
                 sender.tick(Duration::from_millis(100));
                 history.push(sender.next_batch());

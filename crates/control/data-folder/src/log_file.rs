@@ -191,7 +191,8 @@ fn decode_watermark(bytes: [u8; WATERMARK_BYTES as usize]) -> Option<u64> {
 /// Returns `None` unless the remaining `left` bytes start with a complete record whose checksum matches.
 fn read_record(reader: &mut impl Read, left: u64) -> io::Result<Option<Vec<u8>>> {
     let Some(room) = left.checked_sub(HEADER_BYTES) else { return Ok(None) };
-    let (mut length, mut checksum) = ([0; 8], [0; 8]);
+    let mut length = [0; 8];
+    let mut checksum = [0; 8];
     reader.read_exact(&mut length)?;
     reader.read_exact(&mut checksum)?;
     let length = u64::from_le_bytes(length);

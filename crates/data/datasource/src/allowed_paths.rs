@@ -88,7 +88,8 @@ impl AllowedPaths {
 
     fn resolve_and_check(&self, path: &str) -> Result<File, TaskError> {
         let resolved = File::options().read(true).custom_flags(libc::O_PATH).open(path).and_then(|handle| {
-            let (real, is_file) = (fs::read_link(proc_fd_path(&handle))?, handle.metadata()?.is_file());
+            let real = fs::read_link(proc_fd_path(&handle))?;
+            let is_file = handle.metadata()?.is_file();
             Ok((handle, real, is_file))
         });
         match resolved {

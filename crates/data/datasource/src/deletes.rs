@@ -174,7 +174,8 @@ impl LiveRows {
         let mut is_live = BooleanBufferBuilder::new(rows);
         while is_live.len() < rows {
             let range = self.row_ranges.front_mut().expect("a position for each row");
-            let (first_row, start) = (is_live.len(), range.start);
+            let first_row = is_live.len();
+            let start = range.start;
             range.start = range.end.min(start + (rows - first_row) as u64);
             is_live.append_n((range.start - start) as usize, true);
             let mut deleted = self.deletes.positions.iter();

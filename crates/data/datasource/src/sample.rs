@@ -62,7 +62,8 @@ fn take_sample(
     let count = (MAX_OPEN_COLUMNS / columns.fields().len().max(1)).clamp(1, THREADS);
     let bound = |stratum: usize| (u128::from(total) * stratum as u128 / count as u128) as u64;
     let stratum = |stratum| {
-        let (start, end) = (bound(stratum), bound(stratum + 1));
+        let start = bound(stratum);
+        let end = bound(stratum + 1);
         let period = (end - start).min(total / table.files.len().max(1) as u64);
         let entry = start + (period as f64 * (stratum as f64 * STAGGER).fract()) as u64;
         let slices = [slices_within(table, entry..end), slices_within(table, start..entry)];
@@ -126,7 +127,8 @@ struct Stratum {
 
 impl Stratum {
     fn read(&mut self, more_rows: usize, more_bytes: usize, open: &dyn FileOpener) -> Result<(), TaskError> {
-        let (rows, bytes) = (self.rows + more_rows, self.bytes + more_bytes);
+        let rows = self.rows + more_rows;
+        let bytes = self.bytes + more_bytes;
         while self.has_more && self.rows < rows && self.bytes < bytes {
             match self.slices.next(open) {
                 Ok(Some(batch)) => {
@@ -147,8 +149,8 @@ impl Stratum {
 fn new_bytes(batch: &RecordBatch, before: Option<&RecordBatch>) -> usize {
     let shared = batch.columns().iter().zip(before.map_or(&[][..], RecordBatch::columns)).filter_map(
         |(now, before)| {
-            let (now, before) =
-                (now.as_any_dictionary_opt()?.values(), before.as_any_dictionary_opt()?.values());
+            let now = now.as_any_dictionary_opt()?.values();
+            let before = before.as_any_dictionary_opt()?.values();
             Arc::ptr_eq(now, before).then(|| now.get_array_memory_size())
         },
     );

@@ -223,7 +223,8 @@ impl SliceSequence {
         let fields = fields.filter(|(_, value)| value.is_none()).map(|(field, _)| field.clone());
         let in_file = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let deletes = DeleteFilter::load(file, &self.options, open, &self.budget)?;
-        let (file, budget) = (self.open_file(file, open)?, &self.budget);
+        let file = self.open_file(file, open)?;
+        let budget = &self.budget;
         if self.format != InputFormat::Parquet {
             return Ok(Box::new(TextSlice::open(
                 &file,

@@ -265,7 +265,8 @@ fn plan_segments(mut wanted: Vec<Range<u64>>, size: u64, segment_bytes: u64) -> 
     wanted.sort_by_key(|range| range.start);
     let mut coalesced: Vec<Range<u64>> = Vec::new();
     for range in &wanted {
-        let (start, end) = (align_down(range.start), align_up(range.end).min(size));
+        let start = align_down(range.start);
+        let end = align_up(range.end).min(size);
         match coalesced.last_mut() {
             Some(last) if start <= last.end + MAX_COALESCE_GAP => last.end = last.end.max(end),
             _ => coalesced.push(start..end),

@@ -129,8 +129,8 @@ impl OpenFile {
         // A power of two lets the next file's reader reuse the buffers.
         let block_size = block_size.min(longest.next_power_of_two());
         let (sender, receiver) = sync_channel(1);
-        let ((first, one), (second, other)) =
-            (budget.buffer(HEADROOM + block_size)?, budget.buffer(HEADROOM + block_size)?);
+        let (first, one) = budget.buffer(HEADROOM + block_size)?;
+        let (second, other) = budget.buffer(HEADROOM + block_size)?;
         let mut reader = RangeReader {
             _reserved: [one, other],
             second: Some(second),

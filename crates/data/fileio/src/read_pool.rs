@@ -99,7 +99,8 @@ mod tests {
         let barrier = Arc::new(Barrier::new(MAX_THREADS));
         let (done, finished) = mpsc::channel();
         for _ in 0..3 * MAX_THREADS {
-            let (barrier, done) = (barrier.clone(), done.clone());
+            let barrier = barrier.clone();
+            let done = done.clone();
             pool.submit(move || done.send(barrier.wait()).unwrap()).unwrap();
         }
         for _ in 0..3 * MAX_THREADS {

@@ -48,7 +48,8 @@ impl S3Url {
 
     /// The objects in this bucket whose keys start with `prefix`, which may end in the middle of a name.
     pub fn list_prefix(&self, prefix: &str) -> Result<Vec<ListedObject>> {
-        let (mut listed, mut page_token) = (Vec::new(), None);
+        let mut listed = Vec::new();
+        let mut page_token = None;
         for _ in 0..MAX_LISTED_OBJECTS {
             let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
             let page = retry_unavailable(LIST_PAGE_ATTEMPTS, || {

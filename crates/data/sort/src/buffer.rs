@@ -88,7 +88,8 @@ impl SortBuffer {
     fn set_prefixes(&mut self) {
         let key = |entry: &SortEntry| SortRow::at(&self.bytes[entry.offset..]).key;
         let Some(first) = self.entries.first().map(key) else { return };
-        let (mut differences, mut min_len) = ([0; SEARCHED_BYTES], usize::MAX);
+        let mut differences = [0; SEARCHED_BYTES];
+        let mut min_len = usize::MAX;
         for key in self.entries.iter().map(key) {
             differences.iter_mut().zip(first.iter().zip(key)).for_each(|(bits, (a, b))| *bits |= a ^ b);
             min_len = min_len.min(key.len());

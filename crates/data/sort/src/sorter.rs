@@ -85,7 +85,8 @@ impl<'a> ExternalSorter<'a> {
 
     /// The rows in order, as small batches of keys and payloads.
     pub fn finish(mut self) -> Result<SortedBatches, TaskError> {
-        let (remaining_rows, batch_bytes) = (self.limit, block_bytes(self.memory));
+        let remaining_rows = self.limit;
+        let batch_bytes = block_bytes(self.memory);
         if self.spills.is_empty() {
             self.buffer.sort(self.limit);
             return Ok(SortedBatches {
@@ -227,7 +228,9 @@ impl Iterator for SortedBatches {
     type Item = Result<(BinaryArray, BinaryArray), TaskError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let (mut keys, mut payloads, mut bytes) = (BinaryBuilder::new(), BinaryBuilder::new(), 0);
+        let mut keys = BinaryBuilder::new();
+        let mut payloads = BinaryBuilder::new();
+        let mut bytes = 0;
         while self.remaining_rows > 0 && bytes < self.batch_bytes {
             let row = match &self.source {
                 SortedRows::Memory(buffer, position) => buffer.row(*position),

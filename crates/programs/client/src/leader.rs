@@ -154,7 +154,8 @@ impl LeaderClient {
     pub async fn call(&self, request: &ClientRequest) -> Result<ClientReply> {
         let size = postcard::experimental::serialized_size(request).unwrap_or_default();
         if size > MAX_MESSAGE_BYTES {
-            let (size, max) = (ByteCount(size as u64), ByteCount(MAX_MESSAGE_BYTES as u64));
+            let size = ByteCount(size as u64);
+            let max = ByteCount(MAX_MESSAGE_BYTES as u64);
             let message =
                 format!("the list of files takes {size}, and {max} is the most: use fewer, larger files");
             return Err(Failure::new(FailureKind::Refused, message).into());

@@ -128,7 +128,8 @@ pub(crate) async fn upload_rows(
 
 impl Uploader {
     async fn store_all(self: &Arc<Self>, progress: impl Fn(ByteCount, ByteCount)) -> Result<TableManifest> {
-        let (splits, progress) = (&InputSplits::new(&self.input), &progress);
+        let splits = &InputSplits::new(&self.input);
+        let progress = &progress;
         let storing = stream::iter(0..splits.count()).map(|index| async move {
             let split = splits.get(&self.input, index);
             let size = ByteCount(split.iter().map(|slice| slice.bytes.end - slice.bytes.start).sum());

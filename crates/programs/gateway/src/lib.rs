@@ -37,7 +37,8 @@ impl Gateway {
     /// Serves until `stop` completes, and then gives running requests a grace period. The jobs of those that
     /// do not finish in it are cancelled.
     pub async fn serve(self, flight: GatewayListener, http: GatewayListener, stop: impl Future<Output = ()>) {
-        let (gateway, stop) = (Arc::new(self), stop.shared());
+        let gateway = Arc::new(self);
+        let stop = stop.shared();
         let queries = flight::QueryRegistry::new(gateway.clone());
         tokio::join!(
             flight.serve(flight::router(gateway.clone(), queries.clone()), &gateway.token, stop.clone()),

@@ -78,7 +78,8 @@ impl GatewayListener {
     }
 
     pub(crate) async fn serve(self, router: Router, token: &BearerToken, stop: impl Future<Output = ()>) {
-        let (mut stop, mut connections) = (pin!(stop), JoinSet::new());
+        let mut stop = pin!(stop);
+        let mut connections = JoinSet::new();
         let stopping = watch::Sender::new(());
         let mut unauthenticated = VecDeque::<(Arc<AtomicBool>, AbortHandle)>::new();
         loop {

@@ -120,7 +120,8 @@ impl Jobs {
     pub fn check_queue(&self, id: JobId, plan_bytes: usize) -> Result<(), Failure> {
         let others = self.plan_bytes().as_usize() - self.staged(id).len();
         if self.open.len() >= MAX_OPEN_JOBS || others + plan_bytes > MAX_OPEN_PLAN_BYTES {
-            let (count, size) = (self.open.len(), ByteCount(others as u64));
+            let count = self.open.len();
+            let size = ByteCount(others as u64);
             return Err(refusal(format!(
                 "the queue is full, with {count} jobs whose plans take {size}: try again when some have ended"
             )));
@@ -251,8 +252,12 @@ impl Jobs {
             output: ending.output.clone(),
             fingerprint,
         });
-        let (progress, seconds, report) = (ending.progress, ending.seconds, ending.report.clone());
-        let (sql, table, metadata) = (job.sql.clone(), job.destination.table.clone(), job.metadata.clone());
+        let progress = ending.progress;
+        let seconds = ending.seconds;
+        let report = ending.report.clone();
+        let sql = job.sql.clone();
+        let table = job.destination.table.clone();
+        let metadata = job.metadata.clone();
         self.reports.push_back(EndedJob { id, outcome, progress, seconds, sql, table, metadata, report });
         let mut bytes: usize = self.reports.iter().map(|ended| ended.report.len()).sum();
         while self.reports.len() > MAX_REPORTS || (bytes > MAX_REPORT_BYTES && self.reports.len() > 1) {

@@ -22,7 +22,8 @@ pub(crate) fn pack(files: &[StoredFile]) -> Bytes {
     };
     let base = u128::from(files.iter().flat_map(holders).max().unwrap_or(0)) + 1;
     let mut bytes = postcard::to_stdvec(&base).expect("plain data can be encoded");
-    let (mut size, mut rows) = (0, 0);
+    let mut size = 0;
+    let mut rows = 0;
     for file in files {
         let packed: PackedFile = (
             file.id.0.to_le_bytes(),
@@ -38,7 +39,9 @@ pub(crate) fn pack(files: &[StoredFile]) -> Bytes {
 
 pub(super) fn unpack(bytes: &[u8]) -> impl Iterator<Item = StoredFile> + '_ {
     let (base, mut rest) = postcard::take_from_bytes::<u128>(bytes).unwrap_or_default();
-    let (base, mut size, mut rows) = (base.max(2), 0u64, 0u64);
+    let base = base.max(2);
+    let mut size = 0u64;
+    let mut rows = 0u64;
     iter::from_fn(move || {
         let ((id, more_bytes, more_rows, holders), after) =
             postcard::take_from_bytes::<PackedFile>(rest).ok()?;

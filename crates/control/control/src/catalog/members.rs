@@ -104,7 +104,8 @@ fn domains<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
 
 /// Returns the failure domain of these members, if there are several members and all share it.
 fn only_domain<'a>(mut members: impl Iterator<Item = &'a Member>) -> Option<&'a str> {
-    let (first, second) = (members.next()?, members.next()?);
+    let first = members.next()?;
+    let second = members.next()?;
     (second.failure_domain == first.failure_domain
         && members.all(|member| member.failure_domain == first.failure_domain))
     .then_some(&first.failure_domain)

@@ -171,7 +171,8 @@ impl Catalog {
 
     /// Refuses a plan that would leave too little memory for tasks on the smallest worker.
     pub fn check_plan(&self, plan: &[u8]) -> Result<(), Failure> {
-        let (size, cap) = (ByteCount(plan.len() as u64), self.members.smallest_cap());
+        let size = ByteCount(plan.len() as u64);
+        let cap = self.members.smallest_cap();
         let limit = WorkerBudget::max_plan_size(cap);
         if size > limit {
             return Err(refusal(format!(

@@ -81,11 +81,14 @@ impl Leases {
     }
 
     fn expire_versions(&mut self, cx: &mut ControlContext) {
-        let (tables, jobs) = (&cx.catalog.tables, &cx.catalog.jobs);
+        let tables = &cx.catalog.tables;
+        let jobs = &cx.catalog.jobs;
         self.noticed
             .retain(|&version, (was, _)| tables.get(version).is_some_and(|table| table.status == *was));
         self.forgetting.retain(|&version| tables.get(version).is_some() && !jobs.pins(version));
-        let (mut commands, mut forget, mut unnamed) = (Vec::new(), Vec::new(), 0);
+        let mut commands = Vec::new();
+        let mut forget = Vec::new();
+        let mut unnamed = 0;
         for (version, table) in tables.iter().rev().filter(|(_, table)| table.status != TableStatus::Named) {
             let age = cx.uptime - self.noticed.entry(version).or_insert((table.status, cx.uptime)).1;
             if table.status == TableStatus::Unnamed {

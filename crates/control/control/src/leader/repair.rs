@@ -147,7 +147,8 @@ impl Repair {
             self.planned_at
                 .insert(planned.planned, earlier.get(&planned.planned).copied().unwrap_or(cx.uptime));
         }
-        let (mut urgent, mut others) = (Vec::new(), Vec::new());
+        let mut urgent = Vec::new();
+        let mut others = Vec::new();
         for (at, table, file) in tables.files() {
             let health = ReplicaHealth::of(cx, sessions, placement, table, file);
             if health.intact.len() >= health.wanted {
@@ -289,7 +290,8 @@ pub(super) fn finish_drains(
     jobs: &JobManager,
     placement: &ReplicaPlacement,
 ) {
-    let (members, tables) = (&cx.catalog.members, &cx.catalog.tables);
+    let members = &cx.catalog.members;
+    let tables = &cx.catalog.tables;
     let may_leave = |&(worker, since): &(WorkerId, CatalogVersion)| {
         let is_missed = |(_, table, file): (FileRef, &TableVersion, &TableFile)| {
             file.is_held_by(worker) && !is_lost(sessions, file) && {

@@ -55,9 +55,11 @@ pub(super) fn jobs(cx: &ControlContext, jobs: &JobManager) -> Vec<JobSummary> {
     let mut open: Vec<_> = cx.catalog.jobs.all_open().collect();
     open.sort_by_key(|open| open.accepted);
     let open = open.into_iter().map(|open| {
-        let (id, sql) = (open.job.id, open.job.sql.clone());
+        let id = open.job.id;
+        let sql = open.job.sql.clone();
         let (state, progress) = jobs.progress(id);
-        let (table, metadata) = (open.job.destination.table.clone(), open.job.metadata.clone());
+        let table = open.job.destination.table.clone();
+        let metadata = open.job.metadata.clone();
         JobSummary { id, state, progress, seconds: cx.age(id).as_secs_f64(), sql, table, metadata }
     });
     ended.chain(open).collect()

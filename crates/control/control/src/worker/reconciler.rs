@@ -192,7 +192,8 @@ impl ReplicaReconciler {
     fn compare(&mut self, cx: &ControlContext, down: &BTreeSet<WorkerId>) {
         self.files.values_mut().for_each(|local| local.is_listed = false);
         let earlier_missing = mem::take(&mut self.missing);
-        let (mut urgent, mut others) = (Vec::new(), Vec::new());
+        let mut urgent = Vec::new();
+        let mut others = Vec::new();
         for (at, _, file) in cx.catalog.tables.files().filter(|(_, _, file)| is_listed(cx, file)) {
             if let Some(local) = self.files.get_mut(&file.id) {
                 local.is_listed = true;
@@ -246,7 +247,8 @@ impl ReplicaReconciler {
 
     fn collect_garbage(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>) {
         let Catalog { jobs, version: current, .. } = &cx.catalog;
-        let (mut garbage, mut needs_version) = (Vec::new(), false);
+        let mut garbage = Vec::new();
+        let mut needs_version = false;
         for (&file, local) in &mut self.files {
             let is_being_fetched = self.fetching.is_some_and(|(fetching, ..)| fetching == file);
             if local.is_listed || local.is_under_replicated || is_being_fetched || jobs.is_open(local.owner) {

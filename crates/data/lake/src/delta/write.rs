@@ -138,7 +138,9 @@ impl DeltaWriter {
             let column = find_column(&table, field.name())
                 .ok_or_else(|| self.refuse(&format!("has no column \"{}\"", field.name())))?;
             if !is_convertible(field.data_type(), column.data_type()) {
-                let (name, wanted, found) = (column.name(), column.data_type(), field.data_type());
+                let name = column.name();
+                let wanted = column.data_type();
+                let found = field.data_type();
                 return Err(
                     self.refuse(&format!("has \"{name}\" as {wanted}, and the result has {found}. Cast it"))
                 );

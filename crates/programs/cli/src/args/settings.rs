@@ -50,7 +50,8 @@ fn flags_from(text: &str, mut given: &ArgMatches) -> Result<Vec<String>, String>
     let file: Table = text.parse().map_err(|error: toml::de::Error| error.to_string())?;
     let root = Command::command();
     check(&file, &root)?;
-    let (mut command, mut sections) = (&root, vec![Some(&file)]);
+    let mut command = &root;
+    let mut sections = vec![Some(&file)];
     while let Some((name, inner)) = given.subcommand() {
         (command, given) = (command.find_subcommand(name).expect("it was just matched"), inner);
         sections.push(sections[sections.len() - 1].and_then(|section| section.get(name)?.as_table()));
@@ -90,7 +91,8 @@ fn check(section: &Table, command: &clap::Command) -> Result<(), String> {
             }
             (None, _, Some(arg)) => drop(as_flags(key, arg, value)?),
             (None, _, None) => {
-                let (name, known) = (command.get_name(), known.into_keys().collect::<Vec<_>>().join(", "));
+                let name = command.get_name();
+                let known = known.into_keys().collect::<Vec<_>>().join(", ");
                 return Err(format!("`{key}` is not a setting of `{name}`, which has: {known}"));
             }
         }

@@ -204,7 +204,8 @@ impl Status {
             }),
             process: None,
         });
-        let (term, workers) = (cluster.map(|cluster| cluster.term), known.collect());
+        let term = cluster.map(|cluster| cluster.term);
+        let workers = known.collect();
         let mut warnings: Vec<_> =
             cluster.and_then(ClusterStatus::quorum_risk).iter().map(QuorumRisk::to_string).collect();
         warnings.extend(cluster.and_then(upgrade_warning));
@@ -230,7 +231,9 @@ impl Status {
             // The worker was drained or removed.
             None if pid.is_none() && self.term.is_some() => return,
             None => {
-                let (id, state, address) = (String::new(), WorkerLiveness::Joining, local.address);
+                let id = String::new();
+                let state = WorkerLiveness::Joining;
+                let address = local.address;
                 self.workers.push(WorkerJson {
                     id,
                     state,

@@ -37,7 +37,8 @@ pub async fn execute(command: JobCommand) -> Result<()> {
 }
 
 async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Result<()> {
-    let (id, interrupts) = (id_of(job), Interrupts::listen()?);
+    let id = id_of(job);
+    let interrupts = Interrupts::listen()?;
     let mut monitor = interrupts.guard(JobMonitor::new(id, delivery)).await?;
     let following = async {
         let client = connect(&target)?;

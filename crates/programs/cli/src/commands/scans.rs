@@ -54,14 +54,17 @@ pub async fn write(dataset: DatasetSpec, folder: &Path) -> Result<()> {
 }
 
 async fn save(dataset: DatasetSpec, destination: OutputDestination, target: &ClusterArgs) -> Result<()> {
-    let (client, interrupts, name) = (connect(target)?, Interrupts::listen()?, JobIdentity::new(None));
+    let client = connect(target)?;
+    let interrupts = Interrupts::listen()?;
+    let name = JobIdentity::new(None);
     let prepared = interrupts
         .guard(PreparedJob::from_plan(&client, crate::generator::plan(dataset, destination)?))
         .await?;
     let mut monitor = JobMonitor::new(name.id, DeliveryArgs::default()).await?;
     monitor.expect_save();
     run_job(&client, name, Some(prepared), &mut monitor, &interrupts).await?;
-    let (output, seconds) = (&monitor.report().output, monitor.report().seconds);
+    let output = &monitor.report().output;
+    let seconds = monitor.report().seconds;
     let copies = count(output.copies.into(), "replica");
     note(format!("Saved {} ({}) in {copies}, in {seconds:.1} s.", count(output.rows, "scan"), output.bytes));
     Ok(())

@@ -27,10 +27,12 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
         &args.listener.access.keys,
         args.leader_timeout,
     )?;
-    let (flight, http) = (listen(&args, args.flight).await?, listen(&args, args.http).await?);
+    let flight = listen(&args, args.flight).await?;
+    let http = listen(&args, args.http).await?;
     // The gateway reads only the tables that its operator has named, so any path is allowed by default.
     let allowed = args.listener.access.allowed(true)?;
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
     let (grpc, web) = if flight.is_encrypted() { ("grpc+tls", "https") } else { ("grpc", "http") };
     print(format!("flight {grpc}://{}\nhttp {web}://{}", flight.address(), http.address()))?;
     let stop = async {

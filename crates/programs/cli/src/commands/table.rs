@@ -16,7 +16,8 @@ use crate::terminal::{count, note, print, print_json, progress, table};
 pub async fn execute(command: TableCommand) -> Result<()> {
     match command {
         TableCommand::Put { name, path, replicas, target } => {
-            let (client, bar) = (connect(&target)?, progress::transfer("storing", ByteCount(0)));
+            let client = connect(&target)?;
+            let bar = progress::transfer("storing", ByteCount(0));
             let stored = |size: ByteCount, total: ByteCount| {
                 bar.set_length(total.0);
                 bar.inc(size.0);
@@ -29,7 +30,8 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             report(&format!("Stored {name}"), &name, &manifest, &target)
         }
         TableCommand::Get { name, dir, target } => {
-            let (client, interrupts) = (connect(&target)?, Interrupts::listen()?);
+            let client = connect(&target)?;
+            let interrupts = Interrupts::listen()?;
             let snapshot =
                 interrupts.guard(TableSnapshot::open(&client, ReadTarget::Table(name.clone()))).await?;
             let manifest = snapshot.manifest().clone();
@@ -61,7 +63,9 @@ pub async fn execute(command: TableCommand) -> Result<()> {
 }
 
 fn report(done: &str, name: &str, manifest: &TableManifest, target: &ClusterArgs) -> Result<()> {
-    let (rows, bytes, files) = (manifest.rows(), manifest.size(), manifest.files.len() as u64);
+    let rows = manifest.rows();
+    let bytes = manifest.size();
+    let files = manifest.files.len() as u64;
     note(format!("{done}: {}, {bytes}.", count(rows, "row")));
     if target.json {
         print_json(&json!({"name": name, "rows": rows, "bytes": bytes, "files": files}))?;

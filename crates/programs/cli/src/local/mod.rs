@@ -124,7 +124,8 @@ impl LocalCluster {
         cluster.update_access(access)?;
         let (empty, filled): (Vec<_>, Vec<_>) =
             cluster.workers().into_iter().partition(LocalWorker::is_removed);
-        let (config, present) = (&mut cluster.config, filled.len());
+        let config = &mut cluster.config;
+        let present = filled.len();
         let usual = if present == 0 { config.founders } else { present };
         let wanted = size.workers.map_or(usual, |workers| workers as usize);
         if wanted < present {

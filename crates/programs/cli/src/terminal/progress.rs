@@ -109,7 +109,9 @@ struct Screen {
 impl Screen {
     /// Draws a frame in one write, so that it is never seen half drawn.
     fn draw(&mut self, lines: &[String]) {
-        let (up, erase_right, erase_below) = ("\x1b[A", "\x1b[K", "\x1b[J");
+        let up = "\x1b[A";
+        let erase_right = "\x1b[K";
+        let erase_below = "\x1b[J";
         let room = usize::from(Term::stderr().size().0).saturating_sub(1);
         let new: String = lines.iter().take(room).map(|line| format!("{line}{erase_right}\n")).collect();
         let _ = io::stderr().write_all(format!("\r{}{new}{erase_below}", up.repeat(self.lines)).as_bytes());
@@ -222,7 +224,8 @@ struct TimeEstimate {
 }
 
 fn time_estimate(report: &JobReport, due_in_s: Option<f64>) -> TimeEstimate {
-    let (taken, left_s) = (duration(report.seconds), report.seconds_left());
+    let taken = duration(report.seconds);
+    let left_s = report.seconds_left();
     let taken = if report.state == JobState::Queued { format!("queued for {taken}") } else { taken };
     let spare_s = due_in_s.map(|due| due - left_s.unwrap_or(0.0));
     TimeEstimate {

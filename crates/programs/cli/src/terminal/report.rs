@@ -118,7 +118,8 @@ fn details(report: &JobReport) -> Vec<(&'static str, String)> {
     let mut details = vec![("input", format!("{}, {}", count(input.rows, "row"), input.bytes))];
     if input.pruned != PrunedReport::default() {
         let PrunedReport { files, file_bytes, row_groups } = input.pruned;
-        let (files, row_groups) = (count(files, "file"), count(row_groups, "row group"));
+        let files = count(files, "file");
+        let row_groups = count(row_groups, "row group");
         details
             .push(("pruned", format!("{files} ({file_bytes}) by their folders, {row_groups} by statistics")));
     }
@@ -159,8 +160,8 @@ fn details(report: &JobReport) -> Vec<(&'static str, String)> {
     );
     let lost =
         if redone.lost_workers.is_empty() { "no worker".into() } else { redone.lost_workers.join(", ") };
-    let (tasks, backups) =
-        (count(redone.tasks, "task"), count(redone.speculative_attempts, "backup attempt"));
+    let tasks = count(redone.tasks, "task");
+    let backups = count(redone.speculative_attempts, "backup attempt");
     details.push(("redone", format!("{tasks} and {} of input; {backups}; lost {lost}", redone.input_bytes)));
     details.extend(report.slow_workers.iter().map(|worker| ("slow", slow_worker(worker))));
     details.extend(report.excluded_workers.iter().map(|worker| {
@@ -193,8 +194,8 @@ fn describe_skew(
 
 fn coverage(receipt: &CoverageReport) -> String {
     let exchanges = receipt.exchanges.iter().map(|exchange| {
-        let (ranges, pieces) =
-            (count(exchange.ranges.into(), "range"), count(exchange.pieces.into(), "piece"));
+        let ranges = count(exchange.ranges.into(), "range");
+        let pieces = count(exchange.pieces.into(), "piece");
         format!("{}: {ranges} × {pieces}, each once\n", exchange.name)
     });
     format!(

@@ -60,7 +60,8 @@ impl TextTable {
     /// Divides the columns after the first into groups that fit beside it. A group has at least one column.
     fn folds(&self, width: usize) -> Vec<Range<usize>> {
         let widths = self.column_widths();
-        let (mut folds, mut start) = (Vec::new(), 1);
+        let mut folds = Vec::new();
+        let mut start = 1;
         for end in 2..widths.len() {
             if 1 + widths[0] + widths[start..=end].iter().sum::<usize>() > width {
                 folds.push(start..end);

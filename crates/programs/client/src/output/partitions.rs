@@ -44,7 +44,9 @@ fn rename(from: &Path, to: &Path, flags: RenameFlags) -> io::Result<()> {
 /// because replacing partitions would then leave old rows next to the new.
 pub(super) fn list(table: &Path, columns: &[String]) -> Result<BTreeMap<PartitionValues, PathBuf>, Failure> {
     let refuse = |path: &Path, why: &str| {
-        let (table, columns, path) = (table.display(), columns.join(", "), path.display());
+        let table = table.display();
+        let columns = columns.join(", ");
+        let path = path.display();
         Failure::invalid(format!("the output folder {table} is not partitioned by {columns}: {path} {why}"))
     };
     let children =

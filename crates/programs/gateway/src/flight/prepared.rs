@@ -137,7 +137,8 @@ mod tests {
             };
             for at in 0..part(&valid[message]).len() {
                 for byte in (0..32).chain([0x7f, 0x80, 0xff]) {
-                    let (mut damaged, mut bytes) = (valid.clone(), part(&valid[message]));
+                    let mut damaged = valid.clone();
+                    let mut bytes = part(&valid[message]);
                     bytes[at] = byte;
                     let FlightData { data_header, data_body, .. } = &mut damaged[message];
                     *(if in_header { data_header } else { data_body }) = bytes.into();

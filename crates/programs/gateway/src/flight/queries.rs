@@ -90,7 +90,8 @@ impl QueryRegistry {
 
     /// Runs a query until its rows are ready. Dropping the future cancels the query.
     pub async fn run(self: &Arc<Self>, sql: String) -> Result<ReadyResult, Status> {
-        let (permit, queries) = (self.admit().await?, self.clone());
+        let permit = self.admit().await?;
+        let queries = self.clone();
         let (caller, offered) = oneshot::channel();
         tokio::spawn(async move {
             let mut job = queries.execute(sql, caller).await;
@@ -121,7 +122,8 @@ impl QueryRegistry {
             ))
         };
         let (schema, task) = self.unfetched.lock().remove(ticket).ok_or_else(ticket_not_found)?;
-        let ((rows, batches), (outcome, ending)) = (mpsc::channel(1), oneshot::channel());
+        let (rows, batches) = mpsc::channel(1);
+        let (outcome, ending) = oneshot::channel();
         task.send(Download { rows, outcome }).map_err(|_| ticket_not_found())?;
         let batches = stream::try_unfold((batches, ending), |(mut batches, ending)| async {
             match batches.recv().await {
@@ -164,7 +166,8 @@ impl QueryRegistry {
     }
 
     async fn offer(&self, answer: QueryResult, caller: oneshot::Sender<Result<ReadyResult>>) -> Result<()> {
-        let (ticket, schema) = (Bytes::from_owner(rand::random::<[u8; 16]>()), answer.schema());
+        let ticket = Bytes::from_owner(rand::random::<[u8; 16]>());
+        let schema = answer.schema();
         let (task, fetched) = oneshot::channel();
         self.unfetched.lock().insert(ticket.clone(), (schema.clone(), task));
         let download =

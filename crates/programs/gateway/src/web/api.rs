@@ -128,7 +128,8 @@ struct Json {
 
 impl Json {
     fn new(value: &Value) -> Self {
-        let (text, mut encoder) = (value.to_string(), GzEncoder::new(Vec::new(), Compression::new(2)));
+        let text = value.to_string();
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::new(2));
         let compressed = encoder.write_all(text.as_bytes()).and_then(|()| encoder.finish());
         Self { text: text.into(), compressed: compressed.ok().map(Bytes::from) }
     }

@@ -119,7 +119,8 @@ mod tests {
 
     #[test]
     fn a_session_cannot_be_forged_or_prolonged() {
-        let (ours, theirs) = (token("our-token-of-some-length"), token("their-token-of-some-length"));
+        let ours = token("our-token-of-some-length");
+        let theirs = token("their-token-of-some-length");
         let authenticates = |session: &str, now_ms| {
             let cookie = format!("other=1; {COOKIE_NAME}{session}").parse().unwrap();
             has_session(&ours, &HeaderMap::from_iter([(COOKIE, cookie)]), now_ms)

@@ -118,7 +118,8 @@ impl JobCounters {
 }
 
 pub fn render(view: &ClusterView, counters: &JobCounters) -> Result<Response, StatusCode> {
-    let (mut registry, mut text) = (Registry::with_prefix("tidewater"), String::new());
+    let mut registry = Registry::with_prefix("tidewater");
+    let mut text = String::new();
     let answers = [(vec![], view.is_current().into())];
     gauge(&mut registry, "leader_answers", "Whether a leader, and so a majority, has just answered", answers);
     counters.register(&mut registry);

@@ -60,7 +60,8 @@ impl ClusterPoller {
     }
 
     async fn poll_once(&self, tables_due: &mut Instant) -> Result<()> {
-        let (before, summaries) = (self.view(), self.client.cached_jobs().await?);
+        let before = self.view();
+        let summaries = self.client.cached_jobs().await?;
         let listed: HashSet<_> = summaries.iter().map(|job| job.id).collect();
         let known: HashSet<_> = before.ended.iter().map(|job| job.summary.id).collect();
         let vanished =
@@ -84,8 +85,8 @@ impl ClusterPoller {
         if before.last_response.is_some() {
             ended.iter().for_each(|job| self.record_end(job));
         }
-        let (last_response, ended) =
-            (Some((Instant::now(), Arc::new(cluster))), [&before.ended[..], &ended].concat());
+        let last_response = Some((Instant::now(), Arc::new(cluster)));
+        let ended = [&before.ended[..], &ended].concat();
         let mut view = ClusterView { last_response, open, ended, tables, error: None, reachable: None };
         view.evict_unlisted(&listed);
         *self.view.lock() = Arc::new(view);

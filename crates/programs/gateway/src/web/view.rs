@@ -134,7 +134,9 @@ mod tests {
     #[test]
     fn saves_are_kept_longer_than_small_queries_up_to_a_limit() {
         let job = |id, table: Option<&str>| {
-            let (sql, table, metadata) = (String::new(), table.map(String::from), Default::default());
+            let sql = String::new();
+            let table = table.map(String::from);
+            let metadata = Default::default();
             let state = JobState::Succeeded;
             let summary =
                 JobSummary { id: JobId(id), state, progress: 1.0, seconds: 1.0, sql, table, metadata };

@@ -75,7 +75,9 @@ pub(super) fn build(
     if report.seconds < MIN_SECONDS_TO_KEEP_PLAN {
         report.plan.clear();
     }
-    let (progress, seconds, output) = (report.progress, report.seconds, report.output.clone());
+    let progress = report.progress;
+    let seconds = report.seconds;
+    let output = report.output.clone();
     let report = crate::encode_for_log(cx.consensus.cluster_version(), &report);
     JobCompletion { result, progress, seconds, output, report }
 }
