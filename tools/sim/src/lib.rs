@@ -20,6 +20,8 @@
 //! The real engine, storage, sockets and memory limits are not simulated. Tests with real processes cover
 //! those.
 
+#![cfg(feature = "slow-tests")]
+
 mod checks;
 mod clients;
 mod driver;
