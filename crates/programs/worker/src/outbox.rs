@@ -77,7 +77,8 @@ impl Outbox {
             };
             if let Err(error) = outcome {
                 static WARNING: LogThrottle = LogThrottle::new();
-                if error.kind.is_mismatch() && WARNING.should_log() {
+                let is_permanent = error.kind.is_mismatch() || matches!(error.kind, NetErrorKind::Format(_));
+                if is_permanent && WARNING.should_log() {
                     tracing::warn!(%address, %error, "cannot talk to a peer");
                 }
                 tracing::debug!(%address, %error, "lost messages to a peer");
