@@ -2,6 +2,7 @@
 
 mod dist;
 mod host;
+mod next_release;
 mod spark;
 
 use std::path::Path;
@@ -18,6 +19,9 @@ Usage: cargo xtask TASK
   spark         Build the jars of the Spark plug-in, in target/spark
   spark test [ARGS]
                 Build them, and test them with PySpark. ARGS go to pytest
+  next-release [--quick]
+                Build this release and a stand-in for the next, to try a rolling upgrade: target/release/tidewater
+                and target/release/tidewater-next. With --quick, build only the second, without optimising it
   bench [ARGS]  Time Tidewater against DuckDB, Spark and other peers. See `cargo xtask bench --help`
   fuzz TARGET [ARGS]
                 Fuzz a target of tools/fuzz for five minutes, guided by coverage. ARGS go to libFuzzer
@@ -54,6 +58,8 @@ fn main() -> ExitCode {
         ["python", "test", ref rest @ ..] => {
             setup().and_then(|()| build()).and_then(|()| dist::test_python(rest))
         }
+        ["next-release"] => build().and_then(|()| next_release::build(false)),
+        ["next-release", "--quick"] => next_release::build(true),
         ["setup"] => setup(),
         ["lint"] => lint(),
         ["advisories"] => deny(&["advisories"]),
@@ -245,7 +251,15 @@ fn succeeds(program: &str, arguments: &[&str]) -> bool {
 fn run(program: &str, arguments: &[&str]) -> TaskResult {
     let line = format!("{program} {}", arguments.join(" "));
     eprintln!("$ {line}");
-    match Command::new(program).args(arguments).status() {
+    let mut command = Command::new(program);
+    // Cargo sets these for the program that it runs. Some build scripts watch them, and would run again.
+    let is_from_cargo = |name: &str| {
+        name == "OUT_DIR" || name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_")
+    };
+    for (name, _) in env::vars_os().filter(|(name, _)| is_from_cargo(&name.to_string_lossy())) {
+        command.env_remove(name);
+    }
+    match command.args(arguments).status() {
         Ok(status) if status.success() => Ok(()),
         Ok(status) => Err(format!("`{line}` failed: {status}")),
         Err(error) => Err(format!("`{line}` could not be started: {error}")),

@@ -5,6 +5,7 @@
 
 mod cluster;
 mod gateway;
+mod machines;
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, Worker, check_workers};
 pub use gateway::{Gateway, TOKEN};
+pub use machines::Machines;
 use parking_lot::Mutex;
 use rustix::process::Pid;
 pub use rustix::process::Signal;

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::machines::Machines;
+use crate::common::Machines;
 use crate::{contents, flip};
 
 /// Within the first record, which follows a watermark and a header of 16 bytes each.

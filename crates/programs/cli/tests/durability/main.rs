@@ -4,7 +4,6 @@
 mod common;
 
 mod logs;
-mod machines;
 mod ownership;
 mod recovery;
 mod restarts;

@@ -8,9 +8,8 @@ use std::thread;
 
 use serde_json::{Value, json};
 
-use crate::common::{Cluster, Outcome, Running, Signal, command, duckdb, eventually, tidewater};
+use crate::common::{Cluster, Machines, Outcome, Running, Signal, command, duckdb, eventually, tidewater};
 use crate::logs::IN_FIRST_RECORD;
-use crate::machines::Machines;
 use crate::{contents, flip};
 
 const WARNING: &str = "cannot survive the loss of one machine";

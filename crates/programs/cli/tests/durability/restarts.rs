@@ -1,10 +1,10 @@
 //! Restarts while only a bare majority is up, with an intact disk and with an old one.
 
 use std::fs;
+
+use crate::common::Machines;
 use std::path::Path;
 use std::process::Command;
-
-use crate::machines::Machines;
 
 fn check_restarts_in_a_bare_majority(labels: &[&str]) {
     let mut machines = Machines::start(labels);

@@ -8,7 +8,7 @@ use std::process::Command;
 
 use tempfile::TempDir;
 
-use crate::common::{Outcome, Running, Signal, command, eventually, own_network, scratch, signal, tidewater};
+use super::{BINARY, Outcome, Running, Signal, eventually, own_network, scratch, signal, tidewater};
 
 /// Delays the writes of the thread named `log`, other than those of the watermark at offset 0.
 const SLOW_LOG: &str = r#"
@@ -29,6 +29,8 @@ pub struct Machines {
     processes: Vec<Option<Running>>,
     pub addresses: Vec<String>,
     labels: Vec<String>,
+    binaries: Vec<String>,
+    memory_cap: &'static str,
     root: TempDir,
     /// Holds each machine's runtime folder, in tmpfs.
     memory: TempDir,
@@ -37,11 +39,17 @@ pub struct Machines {
 impl Machines {
     /// Starts one worker for each failure domain listed, and waits until all are up.
     pub fn start(labels: &[&str]) -> Self {
+        Self::with_memory(labels, "64MiB")
+    }
+
+    pub fn with_memory(labels: &[&str], memory_cap: &'static str) -> Self {
         let network = own_network();
         let mut machines = Self {
             processes: labels.iter().map(|_| None).collect(),
             addresses: (1..=labels.len()).map(|host| format!("{network}{host}:7440")).collect(),
             labels: labels.iter().map(|label| label.to_string()).collect(),
+            binaries: vec![BINARY.into(); labels.len()],
+            memory_cap,
             root: scratch(),
             memory: tempfile::tempdir_in(tidewater_data_folder::DEFAULT_RUNTIME_DIR).unwrap(),
         };
@@ -70,12 +78,18 @@ impl Machines {
     }
 
     fn node(&self, worker: usize, peers: &[String]) -> Command {
-        let mut node = command(&["node", "--memory", "64MiB", "--cores", "1"]);
+        let mut node = Command::new(&self.binaries[worker]);
+        node.args(["node", "--memory", self.memory_cap, "--cores", "1"]);
         node.args(["--listen", &self.addresses[worker], "--failure-domain", &self.labels[worker]]);
         node.args(["--health", &self.health_address(worker)]);
         node.arg("--data").arg(self.data(worker)).arg("--runtime-dir").arg(self.runtime_dir(worker));
         node.args(peers.iter().flat_map(|peer| ["--peers", peer]));
         node
+    }
+
+    /// Chooses the program that a worker runs from its next start.
+    pub fn install(&mut self, worker: usize, binary: &str) {
+        self.binaries[worker] = binary.into();
     }
 
     pub fn restart(&mut self, worker: usize) {
