@@ -229,3 +229,17 @@ async fn read_exactly<const BYTES: usize>(
     }
     Ok(bytes)
 }
+
+#[test]
+fn the_formats_match_the_golden_files() {
+    tidewater_golden::check("handshake", |formats| {
+        let from = PeerIdentity { cluster: ClusterId(1), worker: WorkerId(2) };
+        for service in Service::ALL {
+            let mut hello = Hello { service, from, to: WorkerId(3) }.encode();
+            // The range of versions moves with each release.
+            hello[MAGIC.len()..PREFACE_BYTES - 1].fill(0);
+            formats.add_bytes(&format!("hello-{service:?}"), &hello);
+        }
+        formats.add_bytes("other-kinds", &[SECURED, FORBIDDEN]);
+    });
+}

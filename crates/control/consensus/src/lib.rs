@@ -368,3 +368,14 @@ impl Consensus {
         }
     }
 }
+
+#[test]
+fn the_formats_match_the_golden_files() {
+    tidewater_golden::check("consensus", |formats| {
+        formats.add::<(ConsensusMessage, Vec<usize>)>("message");
+        formats.add::<LogWrite>("log-record");
+        formats.add::<Membership>("snapshot");
+        formats.add::<membership::MembershipChange>("entry");
+        formats.add::<Vec<(WorkerId, epoch::RecoveryEpoch)>>("crash-vector");
+    });
+}

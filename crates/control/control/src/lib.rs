@@ -19,6 +19,8 @@ mod context;
 mod crash;
 mod event;
 mod fingerprint;
+#[cfg(test)]
+mod golden;
 mod history;
 mod leader;
 mod message;

@@ -49,3 +49,15 @@ pub use table::{DeferredChecks, FileStatistics, InputTable, build_input};
 pub use text::parse_value;
 pub use tidewater_fileio::{FileOpener, PruningFn, ReadAt, RowFilter, ScanOutput};
 pub use tidewater_parquet::{ResultWriter, WRITER_BYTES_PER_COLUMN, cast_to_schema, max_value_len};
+
+#[test]
+fn the_formats_match_the_golden_files() {
+    tidewater_golden::check("datasource", |formats| {
+        formats.add::<deletes::RowDeletes>("deletes");
+        formats.add::<stored_list::SplitEntry>("stored-split");
+        formats.add_bytes(
+            "partition-values",
+            &partition_columns::encode_partition_values(&[("a", Some("1".into())), ("b", None)]),
+        );
+    });
+}

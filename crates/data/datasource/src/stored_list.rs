@@ -8,7 +8,7 @@ use tidewater_types::format;
 use tidewater_types::{ByteCount, FileList, InputFile, InputFormat, InputSplits, JobInput, StoredList};
 
 /// One split: its files, and the slice of each.
-type SplitEntry = (FileList, Vec<Range<u64>>);
+pub(crate) type SplitEntry = (FileList, Vec<Range<u64>>);
 
 const READ_BYTES: usize = 128 << 10;
 

@@ -148,3 +148,11 @@ pub fn is_exported_file_name(name: &str) -> bool {
     let is_id = |text: &str| text.parse::<FileId>().is_ok_and(|id| id.to_string() == text);
     stem.and_then(|stem| stem.split_once('-')).is_some_and(|(index, id)| is_index(index) && is_id(id))
 }
+
+#[test]
+fn the_formats_match_the_golden_files() {
+    tidewater_golden::check("export", |formats| {
+        formats.add::<ExportTask>("task");
+        formats.add::<ExportOutcome>("outcome");
+    });
+}

@@ -42,3 +42,14 @@ pub use redirect::RedirectLog;
 pub use service::ShuffleService;
 pub use stats::MapOutputStats;
 pub use store::{RunStore, StoredRun};
+
+#[test]
+fn the_formats_match_the_golden_files() {
+    tidewater_golden::check("shuffle", |formats| {
+        // Only probes cross between builds. The other requests are free to change, as long as this one keeps its place.
+        formats.add_value(
+            "probe",
+            &protocol::ShuffleRequest::Probe { upload_bytes: 1000, download_bytes: 2000 },
+        );
+    });
+}

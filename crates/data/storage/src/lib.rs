@@ -27,3 +27,12 @@ pub use local::{LocalReplica, ReplicaReader};
 pub use offline::{ReplicaName, list_replicas};
 pub use store::{ReplicaStore, ReplicaStoreConfig};
 pub use writer::ReplicatedWriter;
+
+#[test]
+fn the_formats_match_the_golden_files() {
+    tidewater_golden::check("storage", |formats| {
+        formats.add::<transfer::StoreRequest>("request");
+        formats.add::<transfer::Section>("section");
+        formats.add::<transfer::StoreResponse<ReplicaMeta>>("response");
+    });
+}

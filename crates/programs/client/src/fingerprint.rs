@@ -108,3 +108,25 @@ pub(crate) fn is_known_empty(path: &str) -> bool {
         Err(_) => false,
     }
 }
+
+#[test]
+fn the_formats_match_the_golden_files() {
+    tidewater_golden::check("fingerprints", |formats| {
+        let location = tidewater_types::FileLocation::Path { path: "/scans/1".into(), modified_ns: 5 };
+        let listed = digest_files(&[InputFile::new(location, tidewater_types::ByteCount(9))]);
+        let input = combine_inputs(
+            [InputFingerprint::Files { listed, read: 1 }, InputFingerprint::Table(Default::default())]
+                .into_iter(),
+        );
+        let options = JobOptions {
+            destination: tidewater_types::OutputDestination {
+                table: Some("totals".into()),
+                replicas: 3,
+                mode: Default::default(),
+            },
+            overrides: PlanOverrides { fan_in: Some(4), ..PlanOverrides::default() },
+        };
+        let request = fingerprint("SELECT 1", &["/scans"], input, &options);
+        formats.add_value("request", &(request, request_digests(request)));
+    });
+}

@@ -11,3 +11,10 @@ mod overhead;
 pub use aggregation::{AggregationPlan, DistinctRoute, ExchangeKind, ExchangeSpec};
 pub use job::PhysicalPlan;
 pub use overhead::{QueryOverhead, key_vector_bytes, refusal};
+
+#[test]
+fn the_formats_match_the_golden_files() {
+    tidewater_golden::check("physical-plan", |formats| {
+        formats.add::<PhysicalPlan>("plan");
+    });
+}

@@ -1,0 +1,58 @@
+//! Starts a worker on the data folder that each format version's release wrote, and reads what it holds.
+
+use std::fs;
+use std::path::Path;
+
+use tidewater_types::format::{FormatVersion, VersionRange};
+
+use crate::common::{Machines, eventually, in_repository};
+use crate::copy_folder;
+
+const SAVE: [&str; 6] = [
+    "run",
+    "SELECT n % 2 AS odd, sum(n) AS total FROM numbers GROUP BY odd",
+    "--save",
+    "totals",
+    "--request-id",
+    "golden",
+];
+
+/// Saves the folder of a cluster of one worker that has an uploaded table, a saved one, and a job's report.
+fn write_folder(golden: &Path) {
+    let mut machines = Machines::start(&["a"]);
+    machines.put("numbers", 100);
+    machines.run(&SAVE).succeeded();
+    machines.stop(0).succeeded();
+    let _ = fs::remove_dir_all(golden);
+    fs::create_dir_all(golden.parent().unwrap()).unwrap();
+    copy_folder(&machines.data(0), golden);
+    fs::remove_file(golden.join("log/ballast")).unwrap();
+}
+
+#[test]
+fn the_golden_data_folders_are_read() {
+    let golden = |version| in_repository(&format!("tools/golden/v{version}/data-folder"));
+    if std::env::var_os("UPDATE_GOLDEN").is_some() {
+        write_folder(&golden(FormatVersion::NEWEST));
+    }
+    eprintln!("A failure here means that a format has changed. See docs/formats.md.");
+    for version in VersionRange::CURRENT.iter() {
+        let mut machines = Machines::start(&["a"]);
+        machines.kill(0);
+        fs::remove_dir_all(machines.data(0)).unwrap();
+        copy_folder(&golden(version), &machines.data(0));
+        machines.restart(0);
+        eventually("the worker to announce its new address", || {
+            let status = machines.run(&["cluster", "status", "--json"]).json();
+            (status["workers"][0]["address"] == machines.addresses[0]).then_some(())
+        });
+
+        machines.check_rows("numbers", 100);
+        let totals = machines.run(&["run", "SELECT * FROM totals ORDER BY odd", "--format", "csv"]);
+        assert_eq!(totals.succeeded().stdout, "odd,total\n0,2550\n1,2500\n");
+        // A retry is recognized, and gets the report of the job that the other release ran.
+        let saved = machines.run(&["table", "list", "--json"]).json();
+        machines.run(&SAVE).succeeded();
+        assert_eq!(machines.run(&["table", "list", "--json"]).json(), saved);
+    }
+}
