@@ -4,6 +4,11 @@
 //! holds the lowest row number that has reached it, and an empty slot is higher than any. So a row takes the
 //! minimum of its slot and itself, and compares itself with that row: a new row finds itself, and a duplicate
 //! finds the first of its kind. Only a collision takes a branch, and probes the next slot.
+//!
+//! A *sparse* vector, such as a flag for rare NULLs or the strings that a dictionary missed, is zero in nearly all
+//! rows. The other rows are classified separately, so that the vector costs time only for them.
+
+use std::ops::Range;
 
 use arrow::array::BinaryArray;
 use wide::i16x16;
@@ -15,6 +20,8 @@ const MAX_SLOTS: usize = 1 << 16;
 const MAX_ROWS: usize = MAX_SLOTS / 2;
 const SLOTS_PER_ROW: usize = 4;
 const EMPTY: u16 = u16::MAX;
+/// A vector is sparse if at most this fraction of its rows is not zero.
+const SPARSE_DIVISOR: usize = 32;
 
 /// A batch's rows, divided into classes of equal ones.
 #[derive(Default)]
@@ -52,80 +59,97 @@ impl DuplicateFinder {
     /// here.
     pub fn set_values(&mut self, values: &[ColumnVector], rows: usize) {
         assert!(rows <= MAX_ROWS, "a batch of {rows} rows is too large to count");
-        let Varying { vectors, words, strings } = Varying::of(values);
-        let word = if words.len() == 1 && strings.is_empty() {
-            vectors[0].clone()
+        let vectors = Vectors::of(values, rows);
+        let word = if vectors.is_one_word() && vectors.rare_rows.is_empty() {
+            vectors.dense[0].clone()
         } else {
-            hash_vectors(&vectors, rows, self.seed, &mut self.hashes);
+            hash_vectors(&vectors.dense, rows, self.seed, &mut self.hashes);
             let hashes = &self.hashes[..rows];
-            let are_equal =
-                |one, other| have_same_words(&words, one, other) && have_same_strings(&strings, one, other);
-            self.table.classify(rows, |row| hashes[row], are_equal);
-            self.table.found.first_of.iter().map(|&first| i64::from(first)).collect()
+            let found =
+                self.table.classify(&vectors, |row| hashes[row], |one, other| vectors.have_same_dense(one, other));
+            found.first_of.iter().map(|&first| i64::from(first)).collect()
         };
         // The hash of a single word is a bijection.
         hash_vectors(&[word], rows, !self.seed, &mut self.values);
     }
 
     pub fn find(&mut self, key: &[ColumnVector]) -> &Duplicates {
-        let Varying { vectors, words, strings } = Varying::of(key);
         let values = &self.values[..];
         let rows = values.len();
-        if let (&[keys], []) = (&words[..], &strings[..]) {
-            let keys = &keys[..rows];
+        let vectors = Vectors::of(key, rows);
+        if vectors.is_one_word() {
+            let keys = &vectors.words[0][..rows];
             let multiplier = self.multiplier;
             let hash =
                 move |row: usize| values[row].wrapping_add((keys[row] as u64).wrapping_mul(multiplier));
             let are_equal =
                 move |one: usize, other: usize| values[one] == values[other] && keys[one] == keys[other];
-            return self.table.classify(rows, hash, are_equal);
+            self.table.classify(&vectors, hash, are_equal);
+        } else {
+            hash_vectors(&vectors.dense, rows, self.seed, &mut self.hashes);
+            self.hashes.iter_mut().zip(values).for_each(|(hash, &value)| *hash = hash.wrapping_add(value));
+            let hashes = &self.hashes[..rows];
+            // If two keys are equal then so are their hashes, so these sums are equal only if the values are too.
+            let are_equal =
+                |one: usize, other: usize| hashes[one] == hashes[other] && vectors.have_same_dense(one, other);
+            self.table.classify(&vectors, |row| hashes[row], are_equal);
         }
-        hash_vectors(&vectors, rows, self.seed, &mut self.hashes);
-        self.hashes.iter_mut().zip(values).for_each(|(hash, &value)| *hash = hash.wrapping_add(value));
-        let hashes = &self.hashes[..rows];
-        // If two keys are equal then so are their hashes, so these sums are equal only if the values are too.
-        let are_equal = |one: usize, other: usize| {
-            hashes[one] == hashes[other]
-                && have_same_words(&words, one, other)
-                && have_same_strings(&strings, one, other)
-        };
-        self.table.classify(rows, |row| hashes[row], are_equal)
+        let found = &mut self.table.found;
+        list_firsts(&found.first_of, &mut found.firsts);
+        found
     }
 }
 
-/// The vectors that are not constant, as one list and also split into words and strings.
+/// The vectors of a key or a value that are not constant.
 #[derive(Default)]
-struct Varying<'a> {
-    vectors: Vec<ColumnVector>,
+struct Vectors<'a> {
+    rows: usize,
+    /// Those that are not sparse, as one list and also split into words and strings.
+    dense: Vec<ColumnVector>,
     words: Vec<&'a [i64]>,
     strings: Vec<&'a BinaryArray>,
+    sparse: Vec<&'a ColumnVector>,
+    /// The rows in which any sparse vector is not zero, in ascending order.
+    rare_rows: Vec<u32>,
 }
 
-impl<'a> Varying<'a> {
-    fn of(vectors: &'a [ColumnVector]) -> Self {
-        let mut varying = Self::default();
-        for vector in vectors {
-            match vector {
-                ColumnVector::Constant(_) => continue,
-                ColumnVector::Words(words) => varying.words.push(words),
-                ColumnVector::Bytes(strings) => varying.strings.push(strings),
+impl<'a> Vectors<'a> {
+    fn of(all: &'a [ColumnVector], rows: usize) -> Self {
+        let mut vectors = Self { rows, ..Self::default() };
+        for vector in all.iter().filter(|vector| !matches!(vector, ColumnVector::Constant(_))) {
+            if let Some(rare_rows) = vector.nonzero_rows(rows / SPARSE_DIVISOR) {
+                vectors.sparse.push(vector);
+                vectors.rare_rows.extend(rare_rows);
+                continue;
             }
-            varying.vectors.push(vector.clone());
+            match vector {
+                ColumnVector::Bytes(strings) => vectors.strings.push(strings),
+                ColumnVector::Words(words) => vectors.words.push(words),
+                ColumnVector::Constant(_) => unreachable!("constants were left out"),
+            }
+            vectors.dense.push(vector.clone());
         }
-        varying
+        vectors.rare_rows.sort_unstable();
+        vectors.rare_rows.dedup();
+        vectors
     }
-}
 
-#[inline(always)]
-fn have_same_words(vectors: &[&[i64]], one: usize, other: usize) -> bool {
-    vectors.iter().all(|words| words[one] == words[other])
-}
+    fn is_one_word(&self) -> bool {
+        self.words.len() == 1 && self.strings.is_empty()
+    }
 
-#[inline(always)]
-fn have_same_strings(vectors: &[&BinaryArray], one: usize, other: usize) -> bool {
-    // If a dictionary has missed only a few strings, most are empty, and `==` would call `memcmp` even for those.
-    let are_equal = |a: &[u8], b: &[u8]| a.len() == b.len() && (a.is_empty() || a == b);
-    vectors.iter().all(|strings| are_equal(strings.value(one), strings.value(other)))
+    #[inline(always)]
+    fn have_same_dense(&self, one: usize, other: usize) -> bool {
+        // `==` would call `memcmp` even for empty strings.
+        let are_equal = |a: &[u8], b: &[u8]| a.len() == b.len() && (a.is_empty() || a == b);
+        self.words.iter().all(|words| words[one] == words[other])
+            && self.strings.iter().all(|strings| are_equal(strings.value(one), strings.value(other)))
+    }
+
+    fn have_same_sparse(&self, one: usize, other: usize) -> bool {
+        let cell = |vector: &'a ColumnVector, row| (vector.word(row), vector.string(row));
+        self.sparse.iter().all(|vector| cell(vector, one) == cell(vector, other))
+    }
 }
 
 /// A hash table of row numbers, probed linearly.
@@ -135,30 +159,48 @@ struct FirstRows {
 }
 
 impl FirstRows {
+    /// Finds each row's first. `hash` and `are_equal` need to consider only the dense vectors.
     #[inline(always)]
     fn classify(
         &mut self,
-        rows: usize,
+        vectors: &Vectors,
         hash: impl Fn(usize) -> u64,
         are_equal: impl Fn(usize, usize) -> bool,
     ) -> &Duplicates {
+        let rare_rows = || vectors.rare_rows.iter().map(|&row| row as usize);
+        let starts = [0].into_iter().chain(rare_rows().map(|row| row + 1));
+        let usual = starts.zip(rare_rows().chain([vectors.rows])).map(|(start, end)| start..end);
+        self.found.first_of.resize(vectors.rows, 0);
+        self.classify_among(vectors.rows, usual, &hash, &are_equal);
+        let are_equal = |one, other| are_equal(one, other) && vectors.have_same_sparse(one, other);
+        self.classify_among(rare_rows().len(), rare_rows().map(|row| row..row + 1), &hash, are_equal);
+        &self.found
+    }
+
+    /// `ranges` must be in ascending order, and hold at most `rows` rows.
+    #[inline(always)]
+    fn classify_among(
+        &mut self,
+        rows: usize,
+        ranges: impl Iterator<Item = Range<usize>>,
+        hash: impl Fn(usize) -> u64,
+        are_equal: impl Fn(usize, usize) -> bool,
+    ) {
         let used_slots = (rows * SLOTS_PER_ROW).next_power_of_two().clamp(2, MAX_SLOTS);
         let shift = u64::BITS - used_slots.ilog2();
         let slots = &mut *self.slots;
         slots[..used_slots].fill(EMPTY);
-        self.found.first_of.resize(rows, 0);
-        let first_of = &mut self.found.first_of[..rows];
-        for (row, first_of) in first_of.iter_mut().enumerate() {
-            let mut at = (hash(row) >> shift) as u16;
-            let mut first = claim(&mut slots[usize::from(at)], row);
-            while !are_equal(row, first) {
-                at = at.wrapping_add(1) & (used_slots - 1) as u16;
-                first = claim(&mut slots[usize::from(at)], row);
+        for range in ranges {
+            for (row, first_of) in range.clone().zip(&mut self.found.first_of[range]) {
+                let mut at = (hash(row) >> shift) as u16;
+                let mut first = claim(&mut slots[usize::from(at)], row);
+                while !are_equal(row, first) {
+                    at = at.wrapping_add(1) & (used_slots - 1) as u16;
+                    first = claim(&mut slots[usize::from(at)], row);
+                }
+                *first_of = first as u16;
             }
-            *first_of = first as u16;
         }
-        list_firsts(first_of, &mut self.found.firsts);
-        &self.found
     }
 }
 
@@ -217,9 +259,14 @@ mod tests {
         #[test]
         fn every_row_finds_the_first_that_is_equal_to_it(
             numbers in prop::collection::vec([0..3u16, 0..2u16, 0..9u16, 0..2u16, 0..200u16], 1..3000),
+            sparse in any::<[bool; 5]>(),
             kinds in [0..6u8, 0..6u8, 0..6u8, 0..6u8, 0..6u8],
             key_vectors in 0..5usize,
         ) {
+            let mut numbers = numbers;
+            for (row, numbers) in numbers.iter_mut().enumerate() {
+                (0..5).filter(|&at| sparse[at] && row % (40 + at / 3) > 0).for_each(|at| numbers[at] = 0);
+            }
             let vectors: Vec<_> = (0..5).map(|at| vector(kinds[at], numbers.iter().map(|row| row[at]))).collect();
             let record = |row: usize| Vec::from_iter((0..5).map(|at| (kinds[at] > 0).then_some(numbers[row][at])));
             let mut finder = DuplicateFinder::new();

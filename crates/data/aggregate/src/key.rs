@@ -16,6 +16,7 @@ use arrow::datatypes::{Field, Int32Type};
 use bytes::Bytes;
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
+use tidewater_record::rows_where;
 use tidewater_types::Failure;
 
 use crate::ordinal::{self, StorageClass};
@@ -286,18 +287,20 @@ impl KeyCodec {
         }
 
         let mut first = if template.is_short() { words.remove(0) } else { Vec::new() };
-        let mut has_literals = false;
-        for row in (0..rows).filter(|&row| mismatches[row] != 0) {
+        let mut literal_rows = Vec::new();
+        let missed = rows_where(&mismatches, rows, |mismatch| mismatch != 0).expect("at most every row");
+        for row in missed.into_iter().map(|row| row as usize) {
             let is_null = nulls.is_some_and(|nulls| nulls.is_null(row));
             let code = if is_null { NULL } else { self.code_of(string(row)) };
-            has_literals |= code == LITERAL;
+            literal_rows.extend((code == LITERAL).then_some(row));
             first.resize(rows, 0);
             first[row] = !code;
             words.iter_mut().for_each(|words| words[row] = 0);
         }
-        let literal = |row: usize| if first[row] == !LITERAL { string(row) } else { &[] };
-        let literals =
-            if has_literals { ColumnVector::strings((0..rows).map(literal)) } else { ColumnVector::ZERO };
+        let literals = match literal_rows.is_empty() {
+            true => ColumnVector::ZERO,
+            false => ColumnVector::sparse_strings(rows, literal_rows.into_iter().map(|row| (row, string(row)))),
+        };
         vectors.push(if first.is_empty() { ColumnVector::ZERO } else { ColumnVector::Words(first.into()) });
         vectors.push(literals);
         vectors.extend(words.into_iter().map(|words| ColumnVector::Words(words.into())));
@@ -361,18 +364,21 @@ fn with_literals<'a>(
 ) -> [ColumnVector; 2] {
     let rows = codes.len();
     let vector = fill_nulls(codes.into(), nulls, NULL);
-    let codes = vector.words(rows);
-    if !codes.contains(&LITERAL) {
+    let literals = rows_where(&vector.words(rows), rows, |code| code == LITERAL).expect("at most every row");
+    if literals.is_empty() {
         return [vector, ColumnVector::ZERO];
     }
-    let literals = codes.iter().enumerate().filter(|(_, code)| **code == LITERAL);
-    [vector, ColumnVector::sparse_strings(rows, literals.map(|(row, _)| (row, string(row))))]
+    let literals = literals.into_iter().map(|row| (row as usize, string(row as usize)));
+    [vector, ColumnVector::sparse_strings(rows, literals)]
 }
 
 pub fn fill_nulls(words: ScalarBuffer<i64>, nulls: Option<&NullBuffer>, filler: i64) -> ColumnVector {
     let Some(nulls) = nulls else { return ColumnVector::Words(words) };
     let mut words = Vec::from(words);
     for (words, valid) in words.chunks_mut(64).zip(nulls.inner().bit_chunks().iter_padded()) {
+        if valid == u64::MAX {
+            continue;
+        }
         // This loop has no branch, so the compiler vectorizes it.
         for (row, word) in words.iter_mut().enumerate() {
             let keep = (valid >> row & 1).wrapping_neg() as i64;

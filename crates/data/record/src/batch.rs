@@ -63,6 +63,15 @@ impl ColumnVector {
         if let Self::Bytes(strings) = self { Some(strings) } else { None }
     }
 
+    /// One row of a vector of words. It is zero in a vector of strings.
+    pub fn word(&self, row: usize) -> i64 {
+        match self {
+            Self::Constant(word) => *word,
+            Self::Words(words) => words[row],
+            Self::Bytes(_) => 0,
+        }
+    }
+
     /// One row of a vector of strings.
     #[inline]
     pub fn string(&self, row: usize) -> &[u8] {
@@ -109,6 +118,16 @@ impl ColumnVector {
         Some(rows)
     }
 
+    /// Returns the rows that are neither zero nor empty, in ascending order. It may return `None` if they seem to
+    /// be many, and always does if there are more than `max`.
+    pub fn nonzero_rows(&self, max: usize) -> Option<Vec<u32>> {
+        match self {
+            Self::Constant(word) => (*word == 0).then(Vec::new),
+            Self::Words(words) => rows_where(words, max, |word| word != 0),
+            Self::Bytes(_) => Self::rows_with_strings(std::slice::from_ref(self), max),
+        }
+    }
+
     /// The total length of its strings.
     pub fn string_bytes(&self) -> usize {
         match self {
@@ -128,7 +147,10 @@ impl ColumnVector {
     pub fn take(&self, rows: &[u32]) -> Self {
         match self {
             Self::Constant(word) => Self::Constant(*word),
-            Self::Words(words) => rows.iter().map(|&row| words[row as usize]).collect(),
+            Self::Words(words) => {
+                let words = &words[..];
+                rows.iter().map(move |&row| words[row as usize]).collect()
+            }
             // If a dictionary has missed only a few strings, searching for those is faster than visiting every row.
             Self::Bytes(_)
                 if self.string_bytes() < rows.len()
@@ -159,6 +181,26 @@ impl ColumnVector {
         offsets.resize(rows + 1, i32::try_from(bytes.len()).expect("a batch's strings are short"));
         Self::Bytes(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), None))
     }
+}
+
+/// Returns the positions of the values that match, or `None` if there are more than `max`. It is quick where there
+/// are few, because it tests a block of values at a time.
+#[inline(always)]
+pub fn rows_where<T: Copy>(values: &[T], max: usize, matches: impl Fn(T) -> bool) -> Option<Vec<u32>> {
+    const BLOCK: usize = 32;
+    let mut rows = Vec::new();
+    for (first, block) in (0..).step_by(BLOCK).zip(values.chunks(BLOCK)) {
+        let any = |block: &[T; BLOCK]| block.iter().fold(false, |any, &value| any | matches(value));
+        if block.first_chunk().is_none_or(any) {
+            let flags = (0..).zip(block).fold(0, |flags, (at, &value)| flags | u32::from(matches(value)) << at);
+            if rows.len() + flags.count_ones() as usize > max {
+                return None;
+            }
+            let remaining = std::iter::successors(Some(flags), |flags| Some(flags & flags.wrapping_sub(1)));
+            rows.extend(remaining.take_while(|&flags| flags != 0).map(|flags| first + flags.trailing_zeros()));
+        }
+    }
+    Some(rows)
 }
 
 impl FromIterator<i64> for ColumnVector {

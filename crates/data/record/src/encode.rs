@@ -14,7 +14,7 @@ use tidewater_types::TaskError;
 use crate::chunk::RowChunk;
 use crate::fit::{LayoutFitter, MIN_ROWS_FOR_CLASSES, inlier_bounds};
 use crate::layout::{FieldEncoding, HASH_HALF_BITS, RowLayout, Window, mask};
-use crate::{Codebook, ColumnVector, ColumnarBatch, Preset, RecordKindId, RowBlock};
+use crate::{Codebook, ColumnVector, ColumnarBatch, Preset, RecordKindId, RowBlock, rows_where};
 
 /// A window should not move for this many rows in each bucket, because each move starts a new block in every
 /// bucket.
@@ -171,10 +171,9 @@ impl RowEncoder {
             {
                 scratch.fill(&state.layout, batch, rows.clone(), hashes);
             }
-            for (row, _) in scratch.is_exception.iter().enumerate().filter(|(_, is_exception)| **is_exception)
-            {
-                scratch.lengths[row] = 0;
-                exceptions.push((start + row) as u32);
+            for row in rows_where(&scratch.is_exception, usize::MAX, |is_exception| is_exception).into_iter().flatten() {
+                scratch.lengths[row as usize] = 0;
+                exceptions.push(start as u32 + row);
             }
             state.rows_since_move += rows.len();
             sink(scratch.rows(kind, &state.layout, &hashes[rows.clone()]))?;
@@ -414,6 +413,11 @@ impl Scratch {
             let vector = self.active_vectors[index];
             let (field, at) = layout.body.fields[vector];
             let has_exceptions = match (field, &batch.vectors[vector]) {
+                (_, ColumnVector::Bytes(strings))
+                    if strings.offsets()[rows.start] == strings.offsets()[rows.end] =>
+                {
+                    false
+                }
                 (FieldEncoding::Length(_) | FieldEncoding::ZERO, ColumnVector::Bytes(strings)) => {
                     let ends = &strings.offsets()[rows.start..=rows.end];
                     self.numbers.clear();
@@ -434,7 +438,8 @@ impl Scratch {
             }
         }
         self.chunk.finish(layout, &mut self.lengths);
-        for strings in self.active_vectors.iter().filter_map(|&vector| batch.vectors[vector].as_strings()) {
+        let stored = self.active_vectors.iter().filter(|_| layout.has_strings());
+        for strings in stored.filter_map(|&vector| batch.vectors[vector].as_strings()) {
             let ends = &strings.offsets()[rows.start..];
             for ((length, start), end) in self.lengths.iter_mut().zip(ends).zip(&ends[1..]) {
                 *length += (end - start) as u32;

@@ -36,7 +36,7 @@ mod preset;
 mod scatter;
 mod short_strings;
 
-pub use batch::{BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId};
+pub use batch::{BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId, rows_where};
 pub use block::{CorruptBlock, RowBlock};
 pub use buffer::BucketBuffer;
 pub use decode::RowDecoder;

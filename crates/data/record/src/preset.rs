@@ -119,7 +119,7 @@ impl Preset {
         hash_vectors(vectors, batch.rows, self.seed, hashes);
         for (row, number) in numbers().enumerate() {
             if number <= max
-                && vectors[1..].iter().all(|vector| word(vector, row) == 0 && vector.string(row).is_empty())
+                && vectors[1..].iter().all(|vector| vector.word(row) == 0 && vector.string(row).is_empty())
             {
                 hashes[row] = hash(number);
             }
@@ -184,7 +184,7 @@ impl PresetFields {
                 fields.push(FieldEncoding::ZERO);
                 continue;
             }
-            let words: Vec<_> = picked().map(|(batch, row)| word(&batch.vectors[vector], row)).collect();
+            let words: Vec<_> = picked().map(|(batch, row)| batch.vectors[vector].word(row)).collect();
             let classed = fields.iter().filter(|field| field.class_widths().is_some()).count();
             let uses_classes = uses_classes && classed < MAX_CLASSED_FIELDS && !routing.contains(&vector);
             let mut best = best_frame(&words, uses_classes, dictionary(vector).as_ref());
@@ -226,14 +226,6 @@ fn fit_head_in_word(fields: &mut [FieldEncoding]) {
         if let FieldEncoding::Windowed(FrameOfReference { width, .. }, low_bits) = field {
             *low_bits = width.saturating_sub(share as u8).max(1);
         }
-    }
-}
-
-fn word(vector: &ColumnVector, row: usize) -> i64 {
-    match vector {
-        ColumnVector::Constant(word) => *word,
-        ColumnVector::Words(words) => words[row],
-        ColumnVector::Bytes(_) => 0,
     }
 }
 
@@ -317,7 +309,7 @@ fn windowed(sample: &[ColumnarBatch], vector: usize, words: &[i64]) -> Option<Ca
     let frame = range.frame(WINDOW_SLACK_BITS, false).filter(|frame| frame.width < 64)?;
     let local_width = |batch: &ColumnarBatch| {
         let words: Vec<_> =
-            (0..batch.rows.min(LOCAL_SAMPLE_ROWS)).map(|row| word(&batch.vectors[vector], row)).collect();
+            (0..batch.rows.min(LOCAL_SAMPLE_ROWS)).map(|row| batch.vectors[vector].word(row)).collect();
         let local = fit::ValueRange::of(&words);
         width_of(local.max.abs_diff(local.min) / frame.step)
     };
