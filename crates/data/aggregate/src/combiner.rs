@@ -1,8 +1,8 @@
 //! The combiner: partial hash aggregation in a fixed amount of memory, as in MapReduce's map-side combining.
 //!
-//! Each record kind has a hash table, and the tables share the memory. A table that cannot grow is flushed to the
-//! output, so the output may hold a key many times. How much is combined depends on timing and memory, but the
-//! totals of the output do not.
+//! Each record kind has a hash table, and the tables share the memory. A table that cannot grow evicts all but its
+//! most frequent groups to the output, so the output may hold a key many times. How much is combined depends on
+//! timing and memory, but the totals of the output do not.
 //!
 //! The combiner adapts to its input. A table that removes few records is replaced by a small one, which only
 //! catches hot keys. If that catches none, records bypass the combiner for a while.
@@ -67,12 +67,13 @@ pub struct Combiner {
 struct TableState {
     table: Option<Box<GroupTable>>,
     bytes: usize,
-    /// The records that were added since the table was last empty.
+    /// The records that were added since the table last evicted groups.
     taken: usize,
+    /// The groups that stayed in the table then.
+    kept: usize,
     /// The table stays small until this many more records have arrived.
     small_rows: usize,
     bypass_rows: usize,
-    is_on_huge_pages: bool,
     expected_groups: usize,
 }
 
@@ -171,7 +172,7 @@ impl Combiner {
     ) -> Result<(), TaskError> {
         let at = kind.index();
         if self.kinds[at].small_rows > 0 && self.table(at).groups() >= SMALL_TABLE_GROUPS {
-            self.empty(kind, emit)?;
+            self.evict(kind, emit)?;
         }
         loop {
             let limit = self.memory.saturating_sub(self.held - self.kinds[at].bytes);
@@ -226,19 +227,20 @@ impl Combiner {
         if self.kinds[largest.index()].bytes > 2 * self.kinds[kind.index()].bytes {
             return self.release(largest, emit);
         }
-        self.empty(kind, emit)?;
-        if !std::mem::replace(&mut self.kinds[kind.index()].is_on_huge_pages, true) {
-            self.table(kind.index()).move_to_huge_pages();
-        }
-        Ok(())
+        self.evict(kind, emit)
     }
 
-    /// Flushes a table, and decides from its reduction whether to shrink it or bypass it.
-    fn empty(&mut self, kind: RecordKindId, emit: BatchSink) -> Result<(), TaskError> {
+    /// Makes room in a table, and decides from its reduction whether to shrink it or bypass it.
+    fn evict(&mut self, kind: RecordKindId, emit: BatchSink) -> Result<(), TaskError> {
         let state = &mut self.kinds[kind.index()];
         let table = state.table.as_mut().expect("a table in use");
         let taken = std::mem::take(&mut state.taken);
-        let removed = 1.0 - table.groups() as f64 / taken.max(1) as f64;
+        let kept = std::mem::take(&mut state.kept);
+        if taken == 0 {
+            // The last eviction did not make enough room.
+            return table.drain(|batch| emit(kind, batch));
+        }
+        let removed = 1.0 - (table.groups() - kept) as f64 / taken as f64;
         // Many keys that are each a little common overload no reader, and save too little to be worth a table.
         let has_no_hot_key =
             || table.largest_count().is_some_and(|rows| (rows as f64) < self.hot_share * taken as f64);
@@ -249,20 +251,26 @@ impl Combiner {
             state.small_rows = taken * RETRY_BACKOFF_FACTOR;
             return self.release(kind, emit);
         }
-        table.drain(|batch| emit(kind, batch))
+        // The rows of a kept group would later make its key look hot.
+        if removed < MIN_SMALL_TABLE_REDUCTION && state.small_rows > 0 {
+            return table.drain(|batch| emit(kind, batch));
+        }
+        table.evict(|batch| emit(kind, batch))?;
+        state.kept = table.groups();
+        Ok(())
     }
 
     fn release(&mut self, kind: RecordKindId, emit: BatchSink) -> Result<(), TaskError> {
         self.resized(kind.index(), 0);
         let state = &mut self.kinds[kind.index()];
-        (state.taken, state.is_on_huge_pages) = (0, false);
+        (state.taken, state.kept) = (0, 0);
         state.table.take().map_or(Ok(()), |mut table| table.drain(|batch| emit(kind, batch)))
     }
 
     /// Emits every group. The tables keep their memory for the records that are added next.
     pub fn flush(&mut self, emit: BatchSink) -> Result<(), TaskError> {
         for (at, state) in self.kinds.iter_mut().enumerate() {
-            (state.taken, state.small_rows, state.bypass_rows) = (0, 0, 0);
+            (state.taken, state.kept, state.small_rows, state.bypass_rows) = (0, 0, 0, 0);
             if let Some(hints) = &self.size_hints {
                 hints.0[at].store(state.table.as_ref().map_or(0, |table| table.needed_capacity()), Relaxed);
             }

@@ -131,3 +131,28 @@ fn only_the_final_sum_has_to_fit() {
     assert_eq!(sum(vec![most, most, most, -most, -most]).unwrap()[&None], Some(most));
     assert_eq!(sum(vec![most, 1]).unwrap_err().message, "f(x) overflows: it needs more than 38 digits");
 }
+
+#[test]
+fn a_full_table_keeps_its_frequent_groups_and_loses_no_row() {
+    const ROWS: i64 = 400_000;
+    const FREQUENT_KEYS: i64 = 100;
+    let grouping = grouping(&DataType::Int64, "sum", false);
+    let keys: ArrayRef = Arc::new(Int64Array::from_iter_values(
+        (0..ROWS).map(|row| if row % 2 == 0 { row / 2 % FREQUENT_KEYS } else { -row }),
+    ));
+    let ones: ArrayRef = Arc::new(Int64Array::from(vec![1; ROWS as usize]));
+    let rows = InputEncoder::new(&grouping, usize::MAX).encode(ROWS as usize, &[keys], &[ones]).unwrap();
+    let mut combiner = Combiner::new(&grouping, 256 << 10, 0.01);
+    let mut partials = Vec::new();
+    let mut keep = |_, batch: ColumnarBatch| {
+        let (keys, sums) = grouping.finish(0, &batch).unwrap();
+        let keys = keys[0].as_primitive::<Int64Type>().values().iter().copied();
+        partials.extend(keys.zip(sums[0].as_primitive::<Decimal128Type>().values().iter().copied()));
+        Ok(())
+    };
+    combiner.add(grouping.id(RecordKind::Partials { set: 0 }), &rows.partials(0), &mut keep).unwrap();
+    combiner.flush(&mut keep).unwrap();
+    assert_eq!(partials.iter().map(|(_, sum)| sum).sum::<i128>(), ROWS.into());
+    // The first eviction empties the table, and the dozens that follow keep the frequent keys.
+    assert_eq!(partials.iter().filter(|(key, _)| *key >= 0).count() as i64, 2 * FREQUENT_KEYS);
+}

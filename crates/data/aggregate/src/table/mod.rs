@@ -29,6 +29,9 @@ const MAX_GROUPS: usize = 1 << 24;
 /// Positions in the rows and in the heap are kept in 32 bits.
 const MAX_BYTES: usize = 1 << 31;
 const SLOTS_PER_GROUP: usize = 3;
+/// An eviction keeps at most this fraction of the groups. It judges that from a sample of this many.
+const KEPT_GROUPS_DIVISOR: usize = 3;
+const EVICTION_SAMPLE_GROUPS: usize = 512;
 const INDEX_BYTES_PER_GROUP: usize = SLOTS_PER_GROUP * size_of::<u32>();
 
 /// The vectors of one record kind: `keys` key vectors, and then one state vector for each of `ops`.
@@ -62,6 +65,7 @@ pub struct GroupTable {
     expected_groups: usize,
     /// The most groups that it held when it was drained.
     peak_groups: usize,
+    is_on_huge_pages: bool,
     hashes: Vec<u64>,
     /// The seed is random, so that neither chosen keys nor the records of one range crowd one part of the index.
     /// Groups are numbered in the order of their arrival, so no output depends on the seed.
@@ -80,6 +84,7 @@ impl GroupTable {
             capacity: 0,
             expected_groups,
             peak_groups: 0,
+            is_on_huge_pages: false,
             hashes: Vec::new(),
             seed: random_seed(),
             schema,
@@ -97,8 +102,13 @@ impl GroupTable {
 
     /// The most input rows that any group stands for, if its groups count their rows.
     pub fn largest_count(&self) -> Option<i64> {
+        self.counts()?.max()
+    }
+
+    /// The number of input rows that each group stands for, if its groups count their rows.
+    fn counts(&self) -> Option<impl Iterator<Item = i64>> {
         let at = self.layout.offsets().get(self.schema.keys)?.position()?;
-        self.rows.words().chunks_exact(self.layout.width()).take(self.groups).map(|row| row[at]).max()
+        Some(self.rows.words().chunks_exact(self.layout.width()).take(self.groups).map(move |row| row[at]))
     }
 
     /// The memory that it holds.
@@ -213,12 +223,14 @@ impl GroupTable {
         self.rows.resize(self.capacity * wider.width() * size_of::<i64>());
         self.layout.convert(&wider, self.rows.words_mut(), self.groups);
         self.layout = wider;
+        self.is_on_huge_pages = false;
         self.perfect_hash = PerfectHashCache::default();
     }
 
     fn grow(&mut self, capacity: usize) {
         self.capacity = capacity;
         let row_bytes = capacity * self.layout.width() * size_of::<i64>();
+        self.is_on_huge_pages = self.groups == 0;
         if self.groups == 0 {
             self.rows = PageBuffer::empty();
             self.rows = PageBuffer::huge(row_bytes);
@@ -263,8 +275,60 @@ impl GroupTable {
     }
 
     /// Emits every group, and keeps the memory for reuse.
-    pub fn drain<E>(&mut self, mut emit: impl FnMut(ColumnarBatch) -> Result<(), E>) -> Result<(), E> {
-        let mut first = 0;
+    pub fn drain<E>(&mut self, emit: impl FnMut(ColumnarBatch) -> Result<(), E>) -> Result<(), E> {
+        self.drain_after(0, emit)
+    }
+
+    /// Makes room in a full table by emitting all but its most frequent groups, which are the likeliest to get more
+    /// records. A table that grew on small pages is emptied instead, so that it can move to huge ones without a copy.
+    pub fn evict<E>(&mut self, emit: impl FnMut(ColumnarBatch) -> Result<(), E>) -> Result<(), E> {
+        if std::mem::replace(&mut self.is_on_huge_pages, true) {
+            let kept = self.move_frequent_groups_to_front().unwrap_or(0);
+            return self.drain_after(kept, emit);
+        }
+        self.drain(emit)?;
+        let bytes = self.rows.len();
+        self.rows = PageBuffer::empty();
+        self.rows = PageBuffer::huge(bytes);
+        Ok(())
+    }
+
+    /// Returns how many there are, and leaves the index invalid. A frequent group has at least twice the median's
+    /// rows, so keys that are about equally likely have none. It has no strings, so that the heap can be cleared.
+    fn move_frequent_groups_to_front(&mut self) -> Option<usize> {
+        let mut sample = Vec::from_iter(self.counts()?.step_by(self.groups / EVICTION_SAMPLE_GROUPS + 1));
+        sample.sort_unstable_by_key(|&count| std::cmp::Reverse(count));
+        let median = *sample.get(sample.len() / 2)?;
+        let min_count = median.saturating_mul(2).max(sample[sample.len() / KEPT_GROUPS_DIVISOR] + 1);
+        if sample[0] < min_count {
+            return None;
+        }
+        let count_at = self.layout.offsets()[self.schema.keys].position()?;
+        let strings = self.layout.offsets().iter().filter(|place| matches!(place, RowOffset::String(_)));
+        let strings = Vec::from_iter(strings.filter_map(|place| place.position()));
+        let width = self.layout.width();
+        let words = self.rows.words_mut();
+        let mut kept = 0;
+        for group in 0..self.groups {
+            let (before, rest) = words.split_at_mut(group * width);
+            let row = &mut rest[..width];
+            if row[count_at] >= min_count && strings.iter().all(|&at| row[at] == 0) {
+                if kept < group {
+                    before[kept * width..][..width].swap_with_slice(row);
+                }
+                kept += 1;
+            }
+        }
+        Some(kept)
+    }
+
+    /// Emits every group but the first `kept`, which must have no strings.
+    fn drain_after<E>(
+        &mut self,
+        kept: usize,
+        mut emit: impl FnMut(ColumnarBatch) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut first = kept;
         while first < self.groups {
             let batch = self.batch(first, self.layout.offsets().len());
             first += batch.rows;
@@ -274,15 +338,8 @@ impl GroupTable {
         self.perfect_hash = PerfectHashCache::default();
         self.heap.clear();
         self.peak_groups = self.peak_groups.max(self.groups);
-        self.groups = 0;
+        self.groups = kept;
+        self.rebuild_index();
         Ok(())
-    }
-
-    /// Moves a table that has reached its final size onto huge pages. It must be empty, so nothing is copied.
-    pub fn move_to_huge_pages(&mut self) {
-        assert_eq!(self.groups, 0);
-        let bytes = self.rows.len();
-        self.rows = PageBuffer::empty();
-        self.rows = PageBuffer::huge(bytes);
     }
 }
