@@ -1,7 +1,7 @@
 //! Feeds rows into an aggregation: evaluates their keys and arguments, encodes them, and routes the records.
 
 use arrow::array::RecordBatch;
-use hashbrown::HashSet;
+use arrow::buffer::BooleanBuffer;
 use tidewater_aggregate::{BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, hash_vectors};
 use tidewater_expr::{EvaluatedRows, RowEvaluator};
 use tidewater_physical_plan::{AggregationPlan, DistinctRoute};
@@ -14,8 +14,8 @@ pub struct Mapper<'a> {
     attempt: &'a TaskContext<'a>,
     evaluator: &'a RowEvaluator,
     encoder: InputEncoder<'a>,
-    /// For each DISTINCT column, the hashes of its hot values.
-    hot: Vec<HashSet<u64>>,
+    /// For each DISTINCT column, its hot values, if it has any.
+    hot: Vec<Option<HotValues>>,
     /// The rows to evaluate at a time. A query with many keys and aggregates gets fewer, because each adds column
     /// vectors.
     step_rows: usize,
@@ -27,8 +27,8 @@ impl<'a> Mapper<'a> {
     pub fn new(attempt: &'a TaskContext, evaluator: &'a RowEvaluator) -> Result<Self, TaskError> {
         let AggregationContext { physical, grouping, .. } = attempt.aggregation;
         let hot = |route: &DistinctRoute| match route {
-            DistinctRoute::ByValue { hot } => hot.iter().copied().collect(),
-            DistinctRoute::ByPair => HashSet::new(),
+            DistinctRoute::ByValue { hot } if !hot.is_empty() => Some(HotValues::new(hot)),
+            _ => None,
         };
         let columns = physical.query.keys().len() + physical.query.aggregates().len();
         Ok(Self {
@@ -118,30 +118,60 @@ impl<'a> Mapper<'a> {
         encoded: &EncodedInput,
         rows: ColumnarBatch,
     ) -> [ColumnarBatch; 3] {
-        let (hot, nulls, grouping) =
-            (&self.hot[column], encoded.nulls(column), &self.attempt.aggregation.grouping);
-        let default_class = usize::from(matches!(route, DistinctRoute::ByPair));
-        if hot.is_empty() && nulls.is_none() {
-            let mut classes = std::array::from_fn(|_| ColumnarBatch { rows: 0, vectors: Vec::new() });
-            classes[default_class] = rows;
-            return classes;
+        let AggregationContext { physical, grouping, .. } = self.attempt.aggregation;
+        let is_pair = match (route, &self.hot[column]) {
+            (DistinctRoute::ByPair, _) => BooleanBuffer::new_set(rows.rows),
+            (_, None) => BooleanBuffer::new_unset(rows.rows),
+            (_, Some(hot)) => {
+                let values = grouping.routing_vectors(grouping.id(RecordKind::Rows { column }), &rows);
+                let mut hashes = Vec::new();
+                hash_vectors(values, rows.rows, physical.sample_seed(), &mut hashes);
+                BooleanBuffer::collect_bool(rows.rows, |row| hot.contains(hashes[row]))
+            }
+        };
+        let take = |is_chosen: &BooleanBuffer| match is_chosen.count_set_bits() {
+            0 => ColumnarBatch { rows: 0, vectors: Vec::new() },
+            count if count == rows.rows => rows.clone(),
+            count => {
+                let mut chosen = Vec::with_capacity(count);
+                chosen.extend(is_chosen.set_indices_u32());
+                rows.take(&chosen)
+            }
+        };
+        match encoded.nulls(column).map(|nulls| nulls.inner()) {
+            None => [take(&!&is_pair), take(&is_pair), ColumnarBatch { rows: 0, vectors: Vec::new() }],
+            Some(is_valid) => [take(&(is_valid & &!&is_pair)), take(&(is_valid & &is_pair)), take(&!is_valid)],
         }
-        let mut hashes = Vec::new();
-        if !hot.is_empty() {
-            let values = grouping.routing_vectors(grouping.id(RecordKind::Rows { column }), &rows);
-            hash_vectors(values, rows.rows, self.attempt.aggregation.physical.sample_seed(), &mut hashes);
+    }
+}
+
+/// A blocked Bloom filter of the hot values' fingerprints. Unlike a hash set, it is tested without a branch. About
+/// one other value in 100,000 passes it, the same ones on every worker, and is merely sent as pairs too.
+struct HotValues(Vec<u64>);
+
+impl HotValues {
+    const WORDS_PER_VALUE: usize = 4;
+    /// Each of these positions in a fingerprint starts the six bits that choose one bit of its word.
+    const BIT_CHOICES: [u32; 4] = [16, 22, 28, 34];
+
+    fn new(fingerprints: &[u64]) -> Self {
+        let mut filter = Self(vec![0; fingerprints.len() * Self::WORDS_PER_VALUE]);
+        for &fingerprint in fingerprints {
+            let (word, bits) = filter.locate(fingerprint);
+            filter.0[word] |= bits;
         }
-        let mut classes = [const { Vec::new() }; 3];
-        for row in 0..rows.rows {
-            let is_hot =
-                hashes.get(row).is_some_and(|&hash| hot.contains(&AggregationPlan::fingerprint(hash)));
-            let class = if nulls.is_some_and(|nulls| nulls.is_null(row)) {
-                2
-            } else {
-                default_class.max(is_hot.into())
-            };
-            classes[class].push(row as u32);
-        }
-        classes.map(|class| rows.take(&class))
+        filter
+    }
+
+    #[inline(always)]
+    fn contains(&self, hash: u64) -> bool {
+        let (word, bits) = self.locate(AggregationPlan::fingerprint(hash));
+        self.0[word] & bits == bits
+    }
+
+    #[inline(always)]
+    fn locate(&self, fingerprint: u64) -> (usize, u64) {
+        let word = ((fingerprint >> 32) * self.0.len() as u64) >> 32;
+        (word as usize, Self::BIT_CHOICES.iter().fold(0, |bits, at| bits | 1 << (fingerprint >> at & 63)))
     }
 }
