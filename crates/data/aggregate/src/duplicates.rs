@@ -65,8 +65,11 @@ impl DuplicateFinder {
         } else {
             hash_vectors(&vectors.dense, rows, self.seed, &mut self.hashes);
             let hashes = &self.hashes[..rows];
-            let found =
-                self.table.classify(&vectors, |row| hashes[row], |one, other| vectors.have_same_dense(one, other));
+            let found = self.table.classify(
+                &vectors,
+                |row| hashes[row],
+                |one, other| vectors.have_same_dense(one, other),
+            );
             found.first_of.iter().map(|&first| i64::from(first)).collect()
         };
         // The hash of a single word is a bijection.
@@ -90,8 +93,9 @@ impl DuplicateFinder {
             self.hashes.iter_mut().zip(values).for_each(|(hash, &value)| *hash = hash.wrapping_add(value));
             let hashes = &self.hashes[..rows];
             // If two keys are equal then so are their hashes, so these sums are equal only if the values are too.
-            let are_equal =
-                |one: usize, other: usize| hashes[one] == hashes[other] && vectors.have_same_dense(one, other);
+            let are_equal = |one: usize, other: usize| {
+                hashes[one] == hashes[other] && vectors.have_same_dense(one, other)
+            };
             self.table.classify(&vectors, |row| hashes[row], are_equal);
         }
         let found = &mut self.table.found;

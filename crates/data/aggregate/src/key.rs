@@ -299,7 +299,9 @@ impl KeyCodec {
         }
         let literals = match literal_rows.is_empty() {
             true => ColumnVector::ZERO,
-            false => ColumnVector::sparse_strings(rows, literal_rows.into_iter().map(|row| (row, string(row)))),
+            false => {
+                ColumnVector::sparse_strings(rows, literal_rows.into_iter().map(|row| (row, string(row))))
+            }
         };
         vectors.push(if first.is_empty() { ColumnVector::ZERO } else { ColumnVector::Words(first.into()) });
         vectors.push(literals);

@@ -192,12 +192,15 @@ pub fn rows_where<T: Copy>(values: &[T], max: usize, matches: impl Fn(T) -> bool
     for (first, block) in (0..).step_by(BLOCK).zip(values.chunks(BLOCK)) {
         let any = |block: &[T; BLOCK]| block.iter().fold(false, |any, &value| any | matches(value));
         if block.first_chunk().is_none_or(any) {
-            let flags = (0..).zip(block).fold(0, |flags, (at, &value)| flags | u32::from(matches(value)) << at);
+            let flags =
+                (0..).zip(block).fold(0, |flags, (at, &value)| flags | u32::from(matches(value)) << at);
             if rows.len() + flags.count_ones() as usize > max {
                 return None;
             }
             let remaining = std::iter::successors(Some(flags), |flags| Some(flags & flags.wrapping_sub(1)));
-            rows.extend(remaining.take_while(|&flags| flags != 0).map(|flags| first + flags.trailing_zeros()));
+            rows.extend(
+                remaining.take_while(|&flags| flags != 0).map(|flags| first + flags.trailing_zeros()),
+            );
         }
     }
     Some(rows)

@@ -5,7 +5,7 @@ use arrow::buffer::OffsetBuffer;
 use tidewater_types::TaskError;
 
 use crate::chunk::RowChunk;
-use crate::layout::{FieldEncoding, mask};
+use crate::layout::{FieldEncoding, FrameOfReference, mask};
 use crate::{
     BatchSink, ColumnVector, ColumnarBatch, CorruptBlock, Permutation, RecordKindId, RowBlock, RowLayout,
     copy_string,
@@ -169,8 +169,16 @@ impl RowDecoder {
                 VectorBuilder::Constant(word) => words.resize(self.rows + chunk.rows, *word as u64),
                 _ => return Err(MIXED_VECTOR),
             },
-            FieldEncoding::Fixed(_) | FieldEncoding::Windowed(..) => {
-                append_unclassed(chunk, layout, vector, words)
+            FieldEncoding::Fixed(frame) => append_fixed(chunk, at, frame, words),
+            FieldEncoding::Windowed(frame, low_bits) => {
+                let (window, window_at) = layout.window_of(vector);
+                let mask = mask(window.width.into());
+                let base = frame.early_base().wrapping_add(window.start << low_bits);
+                let word = move |head: u64, low: u64| {
+                    ((head >> window_at & mask) << low_bits | low).wrapping_add(base)
+                };
+                chunk.get(at, low_bits.into(), words, word);
+                frame.scale(&mut words[self.rows..]);
             }
             FieldEncoding::VariableWidth(frame, [a, b, c]) => {
                 chunk.get_classed::<false>([a, b, c, frame.width], frame.early_base(), words, numbers);
@@ -183,16 +191,7 @@ impl RowDecoder {
                 chunk.get_classed::<true>([a, b, c, frame.width], base, words, numbers);
                 dictionary.add_words(numbers, &mut words[self.rows..]);
             }
-            FieldEncoding::Hashed(frame) => {
-                let upper = layout.upper_hash(block.bucket);
-                let permutation = Permutation::new(preset().seed, frame.width);
-                let lower_bits = field.fixed_width();
-                let number =
-                    move |head, lower| permutation.invert(u64::from(upper(head)) << lower_bits | lower);
-                chunk.get(at, lower_bits, words, move |head, lower| {
-                    number(head, lower).wrapping_add(frame.base as u64)
-                });
-            }
+            FieldEncoding::Hashed(frame) => append_hashed(chunk, block, at, frame, words, numbers),
             FieldEncoding::Length(_) => unreachable!("a vector holds words or strings, never both"),
         }
         Ok(())
@@ -260,26 +259,49 @@ impl VectorBuilder {
     }
 }
 
-/// Appends the words of a fixed or windowed field. Unlike a variable-width field, it can be read on its own.
-pub fn append_unclassed(chunk: &RowChunk, layout: &RowLayout, vector: usize, words: &mut Vec<u64>) {
-    let (field, at) = layout.body.fields[vector];
-    let at = layout.body_start + at;
+fn append_fixed(chunk: &RowChunk, at: usize, frame: FrameOfReference, words: &mut Vec<u64>) {
     let filled = words.len();
-    match field {
-        FieldEncoding::Fixed(frame) => {
-            let base = frame.early_base();
-            chunk.get(at, frame.width.into(), words, move |_, number| number.wrapping_add(base));
-            frame.scale(&mut words[filled..]);
+    let base = frame.early_base();
+    chunk.get(at, frame.width.into(), words, move |_, number| number.wrapping_add(base));
+    frame.scale(&mut words[filled..]);
+}
+
+/// Inverts [`Preset::hash`](crate::Preset::hash). `sums` is scratch space.
+fn append_hashed(
+    chunk: &RowChunk,
+    block: &RowBlock,
+    at: usize,
+    frame: FrameOfReference,
+    words: &mut Vec<u64>,
+    sums: &mut Vec<u64>,
+) {
+    let layout = &**block.layout;
+    let preset = layout.preset.as_ref().expect("a layout with such a field has a preset");
+    let routing = &layout.body.fields[preset.routing.clone()];
+    let is_alone = routing.iter().filter(|(field, _)| *field != FieldEncoding::ZERO).count() == 1;
+    let upper = layout.upper_hash(block.bucket);
+    let permutation = Permutation::new(preset.seed, frame.width);
+    let lower_bits = FieldEncoding::Hashed(frame).fixed_width();
+    let base = if is_alone { frame.early_base() } else { 0 };
+    let filled = words.len();
+    chunk.get(at, lower_bits, words, move |head, lower| {
+        permutation.invert(u64::from(upper(head)) << lower_bits | lower).wrapping_add(base)
+    });
+    if !is_alone {
+        let decode = |&(field, at): &(FieldEncoding, usize)| match field {
+            FieldEncoding::Constant(word) => ColumnVector::Constant(word),
+            FieldEncoding::Fixed(frame) => {
+                let mut words = Vec::new();
+                append_fixed(chunk, layout.body_start + at, frame, &mut words);
+                ColumnVector::from_bits(words)
+            }
+            _ => ColumnVector::ZERO,
+        };
+        preset.sum_other_terms(&Vec::from_iter(routing.iter().map(decode)), chunk.rows, sums);
+        let (base, mask) = (frame.early_base(), mask(frame.width.into()));
+        for (word, sum) in words[filled..].iter_mut().zip(&*sums) {
+            *word = (word.wrapping_sub(sum >> (64 - frame.width)) & mask).wrapping_add(base);
         }
-        FieldEncoding::Windowed(frame, low_bits) => {
-            let (window, window_at) = layout.window_of(vector);
-            let mask = mask(window.width.into());
-            let base = frame.early_base().wrapping_add(window.start << low_bits);
-            let word =
-                move |head: u64, low: u64| ((head >> window_at & mask) << low_bits | low).wrapping_add(base);
-            chunk.get(at, low_bits.into(), words, word);
-            frame.scale(&mut words[filled..]);
-        }
-        _ => unreachable!("a field of another kind"),
     }
+    frame.scale(&mut words[filled..]);
 }

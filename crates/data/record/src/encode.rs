@@ -171,7 +171,10 @@ impl RowEncoder {
             {
                 scratch.fill(&state.layout, batch, rows.clone(), hashes);
             }
-            for row in rows_where(&scratch.is_exception, usize::MAX, |is_exception| is_exception).into_iter().flatten() {
+            for row in rows_where(&scratch.is_exception, usize::MAX, |is_exception| is_exception)
+                .into_iter()
+                .flatten()
+            {
                 scratch.lengths[row as usize] = 0;
                 exceptions.push(start as u32 + row);
             }
@@ -470,7 +473,8 @@ impl Scratch {
                 is_exception,
             ),
             FieldEncoding::Hashed(frame) => {
-                let numbers = own.iter().map(|word| word.wrapping_sub(frame.base as u64));
+                let (values, base) = frame.numbers(own, numbers);
+                let numbers = values.iter().map(|value| value.wrapping_sub(base));
                 chunk.put(at, field.fixed_width(), hashes, move |hash| hash >> (64 - frame.width));
                 chunk.put(layout.hash_start(), layout.hash_bits, hashes, |hash| hash >> HASH_HALF_BITS);
                 mark_wider(

@@ -56,7 +56,7 @@ impl ValueRange {
         let steps = self.max.abs_diff(self.min).checked_div(self.step).filter(|&steps| steps > 0)?;
         let width = width_of(steps) + slack;
         if u32::from(width) + self.step.trailing_zeros() >= 64 {
-            return Some(FrameOfReference { base: 0, step: 1, width: 64 });
+            return Some(FrameOfReference::FULL);
         }
         let spare = mask(width.into()) - steps;
         let below = match self.min as u64 / self.step {

@@ -6,27 +6,22 @@
 use tidewater_sys::{prefetch, prefetch_to_l2};
 
 use crate::buffer::{Cursor, RowSource, SpaceRequest};
-use crate::chunk::{RowChunk, TRUNCATED};
-use crate::decode::append_unclassed;
-use crate::layout::{FieldEncoding, HASH_HALF_BITS, RowLayout, mask};
+use crate::chunk::TRUNCATED;
+use crate::layout::{HASH_HALF_BITS, RowLayout, mask};
 use crate::scatter::WRONG_RANGE;
-use crate::{Buckets, ColumnVector, CorruptBlock, RowBlock, hash_vectors};
+use crate::{Buckets, CorruptBlock, RowBlock};
 
-/// After its first word, a row is copied in pieces of this size.
-const PIECE_BYTES: usize = 16;
-/// Moving a row reads this many bytes in addition to its pieces.
+const ANY_WORDS: usize = usize::MAX;
+/// Moving a row reads this many bytes in addition to the words after its first.
 const EXTRA_READ_BYTES: usize = 16;
 const WRITE_AHEAD_BYTES: usize = 128;
 
 pub struct RowForwarder<'a> {
     block: RowBlock<'a>,
-    /// The hash of each row, or `None` if the rows store their hashes.
-    hashes: Option<&'a [u64]>,
     buckets: Buckets,
     transcoder: RowTranscoder<'a>,
-    /// Where the next row starts in the block, and its number.
+    /// Where the next row starts in the block.
     at: usize,
-    row: usize,
     /// The rows that have been moved and not yet counted, and their new bytes.
     moved: (usize, usize),
     /// A copy of the block's last rows, followed by zeros.
@@ -49,7 +44,8 @@ struct RowTranscoder<'a> {
     body_by: [u64; 2],
     /// The bit of the old row at which the new row's second word starts.
     second_word: usize,
-    pieces: usize,
+    /// The most words that a new row has after its first.
+    tail_words: usize,
     /// The bits of a row without its variable-width fields, plus seven to round up to a byte.
     old_bits: usize,
     new_bits: usize,
@@ -69,7 +65,7 @@ impl<'a> RowTranscoder<'a> {
             old_head_bits: old.body_start,
             body_by: [power(new.body_start), power(64 + new.body_start - old.body_start)],
             second_word: 64 + old.body_start - new.body_start,
-            pieces: new.max_row_bytes().saturating_sub(8).div_ceil(PIECE_BYTES),
+            tail_words: new.max_row_bytes().div_ceil(8) - 1,
             old_bits: old.classed_start() + 7,
             new_bits: new.classed_start() + 7,
             classed_bits: [0, 1].map(|byte| new.body.classed_bits.get(byte).unwrap_or(&[0; 256])),
@@ -112,28 +108,26 @@ impl<'a> RowForwarder<'a> {
     /// The windows of `target` must cover those of the block.
     pub fn new(
         block: RowBlock<'a>,
-        hashes: Option<&'a [u64]>,
         target: &'a RowLayout,
         buckets: Buckets,
         padded: &'a mut Vec<u8>,
     ) -> Self {
         let transcoder = RowTranscoder::between(block.layout, target);
-        Self { block, hashes, buckets, transcoder, at: 0, row: 0, moved: (0, 0), padded }
+        Self { block, buckets, transcoder, at: 0, moved: (0, 0), padded }
     }
 
-    /// Moves the rows that can be read whole from `bytes`, which start at the block's next row. `PIECES` is zero
-    /// if the number of pieces is not known at compile time.
+    /// Moves the rows that can be read whole from `bytes`, which start at the block's next row. `WORDS` is
+    /// [`ANY_WORDS`] if the number of words after the first is not known at compile time.
     #[inline(never)]
-    fn move_rows<const PIECES: usize, const HASHED: bool>(
+    fn move_rows<const WORDS: usize>(
         &mut self,
         bytes: &[u8],
         arena: &mut [u8],
         cursors: &mut [Cursor],
     ) -> Result<Option<SpaceRequest>, CorruptBlock> {
         let transcoder = &self.transcoder;
-        let piece_bytes = PIECE_BYTES * if PIECES > 0 { PIECES } else { transcoder.pieces };
+        let tail_bytes = 8 * if WORDS == ANY_WORDS { transcoder.tail_words } else { WORDS };
         let upper_hash = self.block.layout.upper_hash(self.block.bucket);
-        let hashes = self.hashes.map_or(&[][..], |hashes| &hashes[self.row..]);
         let [low, high] = transcoder.classed_bits;
         let (first_byte, first_bit) = (transcoder.second_word / 8 % 16, transcoder.second_word % 8);
         let (all_buckets, first_bucket) = (u64::from(self.buckets.of), u64::from(self.buckets.span.start));
@@ -142,21 +136,21 @@ impl<'a> RowForwarder<'a> {
         let mut at = 0;
         let mut rows = 0;
         let mut new_bytes = 0;
-        while let Some(old) = bytes.get(at..at + piece_bytes + EXTRA_READ_BYTES) {
+        while let Some(old) = bytes.get(at..at + tail_bytes + EXTRA_READ_BYTES) {
             // This block is in the cache since its checksum was verified, and the next one usually follows it.
             prefetch_to_l2(old, block_bytes);
             let classed = usize::from(low[usize::from(old[0])]) + usize::from(high[usize::from(old[1])]);
-            let upper = if HASHED { upper_hash(word(old, 0)).into() } else { hashes[rows] >> HASH_HALF_BITS };
+            let upper = u64::from(upper_hash(word(old, 0)));
             let bucket = ((upper * all_buckets) >> HASH_HALF_BITS).wrapping_sub(first_bucket);
             let cursor = cursors.get_mut(bucket as usize).ok_or(WRONG_RANGE)?;
             let to = cursor.at as usize;
-            if to + 8 + piece_bytes > cursor.limit as usize {
-                need = Some(SpaceRequest { bucket: bucket as usize, bytes: 8 + piece_bytes });
+            if to + 8 + tail_bytes > cursor.limit as usize {
+                need = Some(SpaceRequest { bucket: bucket as usize, bytes: 8 + tail_bytes });
                 break;
             }
             let length = (transcoder.new_bits + classed) / 8;
             cursor.at += length as u32;
-            let new = &mut arena[to..to + 8 + piece_bytes];
+            let new = &mut arena[to..to + 8 + tail_bytes];
             prefetch(new, WRITE_AHEAD_BYTES);
             new[..8].copy_from_slice(&transcoder.first_word(old, upper).to_le_bytes());
             for (index, new) in new[8..].as_chunks_mut::<8>().0.iter_mut().enumerate() {
@@ -169,7 +163,6 @@ impl<'a> RowForwarder<'a> {
             new_bytes += length;
         }
         self.at += at;
-        self.row += rows;
         self.moved = (self.moved.0 + rows, self.moved.1 + new_bytes);
         Ok(need)
     }
@@ -181,12 +174,13 @@ impl RowSource for RowForwarder<'_> {
         arena: &mut [u8],
         cursors: &mut [Cursor],
     ) -> Result<Option<SpaceRequest>, CorruptBlock> {
-        let move_rows = match (self.transcoder.pieces, self.hashes.is_none()) {
-            (1, true) => Self::move_rows::<1, true>,
-            (2, true) => Self::move_rows::<2, true>,
-            (_, true) => Self::move_rows::<0, true>,
-            (1, false) => Self::move_rows::<1, false>,
-            (_, false) => Self::move_rows::<0, false>,
+        let move_rows = match self.transcoder.tail_words {
+            0 => Self::move_rows::<0>,
+            1 => Self::move_rows::<1>,
+            2 => Self::move_rows::<2>,
+            3 => Self::move_rows::<3>,
+            4 => Self::move_rows::<4>,
+            _ => Self::move_rows::<ANY_WORDS>,
         };
         let rows = self.block.rows;
         let mut need = move_rows(self, rows.get(self.at..).ok_or(TRUNCATED)?, arena, cursors)?;
@@ -195,7 +189,7 @@ impl RowSource for RowForwarder<'_> {
             let mut padded = std::mem::take(self.padded);
             padded.clear();
             padded.extend_from_slice(&rows[self.at..]);
-            padded.resize(padded.len() + self.transcoder.pieces * PIECE_BYTES + EXTRA_READ_BYTES - 1, 0);
+            padded.resize(padded.len() + 8 * self.transcoder.tail_words + EXTRA_READ_BYTES - 1, 0);
             need = move_rows(self, &padded, arena, cursors)?;
             *self.padded = padded;
         }
@@ -205,27 +199,4 @@ impl RowSource for RowForwarder<'_> {
     fn complete(&mut self, _: &mut [u8]) -> (usize, usize) {
         std::mem::take(&mut self.moved)
     }
-}
-
-/// Takes some rows from the front of a block whose preset does not store hashes, and hashes their routing vectors.
-pub fn hash_front<'a>(
-    block: &mut RowBlock<'a>,
-    chunk: &mut RowChunk,
-    hashes: &mut Vec<u64>,
-) -> Result<RowBlock<'a>, CorruptBlock> {
-    let whole = *block;
-    let layout = &**whole.layout;
-    let preset = layout.preset.as_ref().expect("a block with a preset");
-    chunk.load(block, usize::MAX)?;
-    let vector = |vector: usize| match layout.body.fields[vector].0 {
-        FieldEncoding::Constant(word) => ColumnVector::Constant(word),
-        _ => {
-            let mut words = Vec::new();
-            append_unclassed(chunk, layout, vector, &mut words);
-            ColumnVector::from_bits(words)
-        }
-    };
-    let vectors: Vec<_> = preset.routing.clone().map(vector).collect();
-    hash_vectors(&vectors, chunk.rows, preset.seed, hashes);
-    Ok(RowBlock { rows: &whole.rows[..whole.rows.len() - block.rows.len()], ..whole })
 }

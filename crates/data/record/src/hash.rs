@@ -111,6 +111,28 @@ pub fn hash_vectors(vectors: &[ColumnVector], rows: usize, seed: u64, hashes: &m
     });
 }
 
+/// Replaces `sums` with each row's sum of terms, leaving out the vector at `skipped`. Only the high bits of a sum are
+/// well mixed. It is zero if all those vectors are.
+pub fn sum_other_terms(
+    vectors: &[ColumnVector],
+    skipped: usize,
+    rows: usize,
+    seed: u64,
+    sums: &mut Vec<u64>,
+) {
+    sums.clear();
+    sums.resize(rows, 0);
+    for (position, vector) in vectors.iter().enumerate().filter(|&(position, _)| position != skipped) {
+        match vector {
+            ColumnVector::Constant(0) => {}
+            ColumnVector::Constant(_) => {
+                add_terms(&ColumnVector::Words(vector.words(rows)), seed, position, sums)
+            }
+            _ => add_terms(vector, seed, position, sums),
+        }
+    }
+}
+
 /// A keyed bijection on the numbers of a given width. It serves as a hash that can be stored in place of the
 /// number.
 #[derive(Clone, Copy, Debug)]

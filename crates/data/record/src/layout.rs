@@ -57,6 +57,9 @@ pub struct FrameOfReference {
 }
 
 impl FrameOfReference {
+    /// The frame that holds every word.
+    pub(crate) const FULL: Self = Self { base: 0, step: 1, width: 64 };
+
     /// Returns values and a base such that `value - base` is the number of each word. A word outside the frame
     /// gets a number that is too wide.
     #[inline(never)]
@@ -116,7 +119,7 @@ impl FrameOfReference {
         }
     }
 
-    fn is_valid(self) -> bool {
+    pub(crate) fn is_valid(self) -> bool {
         self.step > 0 && self.width > 0 && u32::from(self.width) + self.step.trailing_zeros() <= 64
     }
 }
@@ -138,8 +141,8 @@ pub enum FieldEncoding {
     /// A number that drifts through its frame, as a timestamp does. The given number of low bits are in the body,
     /// and the high bits are stored relative to the start of a [`Window`].
     Windowed(FrameOfReference, u8),
-    /// A permutation of the number, which is also the hash that routes the row. The bits that the bucket implies
-    /// are not stored.
+    /// The hash that routes the row, from which the number can be computed. See [`Preset::hash`]. The bits that the
+    /// bucket implies are not stored.
     Hashed(FrameOfReference),
 }
 
@@ -193,9 +196,7 @@ impl BodyLayout {
     pub fn new(fields: &[FieldEncoding]) -> Option<Self> {
         let is_valid = |(vector, field): (usize, &FieldEncoding)| match *field {
             FieldEncoding::Constant(_) => true,
-            FieldEncoding::Hashed(frame) => {
-                frame.is_valid() && frame.step == 1 && usize::from(frame.width) >= HASH_HALF_BITS
-            }
+            FieldEncoding::Hashed(frame) => frame.is_valid() && usize::from(frame.width) >= HASH_HALF_BITS,
             FieldEncoding::Alias(alias) => {
                 alias < vector && !matches!(fields[alias], FieldEncoding::Alias(_) | FieldEncoding::Length(_))
             }
@@ -310,7 +311,7 @@ impl RowLayout {
 
     pub(crate) fn of_preset(preset: &Arc<Preset>, buckets: u32, windows: Vec<Window>) -> Self {
         let bucket_size = (1u64 << 32).div_ceil(buckets.into());
-        let hash_bits = if preset.is_hashed() { width_of(bucket_size - 1).into() } else { 0 };
+        let hash_bits = width_of(bucket_size - 1).into();
         let window_bits: usize = windows.iter().map(|window| usize::from(window.width)).sum();
         Self {
             body: preset.body.clone(),

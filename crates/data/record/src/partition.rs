@@ -5,9 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tidewater_types::TaskError;
 
-use crate::chunk::RowChunk;
 use crate::encode::RowEncoder;
-use crate::forward::{RowForwarder, hash_front};
+use crate::forward::RowForwarder;
 use crate::scatter::scatter;
 use crate::{BucketBuffer, Codebook, ColumnarBatch, RecordKindId, RowBlock};
 
@@ -47,9 +46,6 @@ pub type SpillFn<'a> = &'a mut dyn FnMut(&BucketBuffer) -> Result<(), TaskError>
 pub struct HashPartitioner {
     encoder: RowEncoder,
     pub buffer: BucketBuffer,
-    /// For finding the hashes of forwarded rows that do not hold theirs.
-    chunk: RowChunk,
-    hashes: Vec<u64>,
     padded: Vec<u8>,
     targets: Vec<u32>,
 }
@@ -57,14 +53,7 @@ pub struct HashPartitioner {
 impl HashPartitioner {
     pub fn new(buckets: Buckets, memory: usize, codebook: Codebook) -> Self {
         let encoder = RowEncoder::new(codebook, buckets.of, buckets.span.len());
-        Self {
-            encoder,
-            buffer: BucketBuffer::new(buckets, memory),
-            chunk: RowChunk::default(),
-            hashes: Vec::new(),
-            padded: Vec::new(),
-            targets: Vec::new(),
-        }
+        Self { encoder, buffer: BucketBuffer::new(buckets, memory), padded: Vec::new(), targets: Vec::new() }
     }
 
     pub fn codebook(&self) -> &Codebook {
@@ -96,19 +85,11 @@ impl HashPartitioner {
 
     /// Adds the rows of a block without decoding them. Returns false, having added none, unless the block is in the
     /// layout of a preset.
-    pub fn forward(&mut self, mut block: RowBlock, spill: SpillFn) -> Result<bool, TaskError> {
+    pub fn forward(&mut self, block: RowBlock, spill: SpillFn) -> Result<bool, TaskError> {
         let Some(target) = self.encoder.layout_for(&block) else { return Ok(false) };
-        let is_hashed = target.preset.as_ref().is_some_and(|preset| preset.is_hashed());
-        while !block.is_empty() {
-            let (part, hashes) = match is_hashed {
-                true => (RowBlock { rows: std::mem::take(&mut block.rows), ..block }, None),
-                false => (hash_front(&mut block, &mut self.chunk, &mut self.hashes)?, Some(&self.hashes[..])),
-            };
-            let mut source =
-                RowForwarder::new(part, hashes, target, self.buffer.buckets().clone(), &mut self.padded);
-            let rows = part.rows.len() / part.layout.max_row_bytes() + 1;
-            self.buffer.fill(part.kind, target, rows, &mut source, spill)?;
-        }
+        let mut source = RowForwarder::new(block, target, self.buffer.buckets().clone(), &mut self.padded);
+        let rows = block.rows.len() / block.layout.max_row_bytes() + 1;
+        self.buffer.fill(block.kind, target, rows, &mut source, spill)?;
         Ok(true)
     }
 }

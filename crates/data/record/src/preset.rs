@@ -12,11 +12,14 @@ use tidewater_sys::vectorized;
 use serde::{Deserialize, Serialize};
 
 use crate::fit::{self, MIN_CLASSES_SAVING_BITS, choose_classes};
+use crate::hash::sum_other_terms;
 use crate::layout::{
     BodyLayout, CLASS_BITS, FieldEncoding, FrameOfReference, HASH_HALF_BITS, MAX_CLASSED_FIELDS, MAX_WINDOWS,
     WINDOW_SLACK_BITS, mask, width_of,
 };
-use crate::{ColumnVector, ColumnarBatch, Permutation, RecordKindId, WordDictionary, hash_vectors};
+use crate::{
+    ColumnVector, ColumnarBatch, Permutation, RecordKindId, WordDictionary, hash_vectors, rows_where,
+};
 
 const MAX_SAMPLE_ROWS: usize = 8 << 10;
 /// The cost of an exception in bytes and time, expressed in bits.
@@ -31,8 +34,6 @@ const STRING_ROWS_DIVISOR: usize = 32;
 const LOCAL_SAMPLE_ROWS: usize = 64;
 /// A vector is windowed if neighbouring rows need this many fewer bits than the whole sample.
 const MIN_DRIFT_BITS: u8 = 6;
-/// A narrower number is not hashed, because it takes fewer bits than the stored part of a hash does.
-const MIN_HASHED_BITS: u8 = 24;
 
 /// What the classes and the windows may take. The head is then shorter than a word.
 const MAX_SHARED_HEAD_BITS: usize = 63 - HASH_HALF_BITS;
@@ -47,6 +48,8 @@ pub struct Preset {
     /// The vectors that route a record, with the seed of their hash.
     pub(crate) routing: Range<usize>,
     pub(crate) seed: u64,
+    /// The routing vector whose field holds the hash, with its frame.
+    hashed: (usize, FrameOfReference),
     /// The dictionary of each vector.
     dictionaries: Vec<Option<WordDictionary>>,
 }
@@ -60,12 +63,13 @@ impl Preset {
         dictionary: impl Fn(usize) -> Option<WordDictionary>,
     ) -> Option<Self> {
         let dictionaries: Vec<_> = (0..fields.len()).map(dictionary).collect();
-        let others = fields.get(routing.clone())?.get(1..)?;
+        let hashed =
+            fields.get(routing.clone())?.iter().zip(routing.clone()).find_map(|(field, vector)| {
+                if let FieldEncoding::Hashed(frame) = *field { Some((vector, frame)) } else { None }
+            })?;
         let is_valid = |(vector, field): (usize, &FieldEncoding)| match field {
-            FieldEncoding::Hashed(_) => {
-                vector == routing.start && others.iter().all(|&other| other == FieldEncoding::ZERO)
-            }
-            FieldEncoding::Constant(_) | FieldEncoding::Fixed(_) | FieldEncoding::Windowed(..) => true,
+            FieldEncoding::Hashed(_) => vector == hashed.0,
+            FieldEncoding::Constant(_) | FieldEncoding::Fixed(_) => true,
             FieldEncoding::Length(_) => false,
             FieldEncoding::Dictionary(_, [.., width])
                 if dictionaries[vector].as_ref().is_none_or(|it| it.rank_bits() < *width) =>
@@ -78,52 +82,45 @@ impl Preset {
         let window_bits: usize = body.windowed().map(|(_, width)| usize::from(width)).sum();
         let has_room =
             body.windowed().count() <= MAX_WINDOWS && body.class_bits + window_bits <= MAX_SHARED_HEAD_BITS;
-        let has_bits = body.fixed_bits + body.class_bits > 0
-            || matches!(fields[routing.start], FieldEncoding::Hashed(_));
-        (has_room && has_bits).then(|| Self { body: body.into(), routing, seed, dictionaries })
-    }
-
-    pub fn is_hashed(&self) -> bool {
-        matches!(self.body.fields[self.routing.start].0, FieldEncoding::Hashed(_))
+        has_room.then(|| Self { body: body.into(), routing, seed, hashed, dictionaries })
     }
 
     /// Replaces `hashes` with those that route the kind's records, whether or not they fit the preset. Each depends
     /// only on its record's routing vectors.
+    ///
+    /// A hash of the other routing vectors is added to the hashed vector's number, as in a round of a Feistel cipher,
+    /// and the sum is permuted. So a decoder that has the others can compute the number from the hash.
     pub fn hash(&self, batch: &ColumnarBatch, hashes: &mut Vec<u64>) {
+        let (vector, frame) = self.hashed;
         let vectors = &batch.vectors[self.routing.clone()];
-        let (FieldEncoding::Hashed(frame), ColumnVector::Constant(_) | ColumnVector::Words(_)) =
-            (self.body.fields[self.routing.start].0, &vectors[0])
-        else {
-            return hash_vectors(vectors, batch.rows, self.seed, hashes);
-        };
+        let words = batch.vectors[vector].words(batch.rows);
+        let mut quotients = Vec::new();
+        let (values, base) = frame.numbers(words.inner().typed_data(), &mut quotients);
         let permutation = Permutation::new(self.seed, frame.width);
-        let words = vectors[0].words(batch.rows);
-        let words = &words[..];
-        let numbers = move || words.iter().map(move |word| word.wrapping_sub(frame.base) as u64);
-        let hash = move |number| permutation.apply(number) << (64 - frame.width);
+        let unused_bits = 64 - frame.width;
+        self.sum_other_terms(vectors, batch.rows, hashes);
+        let union = vectorized!(&mut hashes[..], |hashes| {
+            let mut union = 0;
+            for (hash, number) in hashes.iter_mut().zip(values.iter().map(|value| value.wrapping_sub(base))) {
+                *hash = permutation.apply(number.wrapping_add(*hash >> unused_bits)) << unused_bits;
+                union |= number;
+            }
+            union
+        });
         let max = mask(frame.width.into());
-        if vectors[1..].iter().all(ColumnVector::is_zero) {
-            hashes.resize(batch.rows, 0);
-            let union = vectorized!(&mut hashes[..], |hashes| {
-                let mut union = 0;
-                for (out, number) in hashes.iter_mut().zip(numbers()) {
-                    *out = hash(number);
-                    union |= number;
-                }
-                union
-            });
-            if union <= max {
-                return;
-            }
+        if union > max {
+            let outside = rows_where(values, batch.rows, |value| value.wrapping_sub(base) > max);
+            let outside = outside.expect("at most every row");
+            let vectors: Vec<_> = vectors.iter().map(|vector| vector.take(&outside)).collect();
+            let mut plain = Vec::new();
+            hash_vectors(&vectors, outside.len(), self.seed, &mut plain);
+            outside.iter().zip(plain).for_each(|(&row, hash)| hashes[row as usize] = hash);
         }
-        hash_vectors(vectors, batch.rows, self.seed, hashes);
-        for (row, number) in numbers().enumerate() {
-            if number <= max
-                && vectors[1..].iter().all(|vector| vector.word(row) == 0 && vector.string(row).is_empty())
-            {
-                hashes[row] = hash(number);
-            }
-        }
+    }
+
+    /// Gives the part of each row's hash that comes from the routing vectors other than the hashed one.
+    pub(crate) fn sum_other_terms(&self, routing: &[ColumnVector], rows: usize, sums: &mut Vec<u64>) {
+        sum_other_terms(routing, self.hashed.0 - self.routing.start, rows, self.seed, sums);
     }
 
     pub(crate) fn dictionary(&self, vector: usize) -> &WordDictionary {
@@ -153,7 +150,8 @@ struct Candidate {
 }
 
 impl PresetFields {
-    /// Each batch of the sample must hold consecutive input rows. Returns `None` if too many rows have strings.
+    /// Each batch of the sample must hold consecutive input rows. Returns `None` if too many rows have strings, or if
+    /// the routing vectors are constant.
     pub fn learn(
         sample: &[ColumnarBatch],
         routing: Range<usize>,
@@ -188,7 +186,8 @@ impl PresetFields {
             let classed = fields.iter().filter(|field| field.class_widths().is_some()).count();
             let uses_classes = uses_classes && classed < MAX_CLASSED_FIELDS && !routing.contains(&vector);
             let mut best = best_frame(&words, uses_classes, dictionary(vector).as_ref());
-            let has_window = fields.iter().filter(is_windowed).count() < MAX_WINDOWS;
+            let has_window =
+                fields.iter().filter(is_windowed).count() < MAX_WINDOWS && !routing.contains(&vector);
             let windowed = has_window.then(|| windowed(sample, vector, &words)).flatten();
             let alias = alias(&words, &varying).filter(|_| !routing.contains(&vector));
             for other in windowed.into_iter().chain(alias) {
@@ -199,16 +198,10 @@ impl PresetFields {
             }
             fields.push(best.field);
         }
-        if let [first, others @ ..] = &mut fields[routing]
-            && let FieldEncoding::Fixed(frame @ FrameOfReference { step: 1, width: MIN_HASHED_BITS.., .. }) =
-                *first
-            && others.iter().all(|&other| other == FieldEncoding::ZERO)
-        {
-            *first = FieldEncoding::Hashed(FrameOfReference {
-                width: frame.width.max(HASH_HALF_BITS as u8),
-                ..frame
-            });
-        }
+        let widest = fields[routing].iter_mut().max_by_key(|field| field.fixed_width())?;
+        let FieldEncoding::Fixed(frame) = *widest else { return None };
+        let frame = FrameOfReference { width: frame.width.max(HASH_HALF_BITS as u8), ..frame };
+        *widest = FieldEncoding::Hashed(if frame.is_valid() { frame } else { FrameOfReference::FULL });
         fit_head_in_word(&mut fields);
         Some(Self(fields))
     }

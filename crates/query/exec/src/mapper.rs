@@ -140,7 +140,9 @@ impl<'a> Mapper<'a> {
         };
         match encoded.nulls(column).map(|nulls| nulls.inner()) {
             None => [take(&!&is_pair), take(&is_pair), ColumnarBatch { rows: 0, vectors: Vec::new() }],
-            Some(is_valid) => [take(&(is_valid & &!&is_pair)), take(&(is_valid & &is_pair)), take(&!is_valid)],
+            Some(is_valid) => {
+                [take(&(is_valid & &!&is_pair)), take(&(is_valid & &is_pair)), take(&!is_valid)]
+            }
         }
     }
 }

@@ -65,8 +65,7 @@ pub fn subdivide_map_buckets(
     rows_per_split: f64,
     row_bytes: f64,
 ) {
-    let codebook = physical.codebook(&physical.grouping());
-    if codebook.presets.iter().any(|(_, preset)| preset.is_hashed()) {
+    if physical.presets.iter().any(Option::is_some) {
         let spill_rows = rows_per_split.min(physical.map_budget().buffer as f64 / row_bytes);
         let limit = ((spill_rows / MIN_BLOCK_ROWS) as u32).clamp(1, MAX_MAP_BUCKETS / 2 * 3);
         // A bit is saved only when the count passes a power of two.
