@@ -179,7 +179,17 @@ impl ColumnVector {
             bytes.extend_from_slice(string);
         }
         offsets.resize(rows + 1, i32::try_from(bytes.len()).expect("a batch's strings are short"));
-        Self::Bytes(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), None))
+        Self::from_offsets(offsets, bytes)
+    }
+
+    /// Arrow checks offsets one at a time. With a few strings in each batch, that took 1% of a job.
+    #[expect(unsafe_code)]
+    pub(crate) fn from_offsets(offsets: Vec<i32>, bytes: Vec<u8>) -> Self {
+        let ascend = offsets.iter().zip(&offsets[1..]).fold(true, |all, (start, end)| all & (start <= end));
+        assert!(offsets[0] == 0 && ascend, "a string ends before it starts");
+        // SAFETY: as asserted, there is an offset, none is negative, and they never fall.
+        let offsets = unsafe { OffsetBuffer::new_unchecked(offsets.into()) };
+        Self::Bytes(BinaryArray::new(offsets, bytes.into(), None))
     }
 }
 

@@ -1,7 +1,5 @@
 //! Decodes rows into column vectors, and collects the rows of many blocks into one batch.
 
-use arrow::array::BinaryArray;
-use arrow::buffer::OffsetBuffer;
 use tidewater_types::TaskError;
 
 use crate::chunk::RowChunk;
@@ -126,29 +124,34 @@ impl RowDecoder {
             if let (FieldEncoding::Length(_), _) | (FieldEncoding::ZERO, VectorBuilder::Bytes { .. }) =
                 (block.layout.body.fields[vector].0, &self.vectors[vector])
             {
-                self.append_strings(vector, block)?;
+                self.append_strings(vector, block, full)?;
                 continue;
             }
-            let mut words = self.take_words(vector)?;
-            words.reserve_exact(full - self.rows);
+            let mut words = self.take_words(vector, full)?;
             self.append_words(vector, block, &mut words)?;
             self.vectors[vector] = VectorBuilder::Words(words);
         }
         Ok(())
     }
 
-    /// Takes the words collected so far for a vector, expanding a constant or an alias.
-    fn take_words(&mut self, vector: usize) -> Result<Vec<u64>, CorruptBlock> {
+    /// Takes the words collected so far for a vector, with room for `full` rows, expanding a constant or an alias.
+    fn take_words(&mut self, vector: usize, full: usize) -> Result<Vec<u64>, CorruptBlock> {
         let mut source = vector;
         while let VectorBuilder::Alias(alias) = self.vectors[source] {
             source = alias;
         }
-        Ok(match &mut self.vectors[source] {
-            VectorBuilder::Words(words) if source == vector => std::mem::take(words),
-            VectorBuilder::Words(words) => words[..self.rows].to_vec(),
-            VectorBuilder::Constant(word) => vec![*word as u64; self.rows],
+        let mut words = match &mut self.vectors[vector] {
+            VectorBuilder::Words(words) => std::mem::take(words),
+            _ => Vec::new(),
+        };
+        words.reserve_exact(full - words.len());
+        match &self.vectors[source] {
+            VectorBuilder::Words(_) if source == vector => {}
+            VectorBuilder::Words(others) => words.extend_from_slice(&others[..self.rows]),
+            VectorBuilder::Constant(word) => words.resize(self.rows, *word as u64),
             _ => return Err(MIXED_VECTOR),
-        })
+        }
+        Ok(words)
     }
 
     fn append_words(
@@ -197,10 +200,11 @@ impl RowDecoder {
         Ok(())
     }
 
-    fn append_strings(&mut self, vector: usize, block: &RowBlock) -> Result<(), CorruptBlock> {
+    fn append_strings(&mut self, vector: usize, block: &RowBlock, full: usize) -> Result<(), CorruptBlock> {
         if let VectorBuilder::Constant(0) = self.vectors[vector] {
-            self.vectors[vector] =
-                VectorBuilder::Bytes { offsets: vec![0; 1 + self.rows], bytes: Vec::new() };
+            let mut offsets = Vec::with_capacity(1 + full);
+            offsets.resize(1 + self.rows, 0);
+            self.vectors[vector] = VectorBuilder::Bytes { offsets, bytes: Vec::new() };
         }
         let VectorBuilder::Bytes { offsets, bytes } = &mut self.vectors[vector] else {
             return Err(MIXED_VECTOR);
@@ -237,11 +241,7 @@ impl RowDecoder {
                 VectorBuilder::Constant(word) => ColumnVector::Constant(word),
                 VectorBuilder::Alias(alias) => vectors[alias].clone(),
                 VectorBuilder::Words(words) => ColumnVector::from_bits(words),
-                VectorBuilder::Bytes { offsets, bytes } => ColumnVector::Bytes(BinaryArray::new(
-                    OffsetBuffer::new(offsets.into()),
-                    bytes.into(),
-                    None,
-                )),
+                VectorBuilder::Bytes { offsets, bytes } => ColumnVector::from_offsets(offsets, bytes),
             });
         }
         (rows > 0).then_some(ColumnarBatch { rows, vectors })

@@ -18,7 +18,7 @@
 //!
 //! Rows are not sorted within a bucket, and there is no entropy coding. `journal/row-format.md` explains why.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod batch;
 mod block;
