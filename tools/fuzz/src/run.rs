@@ -19,7 +19,7 @@ pub const ATTEMPT: AttemptId = AttemptId { term: 0, serial: 0 };
 pub const BUCKETS: u32 = 4;
 const CHECKSUM_BYTES: usize = 8;
 const SEED: u64 = 1;
-/// These kinds have presets. The rows of the first hold their hashes, and those of the second do not.
+/// These kinds have presets. The blocks of the second are sorted.
 const PRESET_KINDS: [RecordKindId; 2] = [RecordKindId(2), RecordKindId(3)];
 
 /// The second vector has a dictionary.
@@ -78,7 +78,9 @@ fn write_preset(kind: RecordKindId) -> Run {
     let mut buffer = HashPartitioner::new(buckets.clone(), 64 << 10, CODEBOOK.clone());
     let mut writer =
         RunWriter::local("".into(), ChecksumSeed::new(JOB, ATTEMPT), buckets, RunMemory::new(1 << 20));
-    let batch = preset_batch(kind, 1 << 20, 60);
+    let is_sorted = kind == PRESET_KINDS[1];
+    writer = writer.with_sorted_blocks(is_sorted);
+    let batch = preset_batch(kind, 1 << 20, if is_sorted { 600 } else { 60 });
     let mut hashes = Vec::new();
     CODEBOOK.preset(kind).expect("a preset").hash(&batch, &mut hashes);
     writer.add(&mut buffer, kind, &batch, &hashes).expect("in memory");

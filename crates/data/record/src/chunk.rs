@@ -56,6 +56,12 @@ fn width_lookup(widths: [u8; CLASSES]) -> impl Fn(u64) -> u64 {
     move |class| packed >> (class * 8) & 0xff
 }
 
+/// The eight bytes from `at`, which must all exist.
+#[inline(always)]
+pub fn word(bytes: &[u8], at: usize) -> u64 {
+    u64::from_le_bytes(bytes[at..at + 8].try_into().expect("eight bytes"))
+}
+
 /// The eight bytes from `at`, with zeros for any beyond the end.
 #[inline(always)]
 fn word_at(bytes: &[u8], at: usize) -> u64 {

@@ -6,7 +6,7 @@
 use tidewater_sys::{prefetch, prefetch_to_l2};
 
 use crate::buffer::{Cursor, RowSource, SpaceRequest};
-use crate::chunk::TRUNCATED;
+use crate::chunk::{TRUNCATED, word};
 use crate::layout::{HASH_HALF_BITS, RowLayout, mask};
 use crate::scatter::WRONG_RANGE;
 use crate::{Buckets, CorruptBlock, RowBlock};
@@ -68,7 +68,7 @@ impl<'a> RowTranscoder<'a> {
             tail_words: new.max_row_bytes().div_ceil(8) - 1,
             old_bits: old.classed_start() + 7,
             new_bits: new.classed_start() + 7,
-            classed_bits: [0, 1].map(|byte| new.body.classed_bits.get(byte).unwrap_or(&[0; 256])),
+            classed_bits: new.body.class_tables(),
         };
         for (index, ((from, from_bit), (to, to_bit))) in
             old.placed_windows().zip(new.placed_windows()).enumerate()
@@ -97,11 +97,6 @@ impl<'a> RowTranscoder<'a> {
         ];
         parts.into_iter().fold(self.added, u64::wrapping_add)
     }
-}
-
-#[inline(always)]
-fn word(bytes: &[u8], at: usize) -> u64 {
-    u64::from_le_bytes(bytes[at..at + 8].try_into().expect("eight bytes"))
 }
 
 impl<'a> RowForwarder<'a> {

@@ -230,6 +230,11 @@ impl BodyLayout {
         })
     }
 
+    /// The tables of [`BodyLayout::classed_bits`] for a row's first two bytes, with zeros for a byte without classes.
+    pub fn class_tables(&self) -> [&[u16; 256]; 2] {
+        [0, 1].map(|byte| self.classed_bits.get(byte).unwrap_or(&[0; 256]))
+    }
+
     /// The vectors that have windows, each with the most bits that its window can have.
     pub fn windowed(&self) -> impl Iterator<Item = (usize, u8)> {
         self.fields.iter().enumerate().filter_map(|(vector, (field, _))| match field {

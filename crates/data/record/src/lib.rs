@@ -16,7 +16,8 @@
 //! the plan has a [`Preset`] for the kind. Rows in a preset's layout can be partitioned into finer buckets without
 //! being decoded.
 //!
-//! Rows are not sorted within a bucket, and there is no entropy coding. `journal/row-format.md` explains why.
+//! Where bytes cost more than time, a [`BlockSorter`] makes a block denser for its journey. There is no entropy coding.
+//! `journal/row-format.md` and `journal/row-bytes.md` explain why.
 
 #![deny(unsafe_code)]
 
@@ -35,6 +36,7 @@ mod partition;
 mod preset;
 mod scatter;
 mod short_strings;
+mod sorted;
 
 pub use batch::{BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId, rows_where};
 pub use block::{CorruptBlock, RowBlock};
@@ -48,3 +50,4 @@ pub use layout::RowLayout;
 pub use partition::{Buckets, HashPartitioner, SpillFn};
 pub use preset::{Codebook, Preset, PresetFields};
 use short_strings::copy_string;
+pub use sorted::BlockSorter;

@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use proptest::prelude::*;
 use tidewater_record::{
-    BATCH_BYTES, BucketBuffer, Buckets, Codebook, ColumnVector, ColumnarBatch, HashPartitioner, Preset,
-    PresetFields, RecordKindId, RowBlock, RowDecoder, RowLayout, WordDictionary, hash_vectors,
+    BATCH_BYTES, BlockSorter, BucketBuffer, Buckets, Codebook, ColumnVector, ColumnarBatch, HashPartitioner,
+    Preset, PresetFields, RecordKindId, RowBlock, RowDecoder, RowLayout, WordDictionary, hash_vectors,
 };
 use tidewater_types::TaskError;
 
@@ -96,6 +96,21 @@ fn merge(input: &[Sent], codebook: &Codebook, buckets: u32, memory: usize) -> (V
     });
     spill(&partitioner.buffer, &mut sent).unwrap();
     (sent, decoded_bytes)
+}
+
+/// Sorts and expands each block that has a sorted form. Also returns the bytes that were sent.
+fn through_sorter(input: &[Sent], codebook: &Codebook) -> (Vec<Sent>, usize) {
+    let mut writer = BlockSorter::default();
+    let mut reader = BlockSorter::default();
+    let mut output = Vec::new();
+    let mut sent_bytes = 0;
+    visit(input, codebook, |block| {
+        let sorted = writer.sort(block.layout, block.rows);
+        sent_bytes += sorted.unwrap_or(block.rows).len();
+        let block = sorted.map_or(block, |rows| reader.expand(RowBlock { rows, ..block }).unwrap());
+        output.push((block.bucket, [block.layout.serialized(), block.rows].concat()));
+    });
+    (output, sent_bytes)
 }
 
 /// Checks that the blocks hold just the records of the batches, each in its bucket.
@@ -213,8 +228,8 @@ proptest! {
         places in prop::collection::vec((prop_oneof![0..3000i64, 0..1i64 << 24], 1..700usize), 1..8),
         sampled in 0..8usize,
         string_period in prop::sample::select(vec![u64::MAX, u64::MAX, 200, 1]),
-        uses_classes: bool,
-        (buckets, finer) in (1..20u32, 1..5u32),
+        (uses_classes, sorts_blocks) in any::<(bool, bool)>(),
+        (buckets, finer) in (prop_oneof![1..3u32, 1..20u32], 1..5u32),
         max_rows in 1..500usize,
     ) {
         if has_one_routing_vector {
@@ -223,6 +238,7 @@ proptest! {
         let batches: Vec<_> = places.iter().map(|&(first, rows)| batch(&distributions, first, rows, string_period)).collect();
         let codebook = codebook(&batches[..sampled.min(batches.len())], uses_classes);
         let mapped = map(&batches, &codebook, buckets, 32 << 10);
+        let mapped = if sorts_blocks { through_sorter(&mapped, &codebook).0 } else { mapped };
         check(&mapped, &codebook, buckets, max_rows, &batches);
         for buckets in [buckets * finer, finer] {
             let (merged, _) = merge(&mapped, &codebook, buckets, 32 << 10);
@@ -258,6 +274,48 @@ fn a_preset_drops_the_bits_of_the_bucket_of_common_words_and_of_the_time_of_day(
     let (merged, decoded_bytes) = merge(&mapped, &codebook, 256, 4 << 20);
     check(&merged, &codebook, 256, 2048, &batches);
     assert_eq!(decoded_bytes, 0);
+}
+
+#[test]
+fn a_preset_drops_the_bits_of_the_bucket_wherever_the_id_is_and_however_many_words_it_has() {
+    for (id, id_bytes) in [([plain(0, 0), plain(2, 64)], 8.0), ([plain(2, 64), plain(2, 64)], 16.0)] {
+        let batches = scans(&[id[0].clone(), id[1].clone(), plain(2, 8)], 0..50, u64::MAX);
+        let codebook = codebook(&batches[..8], true);
+        let mapped = map(&batches, &codebook, 256, 4 << 20);
+        assert!(row_bytes(&mapped, &batches) < id_bytes + 0.1, "{}", row_bytes(&mapped, &batches));
+        let (merged, decoded_bytes) = merge(&mapped, &codebook, 512, 4 << 20);
+        check(&merged, &codebook, 512, 2048, &batches);
+        assert_eq!(decoded_bytes, 0);
+    }
+}
+
+#[test]
+fn sorting_saves_a_byte_of_each_row_with_or_without_a_preset() {
+    let batches = scans(&SCANS, 0..50, u64::MAX);
+    for sample in [&batches[..], &[]] {
+        let codebook = codebook(sample, true);
+        let mapped = map(&batches, &codebook, 64, 4 << 20);
+        let (expanded, sent_bytes) = through_sorter(&mapped, &codebook);
+        check(&expanded, &codebook, 64, 2048, &batches);
+        assert!(sent_bytes as f64 / 100_000.0 < row_bytes(&mapped, &batches) - 1.0, "{sent_bytes}");
+    }
+}
+
+#[test]
+fn a_sorted_block_that_is_cut_or_changed_gives_rows_or_an_error() {
+    let batches = [batch(&SCANS, 0, 200, u64::MAX)];
+    let codebook = codebook(&batches, true);
+    let mut sorter = BlockSorter::default();
+    visit(&map(&batches, &codebook, 1, 1 << 20), &codebook, |block| {
+        let sorted = sorter.sort(block.layout, block.rows).unwrap().to_vec();
+        for at in 0..sorted.len() {
+            assert!(sorter.expand(RowBlock { rows: &sorted[..at], ..block }).is_err(), "cut at {at}");
+            for byte in [0, 7, 12, 0x55, 0xff] {
+                let changed = [&sorted[..at], &[byte], &sorted[at + 1..]].concat();
+                let _ = sorter.expand(RowBlock { rows: &changed, ..block });
+            }
+        }
+    });
 }
 
 #[test]

@@ -4,13 +4,15 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 
-use tidewater_record::{Codebook, CorruptBlock, RecordKindId, RowBlock, RowLayout};
+use tidewater_record::{BlockSorter, Codebook, CorruptBlock, RecordKindId, RowBlock, RowLayout};
 use tidewater_types::{AttemptId, JobId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The header holds the block's whole length, its bucket and its record kind, in four bytes each.
 pub const HEADER_BYTES: usize = 12;
 pub const CHECKSUM_BYTES: usize = 8;
+/// This bit of the record kind's field is set if the rows are in the form of a [`BlockSorter`].
+const IS_SORTED: u32 = 1 << 31;
 
 /// A reader caches this many parsed layouts, or fewer if together they exceed this many bytes.
 const MAX_CACHED_LAYOUTS: usize = 8;
@@ -30,8 +32,9 @@ impl ChecksumSeed {
     }
 
     /// Fills in the header and the checksum, around a layout and rows that are already in place.
-    pub(crate) fn finish_block(self, block: &mut [u8], bucket: u32, kind: RecordKindId) {
-        let header = [block.len() as u32, bucket, kind.0].map(u32::to_le_bytes);
+    pub(crate) fn finish_block(self, block: &mut [u8], bucket: u32, kind: RecordKindId, is_sorted: bool) {
+        let header = [block.len() as u32, bucket, if is_sorted { kind.0 | IS_SORTED } else { kind.0 }]
+            .map(u32::to_le_bytes);
         block[..HEADER_BYTES].copy_from_slice(header.as_flattened());
         let (body, checksum) = block.split_at_mut(block.len() - CHECKSUM_BYTES);
         checksum.copy_from_slice(&self.checksum(body));
@@ -44,13 +47,20 @@ pub struct BlockReader {
     partial_block: Vec<u8>,
     /// The blocks of a spill share a few layouts, so the latest are kept.
     layouts: VecDeque<(RecordKindId, Rc<RowLayout>)>,
+    sorter: BlockSorter,
     codebook: Codebook,
     max_block_bytes: usize,
 }
 
 impl BlockReader {
     pub fn new(max_block_bytes: usize, codebook: Codebook) -> Self {
-        Self { partial_block: Vec::new(), layouts: VecDeque::new(), codebook, max_block_bytes }
+        Self {
+            partial_block: Vec::new(),
+            layouts: VecDeque::new(),
+            sorter: BlockSorter::default(),
+            codebook,
+            max_block_bytes,
+        }
     }
 
     /// Takes the next whole block from `piece`, or returns `None` if more bytes are needed. Every block must
@@ -80,10 +90,12 @@ impl BlockReader {
         if !buckets.contains(&header_field(block, 1)) {
             return Err(CorruptBlock("a block belongs to another range"));
         }
-        let kind = RecordKindId(header_field(block, 2));
+        let kind = RecordKindId(header_field(block, 2) & !IS_SORTED);
+        let is_sorted = header_field(block, 2) & IS_SORTED != 0;
         let layout = find_layout(&mut self.layouts, &self.codebook, kind, &body[HEADER_BYTES..])?;
         let rows = &body[HEADER_BYTES + layout.serialized().len()..];
-        Ok(Some(RowBlock { kind, bucket: header_field(block, 1), layout, rows }))
+        let block = RowBlock { kind, bucket: header_field(block, 1), layout, rows };
+        Ok(Some(if is_sorted { self.sorter.expand(block)? } else { block }))
     }
 
     /// Moves bytes from `piece` to the partial block, and returns whether that block is now complete.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 
 use tidewater_record::{
-    BATCH_ROWS, BucketBuffer, Buckets, ColumnarBatch, HashPartitioner, RecordKindId, RowBlock,
+    BATCH_ROWS, BlockSorter, BucketBuffer, Buckets, ColumnarBatch, HashPartitioner, RecordKindId, RowBlock,
 };
 use tidewater_sys::{ALIGN, DirectFile, HUGE_PAGE, PageBuffer, align_down, align_up};
 use tidewater_types::TaskError;
@@ -26,6 +26,7 @@ pub struct RunWriter<S> {
     output: SpillOutput<S>,
     /// How many of the buffer's buckets make one bucket of the run.
     sub_buckets: u32,
+    sorter: Option<BlockSorter>,
     has_spilled: bool,
 }
 
@@ -57,6 +58,7 @@ impl<S: SpillSink> RunWriter<S> {
             checksum_seed,
             output: SpillOutput { sink, path, file: None, file_bytes: 0 },
             sub_buckets: 1,
+            sorter: None,
             has_spilled: false,
         }
     }
@@ -65,6 +67,11 @@ impl<S: SpillSink> RunWriter<S> {
     /// then names its sub-bucket, but the run's index lists only whole buckets, and so stays small.
     pub fn with_sub_buckets(self, sub_buckets: u32) -> Self {
         Self { sub_buckets, ..self }
+    }
+
+    /// Chooses whether blocks are sorted, which saves about ten bits of each row and costs time at both ends.
+    pub fn with_sorted_blocks(self, sorts_blocks: bool) -> Self {
+        Self { sorter: sorts_blocks.then(BlockSorter::default), ..self }
     }
 
     /// Returns how many bytes have been written to the run's file.
@@ -131,7 +138,7 @@ impl<S: SpillSink> RunWriter<S> {
         };
 
         for bucket in buckets {
-            staging.add_bucket(buffer.blocks(bucket))?;
+            staging.add_bucket(buffer.blocks(bucket), &mut self.sorter)?;
             if (bucket + 1).is_multiple_of(self.sub_buckets) {
                 staging.bucket_ends.push(staging.position() as u32);
             }
@@ -186,20 +193,32 @@ impl<S: SpillSink> SpillStaging<'_, S> {
     }
 
     /// Joins one bucket's extents into blocks.
-    fn add_bucket<'a>(&mut self, extents: impl Iterator<Item = RowBlock<'a>>) -> Result<(), TaskError> {
+    fn add_bucket<'a>(
+        &mut self,
+        extents: impl Iterator<Item = RowBlock<'a>>,
+        sorter: &mut Option<BlockSorter>,
+    ) -> Result<(), TaskError> {
         let mut extents = extents.peekable();
         while let Some(first) = extents.next() {
             let start = self.filled;
             self.filled += HEADER_BYTES;
             self.add(first.layout.serialized());
+            let first_row = self.filled;
             self.add(first.rows);
             let belongs = |next: &RowBlock| next.kind == first.kind && Rc::ptr_eq(next.layout, first.layout);
             while let Some(next) = extents.next_if(|next| self.filled - start < BLOCK_BYTES && belongs(next))
             {
                 self.add(next.rows);
             }
+            let sorted =
+                sorter.as_mut().and_then(|it| it.sort(first.layout, &self.bytes[first_row..self.filled]));
+            if let Some(sorted) = sorted {
+                self.filled = first_row;
+                self.add(sorted);
+            }
             self.filled += CHECKSUM_BYTES;
-            self.checksum_seed.finish_block(&mut self.bytes[start..self.filled], first.bucket, first.kind);
+            let block = &mut self.bytes[start..self.filled];
+            self.checksum_seed.finish_block(block, first.bucket, first.kind, sorted.is_some());
             if self.filled >= WRITE_BYTES {
                 self.write(align_down(self.filled as u64) as usize)?;
             }

@@ -65,7 +65,8 @@ fn write(
         ChecksumSeed::new(JobId(1), ATTEMPT),
         buckets.clone(),
         RunMemory::new(memory),
-    );
+    )
+    .with_sorted_blocks(compresses);
     let (mut expected, mut hashes) = (BTreeMap::<u32, Vec<Record>>::new(), Vec::new());
     for (kind, batch) in batches {
         let routing = if *kind == 0 { &batch.vectors[..1] } else { &batch.vectors };

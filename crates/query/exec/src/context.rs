@@ -141,11 +141,19 @@ impl AggregationContext {
         Codebook { uses_classes: false, ..self.codebook.clone() }
     }
 
-    /// The codebook for writing the runs that reach one level of an exchange. The output of a reduce-side merge
-    /// never crosses the network, so it is not compressed.
+    /// The codebook for writing the runs that reach one level of an exchange.
     pub fn output_codebook(&self, exchange: usize, level: usize) -> Codebook {
-        let stays_local = level > 0 && self.shapes[exchange].is_reduce_side_merge;
-        if stays_local { self.codebook() } else { self.codebook.clone() }
+        if self.stays_local(exchange, level) { self.codebook() } else { self.codebook.clone() }
+    }
+
+    /// Whether the blocks that reach one level of an exchange are sorted.
+    pub fn sorts_blocks(&self, exchange: usize, level: usize) -> bool {
+        self.physical.sorts_blocks && !self.stays_local(exchange, level)
+    }
+
+    /// The output of a reduce-side merge never crosses the network, so it is not compressed.
+    fn stays_local(&self, exchange: usize, level: usize) -> bool {
+        level > 0 && self.shapes[exchange].is_reduce_side_merge
     }
 }
 

@@ -39,6 +39,8 @@ pub struct AggregationPlan {
     pub range_bounds: Vec<Vec<u8>>,
     /// Whether rows are given width classes and ranks, which save bytes and cost time.
     pub compresses: bool,
+    /// Whether the blocks that cross the network are sorted, which saves more bytes and costs more time.
+    pub sorts_blocks: bool,
     /// The layout of each DISTINCT column's rows, if one suits nearly all of the sample.
     pub presets: Vec<Option<PresetFields>>,
     /// The map sorts each of its buckets into this many sub-buckets.
@@ -118,6 +120,7 @@ impl AggregationPlan {
             exchanges: Vec::new(),
             range_bounds: Vec::new(),
             compresses,
+            sorts_blocks: false,
             presets: Vec::new(),
             map_sub_buckets: 1,
             budget: TaskBudget::from_bytes(task_memory),

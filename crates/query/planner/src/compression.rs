@@ -9,6 +9,8 @@ use tidewater_record::{Codebook, ColumnarBatch, PresetFields, RecordKindId, enco
 const MAX_MAP_BUCKETS: u32 = 2048;
 /// Each block costs a header, and a little time wherever it is read.
 const MIN_BLOCK_ROWS: f64 = 400.0;
+/// Sorting a block saves whatever finer buckets would, so its rows need only fit the processor's cache.
+const MIN_SORTED_BLOCK_ROWS: f64 = 1200.0;
 
 /// The encoding of one DISTINCT column's rows, with or without the measures, and their resulting size.
 #[derive(Clone)]
@@ -67,7 +69,8 @@ pub fn subdivide_map_buckets(
 ) {
     if physical.presets.iter().any(Option::is_some) {
         let spill_rows = rows_per_split.min(physical.map_budget().buffer as f64 / row_bytes);
-        let limit = ((spill_rows / MIN_BLOCK_ROWS) as u32).clamp(1, MAX_MAP_BUCKETS / 2 * 3);
+        let block_rows = if physical.sorts_blocks { MIN_SORTED_BLOCK_ROWS } else { MIN_BLOCK_ROWS };
+        let limit = ((spill_rows / block_rows) as u32).clamp(1, MAX_MAP_BUCKETS / 2 * 3);
         // A bit is saved only when the count passes a power of two.
         let count = (1 << ((limit / buckets).max(1) * buckets).ilog2()) as u32;
         physical.map_sub_buckets = count.div_ceil(buckets);

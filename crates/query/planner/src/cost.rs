@@ -27,6 +27,9 @@ const DISK_OPERATION_S: f64 = 25e-6;
 /// A long read or write reaches the disk as operations of about this size.
 const BYTES_PER_DISK_OPERATION: f64 = (256 << 10) as f64;
 
+/// One core sends or receives about this many bytes of runs in a second, with the rest of its stage's work.
+const CORE_BYTES_PER_S: f64 = 200e6;
+
 /// The processor time that the network takes, at both ends together.
 struct NetworkCost {
     byte_s: f64,
@@ -131,6 +134,14 @@ impl ClusterModel {
         let NetworkCost { byte_s, request_s } = if self.shares_one_host { LOOPBACK } else { BETWEEN_HOSTS };
         let network_bytes = bytes * (1.0 - 1.0 / f64::from(self.workers));
         Load { network_bytes, ..Load::cpu(network_bytes * byte_s + requests * request_s) }
+    }
+
+    /// Whether a core can shuffle rows faster than its share of the link or of the disk can carry them. A link
+    /// between hosts is assumed to be as slow as those of [`BETWEEN_HOSTS`], unless its limit is stated.
+    pub fn is_short_of_bandwidth(self) -> bool {
+        let bytes_per_s = self.io_limits.link().min(self.io_limits.disk()).0 as f64;
+        let is_link_unknown = !self.shares_one_host && self.io_limits.link_bytes_per_s.is_none();
+        is_link_unknown || bytes_per_s * f64::from(self.workers) < CORE_BYTES_PER_S * f64::from(self.slots)
     }
 
     /// The share of so many bytes of runs that does not fit in memory.

@@ -140,6 +140,10 @@ impl PlanDescription<'_> {
         }
         lines.extend(groups(physical, &self.job.samples[position]));
         lines.extend(self.strategies[position].reasons.iter().cloned());
+        if physical.sorts_blocks {
+            lines
+                .push("Blocks are sorted, which saves about ten bits of each record. See --compress.".into());
+        }
         lines.push(match physical.compresses {
             true => {
                 "Runs are compressed, which costs processor time and spares the network and the disk.".into()

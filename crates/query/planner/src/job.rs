@@ -58,6 +58,7 @@ impl SampledJob {
         let compresses = overrides.compress.unwrap_or(true);
         let new_plan = |(position, aggregation): (usize, &AggregateQuery)| AggregationPlan {
             is_first: position == 0,
+            sorts_blocks: overrides.compress.unwrap_or(cluster.is_short_of_bandwidth()),
             is_last: position + 1 == query.aggregations.len(),
             ..AggregationPlan::new(aggregation.clone(), task_memory, cluster.workers, compresses)
         };
