@@ -57,3 +57,9 @@ a second, while the other workers were idle, and the jobs had not ended after 30
 retries, was not the cause: the trace showed one machine starting every merge. Each part without an owner now has a position of
 its own, so a late worker takes over one. Tests: `reduce_side_merges_on_hundreds_of_workers_keep_every_promise` and
 `each_worker_that_joins_later_owns_one_part`.
+
+**Lost runs were found one at a time.** In one of 60,000 seeds, hundreds of 1,000 live workers silently lost half of their runs. An attempt
+reports only the first lost run that it meets, so the root of a tree failed again and again, about 5 s apart, and was not done after 300 s.
+Asking each source for its runs first would not be enough, because a damaged block is found only by reading it. Now a task that has found
+lost runs on eight live workers has all of its inputs recomputed. Eight is high because a wrong guess costs a whole stage. In
+`runs_that_most_workers_have_lost_are_not_found_one_by_one`, the failed attempts fall from 100 to 8.

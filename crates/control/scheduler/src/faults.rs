@@ -6,6 +6,7 @@
 //!
 //! A method that returns a [`Failure`] has found that the job must fail.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,9 @@ use crate::{lineage, speculation, transitions};
 /// as several failures.
 const LONG_WAIT_FOR_INPUT: Duration = Duration::from_secs(10);
 const FAILURES_PER_LONG_WAIT: usize = 4;
+/// An attempt finds only one lost run. Once a task has found them on this many live workers, the loss is probably
+/// widespread, and recomputing all of its inputs at once is faster than finding the rest one by one.
+const MAX_HOLDERS_OF_LOST_INPUTS: usize = 8;
 
 /// An attempt that has failed, and has already been ended.
 pub struct FailedAttempt {
@@ -41,6 +45,8 @@ pub struct FaultTracker {
     retries: RetryTracker,
     exclusions: ExclusionTracker,
     crashes: CrashTracker,
+    /// For each task, the live workers that could not serve it a run.
+    holders_of_lost_inputs: BTreeMap<TaskId, BTreeSet<WorkerIdx>>,
 }
 
 impl FaultTracker {
@@ -50,6 +56,7 @@ impl FaultTracker {
             retries: RetryTracker::default(),
             exclusions: ExclusionTracker::default(),
             crashes: CrashTracker::default(),
+            holders_of_lost_inputs: BTreeMap::new(),
         }
     }
 
@@ -183,6 +190,7 @@ impl FaultTracker {
         self.exclusions.forget(worker);
         self.retries.forget_link_failures(worker);
         self.retries.worker_lost(worker);
+        self.holders_of_lost_inputs.values_mut().for_each(|holders| _ = holders.remove(&worker));
     }
 
     /// Pins the retries that are due to workers. Tasks beyond the first `open_stages` stages wait.
@@ -311,6 +319,12 @@ impl FaultTracker {
                 execution.drop_run(holder, run);
                 lineage::invalidate(execution, input, now);
                 self.retry(execution, input, holder, FailureCause::RunLost, &error, now)?;
+                let holders = self.holders_of_lost_inputs.entry(task).or_default();
+                holders.insert(holder);
+                if holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS {
+                    holders.clear();
+                    lineage::invalidate_inputs(execution, task, now);
+                }
                 execution.requeue_if_stopped(task, now);
                 let failure = LinkFailure { caller: worker, peer: holder, at: now, is_timeout: false, error };
                 self.count_link_failure(execution, failure);

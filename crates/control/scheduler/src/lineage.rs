@@ -29,6 +29,16 @@ pub fn invalidate_worker(
     runs
 }
 
+/// Deletes and recomputes every run that a task reads.
+pub fn invalidate_inputs(execution: &mut Execution, reader: TaskId, now: Duration) {
+    for input in execution.graph.input_runs(reader).collect::<Vec<_>>() {
+        if let Some((holder, run)) = execution.graph.accepted(input) {
+            execution.drop_run(holder, run);
+            invalidate(execution, input, now);
+        }
+    }
+}
+
 /// Forgets a task's accepted output, suspends its readers, and recomputes it if it is needed.
 pub fn invalidate(execution: &mut Execution, task: TaskId, now: Duration) {
     let whole = task.parent();

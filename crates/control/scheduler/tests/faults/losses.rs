@@ -14,7 +14,7 @@ const TICK: Duration = Duration::from_millis(100);
 /// More than the failures that one task is allowed.
 const ROUNDS: u64 = 40;
 
-/// A job of one map task and one reduce task, whose input every worker can read.
+/// A job of one reduce task and usually one map task, whose input every worker can read.
 struct Script {
     scheduler: JobScheduler,
     members: Vec<Member>,
@@ -23,8 +23,12 @@ struct Script {
 
 impl Script {
     fn new(workers: u64) -> Self {
+        Self::with_splits(workers, 1)
+    }
+
+    fn with_splits(workers: u64, splits: u64) -> Self {
         let members: Vec<_> = (0..workers).map(|id| member(id, id, 1)).collect();
-        let plan = plan(external_table(&members, 1), vec![exchange(1, &[])]);
+        let plan = plan(external_table(&members, splits), vec![exchange(1, &[])]);
         let scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
         Self { scheduler, members, now: Duration::ZERO }
     }
@@ -76,6 +80,31 @@ fn runs_lost_to_restarts_do_not_use_up_the_retries() {
         script.scheduler.attempt_failed(reader, reduce.attempt, error, script.now);
         script.restart(holder);
     }
+    script.finish();
+}
+
+/// An attempt reports only the first lost run that it meets, so finding them all could take as many attempts.
+#[test]
+fn runs_that_most_workers_have_lost_are_not_found_one_by_one() {
+    const WORKERS: u64 = 100;
+    let mut script = Script::with_splits(WORKERS, WORKERS);
+    let start = |worker| (worker, script.scheduler.next_task(worker, false, script.now).unwrap());
+    let maps: Vec<_> = (0..WORKERS).map(WorkerId).map(start).collect();
+    maps.iter().for_each(|(holder, map)| script.succeed(*holder, map));
+    let mut failures = 0;
+    while script.scheduler.outcome().is_none() {
+        let (worker, task) = script.next_task();
+        let mut runs = task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run)));
+        let Some((holder, run)) = runs.find(|&(_, run)| maps.iter().any(|(_, map)| map.attempt == run))
+        else {
+            script.succeed(worker, &task);
+            continue;
+        };
+        let error = TaskError::RunLost { holder, run, detail: "no such run".into() };
+        script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
+        failures += 1;
+    }
+    assert!(failures <= 8, "{failures} attempts failed");
     script.finish();
 }
 
