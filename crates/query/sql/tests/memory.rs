@@ -71,6 +71,7 @@ fn listed(count: usize, separator: &str, form: &str) -> String {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
 fn constant_regular_expressions_fit_their_estimate() {
     let patterns = [
         r"'\pL{100}'",

@@ -28,6 +28,7 @@ fn long_submission(cluster: &mut TestCluster, files: u64) -> JobSubmission {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
 fn heartbeats_do_not_wait_behind_a_long_list() {
     let mut cluster = TestCluster::new(400);
     let term = cluster.cluster_status().term;

@@ -180,6 +180,7 @@ fn reduce_side_simulation(seed: u64, has_faults: bool) -> SimCluster {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
 fn faults_during_a_reduce_side_merge_never_change_the_answer() {
     for seed in seeds(800) {
         println!("seed {seed}");

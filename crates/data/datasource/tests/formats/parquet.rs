@@ -200,6 +200,7 @@ impl ReadAt for InMemory {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
 fn damage_gives_an_error_that_names_the_file_and_never_a_panic() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("damaged.parquet");
