@@ -55,7 +55,7 @@ favoured whichever variant ran last, because the variants shared their input.
 | The same, with dictionaries three times as large | 18.37 | That is 2%, for dictionaries that every worker must receive and hold |
 
 Narrow rows still take more than in the old format: 8.3 bytes against 7.1 for a depot and a shipment, and 5.0 against 4.3 for a depot and a customer.
-Only sorting each block would recover that. It was not built, because its estimated cost equals its gain even where bytes are dearest.
+Only sorting each block would recover that. It was not built then, because its estimated cost equalled its gain, but it [was later](row-bytes.md).
 
 ## Why the targets are still missed
 

@@ -74,7 +74,7 @@ changes together, including the faster Snappy decoder, kept pages and the new gr
 
 **The format costs bytes.** Without the sort and with padding, a record is about 10 bits longer than a compressed one was. That is 8% of the rollup's,
 but much more of a narrow one: a query with rows of 3 to 5 bytes wrote 1,203 MB against 846. Pairs have also lost their ranks. Where the disk is the
-limit and the cores are idle, sorting each block would pay, and it is the next thing to try.
+limit and the cores are idle, sorting each block would pay. It was [built later](row-bytes.md).
 
 The code did not shrink: it grew by about 1,000 lines, for presets, windows and moving rows undecoded.
 
