@@ -9,6 +9,7 @@ children, so it is the total only on a local master.
 import argparse
 import json
 import os
+import time
 
 from pyspark.sql import SparkSession
 
@@ -40,6 +41,7 @@ def main():
     parser.add_argument("--tuned", action="store_true", help="run the query as it was rewritten by hand for Spark")
     parser.add_argument("--conf", action="append", default=[], metavar="NAME=VALUE")
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--at", type=float, nargs="+", default=[], help="the Unix time of each run, for timing a fault")
     options = parser.parse_args()
 
     jars = {"spark.jars": options.jar, "spark.driver.extraClassPath": options.jar} if options.jar else {}
@@ -51,11 +53,13 @@ def main():
     def work():
         spark.sql(sql).write.mode("overwrite").parquet(options.output)
 
-    for _ in range(options.runs):
+    for start in options.at or [0] * options.runs:
+        time.sleep(max(0, start - time.time()))
+        started = time.time()
         figures = peers.measure(spark.sparkContext._gateway.proc.pid, work)
         result = spark.read.parquet(options.output).selectExpr("xxhash64(concat_ws('|', *)) AS row_hash")
         digest = list(result.selectExpr("count(*)", "bit_xor(row_hash)").first())
-        print(json.dumps(figures | {"load": os.getloadavg()[0], "digest": digest}), flush=True)
+        print(json.dumps(figures | {"started": started, "load": os.getloadavg()[0], "digest": digest}), flush=True)
     spark.stop()
 
 
