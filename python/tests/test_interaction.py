@@ -26,10 +26,10 @@ def program(cluster, numbers):
 
 
 @pytest.fixture
-def in_terminal(program):
+def in_terminal(program, tmp_path):
     """Starts the endless query, and returns its process and its job's id, as the progress line shows it."""
     screen, terminal = pty.openpty()
-    environment = {**os.environ, "COLUMNS": "200"}
+    environment = {**os.environ, "COLUMNS": "200", "TMPDIR": str(tmp_path)}
     with subprocess.Popen([sys.executable, "-c", program], stderr=terminal, env=environment, start_new_session=True) as child:
         os.close(terminal)
         shown = b""
@@ -51,13 +51,14 @@ def test_ctrl_c_cancels_the_job_before_python_goes_on(cluster, in_terminal):
     assert is_cancelled(cluster, job)
 
 
-def test_killing_python_cancels_the_job(cluster, in_terminal):
+def test_killing_python_cancels_the_job_and_leaves_no_files(cluster, in_terminal, tmp_path):
     child, job = in_terminal
     child.kill()
     deadline = time.monotonic() + TIMEOUT_S
     while not is_cancelled(cluster, job):
         assert time.monotonic() < deadline
         time.sleep(0.1)
+    assert list(tmp_path.iterdir()) == []
 
 
 def test_a_notebook_shows_a_bar_and_its_stop_button_cancels(cluster, program):

@@ -12,11 +12,11 @@ import json
 import logging
 import shutil
 import signal
-import subprocess
-import tempfile
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from subprocess import PIPE, Popen
+from tempfile import TemporaryFile
 from typing import IO
 
 from . import _errors
@@ -41,26 +41,25 @@ def find_binary() -> str:
 def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], object]) -> Result:
     display = detect_display() if progress is True else Display()
     events = _Events(display, progress if callable(progress) else display.show)
-    with tempfile.TemporaryDirectory(prefix="tidewater-python-") as folder, tempfile.TemporaryFile() as stdout:
-        script = Path(folder, "query.sql")
-        report = Path(folder, "report.json")
-        script.write_text(query, encoding="utf-8")
-        command = [find_binary(), "run", "--events", "--cancel-on-eof", f"--file={script}", f"--report={report}"]
+    # These files have no names, so nothing is left of them even if this process is killed.
+    with TemporaryFile() as script, TemporaryFile() as report, TemporaryFile() as stdout:
+        script.write(query.encode())
+        script.flush()
+        files = [f"--file=/dev/fd/{script.fileno()}", f"--report=/dev/fd/{report.fileno()}"]
+        command = [find_binary(), "run", "--events", "--cancel-on-eof", *files, *arguments]
         try:
-            code = _supervise([*command, *arguments], stdout, events)
+            code = _supervise(command, [script.fileno(), report.fileno()], stdout, events)
         finally:
             display.clear()
         if code != 0:
             raise events.error or _errors.from_exit(code, "".join(events.other_lines).strip())
-        return read_result(stdout, json.loads(report.read_bytes()))
+        return read_result(stdout, json.load(report))
 
 
-def _supervise(command: list[str], stdout: IO[bytes], events: _Events) -> int:
+def _supervise(command: list[str], inherited: list[int], stdout: IO[bytes], events: _Events) -> int:
     # In a session of its own, the child does not get the terminal's Ctrl-C as well as ours, which would count as two.
     # If this process dies, the child's standard input closes, and that cancels the query.
-    with subprocess.Popen(
-        command, stdin=subprocess.PIPE, stdout=stdout, stderr=subprocess.PIPE, start_new_session=True
-    ) as child:
+    with Popen(command, stdin=PIPE, stdout=stdout, stderr=PIPE, pass_fds=inherited, start_new_session=True) as child:
         assert child.stderr is not None
         try:
             events.follow(child.stderr)
