@@ -83,6 +83,8 @@ def test_workers_survive_the_loss_of_processes_and_end_with_spark(start_spark, s
                 assert query.result() == expected
             assert victims and not any(map(is_alive, victims))
 
+        eventually("all workers to start", lambda: len(workers()) == EXECUTORS)
+        runtime_folders = [Path(options["--runtime-dir"]) for options in workers().values()]
         run_while_killing(lambda members: [member["address"] for member in members if member["leader"]])
         assert client.jobs() == ["succeeded"] * 2, "the job itself survives the loss of one executor"
 
@@ -102,6 +104,7 @@ def test_workers_survive_the_loss_of_processes_and_end_with_spark(start_spark, s
     finally:
         spark.stop()
     eventually("the workers to end", lambda: not any(map(is_alive, last)))
+    eventually("even killed executors' folders to be deleted", lambda: not any(map(Path.exists, runtime_folders)))
 
 
 def test_dynamic_allocation_needs_a_standing_cluster(start_spark, scans):

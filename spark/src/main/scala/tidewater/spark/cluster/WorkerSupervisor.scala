@@ -2,6 +2,7 @@ package tidewater.spark.cluster
 
 import java.net.{InetAddress, ServerSocket}
 import java.nio.file.{Files, Path, Paths}
+import java.nio.file.LinkOption.NOFOLLOW_LINKS
 import java.nio.file.attribute.PosixFilePermissions
 import java.util.{Map => JavaMap}
 import java.util.concurrent.TimeUnit
@@ -68,6 +69,22 @@ private object WorkerSupervisor {
   private val MaxBackoff = 10.seconds
   private val StopTimeout = 10.seconds
   private val Tmpfs = Paths.get("/dev/shm")
+  private val RuntimeFolderName = """tidewater-spark-(\d{1,9})-\d+""".r
+
+  /**
+   * Creates a folder for a worker's restart marker, with which a restart needs only a majority of the workers. A killed
+   * executor cannot delete its folder, so the name has its process id, and the next worker on the machine deletes it.
+   */
+  private def createRuntimeFolder(): Path = {
+    val created = Files.createTempDirectory(Tmpfs, s"tidewater-spark-${ProcessHandle.current.pid}-")
+    def isAbandoned(folder: Path) = folder.getFileName.toString match {
+      case RuntimeFolderName(pid) =>
+        ProcessHandle.of(pid.toLong).isEmpty && Files.getOwner(folder, NOFOLLOW_LINKS) == Files.getOwner(created)
+      case _ => false
+    }
+    Using(Files.list(Tmpfs))(_.forEach(it => Try(if (isAbandoned(it)) TidewaterInternals.deleteRecursively(it))))
+    created
+  }
 
   private def startThread(name: String)(work: => Unit): Thread = {
     val thread = new Thread(() => work, name)
@@ -91,8 +108,7 @@ private object WorkerSupervisor {
     }
     val assignment: Assignment = Protocol.register(context, address)
     private val folder = TidewaterInternals.createPrivateFolder(conf)
-    /** Holds the worker's restart marker, with which a restart needs only a majority of the workers. */
-    private val runtimeFolder: Option[Path] = Try(Files.createTempDirectory(Tmpfs, "tidewater-spark")).toOption
+    private val runtimeFolder: Option[Path] = Try(createRuntimeFolder()).toOption
     private val credentials = Files.createDirectory(folder.resolve("credentials"))
 
     assignment.credentials.foreach { case (name, text) =>
