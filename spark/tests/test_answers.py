@@ -113,6 +113,7 @@ def test_dataframes_are_pushed_down(spark):
         ("SELECT count(*) FROM t a JOIN t b USING (id)", {}, "its input is a Join"),
         ("SELECT count(*) FROM t WHERE d = 0", {}, "may skip -0"),
         ("SELECT max(dt) FROM t", {"spark.sql.parquet.datetimeRebaseModeInRead": "LEGACY"}, "rebase mode"),
+        ("SELECT input_file_name(), c FROM (SELECT count(*) AS c FROM t GROUP BY city)", {}, "which file it reads"),
         ("SELECT count(*) FROM t WHERE city = 'nowhere'", {}, "no files"),
     ],
 )

@@ -30,15 +30,24 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
     case _ if isSuspended.get || plan.isStreaming || !plan.containsPattern(AGGREGATE) => plan
     case _ if !Settings(session).isEnabled => plan
     case _ =>
+      val asksForInputFile = plan.exists(_.expressions.exists(_.exists(describesInputFile)))
       pinDeltaSnapshots(plan).transformUpWithPruning(_.containsPattern(AGGREGATE)) { case aggregate: Aggregate =>
-        try pushDown(aggregate)
-        catch {
+        try {
+          Unsupported.when(asksForInputFile, "the query asks which file it reads")
+          pushDown(aggregate)
+        } catch {
           case Unsupported(reason) => decline(aggregate, reason)
           case error if NonFatal(error) || error.isInstanceOf[LinkageError] =>
             logWarning("Tidewater could not translate an aggregation, so Spark runs it", error)
             decline(aggregate, s"it could not be translated: $error")
         }
       }
+  }
+
+  /** Above an aggregation, these would describe the file of Tidewater's result that a task is reading. */
+  private def describesInputFile(expression: Expression): Boolean = expression match {
+    case _: InputFileName | _: InputFileBlockStart | _: InputFileBlockLength => true
+    case _ => false
   }
 
   /** Delta gives all scans of a table one snapshot, in a rule that may come after this one and must see them all. */
