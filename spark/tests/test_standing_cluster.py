@@ -12,11 +12,11 @@ COUNT = "SELECT depot, count(*) FROM scans GROUP BY depot"
 @pytest.fixture(scope="module")
 def spark(start_spark, cluster, tmp_path_factory):
     folder = tmp_path_factory.mktemp("scans")
-    session = start_spark("local[2]", cluster.settings | {"spark.tidewater.stagingDir": str(folder / "staging")})
+    session = start_spark("local[2]", cluster.settings | {"spark.tidewater.stagingDir": str(folder / "staging [1]")})
     session.read.parquet(write_scans(cluster.binary, folder / "input", 20_000)).createTempView("scans")
     yield session
     session.stop()
-    assert list((folder / "staging").iterdir()) == []
+    assert list((folder / "staging [1]").iterdir()) == []
 
 
 def metrics_of_last_query(spark):
