@@ -19,8 +19,6 @@ final class FunctionTranslator private (call: AggregateExpression, input: Expres
       select.add(s"count(DISTINCT ${children.map(input.sql).mkString(", ")})${filter()}", LongType)
     case Min(child) => extreme("min", child)
     case Max(child) => extreme("max", child)
-    case Sum(child, context) if context.evalMode == EvalMode.ANSI && isInteger(child.dataType) && !call.isDistinct =>
-      select.add(s"CAST(sum(${input.sql(child)})${filter()} AS BIGINT)", LongType)
     case function: Sum if function.evalContext.evalMode != EvalMode.TRY =>
       val total = sum(function.child)
       val state = convert(total, function.aggBufferAttributes.head.dataType, function.evalContext.evalMode)
