@@ -19,6 +19,9 @@ The exit code is not enough for exceptions, because code 1 covers both bad data 
 report is not enough for progress, because it is written at the end. So `run --events` writes both as lines of JSON. One case is still recognised by
 its text: a cluster of another version is an invalid argument to the command, and a test holds that message to its exception.
 
+The query and the report were first kept in a temporary folder, and every killed Python process left one behind. They are now files without
+names, which the child inherits and opens as `/dev/fd/N`.
+
 The child runs in its own session. Otherwise a terminal's Ctrl-C would reach it twice, directly and through Python, and a second Ctrl-C
 means leaving without the cluster's confirmation.
 
