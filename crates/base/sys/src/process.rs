@@ -1,8 +1,9 @@
 //! Resource limits, scheduling priorities and usage statistics of processes.
 
+use std::fs::{File, TryLockError};
 use std::io;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::{align_down, align_up};
 
@@ -181,10 +182,24 @@ pub fn raise_open_file_limit() {
 /// copied or read. The kernel never maps past the end of a mapping, so this cuts the program into small mappings. Every
 /// second one gets a different flag, or the kernel would merge them again. See `journal/large-folios.md`.
 pub fn limit_fault_around() {
+    let _turn = wait_for_turn_to_split();
     for segment in loaded_segments().iter().filter(|segment| segment.kind == libc::PT_LOAD) {
         split_mapping(align_down(segment.file_backed.start)..align_up(segment.file_backed.end));
     }
     release_program_text();
+}
+
+/// Each cut takes a kernel lock that all processes of the program share, and its waiters spin. A job starts all of a
+/// machine's executors at once, so they take turns. The holder may have been paused, so the wait is only a hint.
+fn wait_for_turn_to_split() -> Option<File> {
+    const MAX_WAIT: Duration = Duration::from_millis(100);
+    const POLL_INTERVAL: Duration = Duration::from_micros(300);
+    let program = File::open("/proc/self/exe").ok()?;
+    let deadline = Instant::now() + MAX_WAIT;
+    while matches!(program.try_lock(), Err(TryLockError::WouldBlock)) && Instant::now() < deadline {
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Some(program)
 }
 
 fn split_mapping(addresses: Range<u64>) {
