@@ -9,10 +9,11 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, AsArray, BinaryArray, Int64Array, NullArray, RecordBatch, RecordBatchOptions, new_null_array,
+    ArrayRef, AsArray, BinaryArray, Decimal128Array, Int64Array, NullArray, RecordBatch, RecordBatchOptions,
+    new_null_array,
 };
 use arrow::compute::{CastOptions, FilterBuilder, SortOptions, cast_with_options, concat};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Decimal32Type, Decimal64Type, Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
 use datafusion_common::DataFusionError;
@@ -396,7 +397,6 @@ impl Projection {
     }
 
     fn convert(&self, count: usize, columns: &[ArrayRef]) -> Result<RecordBatch, DataFusionError> {
-        let strict = CastOptions { safe: false, ..CastOptions::default() };
         let conditions = self.conditions.evaluate(columns)?;
         let columns =
             columns.iter().chain(&conditions).zip(self.operands.fields()).map(|(column, field)| match field
@@ -406,7 +406,7 @@ impl Projection {
                 logical if logical == column.data_type() => Ok(column.clone()),
                 logical => {
                     budget::reserve(budget::bytes_of(column)?)?;
-                    Ok(cast_with_options(column, logical, &strict)?)
+                    to_logical(column, logical)
                 }
             });
         let options = RecordBatchOptions::new().with_row_count(Some(count));
@@ -419,6 +419,26 @@ impl Projection {
         }
         Ok(RecordBatch::try_new_with_options(self.operands.clone(), columns, &options)?)
     }
+}
+
+/// Converts a column from the physical type that a scan returns. Arrow's cast would rescale a narrow decimal.
+fn to_logical(column: &ArrayRef, logical: &DataType) -> Result<ArrayRef, DataFusionError> {
+    let widened: Decimal128Array = match (column.data_type(), logical) {
+        (DataType::Decimal32(a, b), DataType::Decimal128(c, d)) if (a, b) == (c, d) => {
+            column.as_primitive::<Decimal32Type>().unary(i128::from)
+        }
+        (DataType::Decimal64(a, b), DataType::Decimal128(c, d)) if (a, b) == (c, d) => {
+            column.as_primitive::<Decimal64Type>().unary(i128::from)
+        }
+        _ => {
+            return Ok(cast_with_options(
+                column,
+                logical,
+                &CastOptions { safe: false, ..Default::default() },
+            )?);
+        }
+    };
+    Ok(Arc::new(widened.with_data_type(logical.clone())))
 }
 
 /// The result stays reserved until the slice is done. A constant is reserved before it is expanded to an

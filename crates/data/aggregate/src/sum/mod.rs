@@ -189,8 +189,14 @@ fn doubles(array: &dyn Array) -> ScalarBuffer<f64> {
 
 /// Splits values into three limbs. The limbs are signed, so a small value of either sign uses only the first.
 fn long_limbs(values: &[i128]) -> [ColumnVector; 3] {
-    if values.iter().fold(true, |all, &value| all & (value == i128::from(value as i64))) {
-        return [values.iter().map(|&value| value as i64).collect(), ColumnVector::ZERO, ColumnVector::ZERO];
+    let mut excess = 0;
+    let low_word = |&value: &i128| {
+        excess |= (value >> 64) as i64 ^ (value as i64) >> 63;
+        value as i64
+    };
+    let low = values.iter().map(low_word).collect();
+    if excess == 0 {
+        return [low, ColumnVector::ZERO, ColumnVector::ZERO];
     }
     let above = |value: i128| (value >> 64) + i128::from((value as i64) < 0);
     let limb =

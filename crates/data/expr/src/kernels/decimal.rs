@@ -1,11 +1,12 @@
 //! Arithmetic on decimals: the exact result, rounded half up to the result's scale, or an overflow.
 //!
-//! Each row is tried in 128 bits, and then in 256, which hold any product of two decimals.
+//! A batch whose operands fit in 64 bits needs no checks on the way. Otherwise each row is tried in 128 bits, and then
+//! in 256, which hold any product of two decimals.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray};
-use arrow::compute::try_binary;
+use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array};
+use arrow::compute::{binary, try_binary};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, i256};
 use arrow::error::ArrowError;
 use datafusion_common::{Result, exec_err};
@@ -68,6 +69,9 @@ fn compute(operator: Operator, operands: &[ArrayRef]) -> Result<ArrayRef> {
     let limit = 10u128.pow(precision);
     let result_type = operands[2].data_type();
     let [left, right] = [0, 1].map(|at| operands[at].as_primitive::<Decimal128Type>());
+    if let Some(results) = compute_in_words(operator, exponents, left, right, limit) {
+        return Ok(Arc::new(results.with_data_type(result_type.clone())));
+    }
     let results = try_binary::<_, _, _, Decimal128Type>(left, right, |left, right| {
         if divides && right == 0 {
             return Err(ArrowError::DivideByZero);
@@ -78,6 +82,38 @@ fn compute(operator: Operator, operands: &[ArrayRef]) -> Result<ArrayRef> {
         result.filter(|result| result.unsigned_abs() < limit).ok_or_else(|| overflow(result_type))
     })?;
     Ok(Arc::new(results.with_data_type(result_type.clone())))
+}
+
+/// Returns `None` unless the operands fit in 64 bits, nothing is rounded, and every result is below `limit`.
+#[inline(always)]
+fn compute_in_words(
+    operator: Operator,
+    exponents: [i32; 3],
+    left: &Decimal128Array,
+    right: &Decimal128Array,
+    limit: u128,
+) -> Option<Decimal128Array> {
+    let factors = Factors::<i64>::new(exponents).filter(|factors| factors.result == 1)?;
+    let is_exact = matches!(operator, Operator::Add | Operator::Subtract | Operator::Multiply);
+    // Each operand is at most two to this power, whichever its sign.
+    let bits = |decimals: &Decimal128Array| {
+        let magnitudes = decimals.values().iter().fold(0, |all, &value| all | value ^ value >> 127);
+        Some(i128::BITS - magnitudes.leading_zeros()).filter(|&bits| bits < i64::BITS)
+    };
+    let product = |a: i64, b: i64| i128::from(a) * i128::from(b);
+    let (left_bound, right_bound) = (1u128 << bits(left).filter(|_| is_exact)?, 1u128 << bits(right)?);
+    let bound = match operator {
+        Operator::Multiply => left_bound * right_bound,
+        _ => left_bound * factors.left as u128 + right_bound * factors.right as u128,
+    };
+    let results = (bound < limit).then(|| {
+        binary(left, right, |left, right| match operator {
+            Operator::Multiply => product(left as i64, right as i64),
+            Operator::Add => product(left as i64, factors.left) + product(right as i64, factors.right),
+            _ => product(left as i64, factors.left) - product(right as i64, factors.right),
+        })
+    });
+    results?.ok()
 }
 
 #[cold]
@@ -136,4 +172,47 @@ fn divide_half_up<T: ArrowNativeTypeOp>(dividend: T, divisor: T) -> Option<T> {
     }
     let is_negative = (dividend < T::ZERO) != (divisor < T::ZERO);
     if is_negative { quotient.sub_checked(T::ONE) } else { quotient.add_checked(T::ONE) }.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One long operand sends the whole batch down the checked path, which gives the reference.
+    #[test]
+    fn operands_that_fit_in_words_give_the_same_results_and_overflows() {
+        let decimals = |values: &[i128], precision, scale| -> ArrayRef {
+            Arc::new(
+                Decimal128Array::from(values.to_vec()).with_data_type(DataType::Decimal128(precision, scale)),
+            )
+        };
+        let edges =
+            [0, 1, 999, 1000, 1 << 62, i64::MAX.into(), 1 << 63, 1 << 64].map(|it: i128| [it, -it, !it]);
+        let edges = edges.as_flattened();
+        let long_null = |value: i128, scale| -> ArrayRef {
+            let array = Decimal128Array::new(vec![value, i128::MAX].into(), Some(vec![true, false].into()));
+            Arc::new(array.with_data_type(DataType::Decimal128(38, scale)))
+        };
+        for (kernel, scale) in
+            [(add as fn(&[ArrayRef]) -> _, 18), (subtract, 2), (multiply, 2), (multiply, 1)]
+        {
+            for (&left, &right) in edges.iter().flat_map(|left| edges.iter().map(move |right| (left, right)))
+            {
+                for precision in [19, 20, 38] {
+                    let right_scale = if scale == 18 { 18 } else { 0 };
+                    let result = decimals(&[0], precision, scale);
+                    let first = |results: Result<ArrayRef>| {
+                        Some(results.ok()?.as_primitive::<Decimal128Type>().value(0))
+                    };
+                    let alone = kernel(&[
+                        decimals(&[left], 38, 2),
+                        decimals(&[right], 38, right_scale),
+                        result.clone(),
+                    ]);
+                    let checked = kernel(&[long_null(left, 2), long_null(right, right_scale), result]);
+                    assert_eq!(first(alone), first(checked), "{left}, {right}, {precision}, {scale}");
+                }
+            }
+        }
+    }
 }
