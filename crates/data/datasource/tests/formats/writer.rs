@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, StringArray};
+use arrow::array::{
+    ArrayRef, BooleanArray, Decimal128Array, Float64Array, Int64Array, RecordBatch, StringArray,
+};
 use arrow::compute::concat_batches;
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
@@ -62,4 +64,25 @@ fn a_wide_result_has_long_row_groups_and_small_footers() {
 #[test]
 fn rows_keep_their_order_when_a_long_one_comes_late() {
     check(&table(4, 3000, |row| if row % 1000 == 999 { 900_000 } else { 10 }), 100);
+}
+
+#[test]
+fn wide_decimals_of_every_length_and_sign_are_read_back() {
+    const ROWS: usize = 20_000;
+    let random = |row: usize| (row as i128 + 1).wrapping_mul(0x2d35_8dcc_aa6c_78a5_9e37_79b9_7f4a_7c15);
+    let columns: [&dyn Fn(usize) -> Option<i128>; 6] = [
+        &|row| Some(random(row) >> (2 + row % 126)),
+        &|row| Some(random(row) >> 116),
+        &|row| (row % 5000 < 4200 || row % 3 == 0).then_some((row % 4095) as i128),
+        &|row| Some(((row % 3) as i128) << 64),
+        &|_| Some(0),
+        &|_| None,
+    ];
+    let column = |(at, value): (usize, &&dyn Fn(usize) -> Option<i128>)| {
+        (format!("c{at}"), Arc::new(Decimal128Array::from_iter((0..ROWS).map(value))) as ArrayRef, true)
+    };
+    let rows = RecordBatch::try_from_iter_with_nullable(columns.iter().enumerate().map(column)).unwrap();
+    check(&rows, 777);
+    (0..columns.len()).for_each(|column| drop(check(&rows.project(&[column]).unwrap(), ROWS)));
+    check(&rows.slice(0, 1), 1);
 }

@@ -6,23 +6,55 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
 use parquet::arrow::arrow_writer::{
     ArrowColumnWriter, ArrowRowGroupWriterFactory, InMemoryPageStore, PageKey, PageStore, PageStoreArgs,
-    PageStoreFactory,
+    PageStoreFactory, compute_leaves,
 };
 use parquet::basic::{Compression, Encoding};
 use parquet::errors::Result;
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
-use parquet::file::writer::SerializedFileWriter;
-use parquet::schema::types::{ColumnPath, Type, TypePtr};
+use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
+use parquet::schema::types::{ColumnDescPtr, ColumnPath, Type, TypePtr};
 
+use super::wide_decimals::WideDecimalEncoder;
 use crate::types::max_value_len;
 
 const PAGE_BYTES: Range<usize> = 4 << 10..1 << 20;
 /// A dictionary and statistics each copy a value, and gain little from one that is longer than this.
 const MAX_SUMMARISED_BYTES: usize = 64 << 10;
+
+/// The encoder of one column chunk.
+pub enum ColumnEncoder {
+    Library(Box<ArrowColumnWriter>),
+    WideDecimals(WideDecimalEncoder),
+}
+
+impl ColumnEncoder {
+    pub fn write(&mut self, field: &Field, array: &ArrayRef) -> Result<()> {
+        match self {
+            Self::Library(writer) => {
+                compute_leaves(field, array)?.iter().try_for_each(|leaf| writer.write(leaf))
+            }
+            Self::WideDecimals(encoder) => encoder.write(array.as_primitive()),
+        }
+    }
+
+    pub fn memory_size(&self) -> usize {
+        match self {
+            Self::Library(writer) => writer.memory_size(),
+            Self::WideDecimals(encoder) => encoder.memory_size(),
+        }
+    }
+
+    pub fn append_to(self, row_group: &mut SerializedRowGroupWriter<impl io::Write + Send>) -> Result<()> {
+        match self {
+            Self::Library(writer) => writer.close()?.append_to_row_group(row_group),
+            Self::WideDecimals(encoder) => encoder.append_to(row_group),
+        }
+    }
+}
 
 pub struct Encoders {
     schema: SchemaRef,
@@ -37,7 +69,7 @@ impl Encoders {
     }
 
     /// Encoders for a row group that starts with these values of each column.
-    pub fn for_all_columns(&self, first_values: &[ArrayRef]) -> Result<Vec<ArrowColumnWriter>> {
+    pub fn for_all_columns(&self, first_values: &[ArrayRef]) -> Result<Vec<ColumnEncoder>> {
         let columns = 0..self.schema.fields().len();
         let mut properties = self.properties(columns.clone());
         for (column, values) in first_values.iter().enumerate() {
@@ -54,7 +86,7 @@ impl Encoders {
     }
 
     /// An encoder for these values of one column.
-    pub fn for_column(&self, column: usize, values: &[ArrayRef]) -> Result<ArrowColumnWriter> {
+    pub fn for_column(&self, column: usize, values: &[ArrayRef]) -> Result<ColumnEncoder> {
         let mut properties = self.properties(column..column + 1);
         if values.iter().any(|array| max_value_len(array) > MAX_SUMMARISED_BYTES) {
             properties = properties
@@ -70,23 +102,33 @@ impl Encoders {
         &self,
         columns: Range<usize>,
         properties: WriterPropertiesBuilder,
-    ) -> Result<Vec<ArrowColumnWriter>> {
+    ) -> Result<Vec<ColumnEncoder>> {
         let types = self.root.get_fields()[columns.clone()].to_vec();
         let root = Type::group_type_builder(self.root.name()).with_fields(types).build()?;
         let file = SerializedFileWriter::new(io::sink(), root.into(), properties.build().into())?;
+        let page_bytes = self.page_bytes(&columns);
         let schema = Schema::new(&self.schema.fields()[columns]);
-        ArrowRowGroupWriterFactory::try_new(&file, schema.into())?
+        let writers = ArrowRowGroupWriterFactory::try_new(&file, schema.into())?
             .with_page_store_factory(Arc::new(CompactPages::default()))
-            .create_column_writers(0)
+            .create_column_writers(0)?;
+        let choose = |(writer, column): (_, &ColumnDescPtr)| match WideDecimalEncoder::accepts(column) {
+            true => ColumnEncoder::WideDecimals(WideDecimalEncoder::new(column.clone(), page_bytes)),
+            false => ColumnEncoder::Library(Box::new(writer)),
+        };
+        Ok(writers.into_iter().zip(file.schema_descr().columns()).map(choose).collect())
+    }
+
+    /// These columns share the memory.
+    fn page_bytes(&self, columns: &Range<usize>) -> usize {
+        (self.page_memory / columns.len().max(1)).clamp(PAGE_BYTES.start, PAGE_BYTES.end)
     }
 
     fn path(&self, column: usize) -> ColumnPath {
         ColumnPath::from(self.schema.field(column).name().as_str())
     }
 
-    /// Returns the properties for the encoders of these columns, which share the memory.
     fn properties(&self, columns: Range<usize>) -> WriterPropertiesBuilder {
-        let page_bytes = (self.page_memory / columns.len().max(1)).clamp(PAGE_BYTES.start, PAGE_BYTES.end);
+        let page_bytes = self.page_bytes(&columns);
         let common = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)
             .set_data_page_size_limit(page_bytes)
@@ -103,7 +145,7 @@ impl Encoders {
             data_type if is_delta_encoded(data_type) => properties
                 .set_column_encoding(self.path(column), Encoding::DELTA_BINARY_PACKED)
                 .set_column_compression(self.path(column), Compression::UNCOMPRESSED),
-            // Comparing these as strings of bytes is slow, and they are sums, which nobody looks up.
+            // Comparing these as strings of bytes is slow, and most are sums, which nobody looks up.
             DataType::Decimal128(..) => {
                 properties.set_column_statistics_enabled(self.path(column), EnabledStatistics::None)
             }

@@ -11,13 +11,13 @@
 
 mod buffer;
 mod encoder;
+mod wide_decimals;
 
 use std::io::Write;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowColumnWriter, compute_leaves};
 use parquet::arrow::{ArrowSchemaConverter, add_encoded_arrow_schema_to_metadata};
 use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::properties::WriterProperties;
@@ -26,7 +26,7 @@ use tidewater_memory::WriterBudget;
 use tidewater_types::{Failure, TaskError};
 
 use self::buffer::{ColumnBuffer, value_bytes};
-use self::encoder::{Encoders, idle_bytes};
+use self::encoder::{ColumnEncoder, Encoders, idle_bytes};
 use crate::types::{cast_to_schema, max_value_len, stored_type};
 
 /// What a writer needs for each column beyond its `memory`, not counting the column's name: the schema in
@@ -51,7 +51,7 @@ pub struct ResultWriter<W: Write + Send> {
 
 enum RowGroup {
     /// It has no encoders while it has no rows.
-    Encoded(Vec<ArrowColumnWriter>),
+    Encoded(Vec<ColumnEncoder>),
     Buffered(Vec<ColumnBuffer>),
 }
 
@@ -62,7 +62,7 @@ impl RowGroup {
 
     fn bytes(&self) -> usize {
         match self {
-            Self::Encoded(writers) => writers.iter().map(ArrowColumnWriter::memory_size).sum(),
+            Self::Encoded(writers) => writers.iter().map(ColumnEncoder::memory_size).sum(),
             Self::Buffered(buffers) => buffers.iter().map(ColumnBuffer::bytes).sum(),
         }
     }
@@ -128,7 +128,7 @@ impl<W: Write + Send> ResultWriter<W> {
                     *writers = self.encoders.for_all_columns(batch.columns())?;
                 }
                 let mut columns = writers.iter_mut().zip(self.stored.fields()).zip(batch.columns());
-                columns.try_for_each(|((writer, field), array)| encode(writer, field, array))
+                columns.try_for_each(|((writer, field), array)| writer.write(field, array))
             }
             RowGroup::Buffered(buffers) => buffers
                 .iter_mut()
@@ -142,17 +142,18 @@ impl<W: Write + Send> ResultWriter<W> {
             return Ok(());
         }
         let mut row_group = self.file.next_row_group()?;
-        let mut append = |chunk: ArrowColumnChunk| chunk.append_to_row_group(&mut row_group);
         match &mut self.row_group {
-            RowGroup::Encoded(writers) => writers.drain(..).try_for_each(|writer| append(writer.close()?))?,
+            RowGroup::Encoded(writers) => {
+                writers.drain(..).try_for_each(|writer| writer.append_to(&mut row_group))?
+            }
             RowGroup::Buffered(buffers) => {
                 for (column, buffer) in buffers.iter_mut().enumerate() {
                     let arrays = buffer.take();
                     let mut writer = self.encoders.for_column(column, &arrays)?;
                     for array in arrays {
-                        encode(&mut writer, self.stored.field(column), &array)?;
+                        writer.write(self.stored.field(column), &array)?;
                     }
-                    append(writer.close()?)?;
+                    writer.append_to(&mut row_group)?;
                 }
             }
         }
@@ -170,10 +171,6 @@ impl<W: Write + Send> ResultWriter<W> {
         self.end_row_group().map_err(failed)?;
         self.file.into_inner().map_err(failed)
     }
-}
-
-fn encode(writer: &mut ArrowColumnWriter, field: &Field, array: &ArrayRef) -> ParquetResult<()> {
-    compute_leaves(field, array)?.iter().try_for_each(|leaf| writer.write(leaf))
 }
 
 /// An I/O error is local to this machine. Any other error would recur on every machine.
