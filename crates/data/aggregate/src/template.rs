@@ -254,8 +254,7 @@ impl Segment {
             let pairs = (digits >> 8 & 0x00ff_00ff_00ff_00ff) * RADIX + (digits & 0x00ff_00ff_00ff_00ff);
             let fours = (pairs >> 16 & 0xffff_0000_ffff) * RADIX.pow(2) + (pairs & 0xffff_0000_ffff);
             let number = (fours >> 32) * RADIX.pow(4) + (fours & 0xffff_ffff);
-            let shifted = if RADIX == 16 { *word << (4 * self.digits) } else { word.wrapping_mul(values) };
-            *word = shifted.wrapping_add(number as i64);
+            *word = word.wrapping_mul(values).wrapping_add(number as i64);
         }
     }
 

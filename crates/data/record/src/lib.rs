@@ -49,5 +49,5 @@ pub use hash::{hash_vectors, random_seed};
 pub use layout::RowLayout;
 pub use partition::{Buckets, HashPartitioner, SpillFn};
 pub use preset::{Codebook, Preset, PresetFields};
-pub use short_strings::{copy_string, equal_strings};
+use short_strings::copy_string;
 pub use sorted::BlockSorter;

@@ -28,23 +28,6 @@ pub fn copy_string(from: &[u8], to: &mut [u8]) {
     }
 }
 
-/// As `a == b`, for strings of the same length.
-#[inline(always)]
-pub fn equal_strings(a: &[u8], b: &[u8]) -> bool {
-    #[inline(always)]
-    fn in_blocks<const BLOCK: usize>(a: &[u8], b: &[u8]) -> bool {
-        let is_equal = |start: usize| a[start..][..BLOCK] == b[start..][..BLOCK];
-        block_starts::<BLOCK>(a.len()).into_iter().fold(true, |all, start| all & is_equal(start))
-    }
-    assert_eq!(a.len(), b.len());
-    match a.len() {
-        16..=64 => in_blocks::<16>(a, b),
-        4..16 => in_blocks::<4>(a, b),
-        0 => true,
-        _ => a == b,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -1,7 +1,6 @@
 //! The string storage of a group table. A group refers to a string by one word, with the offset in the high half
 //! and the length in the low half.
 
-use tidewater_record::{copy_string, equal_strings};
 use tidewater_sys::{PageBuffer, prefetch};
 
 use crate::merge::Merge;
@@ -61,7 +60,7 @@ impl StringHeap {
         }
         let start = self.used;
         self.used += string.len();
-        copy_string(string, &mut self.bytes[start..self.used]);
+        self.bytes[start..self.used].copy_from_slice(string);
         word_for(start, string.len())
     }
 
@@ -72,7 +71,7 @@ impl StringHeap {
 
     #[inline]
     pub fn holds(&self, word: i64, string: &[u8]) -> bool {
-        length_of(word) == string.len() && equal_strings(self.get(word), string)
+        length_of(word) == string.len() && (string.is_empty() || self.get(word) == string)
     }
 
     #[inline]
