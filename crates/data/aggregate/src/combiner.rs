@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tidewater_types::TaskError;
 
 use crate::duplicates::Duplicates;
+use crate::sum::residuals::add_predictions;
 use crate::table::{GroupTable, TableSchema};
 use crate::{BatchSink, ColumnarBatch, Grouping, RecordKindId};
 
@@ -117,7 +118,7 @@ impl Combiner {
         if batch.rows == 0 {
             return Ok(());
         }
-        self.add_in_steps(kind, batch, emit)
+        self.add_in_steps(kind, &add_predictions(&self.schemas[kind.index()], batch), emit)
     }
 
     /// Like [`Combiner::add`], but looks up only the first record of each class of duplicates.

@@ -4,6 +4,7 @@
 //! the aggregate states in each kind, so it converts one kind to another by rearranging vectors, without copying
 //! them.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use crate::key::{DictionaryRemap, KeyCodec, KeyDictionary};
 use crate::ordinal::{self, StorageClass};
 use crate::state_layout::StateLayout;
 use crate::sum::Sum;
+use crate::sum::residuals::subtract_predictions;
 use crate::table::TableSchema;
 use crate::{AggregateExpr, BATCH_BYTES, ColumnVector, ColumnarBatch, RecordKindId, WordDictionary};
 
@@ -124,6 +126,14 @@ impl Grouping {
     /// The schemas of the kinds that can be combined, which are numbered first.
     pub(crate) fn schemas(&self) -> Arc<[TableSchema]> {
         self.schemas.clone()
+    }
+
+    /// Returns the records in the form that is smallest in a run. A [`Combiner`](crate::Combiner) takes either form.
+    pub fn compact<'a>(&self, id: RecordKindId, records: &'a ColumnarBatch) -> Cow<'a, ColumnarBatch> {
+        match self.kind(id) {
+            RecordKind::Partials { set } => subtract_predictions(&self.schemas[set], records),
+            RecordKind::Pairs { .. } | RecordKind::Rows { .. } => Cow::Borrowed(records),
+        }
     }
 
     /// The vectors whose hash decides where a record goes.

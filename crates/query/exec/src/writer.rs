@@ -153,7 +153,8 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
         {
             self.hashes.iter_mut().for_each(|hash| *hash = buckets.min_hash(buckets.bucket_of(*hash)));
         }
-        self.writer.add(&mut self.partitioner, kind, batch, &self.hashes)
+        let batch = self.attempt.aggregation.grouping.compact(kind, batch);
+        self.writer.add(&mut self.partitioner, kind, &batch, &self.hashes)
     }
 
     /// Adds a block's rows without decoding them. Returns false, and adds nothing, unless they are in a preset's

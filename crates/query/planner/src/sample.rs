@@ -126,7 +126,7 @@ fn analyze(
         }
         all.extend(hashes.iter().map(|&hash| AggregationPlan::fingerprint(hash) | number & BATCH_MASK));
         if number < MIN_PACKED_BATCHES || number % PACKED_BATCH_STRIDE == 0 {
-            packed += packed_bytes(&batch);
+            packed += packed_bytes(&grouping.compact(grouping.id(kind), &batch));
             packed_rows += batch.rows;
         }
         table += batch.group_bytes() * batch.rows;

@@ -61,6 +61,9 @@ pub const fn power_of_two(exponent: i64) -> f64 {
 #[derive(Clone, Copy)]
 struct Rounder(f64);
 
+const INTEGER: Rounder = Rounder::with_unit(0);
+const FRACTION: Rounder = Rounder::with_unit(-(RESIDUAL_BITS as i64));
+
 impl Rounder {
     const fn with_unit(exponent: i64) -> Self {
         Self(1.5 * power_of_two(exponent + 52))
@@ -132,8 +135,6 @@ fn limbs_spanned(values: &[f64]) -> Range<usize> {
 /// Writes the integer nearest to each value times [`SCALE`] and the exact residual, and returns true, if all of
 /// those are small.
 fn write_scaled(values: &[f64], vectors: &mut [ColumnVector]) -> bool {
-    const INTEGER: Rounder = Rounder::with_unit(0);
-    const FRACTION: Rounder = Rounder::with_unit(-(RESIDUAL_BITS as i64));
     let rounded = |value: f64| value.mul_add(SCALE, INTEGER.0);
     let mut exceptions = 0u64;
     let residual_of = |&value: &f64| {
@@ -150,8 +151,21 @@ fn write_scaled(values: &[f64], vectors: &mut [ColumnVector]) -> bool {
     exceptions == 0
 }
 
+/// The residual of the double that is nearest to this scaled integer. It is zero for zero. For a large integer it means
+/// nothing, but is still the same on every machine, because no step can give a NaN.
+#[inline(always)]
+pub fn predicted_residual(integer: i64) -> i64 {
+    const HALF_RANGE: i64 = 1 << 44;
+    let integer = (integer.wrapping_add(HALF_RANGE) & (2 * HALF_RANGE - 1)) - HALF_RANGE;
+    // Unlike a cast, this conversion vectorizes.
+    let integer = f64::from_bits(INTEGER.0.to_bits().wrapping_add_signed(integer)) - INTEGER.0;
+    FRACTION.units_in((integer / SCALE).mul_add(SCALE, -integer) + FRACTION.0)
+}
+
 pub fn unless_zero(words: Vec<i64>) -> ColumnVector {
-    if words.iter().all(|&word| word == 0) { ColumnVector::ZERO } else { ColumnVector::Words(words.into()) }
+    // Whole chunks are tested, because a loop that can stop at any word is not vectorized.
+    let is_zero = words.chunks(64).all(|chunk| chunk.iter().fold(0, |bits, word| bits | word) == 0);
+    if is_zero { ColumnVector::ZERO } else { ColumnVector::Words(words.into()) }
 }
 
 /// The state of a sum of one outlier. Equal values have equal states.

@@ -10,6 +10,7 @@
 
 mod float;
 mod outliers;
+pub mod residuals;
 
 use std::sync::Arc;
 

@@ -138,6 +138,7 @@ impl GroupTable {
     /// Combines records into their groups. [`GroupTable::try_reserve`] comes first.
     pub fn add(&mut self, batch: &ColumnarBatch) {
         let (keys, states) = batch.vectors.split_at(self.schema.keys);
+        assert_eq!(states.len(), self.schema.ops.len());
         let groups = self.find(keys, batch.rows);
         self.update(&groups, states);
     }

@@ -179,6 +179,28 @@ fn groups_that_outgrow_memory_are_spilled_and_sorted() {
 }
 
 #[test]
+fn sums_of_doubles_keep_their_last_bits() {
+    const UNITS: f64 = (1u64 << 60) as f64;
+    let mut groups = BTreeMap::<i64, (i128, BTreeSet<i64>)>::new();
+    for row in facts() {
+        let value = row[1].unwrap();
+        let (sum, keys) = groups.entry(value % 30_000).or_default();
+        *sum += (value as f64 / 100.0 * UNITS) as i128;
+        keys.extend(row[0]);
+    }
+    let row = |(&group, (sum, keys)): (_, &(i128, BTreeSet<_>))| {
+        vec![Some(group), Some((*sum as f64 / 1024.0) as i64), Some(keys.len() as i64)]
+    };
+    let sum = "v % 30000, CAST(sum(v / 100e0) * 1125899906842624e0 AS BIGINT)";
+    let first_two = groups.iter().map(|group| row(group)[..2].to_vec()).collect();
+    assert!(check(&format!("SELECT {sum} FROM facts GROUP BY 1"), first_two));
+    check(
+        &format!("SELECT {sum}, count(DISTINCT k) FROM facts GROUP BY 1"),
+        groups.iter().map(row).collect(),
+    );
+}
+
+#[test]
 fn a_union_counts_the_rows_of_every_input() {
     let small = facts().into_iter().filter(|row| row[1] < Some(100));
     check(
