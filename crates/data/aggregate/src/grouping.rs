@@ -272,7 +272,11 @@ impl Grouping {
         groups: &ColumnarBatch,
     ) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>), Failure> {
         let keys = self.keys_of(set, groups).map(|(_, key)| key).collect();
-        Ok((keys, self.states.finish(&groups.vectors[self.schemas[set].keys..], groups.rows)?))
+        Ok((keys, self.aggregates_of(set, groups)?))
+    }
+
+    pub fn aggregates_of(&self, set: usize, groups: &ColumnarBatch) -> Result<Vec<ArrayRef>, Failure> {
+        self.states.finish(&groups.vectors[self.schemas[set].keys..], groups.rows)
     }
 }
 

@@ -33,6 +33,7 @@ mod regex;
 mod scalar;
 mod short_circuit;
 mod string_conditions;
+mod top_k;
 pub mod types;
 mod validate;
 
@@ -46,3 +47,4 @@ pub use pruning::PruningPredicate;
 pub use query::{AggregateQuery, ColumnDef, MAX_GROUPING_SETS, NamedExpr, SortKey, schema_of};
 pub use ranks::{MAX_RANKED_VALUES, Percentile, RankSelection};
 pub use scalar::{Literal, Operation, ScalarExpr, SerializedType};
+pub use top_k::TopKFilter;

@@ -60,6 +60,11 @@ impl<'a> ExternalSorter<'a> {
         }
     }
 
+    /// No row with a greater key than this can be among the first.
+    pub fn threshold_key(&self) -> Option<&[u8]> {
+        self.threshold.as_ref().map(|threshold| threshold.row().key)
+    }
+
     /// Whether each of these rows is small enough to be pushed.
     pub fn accepts(&self, keys: &BinaryArray, payloads: &BinaryArray) -> bool {
         rows(keys, payloads).all(|row| row.bytes() <= self.memory / ROW_SHARE)

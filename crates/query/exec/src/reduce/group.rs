@@ -1,7 +1,7 @@
 //! The reduce task that merges each group's partials, and computes the result's rows from them.
 
 use tidewater_aggregate::RecordKind;
-use tidewater_expr::{GroupEvaluator, ResultRows, RowEvaluator};
+use tidewater_expr::{GroupEvaluator, ResultRows, RowEvaluator, TopKFilter};
 use tidewater_types::{TaskError, TaskStats};
 
 use super::context::ReduceContext;
@@ -16,16 +16,42 @@ const UNPACKED_GROWTH: usize = 4;
 /// Spans are kept this small where the buckets allow, so that the hash table stays in the processor's caches.
 const MAX_SPAN_BYTES: usize = 8 << 20;
 
+/// Where a task's result rows go.
+trait GroupOutput {
+    fn write(&mut self, rows: ResultRows) -> Result<(), TaskError>;
+
+    /// Rows whose sort keys are greater than this are no longer wanted.
+    fn threshold_key(&self) -> Option<&[u8]> {
+        None
+    }
+}
+
+impl<F: FnMut(ResultRows) -> Result<(), TaskError>> GroupOutput for F {
+    fn write(&mut self, rows: ResultRows) -> Result<(), TaskError> {
+        self(rows)
+    }
+}
+
+impl GroupOutput for SortWriter<'_> {
+    fn write(&mut self, rows: ResultRows) -> Result<(), TaskError> {
+        self.add(&rows)
+    }
+
+    fn threshold_key(&self) -> Option<&[u8]> {
+        SortWriter::threshold_key(self)
+    }
+}
+
 pub fn run(reduce: ReduceContext, stats: &mut TaskStats) -> Result<(), TaskError> {
     if let Some(next) = reduce.attempt.for_next_aggregation() {
         feed_next_aggregation(reduce, &next, stats)
     } else if reduce.attempt.aggregation.physical.query.is_ordered() {
         let mut sort_writer = SortWriter::new(reduce)?;
-        finish_groups(reduce, stats, |finished| sort_writer.add(&finished))?;
+        finish_groups(reduce, stats, &mut sort_writer)?;
         sort_writer.finish()
     } else {
         let mut files = ResultSink::new(reduce);
-        finish_groups(reduce, stats, |finished| files.write(&finished.rows))?;
+        finish_groups(reduce, stats, &mut |finished: ResultRows| files.write(&finished.rows))?;
         files.finish()
     }
 }
@@ -43,7 +69,9 @@ fn feed_next_aggregation(
     if attempt.task.ranges.start == 0 {
         mapper.add_empty_groups()?;
     }
-    finish_groups(reduce, stats, |finished| pipeline.push(&finished.rows, &mut |rows| mapper.add(rows)))?;
+    finish_groups(reduce, stats, &mut |finished: ResultRows| {
+        pipeline.push(&finished.rows, &mut |rows| mapper.add(rows))
+    })?;
     stats.routed_rows = mapper.finish()?;
     attempt.count_spill(next.spilled().0);
     Ok(())
@@ -52,13 +80,14 @@ fn feed_next_aggregation(
 fn finish_groups(
     reduce: ReduceContext,
     stats: &mut TaskStats,
-    mut emit: impl FnMut(ResultRows) -> Result<(), TaskError>,
+    output: &mut impl GroupOutput,
 ) -> Result<(), TaskError> {
     let aggregation = reduce.attempt.aggregation;
     let spans = reduce.spans((reduce.budget.table / UNPACKED_GROWTH).min(MAX_SPAN_BYTES));
     let mut reader = reduce.read(&spans)?;
     let (evaluator, mut groups) =
         (GroupEvaluator::new(&aggregation.physical.query)?, ExternalHashAggregate::new(reduce));
+    let top_k = TopKFilter::new(&aggregation.physical.query);
     for span in &spans {
         reader.read_span(span, &mut |id, partials| groups.add(id, &partials))?;
         groups.finish(&mut |id, groups| {
@@ -70,12 +99,20 @@ fn finish_groups(
             if aggregation.physical.is_first {
                 aggregation.grouping.offer_hot_keys(set, &groups, &mut stats.hot_keys);
             }
+            let groups = match output.threshold_key().zip(top_k.as_ref()) {
+                Some((threshold, top_k)) => groups
+                    .take(&top_k.contenders(&aggregation.grouping.aggregates_of(set, &groups)?, threshold)?),
+                None => groups,
+            };
+            if groups.rows == 0 {
+                return Ok(());
+            }
             let (keys, aggregates) = aggregation.grouping.finish(set, &groups)?;
             evaluator.slices(set, groups.rows, keys, aggregates).try_for_each(|finished| {
                 reduce.attempt.report_progress();
                 match finished? {
                     finished if finished.rows.num_rows() == 0 => Ok(()),
-                    finished => emit(finished),
+                    finished => output.write(finished),
                 }
             })
         })?;

@@ -58,6 +58,10 @@ impl<'a> SortWriter<'a> {
         Ok(Self { reduce, top_k, carries, partition_writer })
     }
 
+    pub fn threshold_key(&self) -> Option<&[u8]> {
+        self.top_k.as_ref()?.threshold_key()
+    }
+
     pub fn add(&mut self, finished: &ResultRows) -> Result<(), TaskError> {
         let keys = finished
             .sort_keys

@@ -180,24 +180,33 @@ fn groups_that_outgrow_memory_are_spilled_and_sorted() {
 
 #[test]
 fn sums_of_doubles_keep_their_last_bits() {
-    const UNITS: f64 = (1u64 << 60) as f64;
-    let mut groups = BTreeMap::<i64, (i128, BTreeSet<i64>)>::new();
-    for row in facts() {
-        let value = row[1].unwrap();
-        let (sum, keys) = groups.entry(value % 30_000).or_default();
-        *sum += (value as f64 / 100.0 * UNITS) as i128;
-        keys.extend(row[0]);
-    }
-    let row = |(&group, (sum, keys)): (_, &(i128, BTreeSet<_>))| {
-        vec![Some(group), Some((*sum as f64 / 1024.0) as i64), Some(keys.len() as i64)]
+    /// Every `v / 100` is a whole multiple of 2^-60. The result counts in units of 2^-50.
+    const SUM: &str = "CAST(sum(v / 100e0) * 1125899906842624e0 AS BIGINT)";
+    let sums_by = |key: fn(&Row) -> Row| {
+        let mut groups = BTreeMap::<Row, i128>::new();
+        for row in facts() {
+            *groups.entry(key(&row)).or_default() += (row[1].unwrap() as f64 / 100.0 * 2f64.powi(60)) as i128;
+        }
+        groups
+            .into_iter()
+            .map(|(key, sum)| [key, vec![Some((sum as f64 / 1024.0) as i64)]].concat())
+            .collect()
     };
-    let sum = "v % 30000, CAST(sum(v / 100e0) * 1125899906842624e0 AS BIGINT)";
-    let first_two = groups.iter().map(|group| row(group)[..2].to_vec()).collect();
-    assert!(check(&format!("SELECT {sum} FROM facts GROUP BY 1"), first_two));
-    check(
-        &format!("SELECT {sum}, count(DISTINCT k) FROM facts GROUP BY 1"),
-        groups.iter().map(row).collect(),
-    );
+    assert!(check(&format!("SELECT k, v, {SUM} FROM facts GROUP BY k, v"), sums_by(Row::clone)));
+    let beside_distinct = format!("SELECT v, {SUM} FROM facts GROUP BY v HAVING count(DISTINCT k) < 9");
+    check(&beside_distinct, sums_by(|row| vec![row[1]]));
+}
+
+#[test]
+fn a_top_k_by_an_aggregate_keeps_the_groups_that_tie_with_its_threshold() {
+    let mut counts = BTreeMap::<Row, i64>::new();
+    facts().into_iter().for_each(|row| *counts.entry(row).or_default() += 1);
+    let mut rows = Vec::from_iter(counts.into_iter().map(|(key, count)| vec![Some(count), key[1], key[0]]));
+    rows.sort();
+    let sql = "SELECT count(*) AS n, v, k FROM facts GROUP BY k, v ORDER BY";
+    check(&format!("{sql} n, v, k NULLS FIRST LIMIT 50 OFFSET 20"), rows[20..70].to_vec());
+    rows.reverse();
+    check(&format!("{sql} n DESC, v DESC, k DESC NULLS LAST LIMIT 2000"), rows[..2000].to_vec());
 }
 
 #[test]
