@@ -1,8 +1,8 @@
 //! A pool of fixed-size pages, whose limit can be lowered while it is in use.
 //!
-//! All pages are in one mapping, and the pool always allocates the lowest free page. It is therefore resident only
-//! up to its highest used page, and can use huge pages even though pages are freed in any order. To shrink the
-//! pool, [lower its limit](PagePool::reserve), [move](PagePool::relocate) the pages above the limit, and
+//! All pages are in one mapping, and the pool allocates the lowest free page, except when it grows. It is therefore
+//! resident only up to its highest used page, and can use huge pages even though pages are freed in any order. To shrink
+//! the pool, [lower its limit](PagePool::reserve), [move](PagePool::relocate) the pages above the limit, and
 //! [trim](PagePool::trim) it.
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -17,6 +17,9 @@ pub const PAGE_BYTES: usize = ALIGN;
 const MIN_HUGE_POOL_BYTES: usize = 16 * HUGE_PAGE;
 /// This fraction of a pool can never be reserved, so that a writer that is filling pages can always finish.
 const MIN_LIMIT_DIVISOR: usize = 16;
+/// A growing pool is made resident up to this far beyond its lowest free page. Threads that touch a new huge page at the
+/// same time each get the kernel to clear one, and all but one of those are thrown away.
+const GROWTH_LEAD_BYTES: usize = 16 * HUGE_PAGE;
 
 #[derive(Debug)]
 pub struct PagePool {
@@ -97,21 +100,26 @@ impl PagePool {
         state.resident_bytes <= self.limit_of(&state)
     }
 
-    /// Allocates a page below the limit. Its contents are unspecified.
+    /// Allocates a page below the limit. Its contents are unspecified, and the caller should write to it at once.
     pub fn allocate(&self) -> Option<Page> {
         let mut state = self.state();
         let full_words = state.is_used[state.first_free_word..].iter().take_while(|&&word| word == u64::MAX);
         state.first_free_word += full_words.count();
         let word = state.first_free_word;
         let bit = state.is_used.get(word).map_or(0, |word| word.trailing_ones() as usize);
-        let offset = (word * 64 + bit) * PAGE_BYTES;
-        if offset >= self.limit_of(&state) {
+        let lowest = (word * 64 + bit) * PAGE_BYTES;
+        let limit = self.limit_of(&state);
+        if lowest >= limit {
             return None;
         }
-        if word == state.is_used.len() {
-            state.is_used.push(0);
-        }
-        state.is_used[word] |= 1 << bit;
+        // One caller gets the first page of the next huge page early, and so is alone in touching it.
+        let lead = if self.step == HUGE_PAGE { lowest.min(GROWTH_LEAD_BYTES) } else { 0 };
+        let grows = state.resident_bytes < limit.min(lowest + lead);
+        let offset = if grows { state.resident_bytes } else { lowest };
+        let number = offset / PAGE_BYTES;
+        let words = state.is_used.len().max(number / 64 + 1);
+        state.is_used.resize(words, 0);
+        state.is_used[number / 64] |= 1 << (number % 64);
         state.used_pages += 1;
         state.resident_bytes = state.resident_bytes.max((offset + PAGE_BYTES).next_multiple_of(self.step));
         let map = || map_fresh(self.capacity / self.step * self.step, self.step == HUGE_PAGE);
@@ -205,5 +213,20 @@ mod tests {
         drop(reservation);
         let page = pool.allocate().unwrap();
         assert_eq!(*pool.bytes(&page), [0; PAGE_BYTES], "the kernel took it back");
+    }
+
+    #[test]
+    fn a_pool_of_huge_pages_grows_ahead_of_its_use_and_still_fills_exactly() {
+        let capacity = 4 * GROWTH_LEAD_BYTES;
+        let pool = PagePool::new(capacity);
+        let mut pages =
+            Vec::from_iter(std::iter::from_fn(|| pool.allocate()).take(capacity / 2 / PAGE_BYTES));
+        assert_eq!(pool.state().resident_bytes, capacity / 2 + GROWTH_LEAD_BYTES);
+        let _reservation = pool.reserve(HUGE_PAGE).unwrap();
+        pages.extend(std::iter::from_fn(|| pool.allocate()));
+        let mut offsets = Vec::from_iter(pages.iter().map(|page| pool.offset_of(page)));
+        offsets.sort_unstable();
+        assert!(offsets.into_iter().eq((0..capacity - HUGE_PAGE).step_by(PAGE_BYTES)));
+        assert!(pool.is_within_limit());
     }
 }
