@@ -24,8 +24,9 @@ use crate::read_pool::ReadPool;
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 /// Reading a gap of this size between two ranges costs less than another request.
 const MAX_COALESCE_GAP: u64 = 32 << 10;
-/// Copying this much from the page cache costs less than waking a reading thread and being woken by it.
-const MAX_INLINE_READ: u64 = 256 << 10;
+/// Bytes that are in the page cache are copied by the decoding thread, and only this many at a time, so that they are
+/// still in its core's cache when it decodes them.
+const CACHED_READ_BYTES: u64 = 128 << 10;
 /// This is long enough for a read to fail over from one replica of a file to the others.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// This covers most Parquet footers, and the whole of a tiny file.
@@ -231,7 +232,10 @@ impl RangeReader {
         // Requests have equal sizes, because a short last one would be consumed before the next could arrive.
         let room = DirectFile::buffer_len_for(range);
         let size = align_up(room.div_ceil(room.div_ceil(self.block_size)) as u64);
-        let bytes = range.start..range.end.min(align_down(range.start) + size);
+        let front = |size| range.start..range.end.min(align_down(range.start) + size);
+        let short = front(size.min(CACHED_READ_BYTES));
+        let is_cached = self.file.file.is_cached(&short);
+        let bytes = if is_cached { short } else { front(size) };
         range.start = bytes.end;
         if range.is_empty() {
             self.unrequested.pop_front();
@@ -243,7 +247,7 @@ impl RangeReader {
             let unread = HEADROOM..HEADROOM + (bytes.end - bytes.start) as usize;
             buffer[unread.clone()].copy_from_slice(&tail[start as usize..][..unread.len()]);
             let _ = self.sender.send(Ok(ReadBlock { buffer, unread, position: bytes.start }));
-        } else if bytes.end - bytes.start <= MAX_INLINE_READ && file.is_cached(&bytes) {
+        } else if is_cached {
             let _ = self.sender.send(ReadBlock::read(&**file, bytes, buffer));
         } else {
             // The file is closed if the scan has ended meanwhile, and the send fails if the reader was dropped.
