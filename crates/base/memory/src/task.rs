@@ -11,8 +11,6 @@ const S3_CLIENT_BYTES: u64 = 8 << 20;
 const WORKING_BYTES: usize = 4 << 20;
 /// Fetching further ahead than this gains nothing.
 const MAX_FETCH_BYTES: usize = 24 << 20;
-/// How full a buffer is when it is fitted to its rows. The rest is for partly empty extents, and for errors in the size.
-const FITTED_FILL_PERCENT: usize = 85;
 /// A larger scan budget gains nothing for an input with a usual number of columns.
 const MAX_USUAL_INPUT_BYTES: usize = 96 << 20;
 /// A scan of at most this many columns leaves more memory for the shuffle buffer, whose size sets the block size.
@@ -258,17 +256,6 @@ impl TaskBudget {
                 ..reduce
             },
         }
-    }
-
-    /// Refines the result of [`TaskBudget::distinct`] once the task knows its largest span. What that leaves unused of
-    /// `rows` goes to `input`, so that more of the next span arrives while one is counted.
-    pub fn fit_to_span(self, budgets: OperatorBudgets, span_bytes: usize) -> OperatorBudgets {
-        let OperatorBudgets { rows, input, .. } = budgets;
-        let unused = rows.saturating_sub(self.buffer(span_bytes / FITTED_FILL_PERCENT * 100));
-        let movable = unused.min(span_bytes.min(MAX_FETCH_BYTES).saturating_sub(input));
-        // With few possible sizes, a task can usually reuse the pages of the last one.
-        let moved = movable - movable % (rows / 16).max(1);
-        OperatorBudgets { rows: rows - moved, input: input + moved, ..budgets }
     }
 
     /// Returns the budgets of a task that finishes groups and writes them as the result.

@@ -32,15 +32,10 @@ const MAX_PRESORTED_BYTES: u64 = 3 * PARTITION_BYTES;
 /// The smallest share of the buffer for one partition. With less, spills would be mostly headers.
 const MIN_BYTES_PER_PARTITION: usize = 4 << 10;
 
-pub fn run(mut reduce: ReduceContext) -> Result<(), TaskError> {
-    let spans = reduce.spans(reduce.budget.max_span());
-    if spans.len() > 1 {
-        let largest = spans.iter().map(|span| reduce.input.bytes_in(span)).fold(0, u64::max);
-        reduce.budget =
-            reduce.attempt.aggregation.physical.budget.fit_to_span(reduce.budget, largest as usize);
-    }
+pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let ReduceContext { attempt, exchange, budget, .. } = reduce;
     let grouping = &attempt.aggregation.grouping;
+    let spans = reduce.spans(budget.max_span());
     let mut reader = reduce.read(&spans)?;
     let mut rows = PartitionWriter::temporary(attempt, exchange, 0, Buckets::all(1), budget.rows);
     let mut reducer = DistinctReducer {

@@ -11,7 +11,7 @@ use serde::Serialize;
 use tidewater_run::{Buckets, ChecksumSeed, Run, RunBuilder, SpillSink};
 use tidewater_shuffle::{AttemptHandle, MapOutputStats, ShuffleFetcher};
 use tidewater_storage::ReplicatedWriter;
-use tidewater_sys::{ALIGN, CancellationToken, DirectFile, SharedMemory, SharedSlice};
+use tidewater_sys::{CancellationToken, DirectFile, SharedMemory, SharedSlice};
 use tidewater_types::{
     Coverage, Failure, FileLocation, InputFile, StoredFile, TaskDescription, TaskError, TaskStats,
 };
@@ -129,11 +129,7 @@ impl<'a> AttemptSession<'a> {
         let start = self.layout.transfers.start;
         // SAFETY: an attempt has one fetcher, and the last attempt's has been dropped. The executor reads only
         // the buffer of the latest delivery, which the fetcher leaves alone until the next.
-        let buffers = unsafe {
-            // The last attempt may have had more, and this one's other buffers need that memory.
-            self.shared.release_from((start + memory).next_multiple_of(ALIGN));
-            self.shared.slice(start..start + memory)
-        };
+        let buffers = unsafe { self.shared.slice(start..start + memory) };
         let shuffle = &self.worker.shuffle;
         self.fetcher = Some(match (&self.input, &spans[..]) {
             (Some(input), _) => {
