@@ -137,8 +137,12 @@ impl ClusterModel {
     }
 
     /// Whether a core can shuffle rows faster than its share of the link or of the disk can carry them. A link
-    /// between hosts is assumed to be as slow as those of [`BETWEEN_HOSTS`], unless its limit is stated.
+    /// between hosts is assumed to be as slow as those of [`BETWEEN_HOSTS`], unless its limit is stated. On one host,
+    /// nothing is assumed to be slow.
     pub fn is_short_of_bandwidth(self) -> bool {
+        if self.shares_one_host && self.io_limits == IoLimits::default() {
+            return false;
+        }
         let bytes_per_s = self.io_limits.link().min(self.io_limits.disk()).0 as f64;
         let is_link_unknown = !self.shares_one_host && self.io_limits.link_bytes_per_s.is_none();
         is_link_unknown || bytes_per_s * f64::from(self.workers) < CORE_BYTES_PER_S * f64::from(self.slots)
