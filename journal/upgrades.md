@@ -54,6 +54,14 @@ when they outnumber its own. The scheduler did not change. The price is up to ha
 Samples written by hand would miss variants, and would go stale. `serde-reflection` needs each nested enum to be named, and identifies types by name, so it cannot tell two `Result`s apart.
 A small deserializer instead invents values and records what each type asks for, which gives both a readable list of fields and samples of every variant.
 
+## The test
+
+The second build is today's source with 18 insertions, which `cargo xtask next-release` makes. A patch file would have broken with every nearby edit, and variants behind a feature would have been
+in the product. Only our own crates are compiled again, without optimisation.
+
+To check the test, I made that build's leader give tasks to workers of both builds. **The test still passed.** Its jobs were so small that each had one range, so the routing hash decided nothing.
+They now have a range for each worker, the test asserts that, and the same bug fails all three upgrades, with "a row is of the wrong range".
+
 ## What is not covered
 
 - A golden file shows that a physical plan still decodes, and not that it still means the same. The rolling upgrade has clients of both builds, but its second build is made from today's source.

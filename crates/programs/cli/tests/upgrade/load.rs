@@ -14,8 +14,8 @@ const ROWS: u64 = 60_000;
 const KEYS: u64 = 500;
 /// Each value is in rows of many splits, so a job that mixed two routing hashes would count some values twice.
 const VALUES: u64 = 4001;
-/// These make each job's tasks many, and spread them over all the workers.
-const MANY_TASKS: [&str; 4] = ["--split-size", "16KiB", "--task-memory", "16MiB"];
+/// These give a small job many splits and a range for each worker. With one range, the routing hash would not matter.
+const MANY_TASKS: [&str; 4] = ["--split-size", "16KiB", "--merge-on-reducers", "true"];
 
 pub fn run(binary: &str, cluster: &str, arguments: &[&str]) -> Outcome {
     Running::start(Command::new(binary).args(arguments).args(["--cluster", cluster])).wait()
@@ -105,6 +105,10 @@ impl Load {
             fs::write(format!("{folder}/{file}.csv"), format!("k,v\n{lines}")).unwrap();
         }
         machines.run(&["table", "put", "numbers", &folder]).succeeded();
+        let explained =
+            machines.run(&[&["run", &format!("EXPLAIN {}", totals(0).0)], &MANY_TASKS[..]].concat());
+        let plan = explained.succeeded().stdout;
+        assert!(plan.contains(&format!("distinct: {} ranges", machines.addresses.len())), "{plan}");
         let mut load =
             Self { cluster: machines.addresses.join(","), clients: Vec::new(), is_stopping: Arc::default() };
         for (number, binary) in binaries.into_iter().enumerate() {
