@@ -31,8 +31,9 @@ const ADVICE: &str = "\
 A format that other releases read has changed, so a rolling upgrade would break.
 - If this format version has been released, do not edit its golden files. Raise FormatVersion::NEWEST, unless it has
   been raised since the last release, and mark each new field or variant with Since or OptionalSince.
-- If this is the newest version and it has not been released, or if only a name has changed, update the golden files:
-      UPDATE_GOLDEN=1 cargo test --lib golden
+- If this is the newest version and it has not been released, write its golden files again:
+      UPDATE_GOLDEN=1 cargo xtask test --lib --test upgrade golden
+- If only a name has changed, change it in the golden files too. Names are not encoded.
 See docs/formats.md.";
 
 type RoundTrip = fn(FormatVersion, &[u8]) -> Result<Vec<u8>, FormatError>;
