@@ -244,6 +244,14 @@ class Checker:
                 self.counts["long slowed leaders: " + ("replaced" if replaced else "never replaced")] += 1
         self.counts["terms of leadership"] = len({it["term"] for it in statuses})
 
+    def check_upgrade(self):
+        upgrades = [it["at"] for it in self.events["fault"] if it["kind"] == "upgrade"]
+        formats = [it for it in self.events["format"] if it["version"]]
+        raised = [it["at"] for it in formats if it["version"] > formats[0]["version"]]
+        self.counts["upgrades finalized"] = len(raised[:1])
+        if upgrades and not (raised and raised[0] > max(upgrades)):
+            self.violation("Upgrade", "it was finalized too early, or never", max(upgrades), raised[:1])
+
     def check(self):
         self.read_faults()
         self.check_calls()
@@ -252,6 +260,7 @@ class Checker:
             self.check_target(name, target["replaces"], target["expected"])
         self.check_workers()
         self.check_deaths()
+        self.check_upgrade()
 
     def print(self, examples):
         self.counts["faults in all"] = sum(count for name, count in self.counts.items() if name.startswith("fault:"))

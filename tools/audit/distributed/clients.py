@@ -40,8 +40,7 @@ class Clients:
 
     def call(self, client, *words, kill_after_s=None, cluster=None, **details):
         began = time.time()
-        # After an upgrade has begun, clients of both versions are in use.
-        programs = [self.layout.program] + [self.layout.upgraded_program] * (self.options.records / "upgraded").exists()
+        programs = [self.layout.program] + [self.layout.upgraded_program] * self.options.upgrade
         command = [self.random.choice(programs), *map(str, words), f"--cluster={cluster or self.layout.founders}"]
         with tempfile.TemporaryFile("w+") as out, tempfile.TemporaryFile("w+", errors="replace") as errors:
             try:
@@ -93,6 +92,13 @@ class Clients:
                          slow={it["address"]: it["slow"]["resource"] for it in status["workers"] if it["slow"]})
         time.sleep(0.4)
         return len(addresses(lambda it: it["state"] == "up")) == len(self.layout.addresses)
+
+    def finalize(self):
+        """Tries from the start of an upgrade, so it must be refused until the last worker has been upgraded."""
+        self.call("finalize", "cluster", "finalize", refusals=[1, 2, 3])
+        status = json.loads(self.call(None, "cluster", "status", "--json")[1] or "{}")
+        self.records.add("format", version=status.get("format_version"))
+        time.sleep(5)
 
     def make_a_mistake(self):
         """Each of these must be refused with one of the given exit codes."""
@@ -255,6 +261,7 @@ def run_round(clients):
         targets += [Target(clients, f"appended-{options.seed}", False, 20_000, bucket),
                     Target(clients, f"overwritten-{options.seed}", True, 900_000, bucket)]
         steps += [clients.make_a_mistake] + ([clients.start_spark()] if options.spark_jar else [])
+    steps += [clients.finalize] * options.upgrade
     writers = [it.write for it in targets for _ in range(1 if it.replaces else 2)]
     with repeating(clients.watch):
         with repeating(*steps, *writers, *(it.read for it in targets)):
@@ -292,6 +299,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1, help="it must differ from round to round")
     parser.add_argument("--end", type=float, default=0, help="the Unix time at which to stop")
     parser.add_argument("--crowd", type=int, default=0, help="the number of extra clients that arrive at once")
+    parser.add_argument("--upgrade", action="store_true", help="use clients of both releases, and finalize the upgrade")
     parser.add_argument("--spark-jar", type=Path)
     parser.add_argument("--only-saves", action="store_true", help="only write cluster tables, and do not expect the cluster to survive")
     parser.add_argument("--recovered", type=Path, help="only read this output of `tidewater recover`")
