@@ -152,7 +152,7 @@ class Checker:
                 self.violation("Available", "not every worker came back", event["at"])
 
     def check_general_workload(self):
-        """Its own checker knows nothing of the faults, so its verdicts on availability are replaced."""
+        """Judges the availability of `tidewater-audit clients` again, since its own checker knows of no faults."""
         for history in (path for path in self.files if path.match("history-*.jsonl")):
             report = history.with_suffix(".txt").read_text()
             if not (compared := re.search(r"(\d+)  answers compared", report)):

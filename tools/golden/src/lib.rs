@@ -23,7 +23,7 @@ use tidewater_types::format::{self, FormatError, FormatVersion, VersionRange};
 
 use crate::tracer::Tracer;
 
-/// So many random values of a type reach even a variant that is inside several others.
+/// This many random values of a type are enough to reach even a deeply nested variant.
 const VALUES_PER_TYPE: usize = 5000;
 const SAMPLE: &str = "sample ";
 

@@ -112,7 +112,7 @@ impl PagePool {
         if lowest >= limit {
             return None;
         }
-        // One caller gets the first page of the next huge page early, and so is alone in touching it.
+        // The first page of the next huge page is handed out early, so that only one thread faults it in.
         let lead = if self.step == HUGE_PAGE { lowest.min(GROWTH_LEAD_BYTES) } else { 0 };
         let grows = state.resident_bytes < limit.min(lowest + lead);
         let offset = if grows { state.resident_bytes } else { lowest };

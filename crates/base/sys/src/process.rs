@@ -189,8 +189,9 @@ pub fn limit_fault_around() {
     release_program_text();
 }
 
-/// Each cut takes a kernel lock that all processes of the program share, and its waiters spin. A job starts all of a
-/// machine's executors at once, so they take turns. The holder may have been paused, so the wait is only a hint.
+/// Splitting a mapping takes a kernel lock that all processes of the program share, and its waiters spin. A
+/// job starts all of a machine's executors at once, so they take turns by locking the program's file. The
+/// holder of that lock may have been paused, so a process that has waited too long continues without it.
 fn wait_for_turn_to_split() -> Option<File> {
     const MAX_WAIT: Duration = Duration::from_millis(100);
     const POLL_INTERVAL: Duration = Duration::from_micros(300);

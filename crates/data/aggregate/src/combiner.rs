@@ -252,7 +252,7 @@ impl Combiner {
             state.small_rows = taken * RETRY_BACKOFF_FACTOR;
             return self.release(kind, emit);
         }
-        // The rows of a kept group would later make its key look hot.
+        // No group is kept here, because its accumulated row count would later make its key look hot.
         if removed < MIN_SMALL_TABLE_REDUCTION && state.small_rows > 0 {
             return table.drain(|batch| emit(kind, batch));
         }

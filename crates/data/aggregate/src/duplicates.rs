@@ -108,7 +108,7 @@ impl DuplicateFinder {
 #[derive(Default)]
 struct Vectors<'a> {
     rows: usize,
-    /// Those that are not sparse, as one list and also split into words and strings.
+    /// The vectors that are not sparse. `words` and `strings` hold the same vectors, divided by type.
     dense: Vec<ColumnVector>,
     words: Vec<&'a [i64]>,
     strings: Vec<&'a BinaryArray>,
@@ -163,7 +163,8 @@ struct FirstRows {
 }
 
 impl FirstRows {
-    /// Finds each row's first. `hash` and `are_equal` need to consider only the dense vectors.
+    /// Finds, for each row, the first row that is equal to it. `hash` and `are_equal` need to consider only
+    /// the dense vectors.
     #[inline(always)]
     fn classify(
         &mut self,

@@ -11,7 +11,8 @@
 //!
 //! An attempt that was given up can therefore never change the output, however late it ends.
 //!
-//! The name of a published file determines its rows. Attempts differ at most in how they encode those rows.
+//! Every attempt puts the same rows in the file of a given name. Attempts differ at most in how they encode
+//! those rows.
 
 mod partition;
 mod rewrite;
@@ -127,7 +128,8 @@ impl ExportTask {
 pub fn run_encoded(task: &[u8], context: &ExportContext) -> Result<Vec<u8>, TaskError> {
     let task: ExportTask = format::decode(task)
         .map_err(|error| TaskError::Local(format!("the export task cannot be read: {error}")))?;
-    // A copy would otherwise reveal any allowed file, even one that no query can parse.
+    // Without this check, a client could have a worker copy any file under `--allow-path`, even one that no
+    // query can parse.
     let is_stored = |file: &InputFile| matches!(file.location, FileLocation::Stored { .. });
     ensure_valid(task.files.iter().all(is_stored), "a worker exports only the cluster's own files")?;
     let outcome = encode_outcome(&Ok(task.run(context)?));

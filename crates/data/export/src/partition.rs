@@ -68,7 +68,7 @@ pub(crate) fn format_value(column: &ArrayRef, row: usize) -> Result<Option<Strin
 pub(crate) fn folder_name(column: &str, value: Option<&str>) -> Result<String, Failure> {
     let value = match value {
         None => HIVE_NULL.into(),
-        // One escape distinguishes this string from NULL.
+        // This string is Hive's name for NULL, so one of its characters is escaped to tell them apart.
         Some(HIVE_NULL) => HIVE_NULL.replacen('_', "%5F", 1),
         Some(text) => escape(text),
     };

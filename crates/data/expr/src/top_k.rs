@@ -14,8 +14,9 @@ pub struct TopKFilter {
 }
 
 impl TopKFilter {
-    /// Returns a filter if the query is first ordered by an aggregate, and computes nothing from its groups. An
-    /// expression could fail for a group that only some attempts drop.
+    /// Returns a filter if the query is first ordered by an aggregate, and computes nothing from its groups.
+    /// An expression could fail on some group, and the job's outcome would then depend on whether an attempt
+    /// had dropped that group.
     pub fn new(query: &AggregateQuery) -> Option<Self> {
         let mut outputs = query.select.iter().chain(query.order.iter().map(|key| &key.expression));
         if query.having.is_some() || !outputs.all(|output| matches!(output.scalar, ScalarExpr::Column(_))) {
@@ -29,7 +30,8 @@ impl TopKFilter {
         Some(Self { aggregate, converter: RowConverter::new(vec![field]).ok()? })
     }
 
-    /// Returns the groups whose whole sort keys may be at most `threshold`.
+    /// Returns the groups that may still be in the top K, because their first sort key does not put them
+    /// after `threshold`.
     pub fn contenders(&self, aggregates: &[ArrayRef], threshold: &[u8]) -> Result<Vec<u32>, Failure> {
         let prefixes = self.converter.convert_columns(&aggregates[self.aggregate..][..1]);
         let prefixes =

@@ -22,7 +22,8 @@ const EXTENTS_PER_CHAIN: usize = 12;
 const SHORT_EXTENT_BYTES: usize = 2 << 10;
 /// Layouts other than each kind's first may take this many bytes, or an eighth of the arena if that is more.
 const MIN_LAYOUT_BYTES: usize = 256 << 10;
-/// A kind has chains for rows in its preset's layout, for other rows without strings, and for those with.
+/// In each bucket, a record kind has one chain for rows in its preset's layout, one for other rows without
+/// strings, and one for rows with strings.
 const CHAINS_PER_KIND: usize = 3;
 /// This many bytes of an extent are prefetched while the previous extent is read.
 const PREFETCH_BYTES: usize = 2 << 10;
@@ -337,7 +338,7 @@ impl BucketBuffer {
         let open = self.chains.iter().flat_map(|chains| chains.ends.iter().zip(&chains.cursors));
         let open =
             open.filter_map(|(&(_, last), cursor)| Some((self.extents.get(last as usize)?, cursor.at)));
-        // An open extent has no end yet, so it seems empty among the closed ones.
+        // An open extent also appears in `closed`, where it has no end yet. The filter drops it there.
         let filled = closed.chain(open).filter(|(extent, end)| *end > extent.start);
         filled.map(|(extent, end)| {
             (end - extent.start) as usize + self.layouts[extent.layout as usize].serialized().len()

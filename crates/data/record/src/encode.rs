@@ -26,7 +26,8 @@ const REEVALUATION_ROWS: Range<usize> = 2 << 10..64 << 10;
 const REEVALUATION_SAMPLE_ROWS: usize = 256;
 /// The cost of a change of layout in each bucket: one block header, and those of the refits that follow.
 const CHANGE_BITS_PER_BUCKET: usize = 2048;
-/// A fresh layout looks better than it is, since it has not yet had to grow.
+/// A fresh layout must save this many bits a row. It looks better than it is, because it has not yet been
+/// widened for later rows.
 const MIN_CHANGE_SAVING_BITS: usize = 4;
 const FEW_STRINGS_DIVISOR: usize = 32;
 /// After most of a batch has missed the preset, this many batches skip it.

@@ -172,7 +172,7 @@ pub fn choose_classes(
     #[derive(Clone, Copy)]
     struct Choice {
         widths: ClassWidths,
-        /// The rows that its classes hold, and their bits.
+        /// The number of rows that these classes hold, and the bits that those rows take.
         rows: usize,
         bits: usize,
     }

@@ -132,7 +132,8 @@ impl<'a> RowForwarder<'a> {
         let mut rows = 0;
         let mut new_bytes = 0;
         while let Some(old) = bytes.get(at..at + tail_bytes + EXTRA_READ_BYTES) {
-            // This block is in the cache since its checksum was verified, and the next one usually follows it.
+            // Verifying its checksum brought this block into the cache. So prefetch the next block, which
+            // usually follows it in memory.
             prefetch_to_l2(old, block_bytes);
             let classed = usize::from(low[usize::from(old[0])]) + usize::from(high[usize::from(old[1])]);
             let upper = u64::from(upper_hash(word(old, 0)));
@@ -149,7 +150,8 @@ impl<'a> RowForwarder<'a> {
             prefetch(new, WRITE_AHEAD_BYTES);
             new[..8].copy_from_slice(&transcoder.first_word(old, upper).to_le_bytes());
             for (index, new) in new[8..].as_chunks_mut::<8>().0.iter_mut().enumerate() {
-                // The two loads overlap, and agree where they do.
+                // The two loads are one byte apart. Once shifted, they have the same bits where they overlap,
+                // so an OR joins them.
                 let at = first_byte + 8 * index;
                 *new = (word(old, at) >> first_bit | word(old, at + 1) << (8 - first_bit)).to_le_bytes();
             }
@@ -180,7 +182,8 @@ impl RowSource for RowForwarder<'_> {
         let rows = self.block.rows;
         let mut need = move_rows(self, rows.get(self.at..).ok_or(TRUNCATED)?, arena, cursors)?;
         if need.is_none() && self.at < rows.len() {
-            // With these zeros, a row can be read whole exactly if it starts in the block.
+            // The last rows are copied and padded with zeros. The padding is just long enough to read any row
+            // that starts within the block.
             let mut padded = std::mem::take(self.padded);
             padded.clear();
             padded.extend_from_slice(&rows[self.at..]);

@@ -16,8 +16,8 @@
 //! the plan has a [`Preset`] for the kind. Rows in a preset's layout can be partitioned into finer buckets without
 //! being decoded.
 //!
-//! Where bytes cost more than time, a [`BlockSorter`] makes a block denser for its journey. There is no entropy coding.
-//! `journal/row-format.md` and `journal/row-bytes.md` explain why.
+//! If the network or the disk is the bottleneck, a [`BlockSorter`] sorts each block's rows to make it
+//! smaller. There is no entropy coding. `journal/row-format.md` and `journal/row-bytes.md` explain why.
 
 #![deny(unsafe_code)]
 

@@ -35,7 +35,7 @@ const LOCAL_SAMPLE_ROWS: usize = 64;
 /// A vector is windowed if neighbouring rows need this many fewer bits than the whole sample.
 const MIN_DRIFT_BITS: u8 = 6;
 
-/// What the classes and the windows may take. The head is then shorter than a word.
+/// The most bits that the classes and the windows may take together, so that the head is shorter than a word.
 const MAX_SHARED_HEAD_BITS: usize = 63 - HASH_HALF_BITS;
 
 /// The serializable part of a [`Preset`], which is stored in the plan.
@@ -315,7 +315,7 @@ fn windowed(sample: &[ColumnarBatch], vector: usize, words: &[i64]) -> Option<Ca
 fn alias(words: &[i64], earlier: &[(usize, Vec<i64>)]) -> Option<Candidate> {
     let candidate = |(vector, others): &(usize, Vec<i64>)| {
         let differences = words.iter().zip(others).filter(|(word, other)| word != other);
-        // Beyond this many, no alias can be the cheapest field.
+        // Counting stops once there are so many exceptions that an alias cannot be the cheapest encoding.
         let exceptions = differences.take(words.len() * 64 / EXCEPTION_BITS + 2).count();
         Candidate { field: FieldEncoding::Alias(*vector), bits: exceptions * EXCEPTION_BITS }
     };

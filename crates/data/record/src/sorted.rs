@@ -4,10 +4,11 @@
 //! sorted block = digit width, bitmap, rows
 //! ```
 //!
-//! The order of a block's rows means nothing, yet it takes about log2(rows) bits of each. So the rows are sorted by a
-//! *digit*, which is the first few bits after their classes. The digits then ascend, and are stored in about two bits
-//! each (Elias-Fano coding): row `i` sets bit `digit + i` of a bitmap. That holds however the digits are distributed.
-//! The rows follow without their digits, and without padding between them.
+//! The order of a block's rows is arbitrary, so sorting them can save about log2(rows) bits of each row. So
+//! the rows are sorted by a *digit*, which is the first few bits after their classes. The digits then ascend,
+//! and are stored in about two bits each (Elias-Fano coding): row `i` sets bit `digit + i` of a bitmap. That
+//! holds however the digits are distributed. The rows follow without their digits, and without padding
+//! between them.
 
 use std::ops::Range;
 
@@ -17,7 +18,8 @@ use crate::chunk::{TRUNCATED, word};
 use crate::layout::{RowLayout, mask};
 use crate::{CorruptBlock, RowBlock};
 
-/// A row may start at any bit of a byte. Removing a digit this wide makes room to shift its classes by so much.
+/// A sorted row may start at any bit of a byte, so its classes are shifted by up to seven bits. Removing a
+/// digit of at least that width makes room for the shift.
 const MIN_DIGIT_BITS: usize = 7;
 const MAX_DIGIT_BITS: usize = 12;
 /// An entry holds a row's digit, and above that its offset.
@@ -67,7 +69,8 @@ impl<'a> RowShape<'a> {
             + usize::from(high[head as usize >> 8 & 0xff])
     }
 
-    /// Unlike `div_ceil`, a shift adds only one cycle between a row's offset and the next.
+    /// This rounds up with a shift, which is faster than `div_ceil`. That matters because each row's offset
+    /// depends on the previous row's length.
     #[inline(always)]
     fn bytes(self, head: u64) -> usize {
         (self.bits(head) + 7) >> 3
@@ -91,7 +94,8 @@ fn copy_bits(from: &[u8], first_bit: usize, to: &mut [u8], kept: u64, start: u64
     let shift = first_bit as u32 % 8;
     let load = |at: usize| u64x4::from(std::array::from_fn(|index| word(from, at + 8 * index)));
     for (index, to) in to.as_chunks_mut::<PIECE_BYTES>().0.iter_mut().enumerate() {
-        // The two loads overlap, and agree where they do.
+        // The two loads are one byte apart. Once shifted, they have the same bits where they overlap, so an
+        // OR joins them.
         let bits = load(PIECE_BYTES * index) >> shift | load(PIECE_BYTES * index + 1) << (8 - shift);
         let edited = bits & u64x4::from([kept, u64::MAX, u64::MAX, u64::MAX]) | u64x4::from([start, 0, 0, 0]);
         let bits = if index == 0 { edited } else { bits };

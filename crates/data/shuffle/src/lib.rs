@@ -46,7 +46,8 @@ pub use store::{RunStore, StoredRun};
 #[test]
 fn the_formats_match_the_golden_files() {
     tidewater_golden::check("shuffle", |formats| {
-        // Only probes cross between builds. The other requests are free to change, as long as this one keeps its place.
+        // Only probes cross between builds. The other requests are free to change, as long as `Probe` keeps
+        // its position in the enum.
         formats.add_value(
             "probe",
             &protocol::ShuffleRequest::Probe { upload_bytes: 1000, download_bytes: 2000 },

@@ -9,7 +9,8 @@ use tidewater_record::{Codebook, ColumnarBatch, PresetFields, RecordKindId, enco
 const MAX_MAP_BUCKETS: u32 = 2048;
 /// Each block costs a header, and a little time wherever it is read.
 const MIN_BLOCK_ROWS: f64 = 400.0;
-/// Sorting a block saves whatever finer buckets would, so its rows need only fit the processor's cache.
+/// Sorting a block saves the same bits that finer buckets would. So sorted blocks can be longer, as long as
+/// their rows fit the processor's cache.
 const MIN_SORTED_BLOCK_ROWS: f64 = 1200.0;
 
 /// The encoding of one DISTINCT column's rows, with or without the measures, and their resulting size.

@@ -18,8 +18,8 @@ struct RowExpr {
     text: String,
 }
 
-/// It takes expressions over the columns of its input. Each key, aggregate and GROUPING call gets a column with a unique
-/// name, by which the expressions over groups refer to it.
+/// Builds an aggregation from expressions over the columns of its input. Each key, aggregate and GROUPING
+/// call gets a column with a unique name, by which the expressions over groups refer to it.
 pub struct AggregationBuilder {
     keys: Vec<RowExpr>,
     sets: Vec<Vec<usize>>,

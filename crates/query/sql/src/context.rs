@@ -156,7 +156,7 @@ impl Context {
         with_id(name, self.next_id.replace(self.next_id.get() + 1))
     }
 
-    /// Plans an operation over so many placeholder columns, and returns the name of its deferred function.
+    /// Plans an operation over `operands` placeholder columns, and returns the name of its deferred function.
     pub fn defer(&self, operation: ast::Expr, operands: usize) -> Result<String> {
         let placeholders =
             (0..operands).map(|position| Field::new(position.to_string(), DataType::Null, true));

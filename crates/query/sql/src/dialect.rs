@@ -228,7 +228,7 @@ fn round(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
     Ok(rounded.cast(&result_type(&rules::nominal_type(&storage)))?.with_nominal(result_type(&nominal)))
 }
 
-/// Calls DataFusion's function, with its arguments or its result corrected.
+/// Calls DataFusion's function, and corrects its arguments or its result where needed.
 fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
     let name = function.name();
     let types: Vec<_> = args.iter().map(|value| value.storage.clone()).collect();
@@ -239,7 +239,7 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
         {
             args[1] = args[1].clone().through(kernels::IN_CALENDAR)?;
         }
-        // Arrow gives the whole duration in that unit, and SQL only what the next larger unit leaves.
+        // Arrow gives the whole duration in that unit, but SQL wants a remainder: the hour of 25 hours is 1.
         ("date_part", [_, DataType::Duration(_)]) => {
             let per_larger_unit = match date_part_of(&args[0]) {
                 Some(DatePart::Hour) => 24,
@@ -296,7 +296,8 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
     with_datafusion_coercion(function, args)
 }
 
-/// Refuses the calls that would silently give a Spark user or a DuckDB user something else than was meant.
+/// Refuses the calls that mean different things in Spark and in DuckDB, since either answer would silently be
+/// wrong for some users.
 fn check_call(name: &str, args: &[TypedExpr], types: &[DataType]) -> Result<()> {
     let refusal = match (name, types) {
         ("log", [_]) => {
@@ -359,7 +360,7 @@ fn is_date_pattern(text: &str) -> bool {
     ["yy", "MM", "dd", "HH", "%"].iter().any(|field| text.contains(field))
 }
 
-/// Takes the text to parse, and then its patterns.
+/// Translates the date patterns of a parsing function. `args` holds the text to parse, and then the patterns.
 fn translate_patterns(kernel: Kernel, args: &mut [TypedExpr]) -> Result<()> {
     if args[0].storage.is_numeric() {
         args[0] = argument(args[0].clone(), Parameter::Text)?;

@@ -55,7 +55,7 @@ pub fn negative(value: TypedExpr) -> Result<TypedExpr> {
     let storage = rules::nominal_type(&value.storage);
     let nominal = value.nominal.clone();
     let negated = match storage.is_floating() {
-        // 0 - 0 is not -0.
+        // A float is multiplied by -1, because 0 - 0 would give 0 where -0 is wanted.
         true => TypedExpr::constant(ScalarValue::new_negative_one(&storage)?)?.binary(Multiply, value)?,
         false if storage.is_numeric() || is_length_of_time(&storage) => {
             TypedExpr::constant(ScalarValue::new_zero(&storage)?)?.binary(Minus, value.cast(&storage)?)?
@@ -82,7 +82,8 @@ fn arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<T
 
 fn number_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
     if left.nominal.is_decimal() || right.nominal.is_decimal() {
-        // Each keeps its own precision and scale.
+        // The operands are not cast to a common type, because the result's precision and scale depend on
+        // both.
         if Digits::of(&left.nominal).and(Digits::of(&right.nominal)).is_some() {
             return decimal_arithmetic(left, operator, right);
         }

@@ -30,7 +30,8 @@ pub(super) fn require<E: ser::Error>(version: u8) -> Result<(), E> {
     if has(version) { Ok(()) } else { Err(E::custom("the value needs a newer format version")) }
 }
 
-/// Marks what format version `N` added, and what an older reader must not be denied silently.
+/// Marks a field or a variant that format version `N` added, and that must never be dropped silently for an
+/// older reader.
 ///
 /// - On a field, write `#[serde(with = "Since::<N>")]`. An older version lacks the field, and reads as its default.
 ///   Any other value fails to encode in an older version.

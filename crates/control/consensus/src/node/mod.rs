@@ -461,7 +461,8 @@ impl RaftNode {
     fn apply(&mut self, entry: Entry) {
         let change = (entry.is_membership_change && !self.is_unsupported)
             .then(|| MembershipChange::decode(&entry.data));
-        // Older versions are no obstacle, because the log of an upgraded worker may begin before the last finalization.
+        // Only a raised version is checked. An older one is expected, because the log of an upgraded worker
+        // may begin before the last finalization.
         if let Some(MembershipChange::EnterJoint { cluster_version, .. }) = change
             && cluster_version > self.cx.cluster_version()
         {

@@ -3,9 +3,10 @@
 //! Map tasks run where their input is, so a worker with no replicas leaves its share of the map to the others.
 //! That is the state of a worker that is new, that has lost its disk, or that came back after repair had replaced it.
 //!
-//! A replica moves first if the file's other holders are in one of the target's copysets. A worker that comes back so
-//! gets its own files again, and the copysets that repair added disappear. Each new copyset is one more way to lose a
-//! file, so other replicas move only if the target would otherwise remain underloaded.
+//! A replica moves first if the file's other holders are in one of the target's copysets. In that way a
+//! worker that comes back gets its own files again, and the copysets that repair added disappear. Each new
+//! copyset is one more way to lose a file, so other replicas move only if the target would otherwise remain
+//! underloaded.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -88,7 +88,8 @@ impl PendingRequests {
             self.take(|wait, _| matches!(wait, WaitFor::Entry { at, .. } if *at == version))
         {
             match wait {
-                // A submission does not wait for a turn, because `is_submitting` must hold between its chunks.
+                // A submission is served at once, and not queued for a turn, because `is_submitting` must
+                // stay true from one of its chunks to the next.
                 WaitFor::Entry { then: Some(request), submits: Some(_), .. }
                     if reply == ClientReply::Done =>
                 {

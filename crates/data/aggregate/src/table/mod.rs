@@ -29,8 +29,9 @@ const MAX_GROUPS: usize = 1 << 24;
 /// Positions in the rows and in the heap are kept in 32 bits.
 const MAX_BYTES: usize = 1 << 31;
 const SLOTS_PER_GROUP: usize = 3;
-/// An eviction keeps at most this fraction of the groups. It judges that from a sample of this many.
+/// An eviction keeps at most the number of groups divided by this.
 const KEPT_GROUPS_DIVISOR: usize = 3;
+/// An eviction decides which groups are frequent from the row counts of about this many.
 const EVICTION_SAMPLE_GROUPS: usize = 512;
 const INDEX_BYTES_PER_GROUP: usize = SLOTS_PER_GROUP * size_of::<u32>();
 
@@ -294,8 +295,9 @@ impl GroupTable {
         Ok(())
     }
 
-    /// Returns how many there are, and leaves the index invalid. A frequent group has at least twice the median's
-    /// rows, so keys that are about equally likely have none. It has no strings, so that the heap can be cleared.
+    /// Returns the number of frequent groups, and leaves the index invalid. A group is frequent if it has at
+    /// least twice as many rows as the median group, so evenly distributed keys give none. Groups with
+    /// strings are left out, so that the string heap can be cleared.
     fn move_frequent_groups_to_front(&mut self) -> Option<usize> {
         let mut sample = Vec::from_iter(self.counts()?.step_by(self.groups / EVICTION_SAMPLE_GROUPS + 1));
         sample.sort_unstable_by_key(|&count| std::cmp::Reverse(count));

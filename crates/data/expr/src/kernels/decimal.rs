@@ -95,7 +95,7 @@ fn compute_in_words(
 ) -> Option<Decimal128Array> {
     let factors = Factors::<i64>::new(exponents).filter(|factors| factors.result == 1)?;
     let is_exact = matches!(operator, Operator::Add | Operator::Subtract | Operator::Multiply);
-    // Each operand is at most two to this power, whichever its sign.
+    // Gives `n` such that no value's magnitude exceeds 2^n, or `None` if some value needs over 64 bits.
     let bits = |decimals: &Decimal128Array| {
         let magnitudes = decimals.values().iter().fold(0, |all, &value| all | value ^ value >> 127);
         Some(i128::BITS - magnitudes.leading_zeros()).filter(|&bits| bits < i64::BITS)

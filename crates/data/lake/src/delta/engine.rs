@@ -75,7 +75,7 @@ impl DeltaEngine {
         storage::normalize(&percent_decode_str(url.as_str()).decode_utf8().map_err(|_| invalid())?)
     }
 
-    /// Converts an error. One of the storage has the kind [`FailureKind::Faults`].
+    /// Converts an error of the kernel. A storage error gets the kind [`FailureKind::Faults`].
     pub fn failure(&self, error: KernelError) -> Failure {
         let (kind, detail) = match (cause(&error), &self.s3) {
             // S3's own message may quote the session token.

@@ -103,7 +103,8 @@ fn flatten(
     Ok(())
 }
 
-/// A type that cannot be read becomes a list that has its name, which a query may not use.
+/// An unsupported type becomes a list whose item is named after that type. Queries may not use lists, so only
+/// a query that needs the column is refused.
 fn arrow_type(data_type: &schema::DataType) -> Result<DataType, KernelError> {
     let unsupported = |name: &str| DataType::List(Field::new(name, DataType::Null, true).into());
     Ok(match data_type {

@@ -309,7 +309,8 @@ impl DeltaWriter {
             let files =
                 metadata.visit_scan_files(Vec::new(), |files: &mut Vec<ScanFile>, file| files.push(file))?;
             let (rows, mut selection) = metadata.scan_files.into_parts();
-            // The visit has seen the selected rows, in order. Rows beyond the selection vector count as selected.
+            // `files` has one entry for each selected row, in order. Rows beyond the selection vector count
+            // as selected.
             selection.resize(rows.len(), true);
             assert_eq!(selection.iter().filter(|&&is_selected| is_selected).count(), files.len());
             for (is_selected, file) in selection.iter_mut().filter(|is_selected| **is_selected).zip(&files) {

@@ -15,7 +15,7 @@ pub(crate) fn is_metadata_file(name: &str) -> bool {
 }
 
 pub(crate) fn has_metadata(root: &str) -> Result<bool, Failure> {
-    // In S3 only the first names are seen, and those may all be manifests.
+    // In S3 only the start of the listing is read, and it may hold nothing but manifests, so those count too.
     let is_iceberg = |name: &String| is_metadata_file(name) || name.ends_with("-m0.avro");
     Ok(storage::first_names(root, FOLDER)?.iter().any(is_iceberg))
 }

@@ -150,7 +150,7 @@ fn arrow_field(field: &NestedField) -> Field {
                 vec![arrow_field(&map.key_field).with_nullable(false), arrow_field(&map.value_field)];
             DataType::Map(Field::new_struct("entries", entries, false).into(), false)
         }
-        // A query may not use a list.
+        // A variant is presented as a list, so that a query which uses the column is refused.
         Type::Variant(_) => DataType::List(Field::new("variant", DataType::Null, true).into()),
     };
     Field::new(&field.name, data_type, true)

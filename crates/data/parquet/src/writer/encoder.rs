@@ -118,7 +118,7 @@ impl Encoders {
         Ok(writers.into_iter().zip(file.schema_descr().columns()).map(choose).collect())
     }
 
-    /// These columns share the memory.
+    /// Returns the page size for each of `columns`, which share the page memory equally.
     fn page_bytes(&self, columns: &Range<usize>) -> usize {
         (self.page_memory / columns.len().max(1)).clamp(PAGE_BYTES.start, PAGE_BYTES.end)
     }
@@ -145,7 +145,8 @@ impl Encoders {
             data_type if is_delta_encoded(data_type) => properties
                 .set_column_encoding(self.path(column), Encoding::DELTA_BINARY_PACKED)
                 .set_column_compression(self.path(column), Compression::UNCOMPRESSED),
-            // Comparing these as strings of bytes is slow, and most are sums, which nobody looks up.
+            // Wide decimals get no statistics. Comparing them as byte strings is slow, and most of them are
+            // sums, which queries rarely filter by.
             DataType::Decimal128(..) => {
                 properties.set_column_statistics_enabled(self.path(column), EnabledStatistics::None)
             }

@@ -97,7 +97,7 @@ impl WideDecimalEncoder {
             rep_level_encoding: Encoding::RLE,
             statistics: None,
         };
-        // Doubling would overshoot the row group's memory.
+        // The buffer is grown explicitly, because a `Vec` that doubled could exceed the row group's memory.
         let pages = self.pages.inner_mut();
         if pages.capacity() - pages.len() < page.buffer().len() + MAX_HEADER_BYTES {
             pages.reserve_exact(page.buffer().len() + MAX_HEADER_BYTES + pages.len() / 4);
@@ -136,7 +136,7 @@ impl WideDecimalEncoder {
     }
 }
 
-/// Returns the Snappy block for these bytes followed by the big-endian values.
+/// Returns one Snappy block that holds `levels`, and then `values` in big-endian order.
 fn compress(levels: &[u8], values: &[i128]) -> Vec<u8> {
     const LITERAL_WITH_TWO_LENGTH_BYTES: u8 = 61 << 2;
     const COPY_WITH_TWO_OFFSET_BYTES: u8 = 2;

@@ -20,7 +20,7 @@ pub trait BindSubquery {
 /// An entry of a select list.
 pub struct Item {
     pub name: String,
-    /// It is bound, but is not yet deferred if it is a constant.
+    /// The bound expression. A constant has not been deferred yet.
     pub expr: ast::Expr,
 }
 

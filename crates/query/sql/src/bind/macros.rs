@@ -92,7 +92,7 @@ const MACROS: &[Macro] = &[
     (&["strptime"], 2, "to_timestamp($1, strftime_pattern($2))"),
 ];
 
-/// With three arguments, the first of these functions' is a unit such as DAY.
+/// When one of these functions has three arguments, the first is a unit such as DAY.
 const TAKE_A_UNIT: [&str; 7] =
     ["date_add", "dateadd", "timestampadd", "date_diff", "datediff", "timestampdiff", "timediff"];
 

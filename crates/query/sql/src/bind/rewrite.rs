@@ -13,7 +13,7 @@ use crate::context::is_percentile_name;
 const AMBIGUOUS_TRIM: &str = "Spark and DuckDB take the two arguments of trim, ltrim and rtrim in opposite orders: \
                               write TRIM(BOTH 'x' FROM s), or LEADING or TRAILING in place of BOTH";
 
-/// Looks at a node while it is still as the user wrote it.
+/// Checks and rewrites a node before its children are bound, while it is still as the user wrote it.
 pub fn before_binding(expr: &mut ast::Expr) -> Result<()> {
     match expr {
         ast::Expr::BinaryOp { op: ast::BinaryOperator::BitwiseXor, .. } => {

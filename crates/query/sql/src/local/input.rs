@@ -95,7 +95,7 @@ struct InputExec {
     id: InputId,
     description: String,
     columns: SchemaRef,
-    /// It is over `columns`.
+    /// The filter for pruning, as an expression over `columns`.
     filter: Option<ScalarExpr>,
     inputs: Arc<InputsExtension>,
     properties: Arc<PlanProperties>,

@@ -36,8 +36,9 @@ pub(crate) use self::resolve::Resolver;
 /// These rules evaluate an expression for rows that a filter or a CASE would have kept from it, where it may fail.
 const UNSAFE_RULES: [&str; 4] =
     ["push_down_filter", "common_sub_expression_eliminate", "FilterPushdown", "FilterPushdown(Post)"];
-/// Up to this size, a sort orders its rows as one batch. Otherwise it merges its batches by encoded keys, which include
-/// every column to break ties, and may not fit. The rows count twice, so a column stays within Arrow's 2 GiB.
+/// Up to this size, a sort orders its rows as one batch. Otherwise it merges its batches by encoded keys,
+/// which include every column to break ties, and may not fit. The rows count twice towards this size, so one
+/// column stays within Arrow's limit of 2 GiB.
 const SORT_IN_PLACE_BYTES: usize = 4 << 30;
 /// The sorts set aside a third of the memory for the encoded keys of their merges.
 const MERGE_SHARE_DIVISOR: usize = 3;

@@ -24,7 +24,7 @@ pub struct JoinStep {
     /// Each pair has an expression over the earlier inputs, and one over the dimension's own.
     pub keys: Vec<(Expr, Expr)>,
     pub condition: Option<Expr>,
-    /// What can be tested once this join has added its inputs.
+    /// The filters that can be applied once this join has added its inputs.
     pub filters: Vec<Expr>,
 }
 

@@ -50,13 +50,13 @@ pub enum Source {
 pub struct Input {
     pub name: String,
     pub storage: DataType,
-    /// It is `None` if it follows from the storage type.
+    /// The nominal type, or `None` if it follows from the storage type.
     pub nominal: Option<DataType>,
 }
 
 pub struct JoinedRows {
     pub kind: JoinKind,
-    /// Its `columns` define `inputs`, by position.
+    /// The build side. Its `columns` correspond to `inputs` by position.
     pub dimension: Rows,
     pub inputs: Vec<Input>,
     /// The conjuncts of the join's condition. Those of an inner join are among the filters instead.
@@ -133,7 +133,7 @@ impl Rows {
         for (position, first) in branches[0].columns.iter().enumerate() {
             let name = names.claim(&display_name(first));
             if let Some(nested) = branches[0].input_of(first).filter(|input| input.storage.is_nested()) {
-                // It is an error only to use such a column.
+                // A nested column is passed on unconverted. Only a query that uses it is refused.
                 inputs.push(Input { name, ..nested.clone() });
                 continue;
             }

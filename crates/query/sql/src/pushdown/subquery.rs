@@ -76,7 +76,7 @@ pub fn join_subquery(
         });
         conditions.push(condition.data()?);
     }
-    // A reference that is left is to a query further out.
+    // Any remaining outer reference is to a query beyond the enclosing one, which a mark join cannot handle.
     if conditions.iter().any(Expr::contains_outer) {
         return Ok(None);
     }

@@ -62,7 +62,7 @@ private final class EmbeddedCluster(conf: SparkConf) {
     Assignment(generation, peers, workerCredentials)
   }
 
-  /** Waits until every executor's worker has joined. After `timeout`, the workers that have joined must do. */
+  /** Waits until every executor's worker has joined. After `timeout`, it settles for those that have. */
   def connect(timeout: FiniteDuration, checkCancelled: () => Unit): Connection = {
     val deadline = timeout.fromNow
     @tailrec def await(): Snapshot = {
