@@ -4,7 +4,7 @@ Each entry records one design decision: the problem and its evidence, the option
 and the wrong guesses. An entry says when an option was only reasoned about or modelled. The commit in the last column
 is where the choice was made or measured. Where that column is empty, `git log` on the entry gives the commit.
 
-Entries are history, so they keep the names and figures of their time. [ARCHITECTURE.md](../ARCHITECTURE.md) describes
+Entries are history, so they keep the figures of their time, and the names that files and tests had then. [ARCHITECTURE.md](../ARCHITECTURE.md) describes
 the present design, and this index marks the entries that a later one has superseded.
 
 To understand the design, read these first: [routing rows](routing-distinct.md), [the row format](row-format.md),
@@ -20,6 +20,9 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | label, copy | Failure domain, replica |
 | lane, stream | Column vector, record kind |
 | seal a run, backup attempt, guest | Finish a task, speculative attempt, a worker that runs another group's tasks |
+| sheaf | Radix partition |
+| bench a worker | Exclude it. [scheduler-parts.md](scheduler-parts.md#former-names) has the scheduler's other former names |
+| seat | One of a limited number of connections |
 | patience | Timeout |
 | sitting | One benchmark run |
 | night | One run of the rollup |
@@ -35,8 +38,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Sorted runs, columnar blocks and a push shuffle](three-alternatives.md) | All three were built and timed, and none was faster | `f3c86ac` |
 | [Full disk speed in 64 MiB](disk-io.md) | Use direct I/O from huge pages, and submit reads together | `cadbefb` |
 | [Writing each row to disk once](merged-spills.md) | Append spills to one log for each bucket, and evict the longest logs | `0b079fe` |
-| [The rollup on separate machines](separate-machines.md) | The latest runs on 47 to 800 workers, with each target met or missed | `ce4eda1b` |
-| [Lessons from a hundred machines](many-machines.md) | The number of requests matters as much as the number of bytes, so use a direct exchange for as long as possible, and recompute lost runs | `40d117b` |
+| [Lessons from a hundred machines](many-machines.md) | The number of requests matters as much as the number of bytes, so use a direct exchange for as long as possible, and recompute lost runs. **Partly superseded** by [reduce-side-merge.md](reduce-side-merge.md) | `40d117b` |
 | [The reduce-side merge](reduce-side-merge.md) | Each worker fetches its part in waves during the map stage, and reduces it from its own disk | `28959b0` |
 | [Smaller parts for slower workers](unequal-parts.md) | Size the parts of a reduce-side merge by each owner's speed, and steal no work afterwards | `498cda3` |
 | [The first run format](run-format.md) | Rows were bit-packed in hash buckets. **Superseded** by [row-format.md](row-format.md) | `5b20dbf` |
@@ -48,7 +50,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 
 | Subject | Decision | Commit |
 |---|---|---|
-| [One representation for every record](records-as-lanes.md) | Records are column vectors (then called lanes) of 64-bit words, and a vector of zeros takes no space | `a53e599` |
+| [One representation for every record](records-as-lanes.md) | Records are column vectors (then called lanes) of 64-bit words, and a vector of zeros takes no space. **Partly superseded** by [updating-groups.md](updating-groups.md) and [row-bytes.md](row-bytes.md) | `a53e599` |
 | [Counting and updating groups](updating-groups.md) | Keep vectors of sums and maxima in an exact hash table. Sorting and stamps were prototyped and dropped | `4d219b2` |
 | [One lookup for each value and key](duplicate-rows.md) | Find duplicates in a direct-mapped array, and look up one row of each class. **Partly superseded** by [updating-groups.md](updating-groups.md) | `c240844` |
 | [One file for each aggregate function](aggregate-functions.md) | A function declares its states, and computes only its final value itself | `e566a4d` |
@@ -69,7 +71,6 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [How much of DataFusion to use](sql-planning.md) | Plan in the client, and evaluate one expression at a time. **Partly superseded** by [whole-statements.md](whole-statements.md) | `26ea282` |
 | [Planning whole statements](whole-statements.md) | DataFusion plans the relations, our rules type the expressions, and the client runs what lies above the jobs | |
 | [Joins, unions and nested aggregations](joins-and-chains.md) | Make the chain of stages longer, let each executor scan and cache a dimension, and refuse one that does not fit | |
-| [The sample data generator](generator-extension.md) | Run it as an extension of the executor, and not as a variant of the plan | |
 | [The session's time zone](time-zones.md) | Put the zone into the type of each instant | |
 | [INSERT INTO](inserting-rows.md) | Add the files to the table's current version, and check the save's mode at its commit | |
 | [Spark's arithmetic, casts and comparisons](spark-semantics.md) | Use our own type tables, and test them against Spark with random expressions | |
@@ -87,9 +88,9 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Expressions that produce more than they read](growing-expressions.md) | Bound each operation's output just before it runs | `8bc16ee` |
 | [Counting the code of a query's functions](program-text.md) | Deduct 2 MiB from the task's limit for each doubling of the distinct operations | |
 | [Keeping a task's pages for the next task](spare-pages.md) | Keep a free list within the executor's limit | `486f1fa` |
-| [Thirty-two tasks in one process](many-slots.md) | Reuse the pages of finished tasks. **Partly superseded** by [executor-processes.md](executor-processes.md) | `c671a7a` |
-| [One binary, linked at a fixed address](fixed-address-binary.md) | It saves each worker 5 MiB | `a1a7109` |
-| [Position independence and resident code](position-independence.md) | The fixed address and the unmapping of code stay, but only for small workers | |
+| [Thirty-two tasks in one process](many-slots.md) | Reuse the pages of finished tasks. **Partly superseded** by [executor-processes.md](executor-processes.md) and [spare-pages.md](spare-pages.md) | `c671a7a` |
+| [One binary, linked at a fixed address](fixed-address-binary.md) | Linking at a fixed address saves each worker 5 MiB. **Partly superseded** by [position-independence.md](position-independence.md) | `a1a7109` |
+| [Position independence and resident code](position-independence.md) | The fixed address stays in the default build but not in the container image, and only workers under 2 GiB keep unmapping their code | |
 | [Resident code that depended on how the binary was installed](large-folios.md) | Cut the program into mappings of 64 KiB, so that a page fault cannot map a whole folio | |
 | [Why a busy leader exceeded its cap](reply-memory.md) | Requests take turns, so that one step builds few large replies | |
 
@@ -105,7 +106,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Pruning, Hive partitions and Spark's timestamps](pruning.md) | Run the filter's own code on the statistics' bounds | `f85f17f` |
 | [Selective filters that statistics cannot prune](late-materialization.md) | Decode the filter's columns first, and skip the other columns' pages | `dd297ae` |
 | [The map stage's waits for the disk](waiting-for-the-disk.md) | Keep four reads in flight for each scan, and read the next footer early | `6b87802` |
-| [Many small files](small-files.md) | The client's planning took as long as the job | `b04cc13` |
+| [Many small files](small-files.md) | Shorten the client's planning, which took as long as the job | `b04cc13` |
 | [Reading S3 in 64 MiB](reading-s3.md) | Download large ranges, and stage them on disk | `5074da3` |
 | [Splitting one huge CSV file](cutting-csv.md) | The client tracks its quotes from the start. **Partly superseded** by [lossless-csv-types.md](lossless-csv-types.md) | `7a74232` |
 | [Inferring CSV types without changing values](lossless-csv-types.md) | One lossless parser for each type serves both inference and the scan | `3e759d5` |
@@ -119,7 +120,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 
 | Subject | Decision | Commit |
 |---|---|---|
-| [Saving a large result](saving-results.md) | Send its replicas while it is being written | `f328802` |
+| [Saving a large result](saving-results.md) | Send a result's replicas while it is being written | `f328802` |
 | [Atomic output without a rename](output-to-s3.md) | The folder has one owner, and `_SUCCESS` is written last | `f85f17f` |
 | [The workers write the output](workers-write-output.md) | Workers stage the files, and the client commits one attempt of each. The entry also covers partitioned output | |
 | [Committing to a Delta table](delta-commits.md) | An ordinary export to a new folder, and one commit with a transaction id | |
@@ -131,16 +132,16 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 |---|---|---|
 | [The task graph](task-graph.md) | Every stage has the same structure, and task state stays out of the replicated log | `004f5c2` |
 | [The structure of the scheduler](scheduler-parts.md) | There is one shared core, and each policy owns its state | `e905172` |
-| [Scheduling the nightly job](scheduling-the-night.md) | Workers form a grid, and idle ones help the columns that lost a member | `9da6735` |
+| [Scheduling the nightly job](scheduling-the-night.md) | Workers form a grid, and idle ones help the columns that lost a member. Its budget of connections was **removed** | `9da6735` |
 | [Splitting a task during the job](splitting-tasks.md) | Many workers repartition and reduce a task that is too large, or that would leave most slots idle | `c4758dc` |
-| [Letting readers keep their progress](redirecting-readers.md) | Redirect them to the recomputed runs, and preempt them when a ready task needs the slot | `55cfb5b` |
+| [Letting readers keep their progress](redirecting-readers.md) | Redirect them to the recomputed runs, and preempt them while they wait. **Partly superseded** by [worker-states.md](worker-states.md) | `55cfb5b` |
 | [Recovering before a death is certain](suspicion.md) | Recompute after 1 s of silence, and take the runs back if the worker returns | `08c4e78` |
 | [The cost of losing the leader](losing-the-leader.md) | Elect after 1 s while jobs are open, wait for no dead worker, and keep the result's files | |
 | [One worker state](worker-states.md) | There are five ordered states and one rule of preemption, and jobs take turns | `84c3d19` |
 | [Distinguishing a fault from overload](overload.md) | Ping a silent peer, and probe a suspect together with two healthy workers | `761a0d8` |
 | [Slow machines](slow-machines.md) | Compare work per busy second, exclude the outlier, and probe it until it recovers. **Partly superseded** by [overload.md](overload.md) | `c6f5016` |
 | [Attributing a failed attempt](blame.md) | Count it against both the task and the workers until the evidence decides. **Partly superseded** by [worker-states.md](worker-states.md) | `004f5c2` |
-| [A task that crashes its workers](crashing-tasks.md) | Count only real crashes, by one rule, and let the launcher restart the worker | `29f5685` |
+| [A task that crashes its workers](crashing-tasks.md) | Count only real crashes, by one rule, and let the launcher restart the worker. Its middle sections describe a design that was **removed** | `29f5685` |
 
 ## The leader
 
@@ -171,7 +172,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 
 | Subject | Decision | Commit |
 |---|---|---|
-| [The worker's process](worker-process.md) | Its control thread never blocks | `3f5a1e5` |
+| [The worker's process](worker-process.md) | Its control thread never blocks, and it unmaps code that has finished running. **Partly superseded** by [position-independence.md](position-independence.md) | `3f5a1e5` |
 | [Running tasks in child processes](executor-processes.md) | Each slot has a process under `RLIMIT_DATA`, and the worker keeps the network and the runs | `b90be49` |
 | [Planning in a child process](planner-process.md) | Each query gets a process, which a timeout or a cancellation kills | `72bd581` |
 | [One port and plain frames](network.md) | Connections keep no buffers, and time out only on a lack of progress | `9ce7f7b` |
@@ -187,7 +188,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | Subject | Decision | Commit |
 |---|---|---|
 | [Finding the leader among frozen workers](finding-the-leader.md) | Probe a few at a time, and wait for none of them | `d72160c` |
-| [Flight SQL](flight-sql.md) | The job runs in the first call, and a ticket can be used once | `1c1c2a9` |
+| [Flight SQL](flight-sql.md) | The job runs in the first call, and a ticket can be used once. **Partly superseded** by [whole-statements.md](whole-statements.md) | `1c1c2a9` |
 | [The Spark plug-in](spark-plugin.md) | Push the aggregation down, and let Spark plan the scan and finish each function | |
 | [The Python package](python-package.md) | Run the binary with Arrow output and JSON events, and package the binary that is already built | |
 | [Reporting the hottest keys](hottest-keys.md) | They come from the sample at first, and are exact at the end | `6abda3a` |
@@ -201,8 +202,10 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 |---|---|---|
 | [The baseline](baseline.md) | Later commits are timed against the first one that ran the rollup | `1f456c8` |
 | [A benchmark that is fair to other engines](benchmark.md) | Run each engine in its best configuration, and check every answer | `f35a2f7` |
+| [The rollup on separate machines](separate-machines.md) | The latest runs on 47 to 800 workers, with each target met or missed | `ce4eda1b` |
 | [Earlier benchmark results](earlier-benchmarks.md) | The published runs from before the present row format. **Superseded** by [docs/benchmarks.md](../docs/benchmarks.md) | `74383c9` |
 | [Realistic wide workloads](wide-workloads.md) | Add seven queries over 40 columns that Spark writes, and two more engines | `0ce3dde` |
+| [The sample data generator](generator-extension.md) | Run it as an extension of the executor, and not as a variant of the plan | |
 | [A reference answer for billions of rows](reference-answer.md) | Compute it from the seed, without reading any file | `1a1baeb` |
 | [The simulator](simulator.md) | Run the real control code on virtual time | `aa590fe` |
 | [Checking the promises from outside](audit.md) | Inject real faults, and check a history in which every write is unique | `dc27a19` |

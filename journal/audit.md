@@ -47,7 +47,7 @@ These came after the audit, which then saw only an open cluster through the comm
 
 The new clients have random streams of their own, so compression is the only change to the older tests' workload.
 
-All three bugs of this round came from soaks of seven or eight minutes, and none from the shorter ones, or from the separate
+All three bugs that these additions found came from soaks of seven or eight minutes, and none from the shorter ones, or from the separate
 machines. Two needed something to pile up first: 256 reports, or ten minutes of exports on a disk. All came from one seed,
 run again after each fix, which says how little a seed repeats. See [bugs-audit.md](bugs-audit.md).
 

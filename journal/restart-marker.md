@@ -65,7 +65,7 @@ Each safeguard is needed. With one left out, the simulator soon finds an old dis
 To repeat these:
 
 ```sh
-cargo test --release --test log --test seeds -- bare_majority_survives rolled_back each_safeguard --nocapture
+cargo xtask test --test log --test seeds -- bare_majority_survives rolled_back each_safeguard --nocapture
 ```
 
 ## Wrong guesses
