@@ -1,7 +1,7 @@
 //! The simulator's tests. To watch one seed:
 //!
 //! ```sh
-//! TIDEWATER_SEED=123 cargo test --release -p tidewater-sim --test seeds every_seed -- --nocapture
+//! TIDEWATER_SEED=123 cargo xtask test --test seeds every_seed -- --nocapture
 //! ```
 //!
 //! `TIDEWATER_SEEDS=10000..200000` runs other seeds than the first ten thousand.
