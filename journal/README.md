@@ -210,6 +210,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [The simulator](simulator.md) | Run the real control code on virtual time | `aa590fe` |
 | [Checking the promises from outside](audit.md) | Inject real faults, and check a history in which every write is unique | `dc27a19` |
 | [Long runs of the audit](audit-runs.md) | The seeds, faults and results of each run | |
+| [Is the growth dead code?](dead-code.md) | No: a search found under a hundred lines. The entry also covers the quick tier of tests | |
 | [Fuzzing](fuzzing.md) | One set of targets serves both the tests and libFuzzer | `0abbeeb` |
 
 ## Bugs, each with its test
