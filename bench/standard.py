@@ -36,7 +36,8 @@ FLOAT_TOLERANCE = 1e-9
 
 
 def below(limit, salt):
-    return f"(hash(i, '{salt}') % {limit})::BIGINT"
+    """DuckDB combines two hashes weakly, so without the outer hash the columns would be correlated."""
+    return f"(hash(hash(i, '{salt}')) % {limit})::BIGINT"
 
 
 def skewed(limit, salt):
