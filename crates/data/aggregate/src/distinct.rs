@@ -31,7 +31,7 @@ impl<'a> DistinctCounter<'a> {
         emit: BatchSink,
     ) -> Result<(), TaskError> {
         self.duplicates.set_values(self.grouping.value_vectors(column, rows), rows.rows);
-        for set in 0..self.grouping.sets() {
+        for set in self.grouping.aggregated_sets() {
             let mut partials = self.grouping.partials_to_count(column, set, rows);
             let kind = self.grouping.id(RecordKind::Partials { set });
             let key = self.grouping.routing_vectors(kind, &partials);
@@ -41,6 +41,11 @@ impl<'a> DistinctCounter<'a> {
                 *vector = only_in_first_rows(vector, &duplicates.first_of);
             }
             groups.add_with_duplicates(kind, &partials, duplicates, emit)?;
+        }
+        for set in self.grouping.aggregated_sets().end..self.grouping.sets() {
+            if let Some(counts) = self.grouping.measures_of(column, set, rows) {
+                groups.add(self.grouping.id(RecordKind::Partials { set }), &counts, emit)?;
+            }
         }
         Ok(())
     }

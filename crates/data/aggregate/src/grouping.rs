@@ -39,6 +39,7 @@ pub struct Grouping {
     /// The index of each key's first vector, followed by the total number of key vectors.
     key_starts: Vec<usize>,
     sets: Vec<Vec<usize>>,
+    aggregated_sets: usize,
     states: StateLayout,
     distinct: Vec<DistinctColumn>,
     schemas: Arc<[TableSchema]>,
@@ -60,10 +61,12 @@ impl DistinctColumn {
 }
 
 impl Grouping {
-    /// `keys` and `arguments` each come with the dictionary that the plan holds for them.
+    /// `keys` and `arguments` each come with the dictionary that the plan holds for them. The sets after the first
+    /// `aggregated_sets` only count their rows, and their other aggregates are NULL.
     pub fn new(
         keys: impl IntoIterator<Item = (Field, KeyDictionary)>,
         sets: &[Vec<usize>],
+        aggregated_sets: usize,
         arguments: impl IntoIterator<Item = (Field, KeyDictionary)>,
         aggregates: &[AggregateExpr],
     ) -> Self {
@@ -80,16 +83,22 @@ impl Grouping {
         };
         let distinct: Vec<_> = states.distinct_columns().map(column).collect();
         let set_vectors = || sets.iter().map(|set| set.iter().map(|&key| keys[key].vectors()).sum::<usize>());
-        let partials = set_vectors().map(|keys| TableSchema { keys, ops: states.ops.clone() });
+        let ops = |set| if set < aggregated_sets { states.ops.clone() } else { states.ops[..1].into() };
+        let partials = set_vectors().enumerate().map(|(set, keys)| TableSchema { keys, ops: ops(set) });
         let pairs = distinct
             .iter()
             .flat_map(|column| set_vectors().map(|keys| TableSchema::keys_only(keys + column.vectors())));
         let schemas = partials.chain(pairs).collect();
-        Self { keys, key_starts, sets: sets.to_vec(), states, distinct, schemas }
+        Self { keys, key_starts, sets: sets.to_vec(), aggregated_sets, states, distinct, schemas }
     }
 
     pub fn sets(&self) -> usize {
         self.sets.len()
+    }
+
+    /// The sets that have more than a count of rows. Only these count DISTINCT values.
+    pub fn aggregated_sets(&self) -> Range<usize> {
+        0..self.aggregated_sets
     }
 
     pub fn distinct_columns(&self) -> usize {
@@ -188,10 +197,17 @@ impl Grouping {
         vectors.cloned().collect()
     }
 
-    /// Builds partials from a key and some measures. The remaining states are set to their identities.
-    fn partials(&self, mut key: Vec<ColumnVector>, measures: &[ColumnVector], rows: usize) -> ColumnarBatch {
-        key.extend_from_slice(measures);
-        key.extend(self.states.ops[measures.len()..].iter().map(|op| ColumnVector::Constant(op.identity())));
+    /// Builds a set's partials from a key and some measures. The remaining states are set to their identities.
+    fn partials(
+        &self,
+        set: usize,
+        mut key: Vec<ColumnVector>,
+        measures: &[ColumnVector],
+        rows: usize,
+    ) -> ColumnarBatch {
+        let ops = &self.schemas[set].ops;
+        key.extend(measures.iter().take(ops.len()).cloned());
+        key.extend(ops.iter().skip(measures.len()).map(|op| ColumnVector::Constant(op.identity())));
         ColumnarBatch { rows, vectors: key }
     }
 
@@ -206,14 +222,15 @@ impl Grouping {
     /// Returns a group without rows if the set has no key, because SQL gives one result row even for an empty
     /// input.
     pub fn empty_group(&self, set: usize) -> Option<ColumnarBatch> {
-        self.sets[set].is_empty().then(|| self.partials(Vec::new(), &[], 1))
+        self.sets[set].is_empty().then(|| self.partials(set, Vec::new(), &[], 1))
     }
 
     /// Converts the measures in records of [`RecordKind::Rows`] to one set's partials. Returns `None` if they have
     /// none.
     pub fn measures_of(&self, column: usize, set: usize, rows: &ColumnarBatch) -> Option<ColumnarBatch> {
         let measures = &rows.vectors[self.key_vectors() + self.distinct[column].vectors()..];
-        (!measures.is_empty()).then(|| self.partials(self.key_of(set, &rows.vectors), measures, rows.rows))
+        (!measures.is_empty())
+            .then(|| self.partials(set, self.key_of(set, &rows.vectors), measures, rows.rows))
     }
 
     /// Converts records of [`RecordKind::Rows`] to one set's [`RecordKind::Pairs`], dropping their measures.
@@ -226,14 +243,14 @@ impl Grouping {
     /// Converts pairs that are known to be unique to partials that count each pair once.
     pub fn count_pairs(&self, column: usize, set: usize, pairs: &ColumnarBatch) -> ColumnarBatch {
         let (key, value) = pairs.vectors.split_at(self.schemas[set].keys);
-        let partials = self.partials(key.to_vec(), &[], pairs.rows);
+        let partials = self.partials(set, key.to_vec(), &[], pairs.rows);
         self.counting(column, partials, &value[self.distinct[column].codec.vectors()..])
     }
 
     /// Converts records of [`RecordKind::Rows`] to partials, as if each were the first with its group and value.
     pub(crate) fn partials_to_count(&self, column: usize, set: usize, rows: &ColumnarBatch) -> ColumnarBatch {
         let (value, measures) = rows.vectors[self.key_vectors()..].split_at(self.distinct[column].vectors());
-        let partials = self.partials(self.key_of(set, &rows.vectors), measures, rows.rows);
+        let partials = self.partials(set, self.key_of(set, &rows.vectors), measures, rows.rows);
         self.counting(column, partials, &value[self.distinct[column].codec.vectors()..])
     }
 
@@ -276,7 +293,8 @@ impl Grouping {
     }
 
     pub fn aggregates_of(&self, set: usize, groups: &ColumnarBatch) -> Result<Vec<ArrayRef>, Failure> {
-        self.states.finish(&groups.vectors[self.schemas[set].keys..], groups.rows)
+        let states = &groups.vectors[self.schemas[set].keys..];
+        self.states.finish(states, groups.rows, set >= self.aggregated_sets)
     }
 }
 
@@ -375,7 +393,7 @@ impl<'a> InputEncoder<'a> {
 impl EncodedInput<'_> {
     /// The rows' measures, as one set's [`RecordKind::Partials`].
     pub fn partials(&self, set: usize) -> ColumnarBatch {
-        self.grouping.partials(self.grouping.key_of(set, &self.keys), &self.measures, self.rows)
+        self.grouping.partials(set, self.grouping.key_of(set, &self.keys), &self.measures, self.rows)
     }
 
     /// The rows as [`RecordKind::Rows`], with or without their measures.

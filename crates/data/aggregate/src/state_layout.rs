@@ -6,12 +6,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, new_null_array};
 use arrow::datatypes::Field;
 use tidewater_types::Failure;
 
 use crate::extremes::StringExtremes;
-use crate::function::registry::AggregateExpr;
+use crate::function::registry::{AggregateExpr, AggregateFunctionRef};
 use crate::key::DictionaryRemap;
 use crate::merge::MergeOp;
 use crate::state::{Argument, Column, CompleteGroups, Input, State, StatePart, position_of};
@@ -121,9 +121,19 @@ impl StateLayout {
         Ok(())
     }
 
-    /// The aggregates' results, from the states of complete groups.
-    pub fn finish(&self, vectors: &[ColumnVector], rows: usize) -> Result<Vec<ArrayRef>, Failure> {
+    /// The aggregates' results, from the states of complete groups. If they have `only_row_counts`, all results but
+    /// `count(*)` are NULL.
+    pub fn finish(
+        &self,
+        vectors: &[ColumnVector],
+        rows: usize,
+        only_row_counts: bool,
+    ) -> Result<Vec<ArrayRef>, Failure> {
         let finish = |aggregate: &AggregateExpr| {
+            if only_row_counts && aggregate.function != AggregateFunctionRef::COUNT_ROWS {
+                let types = aggregate.arguments.iter().map(|&at| self.columns[at].field.data_type().clone());
+                return Ok(new_null_array(&aggregate.function.result_type(&Vec::from_iter(types)), rows));
+            }
             aggregate.function.finish(&CompleteGroups {
                 columns: &self.columns,
                 name: &aggregate.name,

@@ -18,7 +18,7 @@ fn grouping(argument: &DataType, function: &str, distinct: bool) -> Grouping {
         |name, data_type: &DataType| [(Field::new(name, data_type.clone(), true), KeyDictionary::default())];
     let function = AggregateFunctionRef::named(function).unwrap();
     let aggregate = AggregateExpr { function, arguments: vec![0], distinct, name: "f(x)".into() };
-    Grouping::new(column("key", &DataType::Int64), &[vec![0]], column("x", argument), &[aggregate])
+    Grouping::new(column("key", &DataType::Int64), &[vec![0]], 1, column("x", argument), &[aggregate])
 }
 
 /// Combines the rows in `memory` bytes, and then aggregates the partials in a table that holds them all.

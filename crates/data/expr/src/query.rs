@@ -97,6 +97,12 @@ impl AggregateQuery {
         schema_of(self.select.iter().map(|item| &item.column))
     }
 
+    /// How many sets come before those that group by a percentile's value. Those only count their rows.
+    pub fn aggregated_sets(&self) -> usize {
+        let first_value = self.ranks.as_ref().map_or(usize::MAX, |ranks| ranks.group_columns - 1);
+        self.sets.iter().take_while(|set| set.iter().all(|&key| key < first_value)).count()
+    }
+
     /// Whether the result's rows must be put in one order. LIMIT and OFFSET need that even without
     /// ORDER BY, so that every run keeps the same rows.
     pub fn is_ordered(&self) -> bool {

@@ -101,7 +101,7 @@ impl<'a> Mapper<'a> {
             for rows in [&by_pair, &null].into_iter().filter(|rows| rows.rows > 0) {
                 self.output.add_measures(column, rows)?;
             }
-            for set in (0..grouping.sets()).filter(|_| by_pair.rows > 0) {
+            for set in grouping.aggregated_sets().filter(|_| by_pair.rows > 0) {
                 self.output
                     .add(RecordKind::Pairs { column, set }, &grouping.pairs_of(column, set, &by_pair))?;
             }

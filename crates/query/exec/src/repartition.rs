@@ -36,7 +36,7 @@ pub fn run(
                 RecordKind::Rows { column } => {
                     attempt.report_progress();
                     output.add_measures(column, &records)?;
-                    (0..grouping.sets()).try_for_each(|set| {
+                    grouping.aggregated_sets().try_for_each(|set| {
                         output
                             .add(RecordKind::Pairs { column, set }, &grouping.pairs_of(column, set, &records))
                     })

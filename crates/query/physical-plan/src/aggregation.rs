@@ -132,7 +132,13 @@ impl AggregationPlan {
     pub fn grouping(&self) -> Grouping {
         let keys = self.query.keys().into_iter().zip(self.key_dictionaries.iter().cloned());
         let arguments = self.query.arguments().into_iter().zip(self.argument_dictionaries.iter().cloned());
-        Grouping::new(keys, self.query.sets(), arguments, self.query.aggregates())
+        Grouping::new(
+            keys,
+            self.query.sets(),
+            self.query.aggregated_sets(),
+            arguments,
+            self.query.aggregates(),
+        )
     }
 
     pub fn routes_by_value(&self) -> bool {

@@ -196,7 +196,7 @@ impl DistinctReducer<'_> {
         let (grouping, column) = (self.grouping, self.column_of(id));
         self.reduce.attempt.report_progress();
         self.output.add_measures(column, rows)?;
-        (0..grouping.sets()).try_for_each(|set| {
+        grouping.aggregated_sets().try_for_each(|set| {
             self.pairs
                 .add(grouping.id(RecordKind::Pairs { column, set }), &grouping.pairs_of(column, set, rows))
         })

@@ -2,8 +2,8 @@
 //!
 //! For `SELECT k, median(v), avg(w) FROM t GROUP BY k`:
 //!
-//! 1. The first job groups by the sets `(k)` and `(k, v)`, and counts `v`. The first set gives each group's header,
-//!    which also carries `avg(w)`. The job sorts its result by `(k, v)`, and a [`RankSelection`] keeps the header and the
+//! 1. The first job groups by the sets `(k)` and `(k, v)`. The first set gives each group's header, with `count(v)`
+//!    and `avg(w)`, and the second only counts rows. The job sorts its result by `(k, v)`, and a [`RankSelection`] keeps the header and the
 //!    one or two values in the middle of each group, with their weights.
 //! 2. The second job groups those few rows by `k` again. The median is `sum(v * weight)`, and `avg(w)` is passed on by
 //!    `max`. Whatever follows the aggregation is then planned as after any other.
@@ -179,13 +179,17 @@ fn count_values(
     columns.push(("section".into(), section));
     groups.order =
         columns.iter().map(|(_, expr)| expr).chain(values).map(|it| it.clone().sort(true, true)).collect();
-    for value in &calls.values {
-        let count = call_of(value.expr.clone(), value.is_distinct, None);
-        columns.push(named(&groups.aggregation.add_aggregate(
-            &lowerer,
-            AggregateFunctionRef::COUNT,
-            &count,
-        )?));
+    let mut count = |argument, is_distinct| {
+        let call = call_of(argument, is_distinct, None);
+        groups.aggregation.add_aggregate(&lowerer, AggregateFunctionRef::COUNT, &call)
+    };
+    let row_count = count(lit(1i64), false)?;
+    for (value, key) in calls.values.iter().zip(values) {
+        let total = count(value.expr.clone(), value.is_distinct)?;
+        let occurrences = if value.is_distinct { lit(1i64) } else { row_count.clone() };
+        let mut cases = when(is_header.clone(), total.clone());
+        let count = cases.when(key.clone().is_null(), lit(0i64)).otherwise(occurrences)?;
+        columns.push((display_name(&total), count));
     }
     columns.extend(calls.percentiles.iter().map(|_| ("weight".into(), lit(ScalarValue::Float64(None)))));
     columns.extend(values.iter().map(named));
