@@ -97,6 +97,13 @@ impl AggregateQuery {
         schema_of(self.select.iter().map(|item| &item.column))
     }
 
+    /// The order in which a selection of ranks needs the result.
+    pub fn order_for(&self, ranks: &RankSelection) -> Vec<SortKey> {
+        let ascending =
+            |it: &NamedExpr| SortKey { expression: it.clone(), descending: false, nulls_first: true };
+        self.select.iter().take(ranks.key_columns()).map(ascending).collect()
+    }
+
     /// How many sets come before those that group by a percentile's value. Those only count their rows.
     pub fn aggregated_sets(&self) -> usize {
         let first_value = self.ranks.as_ref().map_or(usize::MAX, |ranks| ranks.group_columns - 1);

@@ -12,13 +12,14 @@ pub const MAX_RANKED_VALUES: usize = 16;
 /// row. Then comes one row for each distinct value of the first ranked value, in ascending order, then those of the
 /// second, and so on. The result's columns are:
 ///
-/// 1. Those that identify the group. They are also the first sort keys.
+/// 1. Those that identify the group.
 /// 2. The *section*: 0 in a header, and otherwise one more than the position of the row's ranked value.
-/// 3. A count for each ranked value. In a header it counts all of the group's values, and otherwise those that equal
+/// 3. The ranked values, of which at most one is not NULL. The columns up to here are the sort keys.
+/// 4. A count for each ranked value. In a header it counts all of the group's values, and otherwise those that equal
 ///    the row's.
-/// 4. A weight for each percentile, which the selection fills in. It is NULL unless the row's value is part of that
+/// 5. A weight for each percentile, which the selection fills in. It is NULL unless the row's value is part of that
 ///    percentile. The weights of a percentile add up to 1 in each group.
-/// 5. Any others.
+/// 6. Any others, which only a header keeps.
 ///
 /// Every header is kept, and so is every row that has a weight.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,8 +51,17 @@ impl RankSelection {
         self.group_columns
     }
 
-    pub fn count_column(&self, value: usize) -> usize {
+    pub fn value_column(&self, value: usize) -> usize {
         self.section_column() + 1 + value
+    }
+
+    /// The number of leading columns that are the sort keys.
+    pub fn key_columns(&self) -> usize {
+        self.value_column(self.ranked_values)
+    }
+
+    pub fn count_column(&self, value: usize) -> usize {
+        self.key_columns() + value
     }
 
     pub fn weight_column(&self, percentile: usize) -> usize {
@@ -59,15 +69,16 @@ impl RankSelection {
     }
 
     /// Whether a result has the columns that the selection reads and writes.
-    pub(crate) fn fits(&self, result: &Schema, sort_keys: usize) -> bool {
+    pub(crate) fn fits(&self, result: &Schema) -> bool {
         let have_type = |mut columns: std::ops::Range<usize>, data_type: DataType| {
             columns.all(|at| result.fields().get(at).is_some_and(|field| *field.data_type() == data_type))
         };
         let is_valid = |it: &Percentile| it.value < self.ranked_values && it.fraction <= Percentile::ONE;
-        (1..sort_keys).contains(&self.group_columns)
+        (1..result.fields().len()).contains(&self.group_columns)
             && (1..=MAX_RANKED_VALUES).contains(&self.ranked_values)
             && self.percentiles.iter().all(is_valid)
-            && have_type(self.section_column()..self.weight_column(0), DataType::Int64)
+            && have_type(self.section_column()..self.value_column(0), DataType::Int8)
+            && have_type(self.count_column(0)..self.weight_column(0), DataType::Int64)
             && have_type(self.weight_column(0)..self.weight_column(self.percentiles.len()), DataType::Float64)
     }
 }

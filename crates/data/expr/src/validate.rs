@@ -45,9 +45,9 @@ impl AggregateQuery {
         ensure_valid(made.eq(declared), "the group columns do not match the keys and aggregates")?;
         let keeps_all_rows = self.limit.is_none() && self.offset == 0;
         ensure_valid(
-            self.ranks
-                .iter()
-                .all(|ranks| keeps_all_rows && ranks.fits(&self.result_schema(), self.order.len())),
+            self.ranks.iter().all(|ranks| {
+                keeps_all_rows && ranks.fits(&self.result_schema()) && self.order == self.order_for(ranks)
+            }),
             "its percentiles do not fit its result",
         )?;
         ensure_valid(self.limit.unwrap_or(0).max(self.offset) <= i64::MAX as u64, "its limit is too large")

@@ -218,7 +218,9 @@ fn flows(
     partials: Vec<RecordFlow>,
 ) -> Vec<ExchangeFlow> {
     let groups = sample.groups.iter().map(|groups| groups.distinct_in(sample.rows)).sum::<f64>();
-    let record_bytes = 9.0 * physical.query.result_schema().fields().len() as f64;
+    let query = &physical.query;
+    let sent_columns = query.ranks.as_ref().map_or(query.select.len(), |ranks| ranks.key_columns());
+    let record_bytes = 9.0 * sent_columns as f64;
     let result = RecordFlow {
         records: groups.min(physical.query.limit().unwrap_or(u64::MAX) as f64),
         record_bytes,

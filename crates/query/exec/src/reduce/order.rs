@@ -10,7 +10,7 @@ use tidewater_sort::ExternalSorter;
 use tidewater_types::{Failure, TaskError};
 
 use super::context::ReduceContext;
-use super::ranks::{Carries, RankSelector};
+use super::ranks::{Carries, RankSelector, encode_payloads};
 use super::result::ResultSink;
 use crate::context::OutputSink;
 use crate::writer::PartitionWriter;
@@ -67,7 +67,10 @@ impl<'a> SortWriter<'a> {
             .sort_keys
             .as_ref()
             .ok_or_else(|| Failure::internal("an ordered query has no sort keys"))?;
-        let payloads = tidewater_sort::encode(&finished.rows)?;
+        let payloads = match &self.reduce.attempt.aggregation.physical.query.ranks {
+            Some(ranks) => encode_payloads(ranks, &finished.rows)?,
+            None => tidewater_sort::encode(&finished.rows)?,
+        };
         match &mut self.top_k {
             Some(sorter) if sorter.accepts(keys, &payloads) => sorter.push(keys, &payloads),
             // A row that is too large for the local top K goes straight to the sort task, which has far more memory
@@ -75,7 +78,7 @@ impl<'a> SortWriter<'a> {
             _ => {
                 let ranges = ranges_of(self.reduce, keys);
                 if let Some(carries) = &mut self.carries {
-                    carries.add(&finished.rows, keys, &ranges)?;
+                    carries.add(&finished.rows, &payloads, &ranges)?;
                 }
                 send(&mut self.partition_writer, &ranges, keys.clone(), payloads)
             }
@@ -126,22 +129,16 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
         sorter.push(&strings(0), &strings(1))
     })?;
     let mut files = ResultSink::new(reduce);
-    let decode_from = |first: usize, payloads: &BinaryArray| {
-        tidewater_sort::decode(query.result_schema(), &payloads.slice(first, payloads.len() - first))
-    };
     if let Some(ranks) = &query.ranks {
-        let mut selector = RankSelector::new(ranks);
-        drain(reduce, sorter, |keys, payloads| {
-            let carries = (0..keys.len()).take_while(|&row| keys.value(row).is_empty()).count();
-            (0..carries).for_each(|row| selector.add_carry(payloads.value(row)));
-            files.write(&selector.select(&decode_from(carries, &payloads)?)?)
-        })?;
+        let mut selector = RankSelector::new(ranks, query.result_schema())?;
+        drain(reduce, sorter, |keys, payloads| files.write(&selector.select(&keys, &payloads)?))?;
     } else {
         let mut to_skip = query.offset();
         drain(reduce, sorter, |_, payloads| {
             let skipped = to_skip.min(payloads.len() as u64);
             to_skip -= skipped;
-            files.write(&decode_from(skipped as usize, &payloads)?)
+            let rest = payloads.slice(skipped as usize, payloads.len() - skipped as usize);
+            files.write(&tidewater_sort::decode(query.result_schema(), &rest)?)
         })?;
     }
     files.finish()

@@ -7,18 +7,22 @@
 //! The tasks that feed the sort make up for that, as in a parallel prefix sum. Each adds up what it sent to earlier
 //! ranges of a divided group, and sends that *carry* to every later range of the group. Carries add up in any order, so
 //! the ranks do not depend on how the feeding tasks were divided.
+//!
+//! Nearly every row is a value's count, and is dropped. So a row is sent as little more than its sort key, and only
+//! the rows that are kept are decoded. A payload starts with the row's section. A value's then has its count, without
+//! the leading zero bytes. A header's has the total of each ranked value, and the columns that are not in the key.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BinaryArray, BooleanArray, Float64Builder, RecordBatch};
-use arrow::compute::filter_record_batch;
-use arrow::datatypes::Int64Type;
+use arrow::array::{Array, AsArray, BinaryArray, BinaryBuilder, Float64Builder, RecordBatch, new_null_array};
+use arrow::datatypes::{Int8Type, Int64Type, SchemaRef};
 use arrow::error::ArrowError;
 use tidewater_expr::{Percentile, RankSelection};
 use tidewater_types::Failure;
 
-const HEADER_SECTION: i64 = 0;
+const HEADER_SECTION: u8 = 0;
+const COUNT_BYTES: usize = size_of::<u64>();
 
 /// How far a pass has come through one ranked value of a group.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -39,32 +43,48 @@ impl RankProgress {
     }
 }
 
-/// The sections and the counts of some rows.
-struct Counts<'a> {
-    sections: &'a [i64],
-    counts: Vec<&'a [i64]>,
+/// Returns the payloads with which these rows are sorted.
+pub fn encode_payloads(selection: &RankSelection, rows: &RecordBatch) -> Result<BinaryArray, Failure> {
+    let sections = rows.column(selection.section_column()).as_primitive::<Int8Type>().values();
+    let counts = |value| rows.column(selection.count_column(value)).as_primitive::<Int64Type>().values();
+    let counts = Vec::from_iter((0..selection.ranked_values).map(counts));
+    let has_headers = sections.contains(&(HEADER_SECTION as i8));
+    let rests =
+        has_headers.then(|| encode_columns(rows, selection.key_columns()..rows.num_columns())).transpose()?;
+    let mut payloads = BinaryBuilder::with_capacity(rows.num_rows(), 2 * rows.num_rows());
+    let mut payload = Vec::new();
+    for (row, section) in sections.iter().map(|&section| section as u8).enumerate() {
+        payload.clear();
+        payload.push(section);
+        if let (HEADER_SECTION, Some(rests)) = (section, &rests) {
+            payload.extend(counts.iter().flat_map(|totals| totals[row].to_le_bytes()));
+            payload.extend(rests.value(row));
+        } else {
+            let count = counts[usize::from(section) - 1][row];
+            payload.extend(&count.to_le_bytes()[..COUNT_BYTES - count.leading_zeros() as usize / 8]);
+        }
+        payloads.append_value(&payload);
+    }
+    Ok(payloads.finish())
 }
 
-impl<'a> Counts<'a> {
-    fn of(selection: &RankSelection, rows: &'a RecordBatch) -> Self {
-        let column = |at: usize| &rows.column(at).as_primitive::<Int64Type>().values()[..];
-        let counts = (0..selection.ranked_values).map(|value| column(selection.count_column(value)));
-        Self { sections: column(selection.section_column()), counts: counts.collect() }
-    }
-
-    fn is_header(&self, row: usize) -> bool {
-        self.sections[row] == HEADER_SECTION
-    }
-
-    /// What a row adds to the progress through a ranked value.
-    fn step(&self, row: usize, value: usize) -> RankProgress {
-        let count = self.counts[value][row] as u64;
-        match self.sections[row] {
-            HEADER_SECTION => RankProgress { total: count, seen: 0 },
-            section if section == value as i64 + 1 => RankProgress { total: 0, seen: count },
-            _ => RankProgress::default(),
+/// What the row with this payload adds to the progress through a ranked value.
+fn step(payload: &[u8], value: usize) -> RankProgress {
+    let number = |bytes: &[u8]| bytes.iter().rfold(0, |number, &byte| number << 8 | u64::from(byte));
+    match payload[0] {
+        HEADER_SECTION => {
+            RankProgress { total: number(&payload[1 + value * COUNT_BYTES..][..COUNT_BYTES]), seen: 0 }
         }
+        section if usize::from(section) == value + 1 => {
+            RankProgress { total: 0, seen: number(&payload[1..]) }
+        }
+        _ => RankProgress::default(),
     }
+}
+
+/// Sort keys have this format too. Joining the encodings of adjacent columns gives the encoding of them all.
+fn encode_columns(rows: &RecordBatch, columns: Range<usize>) -> Result<BinaryArray, Failure> {
+    tidewater_sort::encode(&rows.project(&Vec::from_iter(columns)).map_err(failure)?)
 }
 
 /// The carries that one task owes to the ranges of the sort.
@@ -84,24 +104,19 @@ impl<'a> Carries<'a> {
     }
 
     /// Accounts for rows that are sent to the given ranges.
-    pub fn add(
-        &mut self,
-        rows: &RecordBatch,
-        sort_keys: &BinaryArray,
-        ranges: &[u32],
-    ) -> Result<(), Failure> {
-        let group_columns = Vec::from_iter(0..self.selection.group_columns);
-        // A payload has the same format as a sort key, so this tells where the group ends within each key.
-        let groups = tidewater_sort::encode(&rows.project(&group_columns).map_err(failure)?)?;
-        let counts = Counts::of(self.selection, rows);
+    pub fn add(&mut self, rows: &RecordBatch, payloads: &BinaryArray, ranges: &[u32]) -> Result<(), Failure> {
+        let groups = encode_columns(rows, 0..self.selection.group_columns)?;
         let values = self.selection.ranked_values;
         for (row, &range) in ranges.iter().enumerate() {
-            let group = &sort_keys.value(row)[..groups.value(row).len()];
             let next = range as usize + 1;
-            let later_ranges =
-                self.range_bounds[next - 1..].partition_point(|bound| bound.starts_with(group));
+            let later_bounds = &self.range_bounds[range as usize..];
+            let is_in_group = |bound: &Vec<u8>| bound.starts_with(groups.value(row));
+            if !later_bounds.first().is_some_and(is_in_group) {
+                continue;
+            }
+            let later_ranges = later_bounds.partition_point(is_in_group);
             for value in 0..values {
-                let step = counts.step(row, value);
+                let step = step(payloads.value(row), value);
                 self.differences[next * values + value].add(step);
                 self.differences[(next + later_ranges) * values + value].add(step.negated());
             }
@@ -109,7 +124,7 @@ impl<'a> Carries<'a> {
         Ok(())
     }
 
-    /// Returns each range that is owed a carry, with the payload for [`RankSelector::add_carry`].
+    /// Returns each range that is owed a carry, with the carry's payload.
     pub fn finish(&self) -> impl Iterator<Item = (u32, Vec<u8>)> {
         let mut carry = vec![RankProgress::default(); self.selection.ranked_values];
         (0..).zip(self.differences.chunks(carry.len())).filter_map(move |(range, differences)| {
@@ -124,6 +139,9 @@ impl<'a> Carries<'a> {
 /// The pass over the sorted rows of one range.
 pub struct RankSelector<'a> {
     selection: &'a RankSelection,
+    schema: SchemaRef,
+    /// The encoding of NULLs in the columns that are not in the sort key.
+    null_rest: Vec<u8>,
     /// One entry for each ranked value of the current group.
     progress: Vec<RankProgress>,
     /// One entry for each percentile of the current group.
@@ -131,51 +149,60 @@ pub struct RankSelector<'a> {
 }
 
 impl<'a> RankSelector<'a> {
-    pub fn new(selection: &'a RankSelection) -> Self {
+    pub fn new(selection: &'a RankSelection, schema: SchemaRef) -> Result<Self, Failure> {
+        let nulls = schema.fields().iter().map(|field| new_null_array(field.data_type(), 1));
+        let nulls = RecordBatch::try_new(schema.clone(), nulls.collect()).map_err(failure)?;
+        let null_rest = encode_columns(&nulls, selection.key_columns()..nulls.num_columns())?.value(0).into();
         let progress = vec![RankProgress::default(); selection.ranked_values];
-        let mut selector = Self { selection, progress, targets: Vec::new() };
-        selector.find_targets();
-        selector
+        Ok(Self { selection, schema, null_rest, progress, targets: Vec::new() })
     }
 
-    /// All carries must be added before the first row.
-    pub fn add_carry(&mut self, payload: &[u8]) {
+    /// Returns the headers among the next rows, and the rows that have a weight. A carry has an empty key, so it
+    /// comes before any row.
+    pub fn select(&mut self, keys: &BinaryArray, payloads: &BinaryArray) -> Result<RecordBatch, Failure> {
+        let percentiles = &self.selection.percentiles;
+        let mut weights = Vec::from_iter(percentiles.iter().map(|_| Float64Builder::with_capacity(0)));
+        let mut kept = BinaryBuilder::new();
+        for row in 0..keys.len() {
+            let (key, payload) = (keys.value(row), payloads.value(row));
+            if key.is_empty() {
+                self.add_carry(payload);
+            } else if payload[0] == HEADER_SECTION {
+                self.progress.iter_mut().enumerate().for_each(|(value, it)| *it = step(payload, value));
+                self.find_targets();
+                weights.iter_mut().for_each(Float64Builder::append_null);
+                kept.append_value([key, &payload[1 + self.progress.len() * COUNT_BYTES..]].concat());
+            } else {
+                let value = usize::from(payload[0]) - 1;
+                let first = self.progress[value].seen;
+                self.progress[value].add(step(payload, value));
+                let ranks = first..self.progress[value].seen;
+                let row_weights = percentiles.iter().zip(&self.targets).map(|(percentile, target)| {
+                    target.weight_of(&ranks).filter(|_| percentile.value == value)
+                });
+                if row_weights.clone().any(|weight| weight.is_some()) {
+                    weights
+                        .iter_mut()
+                        .zip(row_weights)
+                        .for_each(|(column, weight)| column.append_option(weight));
+                    kept.append_value([key, &self.null_rest].concat());
+                }
+            }
+        }
+        let (schema, mut columns, _) =
+            tidewater_sort::decode(self.schema.clone(), &kept.finish())?.into_parts();
+        for (percentile, mut weights) in weights.into_iter().enumerate() {
+            columns[self.selection.weight_column(percentile)] = Arc::new(weights.finish());
+        }
+        RecordBatch::try_new(schema, columns).map_err(failure)
+    }
+
+    fn add_carry(&mut self, payload: &[u8]) {
         let pairs = payload.as_chunks().0.as_chunks().0;
         for (progress, &[total, seen]) in self.progress.iter_mut().zip(pairs) {
             progress.add(RankProgress { total: u64::from_le_bytes(total), seen: u64::from_le_bytes(seen) });
         }
         self.find_targets();
-    }
-
-    /// Returns the headers among the next rows, and the rows that have a weight.
-    pub fn select(&mut self, rows: &RecordBatch) -> Result<RecordBatch, Failure> {
-        let percentiles = &self.selection.percentiles;
-        let counts = Counts::of(self.selection, rows);
-        let mut weights = Vec::from_iter(percentiles.iter().map(|_| Float64Builder::with_capacity(0)));
-        let mut is_kept = Vec::with_capacity(rows.num_rows());
-        for row in 0..rows.num_rows() {
-            if counts.is_header(row) {
-                self.progress.iter_mut().enumerate().for_each(|(value, it)| *it = counts.step(row, value));
-                self.find_targets();
-            }
-            let row_weights = percentiles.iter().zip(&self.targets).map(|(percentile, target)| {
-                let first = self.progress[percentile.value].seen;
-                target.weight_of(first..first.saturating_add(counts.step(row, percentile.value).seen))
-            });
-            is_kept.push(counts.is_header(row) || row_weights.clone().any(|weight| weight.is_some()));
-            if is_kept[row] {
-                weights.iter_mut().zip(row_weights).for_each(|(column, weight)| column.append_option(weight));
-            }
-            if !counts.is_header(row) {
-                self.progress.iter_mut().enumerate().for_each(|(value, it)| it.add(counts.step(row, value)));
-            }
-        }
-        let kept = filter_record_batch(rows, &BooleanArray::from(is_kept)).map_err(failure)?;
-        let (schema, mut columns, _) = kept.into_parts();
-        for (percentile, mut weights) in weights.into_iter().enumerate() {
-            columns[self.selection.weight_column(percentile)] = Arc::new(weights.finish());
-        }
-        RecordBatch::try_new(schema, columns).map_err(failure)
     }
 
     fn find_targets(&mut self) {
@@ -209,7 +236,7 @@ impl TargetRanks {
     }
 
     /// The weight of the value that has these ranks.
-    fn weight_of(&self, ranks: Range<u64>) -> Option<f64> {
+    fn weight_of(&self, ranks: &Range<u64>) -> Option<f64> {
         let share = |units: u64| units as f64 / Percentile::ONE as f64;
         match (ranks.contains(&self.near), ranks.contains(&self.far)) {
             (true, true) => Some(1.0),

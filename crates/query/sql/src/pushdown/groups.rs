@@ -157,7 +157,7 @@ impl Groups {
         }
         let mut size = self.input.size();
         match self.limit {
-            None if self.ranks.is_none() => self.order.clear(),
+            None => self.order.clear(),
             Some(RowRange { limit: Some(_), .. }) => size = ByteCount(0),
             _ => {}
         }
@@ -210,7 +210,10 @@ impl Groups {
             query.order.push(SortKey { expression, descending: !key.asc, nulls_first: key.nulls_first });
         }
         RowRange { offset: query.offset, limit: query.limit } = self.limit.unwrap_or_default();
-        query.ranks = self.ranks;
+        if let Some(ranks) = self.ranks {
+            query.order = query.order_for(&ranks);
+            query.ranks = Some(ranks);
+        }
         Ok((job.finish(input, query), nominal_types))
     }
 }

@@ -13,7 +13,7 @@ use std::collections::HashMap;
 use arrow::datatypes::{DataType, Field};
 use datafusion_common::{DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion_expr::expr::{AggregateFunction, AggregateFunctionParams};
-use datafusion_expr::{Aggregate, Expr, lit, when};
+use datafusion_expr::{Aggregate, Expr, cast, lit, when};
 use tidewater_aggregate::AggregateFunctionRef;
 use tidewater_expr::{MAX_GROUPING_SETS, MAX_RANKED_VALUES, Percentile, RankSelection};
 
@@ -141,7 +141,7 @@ fn sets_with_values(grouping: &GroupingKeys, values: usize) -> Result<Vec<Vec<us
 }
 
 /// Builds the first job, and a schema that names its columns. Those are as [`RankSelection`] requires, followed by the
-/// ranked values and then by the results of the other calls.
+/// results of the other calls.
 fn count_values(
     context: &Context,
     rows: Rows,
@@ -159,7 +159,7 @@ fn count_values(
     let (keys, values) = key_columns.split_at(key_count);
 
     let set_id = match grouping.sets.len() {
-        1 => lit(0i64),
+        1 => lit(false),
         _ => groups.aggregation.add_grouping(Vec::from_iter(0..key_count)),
     };
     // GROUPING has a bit for each value that is not in the row's set. The last value's is the lowest.
@@ -171,14 +171,13 @@ fn count_values(
         section = section
             .when(absent.clone().eq(lit(all_absent ^ (1 << (value_count - number)))), lit(number as i64));
     }
-    let section = section.end()?;
+    let section = cast(section.end()?, DataType::Int8);
 
     let named = |expr: &Expr| (display_name(expr), expr.clone());
     let mut columns = vec![("grouping set".to_owned(), set_id)];
     columns.extend(keys.iter().map(named));
     columns.push(("section".into(), section));
-    groups.order =
-        columns.iter().map(|(_, expr)| expr).chain(values).map(|it| it.clone().sort(true, true)).collect();
+    columns.extend(values.iter().map(named));
     let mut count = |argument, is_distinct| {
         let call = call_of(argument, is_distinct, None);
         groups.aggregation.add_aggregate(&lowerer, AggregateFunctionRef::COUNT, &call)
@@ -192,10 +191,8 @@ fn count_values(
         columns.push((display_name(&total), count));
     }
     columns.extend(calls.percentiles.iter().map(|_| ("weight".into(), lit(ScalarValue::Float64(None)))));
-    columns.extend(values.iter().map(named));
     for call in &calls.others {
-        let result = groups.add_call(&lowerer, grouping, call, inline)?;
-        columns.push((display_name(&result), when(is_header.clone(), result).end()?));
+        columns.push(named(&groups.add_call(&lowerer, grouping, call, inline)?));
     }
 
     let fields =
@@ -213,9 +210,8 @@ fn combine_selected(
     calls: &[CallPosition],
     has_grouping_id: bool,
 ) -> Result<Groups> {
-    let first_value = selection.weight_column(selection.percentiles.len());
-    let first_other = first_value + selection.ranked_values;
-    for value in &mut selected.inputs[first_value..first_other] {
+    let first_other = selection.weight_column(selection.percentiles.len());
+    for value in &mut selected.inputs[selection.value_column(0)..selection.key_columns()] {
         // As in `sum` and `avg`, a difference of dates becomes a number of days.
         value.nominal.take_if(|nominal| *nominal == DURATION);
     }
@@ -233,7 +229,7 @@ fn combine_selected(
             }
             CallPosition::Percentile(at) => {
                 let percentile = selection.percentiles[at];
-                let value = columns[first_value + percentile.value].clone();
+                let value = columns[selection.value_column(percentile.value)].clone();
                 let weight = columns[selection.weight_column(at)].clone();
                 match percentile.is_continuous {
                     true => (AggregateFunctionRef::SUM, call_of(value * weight, false, None)),
