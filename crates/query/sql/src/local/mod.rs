@@ -2,8 +2,9 @@
 //!
 //! `resolve` rebuilds the logical plan with real types, and with the jobs' results and the tables as its leaves
 //! (`input`). Each scalar expression becomes one function that the workers' own evaluator computes (`scalar`), so
-//! it has the same value wherever it runs. This module optimizes and executes that plan, on one thread and within
-//! a memory limit. Sorts and aggregations spill to the temporary folder, and other operators fail if they do not fit.
+//! it has the same value wherever it runs. This module optimizes and executes that plan, within a memory
+//! limit. Sorts and aggregations spill to the temporary folder, and other operators fail if they do not fit.
+//! If the inputs are large, windows, joins and aggregations are partitioned by hash among several threads.
 
 mod functions;
 mod input;
@@ -11,6 +12,7 @@ mod resolve;
 mod scalar;
 
 use std::sync::Arc;
+use std::thread::available_parallelism;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
@@ -27,7 +29,7 @@ use datafusion_expr::LogicalPlan;
 use futures::StreamExt;
 use tidewater_expr::compile::root_cause;
 use tidewater_types::{ByteCount, Failure, FailureKind};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 
 use self::input::InputsExtension;
 pub use self::input::{Batches, InputId, LocalInputs};
@@ -42,6 +44,12 @@ const UNSAFE_RULES: [&str; 4] =
 const SORT_IN_PLACE_BYTES: usize = 4 << 30;
 /// The sorts set aside a third of the memory for the encoded keys of their merges.
 const MERGE_SHARE_DIVISOR: usize = 3;
+/// Each thread must have this much input, so that small results keep their order and start no threads.
+const MIN_INPUT_PER_THREAD: ByteCount = ByteCount::mib(2);
+/// Each thread's operators must get this much memory, so that more threads do not make a sort fail.
+const MIN_MEMORY_PER_THREAD: ByteCount = ByteCount::mib(256);
+/// Operators call each other recursively, and so do the nodes of an expression.
+const THREAD_STACK_BYTES: usize = 64 << 20;
 /// A long list of columns is cut off at this length in EXPLAIN.
 const MAX_EXPLAIN_LINE_CHARS: usize = 300;
 
@@ -96,15 +104,26 @@ impl LocalPlan {
         Ok(sorts)
     }
 
+    fn threads(&self, inputs: &dyn LocalInputs, memory: ByteCount) -> usize {
+        let tables = self.tables.iter().filter_map(|&table| inputs.size(InputId::Table(table)));
+        let results = (0..).map_while(|job| inputs.size(InputId::JobResult(job)));
+        let input: ByteCount = tables.chain(results).sum();
+        let affordable = (input.0 / MIN_INPUT_PER_THREAD.0).min(memory.0 / MIN_MEMORY_PER_THREAD.0);
+        (affordable as usize).clamp(1, available_parallelism().map_or(1, usize::from))
+    }
+
     fn prepare(
         &self,
         inputs: Arc<dyn LocalInputs>,
         memory: ByteCount,
     ) -> Result<(Runtime, SessionState, Arc<dyn ExecutionPlan>)> {
-        // One partition keeps the rows of a table in their order.
+        let threads = self.threads(&*inputs, memory);
+        let sorts = threads * self.sorts()?.max(1);
         let config = SessionConfig::new()
-            .with_target_partitions(1)
-            .with_sort_spill_reservation_bytes(memory.0 as usize / MERGE_SHARE_DIVISOR / self.sorts()?.max(1))
+            .with_target_partitions(threads)
+            // Rows that are only filtered and projected stay in the order of their table.
+            .with_round_robin_repartition(false)
+            .with_sort_spill_reservation_bytes(memory.0 as usize / MERGE_SHARE_DIVISOR / sorts)
             .with_sort_in_place_threshold_bytes(SORT_IN_PLACE_BYTES)
             .with_extension(Arc::new(InputsExtension(inputs)));
         let pool = Arc::new(FairSpillPool::new(memory.0 as usize));
@@ -119,7 +138,13 @@ impl LocalPlan {
             .with_physical_optimizer_rules(physical_rules)
             .with_aggregate_functions(datafusion::functions_aggregate::all_default_aggregate_functions())
             .build();
-        let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+        let runtime = match threads {
+            1 => Builder::new_current_thread().build()?,
+            _ => Builder::new_multi_thread()
+                .worker_threads(threads)
+                .thread_stack_size(THREAD_STACK_BYTES)
+                .build()?,
+        };
         let plan = runtime.block_on(state.create_physical_plan(&self.plan))?;
         Ok((runtime, state, plan))
     }
