@@ -3,6 +3,7 @@
 //! It is the inner node of a tree, the first hop of a grid, and the only hop of a reduce-side merge. It combines
 //! what fits in its memory and passes the rest on, so an oversized range never holds it up.
 
+use tidewater_physical_plan::ExchangeKind;
 use tidewater_types::{TaskError, TaskStats};
 
 use crate::context::TaskContext;
@@ -11,12 +12,18 @@ use crate::writer::ShuffleWriter;
 
 pub fn run(attempt: &TaskContext, exchange: usize, level: usize) -> Result<TaskStats, TaskError> {
     let aggregation = attempt.aggregation;
-    let budget = aggregation.physical.merge_budget(aggregation.physical.exchanges[exchange].kind);
+    let kind = aggregation.physical.exchanges[exchange].kind;
+    let budget = aggregation.physical.merge_budget(kind);
     let spans = [aggregation.buckets(exchange, level, Some(attempt.task.ranges)).span];
     let mut reader = ShuffleReader::new(attempt, exchange, level, &spans, budget.input)?;
 
     let mut output = ShuffleWriter::new(attempt, exchange, level + 1, Some(attempt.task.ranges), budget)?;
-    output.add_span(&mut reader, &spans[0])?;
+    match kind {
+        ExchangeKind::Order => {
+            reader.read_span(&spans[0], &mut |_, rows| output.partition_writer.push_to_ranges(&rows))?
+        }
+        ExchangeKind::Distinct | ExchangeKind::Group => output.add_span(&mut reader, &spans[0])?,
+    }
     output.finish()?;
     Ok(TaskStats::default())
 }

@@ -163,16 +163,14 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
         self.writer.forward(&mut self.partitioner, block)
     }
 
-    /// Adds records whose buckets the caller has chosen. `buckets` has one entry for each record.
-    pub fn push_to(
-        &mut self,
-        buckets: impl Iterator<Item = u32>,
-        kind: RecordKindId,
-        batch: &ColumnarBatch,
-    ) -> Result<(), TaskError> {
+    /// Adds records whose first column vector is the range that each goes to.
+    pub fn push_to_ranges(&mut self, batch: &ColumnarBatch) -> Result<(), TaskError> {
+        self.attempt.report_progress();
+        let ranges = Buckets::all(self.attempt.aggregation.shapes[self.exchange].ranges);
         self.hashes.clear();
-        self.hashes.extend(buckets.map(|bucket| self.partitioner.buffer.buckets().min_hash(bucket)));
-        self.writer.add(&mut self.partitioner, kind, batch, &self.hashes)
+        self.hashes
+            .extend(batch.vectors[0].words(batch.rows).iter().map(|&range| ranges.min_hash(range as u32)));
+        self.writer.add(&mut self.partitioner, RecordKindId(0), batch, &self.hashes)
     }
 
     /// Ends the run with what is left in the buffer.

@@ -186,7 +186,8 @@ impl AggregationPlan {
     }
 
     pub fn merge_budget(&self, kind: ExchangeKind) -> OperatorBudgets {
-        self.budget.merge(kind == ExchangeKind::Distinct && self.sends_only_rows())
+        self.budget
+            .merge(kind == ExchangeKind::Order || kind == ExchangeKind::Distinct && self.sends_only_rows())
     }
 
     pub fn reduce_budget(&self, kind: ExchangeKind) -> OperatorBudgets {

@@ -41,9 +41,7 @@ impl AggregationPlan {
                 sub_buckets == 1 || may_subdivide,
                 "only a reduce-side merge sorts into sub-buckets",
             )?;
-            let is_divided = shape.ranges as usize == self.range_bounds.len() + 1
-                && per_range == 1
-                && shape.merges.is_empty();
+            let is_divided = shape.ranges as usize == self.range_bounds.len() + 1 && per_range == 1;
             ensure_valid(
                 kind != ExchangeKind::Order || is_divided,
                 "its sort tasks do not match its range bounds",

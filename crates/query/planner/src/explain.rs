@@ -306,7 +306,7 @@ fn levels_reason(planned: &PlannedExchange) -> String {
         (Topology::Levels(_), 1) => "A tree",
         (Topology::Levels(_), _) => "A grid",
     };
-    if planned.flow.kind == ExchangeKind::Order {
+    if planned.flow.kind == ExchangeKind::Order && planned.considered.len() == 1 {
         return format!("{kind} to the tasks that sort the result.");
     }
     if planned.is_overridden && planned.considered.len() == 1 {

@@ -11,6 +11,8 @@ use crate::groups::finish_groups;
 
 /// A prefix of a sort key is as good a bound as the whole key, unless many keys share it.
 const MAX_BOUND_BYTES: usize = 128;
+/// Every executor holds the bounds of all ranges, so they may take only about this much.
+const MAX_TOTAL_BYTES: usize = 256 << 10;
 
 /// The prefixes of the sort keys of a sample's groups, in order.
 #[derive(Default)]
@@ -33,7 +35,8 @@ impl SortKeys {
 
     /// The largest number of ranges that these keys can separate.
     pub fn max_ranges(&self) -> u32 {
-        self.0.len().max(1) as u32
+        let bytes: usize = self.0.iter().map(|key| key.len() + size_of_val(key)).sum();
+        (self.0.len() * MAX_TOTAL_BYTES / bytes.max(MAX_TOTAL_BYTES)).max(1) as u32
     }
 
     /// The lowest key of each range except the first.

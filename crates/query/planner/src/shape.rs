@@ -261,7 +261,8 @@ impl<'a> ExchangePlanner<'a> {
             _ => vec![Topology::Levels(levels)],
         };
         match (overrides.levels, overrides.fan_in) {
-            _ if flow.kind == ExchangeKind::Order => vec![Topology::Direct],
+            // A merge gives every worker a part, and rows that are to be sorted do not combine.
+            _ if flow.max_ranges < cluster.workers.max(2) => vec![Topology::Direct],
             (Some(levels), _) => with_levels(levels),
             (None, Some(fan_in)) => {
                 let levels = (1..MAX_LEVELS).find(|&levels| cluster.min_fan_in(levels) <= fan_in);

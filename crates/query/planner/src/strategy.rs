@@ -15,8 +15,6 @@ const MIN_PAIR_REDUCTION: f64 = 2.0;
 /// A large combiner halves the run buffer, so its output must be below this share of its input. A task would
 /// disable a combiner that did worse, but only after paying to fill it once.
 const MAX_COMBINER_OUTPUT_SHARE: f64 = 0.8;
-/// Each sort task opens a connection to every worker, so their number is limited.
-const MAX_SORT_TASKS: u32 = 64;
 
 /// The estimated records of one kind in an exchange.
 #[derive(Clone, Debug)]
@@ -231,11 +229,7 @@ fn flows(
     let mut producer = physical.map_budget();
     let flow = |(kind, parts)| {
         let (merger, reducer) = (physical.merge_budget(kind), physical.reduce_budget(kind));
-        let max_ranges = if kind == ExchangeKind::Order {
-            sample.sort_keys.max_ranges().min(MAX_SORT_TASKS)
-        } else {
-            u32::MAX
-        };
+        let max_ranges = if kind == ExchangeKind::Order { sample.sort_keys.max_ranges() } else { u32::MAX };
         ExchangeFlow {
             kind,
             parts,

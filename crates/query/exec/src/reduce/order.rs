@@ -1,10 +1,10 @@
 //! ORDER BY and LIMIT. Each row is sent as a sort key and a payload to the task that sorts its range.
 //!
 //! The plan's range bounds select that task. With LIMIT or OFFSET there is only one. A query with percentiles also
-//! sends [carries](super::ranks). They have an empty key, so they leave the sorter before any row.
+//! sends [carries](super::ranks). Each record names its range, so that merge tasks can pass it on.
 
 use arrow::array::{Array, BinaryArray};
-use tidewater_aggregate::{ColumnVector, ColumnarBatch, RecordKindId};
+use tidewater_aggregate::{ColumnVector, ColumnarBatch};
 use tidewater_expr::ResultRows;
 use tidewater_sort::ExternalSorter;
 use tidewater_types::{Failure, TaskError};
@@ -111,9 +111,9 @@ fn send(
     keys: BinaryArray,
     payloads: BinaryArray,
 ) -> Result<(), TaskError> {
-    let vectors = vec![ColumnVector::Bytes(keys), ColumnVector::Bytes(payloads)];
-    let rows = ColumnarBatch { rows: ranges.len(), vectors };
-    partition_writer.push_to(ranges.iter().copied(), RecordKindId(0), &rows)
+    let range_vector = ranges.iter().map(|&range| i64::from(range)).collect();
+    let vectors = vec![range_vector, ColumnVector::Bytes(keys), ColumnVector::Bytes(payloads)];
+    partition_writer.push_to_ranges(&ColumnarBatch { rows: ranges.len(), vectors })
 }
 
 pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
@@ -126,7 +126,7 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
             ColumnVector::Bytes(strings) => strings.clone(),
             _ => BinaryArray::from_iter_values(std::iter::repeat_n([0u8; 0], rows.rows)),
         };
-        sorter.push(&strings(0), &strings(1))
+        sorter.push(&strings(1), &strings(2))
     })?;
     let mut files = ResultSink::new(reduce);
     if let Some(ranks) = &query.ranks {
