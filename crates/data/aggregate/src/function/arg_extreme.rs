@@ -1,4 +1,5 @@
 //! `arg_min(value, order)` and `arg_max(value, order)`: the value of the row with the least or the greatest order.
+//! As in DuckDB, they skip a row whose value is NULL. Spark's `min_by` and `max_by` may choose such a row.
 //!
 //! Each row becomes one byte string that sorts as the pair (order, value) does, and a group keeps the extreme of
 //! those. So a tie goes to the least or the greatest value, whichever way the rows meet.
@@ -15,17 +16,34 @@ use crate::key::valid_where;
 use crate::ordinal::{self, StorageClass};
 use crate::state::{Argument, CompleteGroups, Derived, Input, State};
 
-static PAIRS: Derived = Derived { data_type: DataType::Binary, compute: encode_pairs };
+static PAIRS: Derived = Derived { data_type: DataType::Binary, compute: |it| encode_pairs(it, false) };
+static PAIRS_WITH_NULLS: Derived =
+    Derived { data_type: DataType::Binary, compute: |it| encode_pairs(it, true) };
 
 const WORD_BYTES: usize = size_of::<i64>();
 /// An order that is a string ends with these bytes, so that it sorts before any string that it starts.
 const END_OF_ORDER: [u8; 2] = [0, 0];
 /// What stands for a zero byte within such a string.
 const ESCAPED_ZERO: [u8; 2] = [0, 1];
+/// It tells an empty string from NULL.
+const START_OF_VALUE: u8 = 1;
 
 pub enum ArgExtreme {
     Min,
     Max,
+    MinBy,
+    MaxBy,
+}
+
+impl ArgExtreme {
+    fn state(&self) -> State {
+        match self {
+            Self::Min => State::Min(Input::Derived(&PAIRS)),
+            Self::Max => State::Max(Input::Derived(&PAIRS)),
+            Self::MinBy => State::Min(Input::Derived(&PAIRS_WITH_NULLS)),
+            Self::MaxBy => State::Max(Input::Derived(&PAIRS_WITH_NULLS)),
+        }
+    }
 }
 
 impl AggregateFunction for ArgExtreme {
@@ -33,6 +51,8 @@ impl AggregateFunction for ArgExtreme {
         match self {
             Self::Min => &["arg_min", "argmin"],
             Self::Max => &["arg_max", "argmax"],
+            Self::MinBy => &["min_by"],
+            Self::MaxBy => &["max_by"],
         }
     }
 
@@ -45,27 +65,26 @@ impl AggregateFunction for ArgExtreme {
     }
 
     fn states(&self, _: &[DataType]) -> Vec<State> {
-        match self {
-            Self::Min => vec![State::Min(Input::Derived(&PAIRS))],
-            Self::Max => vec![State::Max(Input::Derived(&PAIRS))],
-        }
+        vec![self.state()]
     }
 
     fn finish(&self, groups: &CompleteGroups) -> Result<ArrayRef, Failure> {
-        let pairs = match self {
-            Self::Min => groups.min(Input::Derived(&PAIRS)),
-            Self::Max => groups.max(Input::Derived(&PAIRS)),
+        let pairs = match self.state() {
+            State::Min(pairs) => groups.min(pairs),
+            State::Max(pairs) => groups.max(pairs),
+            _ => unreachable!("its state is an extreme"),
         };
         let order_class = ordinal::class(groups.argument_type(1));
-        let values = pairs.as_binary::<i32>().iter().map(|pair| Some(value_of(pair?, order_class)));
+        let values = pairs.as_binary::<i32>().iter().map(|pair| value_of(pair?, order_class));
         let data_type = groups.argument_type(0);
         if ordinal::class(data_type) == StorageClass::Bytes {
             return Ok(ordinal::from_strings(data_type, values));
         }
         let word =
             |bytes: &[u8]| i64::from_be_bytes(bytes.try_into().expect("the bytes of a word")) ^ i64::MIN;
-        let words: Vec<_> = values.map(|value| value.map_or(0, word)).collect();
-        Ok(ordinal::from_words(data_type, &words, valid_where(words.len(), |row| pairs.is_valid(row))))
+        let values = Vec::from_iter(values);
+        let words = Vec::from_iter(values.iter().map(|value| value.map_or(0, word)));
+        Ok(ordinal::from_words(data_type, &words, valid_where(words.len(), |row| values[row].is_some())))
     }
 }
 
@@ -103,11 +122,13 @@ impl Ordinals {
     }
 }
 
-/// A row in which either argument is NULL is skipped.
-fn encode_pairs(arguments: &[Argument]) -> Result<ArrayRef, Failure> {
+/// A row whose order is NULL is skipped. A pair whose value is NULL ends after its order.
+fn encode_pairs(arguments: &[Argument], keeps_null_values: bool) -> Result<ArrayRef, Failure> {
     let &[value, order] = arguments else { unreachable!("the function has two parameters") };
     let rows = value.array.len();
-    let nulls = NullBuffer::union(ordinal::nulls(value.array).as_ref(), ordinal::nulls(order.array).as_ref());
+    let null_values = ordinal::nulls(value.array);
+    let skipped_values = null_values.as_ref().filter(|_| !keeps_null_values);
+    let nulls = NullBuffer::union(skipped_values, ordinal::nulls(order.array).as_ref());
     let values = Ordinals::of(value)?;
     let orders = Ordinals::of(order)?;
     let mut pairs = BinaryBuilder::with_capacity(rows, rows * 2 * WORD_BYTES);
@@ -119,16 +140,21 @@ fn encode_pairs(arguments: &[Argument]) -> Result<ArrayRef, Failure> {
         }
         pair.clear();
         orders.append_delimited(row, &mut pair);
-        values.append(row, &mut pair);
+        if null_values.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+            pair.push(START_OF_VALUE);
+            values.append(row, &mut pair);
+        }
         pairs.append_value(&pair);
     }
     Ok(Arc::new(pairs.finish()))
 }
 
-fn value_of(pair: &[u8], order_class: StorageClass) -> &[u8] {
-    if order_class != StorageClass::Bytes {
-        return &pair[WORD_BYTES..];
-    }
-    let end = pair.windows(END_OF_ORDER.len()).position(|bytes| bytes == END_OF_ORDER);
-    &pair[end.expect("an order that is a string has an end") + END_OF_ORDER.len()..]
+fn value_of(pair: &[u8], order_class: StorageClass) -> Option<&[u8]> {
+    let order_bytes = if order_class == StorageClass::Bytes {
+        let end = pair.windows(END_OF_ORDER.len()).position(|bytes| bytes == END_OF_ORDER);
+        end.expect("an order that is a string has an end") + END_OF_ORDER.len()
+    } else {
+        WORD_BYTES
+    };
+    pair[order_bytes..].strip_prefix(&[START_OF_VALUE])
 }

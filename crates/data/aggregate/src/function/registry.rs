@@ -15,7 +15,9 @@ use crate::state::{Input, State};
 static FUNCTIONS: &[&dyn AggregateFunction] = &[
     &approx_count_distinct::ApproxCountDistinct,
     &arg_extreme::ArgExtreme::Max,
+    &arg_extreme::ArgExtreme::MaxBy,
     &arg_extreme::ArgExtreme::Min,
+    &arg_extreme::ArgExtreme::MinBy,
     &BooleanAggregate::And,
     &BooleanAggregate::CountIf,
     &BooleanAggregate::Or,

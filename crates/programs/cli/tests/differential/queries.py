@@ -229,6 +229,12 @@ class FunctionGenerator(Generator):
             return Output(f"least(approx_count_distinct({value}){only}, 100)", f"least(count(DISTINCT {value}){only}, 100)")
         function, direction = self.random.choice([("arg_min", "ASC"), ("arg_max", "DESC")])
         # DuckDB's own function breaks ties arbitrarily.
+        if self.chance(0.4):
+            # Spark's keep a NULL value.
+            nulls = "FIRST" if direction == "ASC" else "LAST"
+            kept = f"FILTER (WHERE ({order}) IS NOT NULL AND {condition or 'true'})"
+            first = f"(list({value} ORDER BY {order} {direction}, {value} {direction} NULLS {nulls}) {kept})[1]"
+            return Output(f"{function[-3:]}_by({value}, {order}){only}", first)
         kept = f"({value}) IS NOT NULL AND ({order}) IS NOT NULL AND {condition or 'true'}"
         first = f"(list({value} ORDER BY {order} {direction}, {value} {direction}) FILTER (WHERE {kept}))[1]"
         return Output(f"{function}({value}, {order}){only}", first)
