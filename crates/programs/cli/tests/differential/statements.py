@@ -21,6 +21,8 @@ TABLES = {
     "depots": """FROM (VALUES ('HUB', 'south', 900), ('OSL', 'south', 700), ('BGO', 'west', 300), ('TOS', 'north', 70),
         (NULL, 'nowhere', 0)) t(depot, region, staff)""",
     "routes": "SELECT i AS route, 'r' || (i % 4) AS line, i * 1.5 AS toll FROM range(20) t(i)",
+    # It is large enough for the client to use several threads.
+    "parcels": "SELECT i AS id, (hash(i) >> 1)::BIGINT AS code, (hash(-i) % 5000)::INT AS owner FROM range(600000) t(i)",
 }
 TOTALS = "(SELECT depot, route, count(*) AS n, sum(weight) AS w, sum(charge) AS c FROM scans GROUP BY ALL)"
 DAILY = "(SELECT day, sum(charge) AS c, count(*) AS n FROM scans GROUP BY day)"
@@ -186,6 +188,20 @@ WITH s AS (SELECT 1000 // weight AS q FROM scans WHERE weight <> 0) SELECT q FRO
 WITH depots AS (SELECT region FROM depots) SELECT * FROM depots
 
 SELECT x, y, count(*) FROM (SELECT route % 2 AS x, route % 2 AS y FROM scans) GROUP BY GROUPING SETS (x, y)
+
+SELECT count_if((route, depot) IN ((1, 'HUB'), (2, 'OSL'), (3, 'BGO'))), count_if((route, id % 2) NOT IN ((1, 0), (2, 1))) FROM scans
+
+SELECT * FROM parcels QUALIFY row_number() OVER (PARTITION BY owner ORDER BY code DESC) <= 2 ORDER BY id
+
+SELECT owner % 7, count(*), max(gap) FROM (SELECT owner, id - lag(id) OVER (PARTITION BY owner ORDER BY id) AS gap FROM parcels) GROUP BY 1
+
+SELECT count(*), count(a.id), sum(b.owner) FROM parcels a FULL JOIN parcels b ON a.id = b.id + 1000
+
+SELECT DISTINCT ON (owner) owner, id FROM parcels ORDER BY owner, code
+
+SELECT id FROM parcels WHERE id % 1000 = 0 LIMIT 5 OFFSET 500
+
+SELECT count(*) FROM parcels a WHERE code % 1000 NOT IN (SELECT nullif(id, 7) FROM parcels b WHERE b.owner = a.owner AND id < 900)
 """.strip().split("\n\n")
 
 REFUSED = {

@@ -19,6 +19,15 @@ pub fn before_binding(expr: &mut ast::Expr) -> Result<()> {
         ast::Expr::BinaryOp { op: ast::BinaryOperator::BitwiseXor, .. } => {
             plan_err!("^ is XOR in Spark and a power in DuckDB: write xor(a, b) or power(a, b) for {expr}")
         }
+        ast::Expr::InList { expr: row, list, negated }
+            if let ast::Expr::Tuple(fields) = &**row
+                && !list.is_empty() =>
+        {
+            let equalities = list.iter().map(|candidate| rows_are_equal(fields, candidate));
+            let is_in = combine(&equalities.collect::<Result<Vec<_>>>()?, &ast::BinaryOperator::Or);
+            *expr = if *negated { call_of("not", [is_in]) } else { is_in };
+            Ok(())
+        }
         ast::Expr::Trim { trim_characters: Some(_), .. } => plan_err!("{AMBIGUOUS_TRIM}"),
         ast::Expr::Function(call) if is_percentile_name(&call.name.to_string().to_lowercase()) => {
             normalize_percentile(call)
@@ -29,6 +38,29 @@ pub fn before_binding(expr: &mut ast::Expr) -> Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// Compares two rows field by field, as the SQL standard does.
+fn rows_are_equal(fields: &[ast::Expr], other: &ast::Expr) -> Result<ast::Expr> {
+    let others = match other {
+        ast::Expr::Tuple(others) if others.len() == fields.len() && !fields.is_empty() => others,
+        _ => return plan_err!("IN compares a row of {} values with {other}", fields.len()),
+    };
+    let equal = |(left, right): (&ast::Expr, &ast::Expr)| ast::Expr::BinaryOp {
+        left: left.clone().into(),
+        op: ast::BinaryOperator::Eq,
+        right: right.clone().into(),
+    };
+    Ok(combine(&Vec::from_iter(fields.iter().zip(others).map(equal)), &ast::BinaryOperator::And))
+}
+
+/// Joins conditions in a balanced tree, so that a long list does not nest deeply.
+fn combine(conditions: &[ast::Expr], op: &ast::BinaryOperator) -> ast::Expr {
+    let (left, right) = conditions.split_at(conditions.len() / 2);
+    if left.is_empty() {
+        return right[0].clone();
+    }
+    ast::Expr::BinaryOp { left: combine(left, op).into(), op: op.clone(), right: combine(right, op).into() }
 }
 
 /// Gives every spelling of a percentile the same arguments: the value, the fraction, and whether the order descends.
