@@ -9,6 +9,7 @@ compared with published ones. The exit code is 1 if a query failed or gave anoth
 """
 
 import argparse
+import os
 import re
 import shutil
 import subprocess
@@ -114,30 +115,45 @@ def is_same(database, ours, theirs):
     close = {name: f" OR abs(a.{name} - b.{name}) <= {FLOAT_TOLERANCE} * abs(b.{name}) + 1e-15" for name in floats}
     equal = " AND ".join(f"(a.{name} IS NOT DISTINCT FROM b.{name}{close.get(name, '')})" for name in names)
     differing = f"SELECT count(*) FROM {left} a FULL JOIN {right} b USING (n) WHERE (a.n = b.n AND {equal}) IS NOT TRUE"
-    return database.execute(differing).fetchone() == (0,)
+    return database.execute(differing).fetchall() == [(0,)]
 
 
-def run_suite(options, folder, suite, table, path, queries):
-    """Prints a row of a Markdown table for each query, and returns how many went wrong."""
-    database = duckdb.connect(config={"threads": options.workers, "temp_directory": str(folder / "duckdb")})
-    database.execute(f"CREATE VIEW {table} AS FROM '{path}'")
+def run_query(options, folder, database, sql, table):
+    """The engines take turns, and both write Parquet. Returns the best time of each, and a verdict on the answer."""
     output = folder / "output"
-    wrong = 0
-    for number, sql in enumerate(queries, 1):
-        started = time.monotonic()
-        database.execute(f"COPY ({sql}) TO '{folder}/duckdb.parquet'")
-        theirs_s = time.monotonic() - started
-        started = time.monotonic()
-        done = tidewater(options, folder, "run", sql, "--table", f"{table}={path}", "--output", output)
-        ours_s = time.monotonic() - started
-        expected = f"({without_ties(sql, len(database.sql(sql).columns))})"
-        if done.returncode != 0:
-            answer = done.stderr.strip().splitlines()[-1][:150]
-        else:
-            answer = "same" if is_same(database, f"'{output}/*.parquet'", expected) else "DIFFERENT"
+    ours, theirs = [], []
+    for _ in range(options.repeats):
         shutil.rmtree(output, ignore_errors=True)
-        wrong += answer != "same"
-        print(f"| {suite} {number} | {ours_s:.2f} | {theirs_s:.2f} | {answer} |", flush=True)
+        started = time.monotonic()
+        database.execute(f"COPY ({sql}) TO '{folder}/duckdb.parquet'").fetchall()
+        theirs.append(time.monotonic() - started)
+        started = time.monotonic()
+        done = tidewater(options, folder, "run", sql, "--table", table, "--output", output)
+        ours.append(time.monotonic() - started)
+    if done.returncode != 0:
+        verdict = done.stderr.strip().splitlines()[-1][:150]
+    else:
+        expected = f"({without_ties(sql, len(database.sql(sql).columns))})"
+        verdict = "same" if is_same(database, f"'{output}/*.parquet'", expected) else "DIFFERENT"
+    return min(ours), min(theirs), verdict
+
+
+def run_suite(options, folder, suite, table, make_rows, queries):
+    """Prints a row of a Markdown table for each query, and returns how many went wrong."""
+    chosen = {f"{suite} {number}": sql for number, sql in enumerate(queries, 1)}
+    chosen = {name: sql for name, sql in chosen.items() if re.fullmatch(options.only, name)}
+    if not chosen:
+        return 0
+    path = (table == "hits" and options.hits or (options.folder or folder) / f"{table}-{options.rows}.parquet").resolve()
+    if not path.exists():
+        duckdb.connect().execute(f"COPY ({make_rows(options.rows)}) TO '{path}' (USE_TMP_FILE true)").fetchall()
+    database = duckdb.connect(config={"threads": options.cores, "temp_directory": str(folder / "duckdb")})
+    database.execute(f"CREATE VIEW {table} AS FROM '{path}'")
+    wrong = 0
+    for name, sql in chosen.items():
+        ours_s, theirs_s, verdict = run_query(options, folder, database, sql, f"{table}={path}")
+        wrong += verdict != "same"
+        print(f"| {name} | {ours_s:.2f} | {theirs_s:.2f} | {ours_s / theirs_s:.2f} | {verdict} |", flush=True)
     return wrong
 
 
@@ -146,32 +162,30 @@ def tidewater(options, folder, *words):
     return subprocess.run(list(map(str, command)), capture_output=True, text=True, check=False)
 
 
-def generate(rows, path):
-    duckdb.connect().execute(f"COPY ({rows}) TO '{path}'")
-    return path
-
-
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=Path)
     parser.add_argument("--clickbench", type=Path, metavar="FILE", help="its queries for DuckDB, one to a line")
-    parser.add_argument("--hits", type=Path, metavar="FILE", help="its data as Parquet, with dates and times typed")
+    parser.add_argument("--hits", type=lambda path: Path(path).resolve(strict=True), metavar="FILE", help="its data as Parquet, with dates and times typed")
     parser.add_argument("--rows", type=int, default=10_000_000, help="generated rows (%(default)s)")
-    parser.add_argument("--workers", type=int, default=4, help="one-core workers, and DuckDB's threads (%(default)s)")
-    parser.add_argument("--memory", default="256MiB", help="the cap of each worker (%(default)s)")
-    parser.add_argument("--folder", type=Path, help="for the data and the cluster")
+    parser.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)), help="for each engine (%(default)s)")
+    parser.add_argument("--workers", type=int, default=1, help="they share the cores (%(default)s)")
+    parser.add_argument("--memory", default="16GiB", help="the cap of each worker (%(default)s)")
+    parser.add_argument("--repeats", type=int, default=3, help="runs of each query (%(default)s)")
+    parser.add_argument("--only", default=".*", metavar="REGEX", help="the queries to run, such as 'h2o [68]'")
+    parser.add_argument("--folder", type=Path, help="for the cluster, and to keep the generated rows in")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.folder) as name:
         folder = Path(name)
-        suites = [("h2o", "x", generate(h2o_rows(options.rows), folder / "x.parquet"), H2O)]
+        suites = [("h2o", "x", h2o_rows, H2O)]
         if options.clickbench:
             queries = [line.strip().rstrip(";") for line in options.clickbench.read_text().splitlines() if line.strip()]
-            hits = options.hits or generate(hits_rows(options.rows), folder / "hits.parquet")
-            suites.append(("ClickBench", "hits", hits.resolve(), queries))
+            suites.append(("ClickBench", "hits", hits_rows, queries))
         try:
-            size = ["--workers", options.workers, "--memory", options.memory, "--cores", 1]
+            cores = max(options.cores // options.workers, 1)
+            size = ["--workers", options.workers, "--memory", options.memory, "--cores", cores]
             tidewater(options, folder, "cluster", "up", *size).check_returncode()
-            print("| Query | Tidewater, s | DuckDB, s | Answer |\n|---|---|---|---|")
+            print("| Query | Tidewater, s | DuckDB, s | Ratio | Answer |\n|---|---|---|---|---|")
             return any([run_suite(options, folder, *suite) for suite in suites])
         finally:
             tidewater(options, folder, "cluster", "down")

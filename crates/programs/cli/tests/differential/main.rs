@@ -57,7 +57,9 @@ fn the_h2o_queries_agree_with_duckdb() {
     let scratch = common::scratch();
     let mut command = Command::new(common::python_path());
     command.arg("-B").arg(common::in_repository("bench/standard.py")).arg(common::BINARY);
-    command.args(["--rows=200000", "--workers=2", "--folder"]).arg(scratch.path());
+    command
+        .args(["--rows=200000", "--cores=2", "--workers=2", "--memory=256MiB", "--repeats=1", "--folder"])
+        .arg(scratch.path());
     common::Running::start(&mut command).wait().succeeded();
 }
 
