@@ -3,11 +3,9 @@
 import datetime
 import decimal
 import glob
-import http.server
 import json
 import os
 import shutil
-import threading
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 import deltalake
@@ -16,7 +14,6 @@ import harness
 import pyarrow as pa
 import pyarrow.parquet as pq
 from lake_checks import refused, run
-from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.transforms import DayTransform
 
@@ -98,37 +95,8 @@ imported.add_files([os.path.abspath("plain.parquet")])
 imported.update_schema().rename_column("price", "cost").commit()
 assert run("SELECT sum(cost) FROM t", "ice/db/imported")[0] == [(sum(range(1000)) / 4,)]
 
-
-class Catalog(http.server.BaseHTTPRequestHandler):
-    """The two requests of the REST protocol that a reader makes. PyIceberg's own client checks it below."""
-
-    def do_GET(self):
-        status, body = 404, {"error": {"message": "no such table", "type": "NoSuchTableException", "code": 404}}
-        if self.headers["Authorization"] != "Bearer hush":
-            status, body = 401, {"error": {"message": "who?", "type": "NotAuthorizedException", "code": 401}}
-        elif self.path == "/v1/config?warehouse=night":
-            status, body = 200, {"defaults": {}, "overrides": {"prefix": "p"}}
-        elif self.path.split("?")[0] == "/v1/p/namespaces/db/tables/scans":
-            metadata = json.load(open(table.metadata_location.removeprefix("file://")))
-            status, body = 200, {"metadata-location": table.metadata_location, "metadata": metadata, "config": {}}
-        self.send_response(status)
-        self.end_headers()
-        self.wfile.write(json.dumps(body).encode())
-
-    def log_message(self, *_):
-        pass
-
-
-server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Catalog)
-threading.Thread(target=server.serve_forever, daemon=True).start()
-uri = f"http://127.0.0.1:{server.server_port}"
-through_rest = f"db.scans#catalog={uri}&warehouse=night"
-assert "wrong-token" not in refused(COUNT, through_rest, "401", 1, env={**os.environ, "TIDEWATER_ICEBERG_TOKEN": "wrong-token"})
-os.environ["TIDEWATER_ICEBERG_TOKEN"] = "hush"
-refused(COUNT, through_rest.replace("scans", "none"), "no such table")
-
 # A commit that lost a race leaves a second metadata file of its version. Only the catalog knows which counts.
 latest = sorted(glob.glob("ice/db/scans/metadata/*.metadata.json"))[-1]
 shutil.copy(latest, latest.replace(".metadata", "0.metadata"))
 refused(COUNT, "ice/db/scans", "current version is not certain")
-check(through_rest, RestCatalog("rest", uri=uri, warehouse="night", token="hush").load_table("db.scans").scan().to_arrow())
+check("db.scans#catalog=sqlite:///catalog.db", table.scan().to_arrow())

@@ -6,6 +6,7 @@ import os
 import harness
 import pyarrow as pa
 import pyarrow.parquet as pq
+import rest_catalog
 from lake_checks import refused, run
 
 os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
@@ -97,6 +98,24 @@ def check_delta():
     assert harness.tidewater("run", totals.format("saved"), "--format", "csv").endswith(f"\n{wanted}")
 
 
+def check_rest_catalog():
+    """Spark reads the same tables through the same catalog, with Iceberg's own client."""
+    sql(f"CREATE TABLE ice.logistics.north.scans USING iceberg AS {rows(0, 100)}")
+    uri = rest_catalog.serve(spark, "ice")
+    spark.conf.set("spark.sql.catalog.rest", "org.apache.iceberg.spark.SparkCatalog")
+    settings = {"type": "rest", "uri": uri, "warehouse": "night", "credential": rest_catalog.CREDENTIAL}
+    for name, value in {**settings, "io-impl": "org.apache.iceberg.hadoop.HadoopFileIO"}.items():
+        spark.conf.set(f"spark.sql.catalog.rest.{name}", value)
+    at = f"#catalog={uri}&warehouse=night"
+    for variable, secret in [("TIDEWATER_ICEBERG_TOKEN", "wrong-secret"), ("TIDEWATER_ICEBERG_CREDENTIAL", "night:wrong-secret")]:
+        assert "wrong-secret" not in refused(FIRST, f"db.v2{at}", "401", 1, env={**os.environ, variable: secret})
+    refused(FIRST, f"db.none{at}", "no such table", env={**os.environ, "TIDEWATER_ICEBERG_TOKEN": rest_catalog.TOKEN})
+    os.environ["TIDEWATER_ICEBERG_CREDENTIAL"] = rest_catalog.CREDENTIAL
+    for table in ["db.v2", "db.v3", "logistics.north.scans"]:
+        check("SELECT city, count(*), sum(n) FROM t GROUP BY 1", table + at, f"rest.{table}")
+    check(FIRST, f"db.v3{at}&snapshot=first", "rest.db.v3 VERSION AS OF 'first'")
+
+
 def check_iceberg():
     for version in [2, 3]:
         path, table = f"ice/db/v{version}", f"ice.db.v{version}"
@@ -108,6 +127,7 @@ def check_iceberg():
         assert glob.glob(f"{path}/data/**/*deletes.{'parquet' if version == 2 else 'puffin'}", recursive=True)
         check_changed_table(path, table)
         check(FIRST, f"{path}#snapshot=first", f"{table} VERSION AS OF 'first'")
+    check_rest_catalog()
 
     # Flink writes equality deletes. Spark only reads them, so they are committed through Iceberg's own API.
     path, table = "ice/db/upserts", "ice.db.upserts"
