@@ -1,6 +1,6 @@
 //! The in-memory sort buffer. Rows are stored back to back, and only an index of them is sorted.
 
-use tidewater_sys::PageBuffer;
+use tidewater_sys::{PageBuffer, prefetch};
 
 use crate::row::SortRow;
 
@@ -11,6 +11,10 @@ const ENTRY_BYTES: usize = 3 * size_of::<SortEntry>();
 const GROWTH_STEPS: usize = 32;
 /// How many leading bytes of the keys are searched for positions at which all keys agree.
 const SEARCHED_BYTES: usize = 64;
+/// Fewer rows than this are compared whole.
+const MIN_ROWS_FOR_PREFIXES: usize = 32;
+/// Sorted rows are scattered over the buffer, so reading one starts to load the row this far after it.
+const PREFETCH_DISTANCE: usize = 16;
 
 pub struct SortBuffer {
     bytes: PageBuffer,
@@ -48,7 +52,11 @@ impl SortBuffer {
     }
 
     pub fn row(&self, position: usize) -> Option<SortRow<'_>> {
-        self.entries.get(position).map(|entry| SortRow::at(&self.bytes[entry.offset..]))
+        let bytes = &self.bytes[..];
+        if let Some(later) = self.entries.get(position.saturating_add(PREFETCH_DISTANCE)) {
+            prefetch(bytes, later.offset);
+        }
+        self.entries.get(position).map(|entry| entry.row(bytes))
     }
 
     pub fn can_fit(&self, row: SortRow) -> bool {
@@ -73,34 +81,16 @@ impl SortBuffer {
 
     /// Sorts the rows, and keeps the first `limit`.
     pub fn sort(&mut self, limit: usize) {
-        self.set_prefixes();
-        let row = |entry: &SortEntry| SortRow::at(&self.bytes[entry.offset..]);
-        let order = |a: &SortEntry, b: &SortEntry| a.prefix.cmp(&b.prefix).then_with(|| row(a).cmp(&row(b)));
+        let bytes = &self.bytes[..];
         if limit < self.entries.len() {
+            set_prefixes(bytes, &mut self.entries);
+            let order = |a: &SortEntry, b: &SortEntry| {
+                a.prefix.cmp(&b.prefix).then_with(|| a.row(bytes).cmp(&b.row(bytes)))
+            };
             self.entries.select_nth_unstable_by(limit, order);
             self.entries.truncate(limit);
         }
-        self.entries.sort_unstable_by(order);
-    }
-
-    /// Computes each entry's prefix. Most bytes of a sort key, such as NULL markers and the high bytes of numbers,
-    /// are the same in every row, so those are skipped.
-    fn set_prefixes(&mut self) {
-        let key = |entry: &SortEntry| SortRow::at(&self.bytes[entry.offset..]).key;
-        let Some(first) = self.entries.first().map(key) else { return };
-        let mut differences = [0; SEARCHED_BYTES];
-        let mut min_len = usize::MAX;
-        for key in self.entries.iter().map(key) {
-            differences.iter_mut().zip(first.iter().zip(key)).for_each(|(bits, (a, b))| *bits |= a ^ b);
-            min_len = min_len.min(key.len());
-        }
-        let differs = |&at: &usize| at >= min_len || differences.get(at) != Some(&0);
-        let positions: Vec<usize> = (0..).filter(differs).take(size_of::<u64>()).collect();
-        for entry in &mut self.entries {
-            let key = SortRow::at(&self.bytes[entry.offset..]).key;
-            entry.prefix =
-                positions.iter().fold(0, |prefix, &at| prefix << 8 | u64::from(*key.get(at).unwrap_or(&0)));
-        }
+        sort_entries(bytes, &mut self.entries);
     }
 
     /// Reclaims the space of dropped rows. The rows are no longer sorted afterwards.
@@ -113,5 +103,44 @@ impl SortBuffer {
             entry.offset = self.filled;
             self.filled += bytes;
         }
+    }
+}
+
+impl SortEntry {
+    fn row<'a>(&self, bytes: &'a [u8]) -> SortRow<'a> {
+        SortRow::at(&bytes[self.offset..])
+    }
+}
+
+/// Sorts by prefix alone, which needs no branches, and then sorts each run of equal prefixes by its later bytes.
+fn sort_entries(bytes: &[u8], entries: &mut [SortEntry]) {
+    set_prefixes(bytes, entries);
+    entries.sort_unstable_by_key(|entry| entry.prefix);
+    let worth_prefixes = MIN_ROWS_FOR_PREFIXES..entries.len();
+    for ties in entries.chunk_by_mut(|a, b| a.prefix == b.prefix).filter(|ties| ties.len() > 1) {
+        if worth_prefixes.contains(&ties.len()) {
+            sort_entries(bytes, ties);
+        } else {
+            ties.sort_unstable_by_key(|entry| entry.row(bytes));
+        }
+    }
+}
+
+/// Most bytes of a sort key, such as NULL markers and the high bytes of numbers, are the same in every row, so the
+/// prefixes skip those.
+fn set_prefixes(bytes: &[u8], entries: &mut [SortEntry]) {
+    let Some(first) = entries.first().map(|entry| entry.row(bytes).key) else { return };
+    let mut differences = [0; SEARCHED_BYTES];
+    let mut min_len = usize::MAX;
+    for key in entries.iter().map(|entry| entry.row(bytes).key) {
+        differences.iter_mut().zip(first.iter().zip(key)).for_each(|(bits, (a, b))| *bits |= a ^ b);
+        min_len = min_len.min(key.len());
+    }
+    let differs = |&at: &usize| at >= min_len || differences.get(at) != Some(&0);
+    let positions: Vec<usize> = (0..).filter(differs).take(size_of::<u64>()).collect();
+    for entry in entries {
+        let key = entry.row(bytes).key;
+        entry.prefix =
+            positions.iter().fold(0, |prefix, &at| prefix << 8 | u64::from(*key.get(at).unwrap_or(&0)));
     }
 }

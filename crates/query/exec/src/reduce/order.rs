@@ -101,8 +101,22 @@ impl<'a> SortWriter<'a> {
 
 fn ranges_of(reduce: ReduceContext, keys: &BinaryArray) -> Vec<u32> {
     let range_bounds = &reduce.attempt.aggregation.physical.range_bounds;
-    let range = |row| range_bounds.partition_point(|bound| &bound[..] <= keys.value(row)) as u32;
-    (0..keys.len()).map(range).collect()
+    let heads = Vec::from_iter(range_bounds.iter().map(|bound| head_of(bound)));
+    let range = |key: &[u8]| {
+        let head = head_of(key);
+        let below = heads.partition_point(|&bound| bound < head);
+        if heads.get(below) != Some(&head) {
+            return below as u32;
+        }
+        (below + range_bounds[below..].partition_point(|bound| &bound[..] <= key)) as u32
+    };
+    (0..keys.len()).map(|row| range(keys.value(row))).collect()
+}
+
+/// The first bytes of a key. Comparing them is far quicker than comparing keys, and usually enough.
+fn head_of(key: &[u8]) -> u128 {
+    let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
+    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
 }
 
 fn send(
