@@ -232,12 +232,23 @@ def is_same(ours, theirs):
     return math.isclose(ours, theirs, rel_tol=1e-12) if isinstance(ours, float) and isinstance(theirs, float) else ours == theirs
 
 
+def check_three_outputs(database):
+    """The recipe in docs/sql.md, for one output for each grouping set."""
+    per = "CASE 0 WHEN GROUPING(depot) THEN 'depot' WHEN GROUPING(route) THEN 'route' ELSE 'weight' END"
+    sql = f"SELECT {per} AS per, depot, route, weight, count(*) AS n FROM scans GROUP BY GROUPING SETS (depot, route, weight)"
+    harness.tidewater("run", sql, "--output", "totals", "--partition-by", "per")
+    for key in ["depot", "route", "weight"]:
+        ours = database.sql(f"SELECT {key}, n FROM 'totals/per={key}/*.parquet' ORDER BY 1").fetchall()
+        assert ours == database.sql(f"SELECT {key}, count(*) FROM scans GROUP BY 1 ORDER BY 1").fetchall(), key
+
+
 def main():
     database = duckdb.connect()
     database.execute("CREATE SCHEMA public; USE public")
     for name, sql in TABLES.items():
         database.execute(f"CREATE TABLE {name} AS {sql}; COPY {name} TO '{name}.parquet'")
     harness.tidewater("table", "put", "scans", "scans.parquet")
+    check_three_outputs(database)
     with ThreadPoolExecutor(2) as pool:
         outcomes = dict(zip([*STATEMENTS, *REFUSED], pool.map(run, [*STATEMENTS, *REFUSED])))
 
