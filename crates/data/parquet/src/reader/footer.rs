@@ -168,7 +168,7 @@ impl Footer {
         chunks.clear();
         self.reader.fields(|reader, id, kind| match id {
             1 if reader.list()?.0 == leaves as u64 && chunks.is_empty() => (0..leaves).try_for_each(|leaf| {
-                column_chunk(reader, statistics.get_mut(leaf)).map(|chunk| chunks.push(chunk))
+                buffered_column_chunk(reader, statistics.get_mut(leaf)).map(|chunk| chunks.push(chunk))
             }),
             1 => Err(corrupt("a row group's columns are not the schema's")),
             3 => reader.zigzag().map(|count| rows = Some(count)),
@@ -255,8 +255,24 @@ impl ColumnChunkMetadata {
     }
 }
 
-fn column_chunk(
+/// Every split of a file decodes all of its column chunks, which is several times faster from a slice.
+fn buffered_column_chunk(
     reader: &mut RangeReader,
+    mut statistics: Option<&mut Statistics>,
+) -> Result<ColumnChunkMetadata> {
+    let mut unread = reader.fill(1)?;
+    let buffered = unread.len();
+    // This fails if the chunk continues beyond the buffer. A real error is found again.
+    let Ok(metadata) = column_chunk(&mut unread, statistics.as_deref_mut()) else {
+        return column_chunk(reader, statistics);
+    };
+    let decoded = buffered - unread.len();
+    reader.consume(decoded);
+    Ok(metadata)
+}
+
+fn column_chunk(
+    reader: &mut impl ByteStream,
     mut statistics: Option<&mut Statistics>,
 ) -> Result<ColumnChunkMetadata> {
     let mut metadata = ColumnChunkMetadata::default();

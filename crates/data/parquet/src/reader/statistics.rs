@@ -45,7 +45,7 @@ pub(super) struct Statistics {
 }
 
 impl Statistics {
-    pub fn read(reader: &mut RangeReader) -> Result<Self> {
+    pub fn read(reader: &mut impl ByteStream) -> Result<Self> {
         let mut read = Self::default();
         reader.fields(|reader, id, kind| match (id, kind) {
             (3, FieldType::I64) => reader.zigzag().map(|count| read.null_count = Some(count)),

@@ -27,6 +27,7 @@ const MAX_DEPTH: u32 = 16;
 
 pub(super) trait ThriftReader: ByteStream + Sized {
     /// Returns the id and type of a struct's next field, or `None` at its end. `last` is the previous field's id.
+    #[inline]
     fn field(&mut self, last: i64) -> Result<Option<(i64, FieldType)>> {
         let [byte] = self.array()?;
         let id = match byte >> 4 {
