@@ -197,6 +197,8 @@ SELECT owner % 7, count(*), max(gap) FROM (SELECT owner, id - lag(id) OVER (PART
 
 SELECT count(*), count(a.id), sum(b.owner) FROM parcels a FULL JOIN parcels b ON a.id = b.id + 1000
 
+SELECT * FROM parcels WHERE owner > 10 ORDER BY code LIMIT 9
+
 SELECT DISTINCT ON (owner) owner, id FROM parcels ORDER BY owner, code
 
 SELECT id FROM parcels WHERE id % 1000 = 0 LIMIT 5 OFFSET 500

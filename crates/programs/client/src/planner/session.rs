@@ -24,6 +24,7 @@ use super::protocol::{
 };
 use crate::InputFingerprint;
 use crate::fingerprint::digest_files;
+use crate::snapshot;
 
 /// DataFusion's operators may reserve this share of the process's memory. The rest is for the scans, and for what
 /// DataFusion does not count.
@@ -276,15 +277,23 @@ impl LocalInputs for PhaseInputs {
         self.get(input).map(|input| input.table.size())
     }
 
-    fn scan(&self, input: InputId, columns: SchemaRef, pruning: Option<PruningPredicate>) -> Batches {
+    fn scan(
+        &self,
+        input: InputId,
+        columns: SchemaRef,
+        pruning: Option<PruningPredicate>,
+        partitions: usize,
+    ) -> Result<Vec<Batches>, Failure> {
         let BoundTable { mut table, opener } = self.get(input).expect("a phase runs after its jobs").clone();
         if let Some(pruning) = &pruning {
             table.prune(&columns, &|bounds| pruning.may_match(bounds));
         }
-        if let Err(failure) = table.check_columns(&columns, &*opener) {
-            return Box::new(std::iter::once(Err(failure)));
+        table.check_columns(&columns, &*opener)?;
+        table.schema = columns;
+        match partitions {
+            1 => Ok(vec![Box::new(snapshot::read(table, pruning, opener))]),
+            _ => snapshot::read_in_partitions(&table, partitions, pruning, &opener),
         }
-        Box::new(crate::snapshot::read(InputTable { schema: columns, ..table }, pruning, opener))
     }
 }
 

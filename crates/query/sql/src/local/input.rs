@@ -1,7 +1,8 @@
 //! The leaves of a local plan: the results of its jobs, and the tables that it scans itself.
 
+use std::collections::HashMap;
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
@@ -20,6 +21,9 @@ use datafusion_expr::{Expr, TableType};
 use tidewater_expr::{PruningPredicate, ScalarExpr};
 use tidewater_types::{ByteCount, Failure};
 
+/// Each thread must have this much input, so that small results keep their order and start no threads.
+pub const MIN_INPUT_PER_THREAD: ByteCount = ByteCount::mib(2);
+
 pub type Batches = Box<dyn Iterator<Item = Result<RecordBatch, Failure>> + Send>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,8 +39,15 @@ pub trait LocalInputs: Send + Sync {
     /// The size of an input's files, or `None` for the result of a job that has not run.
     fn size(&self, input: InputId) -> Option<ByteCount>;
 
-    /// Reads these columns in their logical types. It may skip whatever the predicate rules out.
-    fn scan(&self, input: InputId, columns: SchemaRef, pruning: Option<PruningPredicate>) -> Batches;
+    /// Reads these columns in their logical types. It may skip whatever the predicate rules out. The rows are
+    /// in order only if there is one partition.
+    fn scan(
+        &self,
+        input: InputId,
+        columns: SchemaRef,
+        pruning: Option<PruningPredicate>,
+        partitions: usize,
+    ) -> Result<Vec<Batches>, Failure>;
 }
 
 /// Carries the inputs through DataFusion's session to the leaves.
@@ -53,6 +64,8 @@ pub struct InputProvider {
     pub renamed: SchemaRef,
     /// A filter over `stored` that the plan applies to this scan. It is used here only for pruning.
     pub filter: Option<ScalarExpr>,
+    /// Whether the order of its rows can show in the result.
+    pub keeps_order: bool,
 }
 
 #[async_trait::async_trait]
@@ -73,9 +86,14 @@ impl TableProvider for InputProvider {
         _: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let projection = projection.map_or_else(|| Vec::from_iter(0..self.stored.fields().len()), Vec::from);
+        let inputs: Arc<InputsExtension> =
+            session.config().get_extension().expect("a local plan's session has its inputs");
+        let size = inputs.0.size(self.id).filter(|_| !self.keeps_order).unwrap_or_default();
+        let partitions =
+            ((size.0 / MIN_INPUT_PER_THREAD.0) as usize).clamp(1, session.config().target_partitions());
         let properties = PlanProperties::new(
             EquivalenceProperties::new(self.renamed.project(&projection)?.into()),
-            Partitioning::UnknownPartitioning(1),
+            Partitioning::UnknownPartitioning(partitions),
             EmissionType::Incremental,
             Boundedness::Bounded,
         );
@@ -85,7 +103,8 @@ impl TableProvider for InputProvider {
             description: self.description.clone(),
             columns: self.stored.project(&projection)?.into(),
             filter: self.filter.as_ref().and_then(|filter| filter.map_columns(&position)),
-            inputs: session.config().get_extension().expect("a local plan's session has its inputs"),
+            inputs,
+            unread: Mutex::default(),
             properties: properties.into(),
         }))
     }
@@ -98,6 +117,8 @@ struct InputExec {
     /// The filter for pruning, as an expression over `columns`.
     filter: Option<ScalarExpr>,
     inputs: Arc<InputsExtension>,
+    /// The first partition to start opens them all.
+    unread: Mutex<HashMap<usize, Batches>>,
     properties: Arc<PlanProperties>,
 }
 
@@ -125,11 +146,18 @@ impl ExecutionPlan for InputExec {
         Ok(self)
     }
 
-    fn execute(&self, _: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let pruning =
-            self.filter.as_ref().map(|filter| PruningPredicate::for_filter(self.columns.clone(), filter));
+    fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let mut unread = self.unread.lock().expect("a panic ends the process");
+        if !unread.contains_key(&partition) {
+            let pruning =
+                self.filter.as_ref().map(|filter| PruningPredicate::for_filter(self.columns.clone(), filter));
+            let count = self.properties.partitioning.partition_count();
+            let partitions = self.inputs.0.scan(self.id, self.columns.clone(), pruning, count);
+            unread
+                .extend((0..).zip(partitions.map_err(|failure| DataFusionError::External(failure.into()))?));
+        }
         let schema = self.schema();
-        let batches = self.inputs.0.scan(self.id, self.columns.clone(), pruning).map(move |batch| {
+        let batches = unread.remove(&partition).expect("each partition has been opened").map(move |batch| {
             let batch = batch.map_err(|failure| DataFusionError::External(failure.into()))?;
             let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
             Ok(RecordBatch::try_new_with_options(schema.clone(), batch.columns().to_vec(), &options)?)

@@ -4,7 +4,7 @@
 //! (`input`). Each scalar expression becomes one function that the workers' own evaluator computes (`scalar`), so
 //! it has the same value wherever it runs. This module optimizes and executes that plan, within a memory
 //! limit. Sorts and aggregations spill to the temporary folder, and other operators fail if they do not fit.
-//! If the inputs are large, windows, joins and aggregations are partitioned by hash among several threads.
+//! If the inputs are large, they are read, sorted, joined and aggregated on several threads.
 
 mod functions;
 mod input;
@@ -31,8 +31,8 @@ use tidewater_expr::compile::root_cause;
 use tidewater_types::{ByteCount, Failure, FailureKind};
 use tokio::runtime::{Builder, Runtime};
 
-use self::input::InputsExtension;
 pub use self::input::{Batches, InputId, LocalInputs};
+use self::input::{InputsExtension, MIN_INPUT_PER_THREAD};
 pub(crate) use self::resolve::Resolver;
 
 /// These rules evaluate an expression for rows that a filter or a CASE would have kept from it, where it may fail.
@@ -44,8 +44,6 @@ const UNSAFE_RULES: [&str; 4] =
 const SORT_IN_PLACE_BYTES: usize = 4 << 30;
 /// The sorts set aside a third of the memory for the encoded keys of their merges.
 const MERGE_SHARE_DIVISOR: usize = 3;
-/// Each thread must have this much input, so that small results keep their order and start no threads.
-const MIN_INPUT_PER_THREAD: ByteCount = ByteCount::mib(2);
 /// Each thread's operators must get this much memory, so that more threads do not make a sort fail.
 const MIN_MEMORY_PER_THREAD: ByteCount = ByteCount::mib(256);
 /// Operators call each other recursively, and so do the nodes of an expression.

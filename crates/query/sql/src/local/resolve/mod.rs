@@ -43,6 +43,8 @@ pub struct Resolver<'a> {
     names: UniqueNames,
     /// The columns of the enclosing queries, with the innermost last.
     outer: Vec<Columns>,
+    /// Whether the order of the current node's rows can show in the result.
+    keeps_order: bool,
 }
 
 /// A rebuilt node.
@@ -83,6 +85,7 @@ impl<'a> Resolver<'a> {
             tables: Vec::new(),
             names: UniqueNames::default(),
             outer: Vec::new(),
+            keeps_order: true,
         };
         let Resolved { plan, mut values } = resolver.node(plan)?;
         for (value, name) in values.iter_mut().zip(result_names.unwrap_or_default()) {
@@ -101,6 +104,14 @@ impl<'a> Resolver<'a> {
         if let Some(job) = push_down(self.context, plan, None)? {
             return self.job_result(job);
         }
+        let keeps_order = self.keeps_order;
+        self.keeps_order = needs_input_order(plan).unwrap_or(keeps_order);
+        let resolved = self.operator(plan);
+        self.keeps_order = keeps_order;
+        resolved
+    }
+
+    fn operator(&mut self, plan: &LogicalPlan) -> Result<Resolved> {
         match plan {
             LogicalPlan::TableScan(scan) => self.table(scan.table_name.table(), None),
             LogicalPlan::SubqueryAlias(alias) => self.node(&alias.input),
@@ -209,7 +220,14 @@ impl<'a> Resolver<'a> {
             fields.push(Field::new(unique, storage.clone(), true));
             values.push(value);
         }
-        let provider = InputProvider { id, description, stored, renamed: Schema::new(fields).into(), filter };
+        let provider = InputProvider {
+            id,
+            description,
+            stored,
+            renamed: Schema::new(fields).into(),
+            filter,
+            keeps_order: self.keeps_order,
+        };
         let scan = LogicalPlanBuilder::scan("input", provider_as_source(Arc::new(provider)), None)?;
         // The aliases drop the table's qualifier, so that every column in the plan is known by its name alone.
         let unqualified =
@@ -390,6 +408,20 @@ impl<'a> Resolver<'a> {
         let plan = LogicalPlanBuilder::window_plan(input.plan, exprs)?;
         let results = cast_results(results, &plan)?;
         self.project(plan, [input.values, results].concat())
+    }
+}
+
+/// Returns `None` for a node that passes its input's order on.
+fn needs_input_order(plan: &LogicalPlan) -> Option<bool> {
+    let is_unordered = |call: &Expr| matches!(call.clone().unalias(), Expr::WindowFunction(it) if it.params.order_by.is_empty());
+    match plan {
+        LogicalPlan::Limit(_) => Some(true),
+        LogicalPlan::Window(window) => Some(window.window_expr.iter().any(is_unordered)),
+        LogicalPlan::Sort(_)
+        | LogicalPlan::Join(_)
+        | LogicalPlan::Aggregate(_)
+        | LogicalPlan::Distinct(_) => Some(false),
+        _ => None,
     }
 }
 
