@@ -39,10 +39,34 @@ Fractions are decimals of 18 places. As a double, 0.07 times 100 is just over 7,
 In the last, the hub's 6 million rows were spread over 48 sort tasks with the rest. The mean task took 1.0 s and the slowest 2.2 s. The
 workers received between 566 and 613 MB each, and peaked at 45.3 MiB. The hub's results equal DuckDB's.
 
-**What it costs, and what was left.**
+The sort was 12.8 of those 18.8 s. Its rows took 3.0 GB, where the packed counts before them took 0.16 GB.
 
-- The sort is most of the time: 12.8 of the 18.8 s. Its rows are in Arrow's row format, and hold the group and the value in both the key
-  and the payload. They took 3.0 GB, where the packed counts before them took 0.16 GB. Rounding a measurement first makes it much cheaper.
-- The planner uses at most 64 sort tasks. On 800 workers, a percentile of nearly unique values therefore leaves most of them idle.
-- The query's other aggregates are also computed for each (key, value), and then dropped. That is wasted work for a distinct count.
+## Making it cheaper
+
+h2o's sixth query takes a median and a standard deviation of nearly unique doubles, and was the slowest of its ten. Four changes followed.
+
+| What was wrong | Change |
+|---|---|
+| The other aggregates were computed for each (key, value) and then dropped. For a standard deviation, that was long-integer arithmetic for every input row | The sets that have a value only count their rows |
+| A sorted row held its group and value twice, and every other column once | A value's payload is its count, and only the rows at the wanted ranks are decoded |
+| The sort's comparison could fall back to the whole row, so it branched at every step. Sorting and `memcmp` had a quarter of the profile | Sort by an 8-byte prefix alone, and then sort each run of ties by its later bytes |
+| There were at most 64 sort tasks, each reading directly from every worker | A record names its range, so merge tasks can pass it on, and the cost model plans the sort like any exchange. The bounds are limited to 256 KiB |
+
+I guessed that the first two would be most of the gain. A profile after them still had the sort on top, which led to the third.
+They were not timed apart. These are single runs on 30 million sample scans, with eight workers of 64 MiB on eight cores of a busy machine:
+
+| Query | Before, s | After, s |
+|---|---|---|
+| The median of `shipment_id` and of `scanned_at`, as one group | 6.2 | 3.0 |
+| The median weight of each of 12 million shipments | 4.4 | 3.4 |
+
+For the median of `shipment_id` by depot over 40 TB on 800 workers, the cost model's estimate fell from 16,900 s with 64 sort tasks to
+900 s with 5,577. Nothing of that size was run. The grid and the reduce-side merge were checked against DuckDB on four workers.
+
+**What was left.**
+
+- DuckDB is still [several times faster](../docs/benchmarks.md#the-h2o-and-clickbench-queries) on that query. It gathers each group's values in memory and selects
+  one, while here every value crosses two exchanges. Doing the same for groups that are known to be small would be a second mechanism.
+- It is still two jobs. The second reads at most three rows for each group and percentile, and took 0.02 and 0.6 s above.
+- The sample has 131,072 rows, so 5,000 ranges get about 25 each, and will be uneven. A sort task cannot be split.
 - A grouping set that is listed twice is refused, because its two copies would merge in the sort.

@@ -46,3 +46,33 @@ subquery. So an uncorrelated scalar subquery runs first, and the rest is planned
 An aggregate above a window, or as a window function, is computed by DataFusion. Its sums of decimals wrap, so they are
 taken in 256 bits and then cast. Its sums of floats are rounded at each step, unlike the workers'. Adapting our own
 states to DataFusion's accumulators would close that gap, and was not tried.
+
+## Threads in the client
+
+The client's part ran on one thread, to keep a table's rows in order. ClickBench's queries 24 to 27 pick the first ten rows of a
+table by some order, and so ran wholly on that thread. These are seconds on 100 million generated rows and eight cores of a busy machine.
+The first column is from a build with overflow checks and less inlining, so it somewhat overstates the gain.
+
+| Query | One reader | Eight readers | DuckDB |
+|---|---|---|---|
+| 24 | 19.9 | 3.4 | 0.14 |
+| 25 | 2.3 | 0.46 | 0.07 |
+| 26 | 3.1 | 0.46 | 0.25 |
+| 27 | 3.2 | 0.48 | 0.06 |
+
+DataFusion now gets a thread for each 2 MiB of input and each 256 MiB of memory, so small results and a gateway's default limit still
+get one. A table is read in partitions only below a sort, a join, an aggregation or an ordered window, where its order cannot show.
+
+These options were judged from DataFusion's source, and not built:
+
+| Option | Why not |
+|---|---|
+| Prune row groups by the top K's current threshold | It would close most of the gap in 24, 25 and 27, whose table is sorted by the key. It needs the filter pushdown that is off here, as explained above |
+| Run a top K of rows on the workers, as a grouping by every column | It shuffles every row that passes the filter |
+| DataFusion's `WindowTopN` rule, for `row_number() <= k` | It needs a plain comparison, where ours are opaque functions. It also keeps a heap for every partition in memory, where a sort can spill |
+
+The same benchmark showed that every split of a Parquet file decodes the whole footer. For one file of 6 GB, `count(*)` spent most of
+0.75 s on that. Decoding each column chunk from a slice of the buffer brought it to 0.28 s. The cost is still quadratic in a file's size.
+
+The benchmark's generator was wrong at first. DuckDB's `hash(i, salt)` gave related low bits for different salts, so two columns of 100
+values made 2,500 groups. `EXPLAIN` showed it.
