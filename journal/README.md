@@ -34,6 +34,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Routing rows for a distinct count](routing-distinct.md) | Each row is sent once, by the hash of its distinct value, so a hot key overloads no reducer | `5b20dbf` |
 | [Encoding each row once](row-format.md) | A row gets its final bytes when the map partitions it, and moves between buckets without being decoded | `7e70ae3` |
 | [A second pass over the cost of a row](row-cost.md) | Reuse pages and table sizes between tasks, and compile the codec for AVX-512 too. A branch-free probe and finer buckets lost | `01c4f4bd` |
+| [The cost of moving rows](moving-rows.md) | Let one thread fault each huge page, and copy cached input in small pieces. Background writes, larger sends and a longer fetch window lost | `e96afb46` |
 | [Fewer bytes, and rare rows](row-bytes.md) | Sort blocks where bandwidth is short, keep a full table's frequent groups, and classify rare rows apart. Larger dictionaries lost | `1dde9fb6` |
 | [Sorted runs, columnar blocks and a push shuffle](three-alternatives.md) | All three were built and timed, and none was faster | `f3c86ac` |
 | [Full disk speed in 64 MiB](disk-io.md) | Use direct I/O from huge pages, and submit reads together | `cadbefb` |

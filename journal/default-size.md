@@ -23,3 +23,8 @@ cgroups of 256 and 512 MiB it got 154 and 379 MiB, the answer was exact, and the
 
 If `--workers` or `--memory` is given, the other keeps its fixed default, so that `EXPLAIN` for an imagined cluster does not depend
 on what happens to be free. `cluster up` keeps its defaults too, since a standing cluster needs several workers for its copies.
+
+It was measured again [later](moving-rows.md), on the rollup of 96 million rows and eight cores. In five alternated rounds, the default took 2.5 to
+3.3 s, with a median of 2.8. One worker of 16 GiB took 2.6 to 3.1 s, with a median of 2.7, and one of 4 GiB took 2.5 to 3.9 s, with a median of 3.0.
+In three earlier rounds, eight workers of 2 GiB took 3.1 to 3.3 s, and eight of 64 MiB took 3.9 to 5.0 s. So the default is level with the best
+setting, within the noise.
