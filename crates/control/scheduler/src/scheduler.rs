@@ -111,8 +111,9 @@ impl JobScheduler {
     /// After `None`, ask again when one of the worker's attempts ends, or on [`SchedulerAction::Wake`].
     pub fn next_task(&mut self, worker: WorkerId, is_queued: bool, now: Duration) -> Option<TaskDescription> {
         self.start(now);
-        let index = self.find_if_running(worker)?;
-        let can_take_task = self.execution.workers[index].can_take_task(now);
+        let index = self.execution.workers.find(worker)?;
+        // A job that has succeeded still records who is idle, because a loss before its commit makes it run again.
+        let can_take_task = self.outcome.is_none() && self.execution.workers[index].can_take_task(now);
         let mut task = can_take_task.then(|| self.choose_task(index, is_queued, now)).flatten();
         while let Some(whole) = task
             && splitting::split_for_idle_slots(&mut self.execution, whole, now)

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tidewater_scheduler::{CrashRecord, JobScheduler};
+use tidewater_scheduler::{CrashRecord, JobScheduler, SchedulerAction};
 use tidewater_types::{
-    Failure, FileId, JobId, Member, TaskDescription, TaskError, TaskKey, TaskOutput, TaskStats, WorkerId,
+    ByteCount, Failure, FileId, JobId, Member, StoredFile, TaskDescription, TaskError, TaskKey, TaskOutput,
+    TaskStats, WorkerId,
 };
 
 use crate::common::{exchange, member, plan};
@@ -106,6 +107,35 @@ fn runs_that_most_workers_have_lost_are_not_found_one_by_one() {
     }
     assert!(failures <= 8, "{failures} attempts failed");
     script.finish();
+}
+
+/// A worker that is told that there is no task asks again only when it is woken.
+#[test]
+fn a_loss_between_success_and_commit_wakes_the_workers() {
+    let members: Vec<_> = (0..5).map(|id| member(id, id, 1)).collect();
+    let plan = plan(external_table(&members, 5), vec![exchange(5, &[])]);
+    let now = Duration::ZERO;
+    let mut scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, now);
+    let mut holders = Vec::new();
+    for is_last_stage in [false, true] {
+        let tasks: Vec<_> =
+            members.iter().map(|it| scheduler.next_task(it.id, false, now).unwrap()).collect();
+        for (worker, task) in members.iter().zip(tasks) {
+            holders = [&[worker.id], &task.replica_targets[..]].concat();
+            let file =
+                StoredFile { id: FileId(worker.id.0), size: ByteCount(1), rows: 0, holders: holders.clone() };
+            let files = Vec::from_iter(is_last_stage.then_some(file));
+            let output = TaskOutput::new(&task, task.coverage.clone(), files, TaskStats::default());
+            scheduler.attempt_succeeded(worker.id, output, now);
+        }
+    }
+    assert!(scheduler.outcome().is_some_and(Result::is_ok));
+    assert!(members.iter().all(|it| scheduler.next_task(it.id, false, now).is_none()));
+    while scheduler.poll_action().is_some() {}
+
+    holders[..2].iter().for_each(|&lost| scheduler.update_uncommitted(|it| it.worker_lost(lost, now)));
+    assert_eq!(scheduler.outcome(), None);
+    assert!(std::iter::from_fn(|| scheduler.poll_action()).any(|it| matches!(it, SchedulerAction::Wake(_))));
 }
 
 #[test]
