@@ -305,6 +305,9 @@ impl RequestHandler<'_> {
         let copysets: Vec<_> = serials.map(choose).collect();
         let needed = usize::from(replicas).min(placement.failure_domain_count()).min(2);
         if copysets.iter().any(|copyset| copyset.len() < needed) {
+            if self.sessions.is_anyone_starting() {
+                return Ok(RequestAction::Busy);
+            }
             return Err(refusal(format!(
                 "fewer than {needed} failure domains have a worker up with free disk"
             )));

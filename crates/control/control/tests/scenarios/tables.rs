@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use tidewater_control::ControlEvent;
-use tidewater_control::protocol::{ClientReply, ClientRequest, LEASE_DURATION};
-use tidewater_types::{JobId, SaveMode, TableManifest};
+use tidewater_control::protocol::{
+    ClientReply, ClientRequest, LEASE_DURATION, UploadRequest, WorkerLiveness,
+};
+use tidewater_types::{ByteCount, JobId, SaveMode, TableManifest};
 
 use crate::client::{READER, plan};
-use crate::cluster::{SECOND, TestCluster};
+use crate::cluster::{MS, SECOND, TestCluster};
 
 #[test]
 fn a_reader_keeps_its_version_through_a_replacement_and_an_election() {
@@ -88,6 +90,27 @@ fn a_result_is_not_saved_on_holders_that_have_just_died() {
     cluster.finish(job);
     let (_, table) = cluster.open("totals").unwrap();
     assert!(table.files[0].id != file && cluster.replicas(table.files[0].id) >= 2);
+}
+
+#[test]
+fn an_upload_is_not_refused_while_a_restarted_worker_syncs() {
+    // The last worker is the only one in its failure domain.
+    let mut cluster = TestCluster::with_containers(5, Some(4));
+    let id = cluster.id(4);
+    let as_of = cluster.cluster_status().as_of;
+    cluster.restart(4);
+    cluster.run_until(SECOND, |cluster| {
+        cluster.machines[4].is_paused = false;
+        cluster.run_for(MS);
+        cluster.machines[4].is_paused = true;
+        cluster.state_of(id) == Some(WorkerLiveness::Joining)
+    });
+    let upload =
+        UploadRequest { id: JobId(1), as_of, replicas: 3, size: ByteCount(1), first_file: 0, files: 1 };
+    let call_id = cluster.send_request(cluster.leader().unwrap(), ClientRequest::Upload(upload.clone()));
+    assert!(matches!(cluster.reply(call_id), ClientReply::NotLeader { .. }), "the client must retry");
+    cluster.machines[4].is_paused = false;
+    assert!(matches!(cluster.request(ClientRequest::Upload(upload)), ClientReply::Copysets(_)));
 }
 
 #[test]

@@ -96,6 +96,10 @@ impl Liveness {
         }
     }
 
+    pub(super) fn is_anyone_returning(&self) -> bool {
+        !self.returning.is_empty()
+    }
+
     pub(super) fn take_returning(&mut self) -> BTreeMap<WorkerId, u64> {
         mem::take(&mut self.returning)
     }

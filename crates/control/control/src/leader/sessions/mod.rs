@@ -166,6 +166,14 @@ impl Sessions {
         self.ready == self.sessions.len() && self.liveness.awaits_only_the_dead()
     }
 
+    /// Whether some worker is about to become usable, or to be declared dead.
+    pub fn is_anyone_starting(&self) -> bool {
+        let has_no_disk_yet = |session: &Session| session.resources == WorkerResources::default();
+        self.liveness.awaits_anyone()
+            || self.liveness.is_anyone_returning()
+            || self.sessions.values().any(|session| !session.is_ready() || has_no_disk_yet(session))
+    }
+
     /// Returns the free space of the active workers that are up. A file system that several share is counted once.
     ///
     /// Workers in containers on one machine have different addresses, so a common failure domain counts like a common
