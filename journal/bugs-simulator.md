@@ -63,3 +63,13 @@ reports only the first lost run that it meets, so the root of a tree failed agai
 Asking each source for its runs first would not be enough, because a damaged block is found only by reading it. Now a task that has found
 lost runs on eight live workers has all of its inputs recomputed. Eight is high because a wrong guess costs a whole stage. In
 `runs_that_most_workers_have_lost_are_not_found_one_by_one`, the failed attempts fall from 100 to 8.
+
+**A finished job that had to run again woke nobody.** In seed 18001580 a job had computed its whole result, and then lost the second replica of a
+file before its commit. The scheduler rightly queued that task again. But every surviving worker had asked for a task after the success, and a
+finished job did not record such requests, so none counted as idle and none was woken. The job would have waited until its time bound. Test:
+`a_loss_between_success_and_commit_wakes_the_workers`.
+
+**Six other failures among those 70,000 seeds were the simulator's.** In three, an empty disk was started with `--peers` that had all been drained, so it
+could not find the cluster. The documents had said that this list never needs to change, and now say when it does. In two, the simulator counted workers that
+had not been promoted yet as voters, and erased the disks of half of the real ones. In one, a retry was refused for lack of disk, and the delayed first try
+was then accepted, so that nobody released its result. The promises now mention that case.

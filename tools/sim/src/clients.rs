@@ -168,6 +168,9 @@ impl Client {
         if let ClientReply::Refused(failure) = &reply {
             let has_lapsed = input.as_ref().is_some_and(|opened| self.sim.now() >= opened.safe_until);
             self.refused(change, failure, is_large || has_lapsed);
+            if self.deliveries > 1 {
+                self.sim.world().history.jobs.entry(id).or_default().may_run_unobserved = true;
+            }
         } else {
             self.sim.world().checker().record_accepted(id);
         }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
+use tidewater_control::protocol::ClientRequest;
 use tidewater_types::{FileId, JobId, StoredFile};
 
 use crate::clients::{Client, TABLES};
@@ -88,6 +89,10 @@ async fn wait_for_every_job(sim: &Sim, client: &mut Client) {
     let jobs: Vec<JobId> = sim.world().history.jobs.keys().copied().collect();
     for job in jobs {
         client.wait_for_end(job).await;
+        // Otherwise its unread result would be kept for ten minutes, which is longer than the inspection waits.
+        if sim.with(|world| world.history.jobs[&job].may_run_unobserved) {
+            client.request(ClientRequest::Release(job)).await;
+        }
     }
 }
 

@@ -143,7 +143,11 @@ fn begin_fault(world: &mut World, fault: Fault) -> Option<Vec<usize>> {
         candidates.sort_by_key(|&at| at != leader);
     }
     // A new worker may not be a voter yet, and a draining worker may soon stop being one.
-    let voters = world.scenario.workers.min(candidates.len() - usize::from(world.faults.is_losing_state));
+    let mut voters = world.scenario.workers.min(candidates.len() - usize::from(world.faults.is_losing_state));
+    // Losing the disks of half of the real voters would stop the cluster for good, as it must.
+    if fault == Fault::EmptyDisk {
+        voters = voters.min(committed_voters(world).max(1));
+    }
     let minority = if fault == Fault::PermanentLoss { world.scenario.workers - 1 } else { voters - 1 } / 2;
     let room = match (world.scenario.profile, fault) {
         (_, Fault::Blackout | Fault::OldDiskInQuorum) => candidates.len(),
@@ -163,6 +167,13 @@ fn begin_fault(world: &mut World, fault: Fault) -> Option<Vec<usize>> {
     world.faults.active += 1;
     world.faults.is_losing_state |= fault.loses_state();
     Some(candidates)
+}
+
+/// Returns the number of voters in the newest membership that any disk knows to be committed.
+fn committed_voters(world: &World) -> usize {
+    let logs = world.machines.iter().filter_map(|machine| machine.disk.log.as_ref());
+    let newest = logs.max_by_key(|log| log.commit_index()).map(|log| log.committed_membership());
+    newest.map_or(0, |it| it.members().filter(|member| it.is_voter(member.id)).count())
 }
 
 fn end_fault(world: &mut World, fault: Fault, victims: &[usize]) {

@@ -36,6 +36,8 @@ pub struct JobRecord {
     pub ended: Option<(Duration, JobState)>,
     pub may_be_cancelled: bool,
     pub is_poisoned: bool,
+    /// Whether its client gave up after a refusal, while an earlier try could still be accepted.
+    pub may_run_unobserved: bool,
     /// How many of the job's attempts have crashed workers.
     pub crashes: usize,
     /// Whether faults made every replica of an input file unreachable for some attempt.
