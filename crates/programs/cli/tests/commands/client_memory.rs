@@ -21,6 +21,15 @@ fn a_sort_that_does_not_fit_spills() {
 }
 
 #[test]
+fn the_inputs_of_a_sorted_union_share_the_memory() {
+    let cluster = Cluster::start(1);
+    let inputs = Vec::from_iter((0..4).map(|part| format!("SELECT i, s FROM t WHERE i % 4 = {part}")));
+    run_in_little_memory(&cluster, &format!("{} ORDER BY s", inputs.join(" UNION ALL "))).succeeded();
+    let rows = format!("SELECT count(DISTINCT i) FROM '{}/*.parquet'", cluster.path("output"));
+    assert_eq!(duckdb(&rows), duckdb("SELECT 4500000"));
+}
+
+#[test]
 fn a_join_that_does_not_fit_is_refused() {
     let cluster = Cluster::start(1);
     let sql = "SELECT a.i, b.s FROM t AS a FULL JOIN t AS b ON a.s = b.s";

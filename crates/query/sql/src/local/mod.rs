@@ -21,9 +21,9 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder};
 use datafusion::optimizer::Optimizer;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use datafusion::prelude::SessionConfig;
-use datafusion_common::tree_node::TreeNodeRecursion;
 use datafusion_common::{DataFusionError, Result};
 use datafusion_expr::LogicalPlan;
 use futures::StreamExt;
@@ -92,16 +92,6 @@ impl LocalPlan {
         Ok(text.lines().map(line).collect())
     }
 
-    /// Counts the nodes that may sort.
-    fn sorts(&self) -> Result<usize> {
-        let mut sorts = 0;
-        self.plan.apply_with_subqueries(|node| {
-            sorts += usize::from(matches!(node, LogicalPlan::Sort(_) | LogicalPlan::Window(_)));
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-        Ok(sorts)
-    }
-
     fn threads(&self, inputs: &dyn LocalInputs, memory: ByteCount) -> usize {
         let tables = self.tables.iter().filter_map(|&table| inputs.size(InputId::Table(table)));
         let results = (0..).map_while(|job| inputs.size(InputId::JobResult(job)));
@@ -116,12 +106,10 @@ impl LocalPlan {
         memory: ByteCount,
     ) -> Result<(Runtime, SessionState, Arc<dyn ExecutionPlan>)> {
         let threads = self.threads(&*inputs, memory);
-        let sorts = threads * self.sorts()?.max(1);
         let config = SessionConfig::new()
             .with_target_partitions(threads)
             // Rows that are only filtered and projected stay in the order of their table.
             .with_round_robin_repartition(false)
-            .with_sort_spill_reservation_bytes(memory.0 as usize / MERGE_SHARE_DIVISOR / sorts)
             .with_sort_in_place_threshold_bytes(SORT_IN_PLACE_BYTES)
             .with_extension(Arc::new(InputsExtension(inputs)));
         let pool = Arc::new(FairSpillPool::new(memory.0 as usize));
@@ -129,7 +117,7 @@ impl LocalPlan {
         rules.retain(|rule| !UNSAFE_RULES.contains(&rule.name()));
         let mut physical_rules = PhysicalOptimizer::new().rules;
         physical_rules.retain(|rule| !UNSAFE_RULES.contains(&rule.name()));
-        let state = SessionStateBuilder::new()
+        let mut state = SessionStateBuilder::new()
             .with_config(config)
             .with_runtime_env(RuntimeEnvBuilder::new().with_memory_pool(pool).build_arc()?)
             .with_optimizer_rules(rules)
@@ -144,8 +132,16 @@ impl LocalPlan {
                 .build()?,
         };
         let plan = runtime.block_on(state.create_physical_plan(&self.plan))?;
+        state.config_mut().options_mut().execution.sort_spill_reservation_bytes =
+            memory.0 as usize / MERGE_SHARE_DIVISOR / sorters(&*plan).max(1);
         Ok((runtime, state, plan))
     }
+}
+
+/// Counts the partitions that are sorted. One sort has a partition for each thread, or for each input of a UNION ALL.
+fn sorters(plan: &dyn ExecutionPlan) -> usize {
+    let own = if plan.is::<SortExec>() { plan.properties().partitioning.partition_count() } else { 0 };
+    own + plan.children().into_iter().map(|child| sorters(&**child)).sum::<usize>()
 }
 
 impl Iterator for LocalRows {
