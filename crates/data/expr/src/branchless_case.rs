@@ -14,7 +14,6 @@ use datafusion_common::Result;
 use datafusion_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
 use datafusion_physical_expr::PhysicalExprRef;
 use datafusion_physical_expr::expressions::Column;
-use tidewater_sys::vectorized;
 
 use crate::scalar::as_literal;
 
@@ -42,7 +41,6 @@ impl Branch {
         Ok(Self { values: array.to_data(), is_constant: matches!(value, ColumnarValue::Scalar(_)), nulls })
     }
 
-    #[inline(always)]
     fn chunk<T: ArrowNativeType>(&self, start: usize, rows: usize) -> &[T] {
         &self.values.buffer::<T>(0)[if self.is_constant { 0 } else { start }..][..rows]
     }
@@ -94,15 +92,12 @@ fn select(kernel: BlendFn, condition: &ArrayRef, then: &Branch, otherwise: &Bran
 }
 
 fn select_values<T: ArrowNativeType>(mask: &BooleanBuffer, then: &Branch, otherwise: &Branch) -> Buffer {
-    let mut values = vec![T::default(); mask.len()];
-    vectorized!(&mut values[..], |values| {
-        let chunks = values.chunks_mut(CHUNK_ROWS).zip(mask.bit_chunks().iter_padded());
-        for (start, (values, bits)) in (0..).step_by(CHUNK_ROWS).zip(chunks) {
-            let [then, otherwise] = [then, otherwise].map(|branch| branch.chunk::<T>(start, values.len()));
-            for (row, ((value, &a), &b)) in values.iter_mut().zip(then).zip(otherwise).enumerate() {
-                *value = std::hint::select_unpredictable(bits >> row & 1 == 1, a, b);
-            }
-        }
-    });
+    let mut values = Vec::with_capacity(mask.len());
+    for (start, bits) in (0..mask.len()).step_by(CHUNK_ROWS).zip(mask.bit_chunks().iter_padded()) {
+        let rows = CHUNK_ROWS.min(mask.len() - start);
+        let pairs = then.chunk::<T>(start, rows).iter().zip(otherwise.chunk::<T>(start, rows));
+        let choose = |(row, (&a, &b))| std::hint::select_unpredictable(bits >> row & 1 == 1, a, b);
+        values.extend(pairs.enumerate().map(choose));
+    }
     Buffer::from_vec::<T>(values)
 }

@@ -149,7 +149,6 @@ fn gather(bits: &BooleanBuffer, keys: &[i32]) -> BooleanBuffer {
     words.iter_mut().zip(bits.bit_chunks().iter_padded()).for_each(|(word, bits)| *word = bits);
     // A dictionary that fits one word needs no loads, which makes this a vector loop.
     let gathered = match bits.len() {
-        ..=32 => gather_half_words(keys, words[0] as u32),
         ..=64 => gather_words(keys, |_| words[0]),
         _ => gather_words(keys, |at| words[at % words.len()]),
     };
@@ -159,13 +158,4 @@ fn gather(bits: &BooleanBuffer, keys: &[i32]) -> BooleanBuffer {
 fn gather_words(keys: &[i32], word_at: impl Fn(usize) -> u64) -> Vec<u64> {
     let bit = |(row, &key): (usize, &i32)| (word_at(key as usize / 64) >> (key & 63) & 1) << row;
     keys.chunks(64).map(|keys| keys.iter().enumerate().map(bit).fold(0, |word, bit| word | bit)).collect()
-}
-
-/// Twice as many keys fit a register as in [`gather_words`].
-fn gather_half_words(keys: &[i32], bits: u32) -> Vec<u64> {
-    let half =
-        |keys: &[i32]| (0..).zip(keys).fold(0u32, |half, (row, &key)| half | (bits >> (key & 31) & 1) << row);
-    let (whole, rest) = keys.as_chunks::<64>();
-    let word = |keys: &[i32; 64]| u64::from(half(&keys[..32])) | u64::from(half(&keys[32..])) << 32;
-    whole.iter().map(word).chain(gather_words(rest, |_| bits.into())).collect()
 }

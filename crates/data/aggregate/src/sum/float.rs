@@ -11,8 +11,6 @@
 
 use std::ops::Range;
 
-use tidewater_sys::vectorized;
-
 use crate::ColumnVector;
 
 /// A limb has fewer bits than a word, so that 2^15 values can be added before it first carries.
@@ -137,22 +135,18 @@ fn limbs_spanned(values: &[f64]) -> Range<usize> {
 /// Writes the integer nearest to each value times [`SCALE`] and the exact residual, and returns true, if all of
 /// those are small.
 fn write_scaled(values: &[f64], vectors: &mut [ColumnVector]) -> bool {
-    let mut outputs = [(); 2].map(|()| vec![0; values.len()]);
-    let exceptions = vectorized!(&mut outputs, |outputs| {
-        let [integers, residuals] = outputs;
-        let mut exceptions = 0u64;
-        for ((&value, integer), units) in values.iter().zip(integers).zip(residuals) {
-            let rounded = value.mul_add(SCALE, INTEGER.0);
-            let residual = value.mul_add(SCALE, INTEGER.0 - rounded);
-            let is_in_range = (value.abs() < MAX_SCALED) & ((value.abs() >= MIN_SCALED) | (value == 0.0));
-            exceptions |= u64::from(!(is_in_range & (residual.abs() < MAX_RESIDUAL))).wrapping_neg();
-            *integer = INTEGER.units_in(rounded);
-            *units = FRACTION.units_in(residual + FRACTION.0);
-        }
-        exceptions
-    });
+    let rounded = |value: f64| value.mul_add(SCALE, INTEGER.0);
+    let mut exceptions = 0u64;
+    let residual_of = |&value: &f64| {
+        let residual = value.mul_add(SCALE, INTEGER.0 - rounded(value));
+        let is_in_range = (value.abs() < MAX_SCALED) & ((value.abs() >= MIN_SCALED) | (value == 0.0));
+        exceptions |= u64::from(!(is_in_range & (residual.abs() < MAX_RESIDUAL)));
+        FRACTION.units_in(residual + FRACTION.0)
+    };
+    let residuals = values.iter().map(residual_of).collect();
     if exceptions == 0 {
-        [vectors[SCALED], vectors[RESIDUAL]] = outputs.map(unless_zero);
+        vectors[SCALED] = unless_zero(values.iter().map(|&value| INTEGER.units_in(rounded(value))).collect());
+        vectors[RESIDUAL] = unless_zero(residuals);
     }
     exceptions == 0
 }
