@@ -34,9 +34,6 @@ const MAX_COMMON_WORDS_SENT: usize = 8 << 20;
 const MIN_COMMON_WORDS_PER_KEY: usize = 1024;
 /// A longer list would not stay in the processor's cache.
 const MAX_COMMON_WORDS_PER_KEY: usize = 8 << 10;
-/// Encoding a batch to learn its size is slow, so after the first few only one in this many is encoded.
-const PACKED_BATCH_STRIDE: u64 = 5;
-const MIN_PACKED_BATCHES: u64 = 4;
 const MANY_KEYS: usize = 1024;
 /// A sample cannot tell unique values from those that repeat far apart, as in input that is in time order. A
 /// query counts distinct values because they do repeat, so each is then assumed to be in this many rows.
@@ -114,7 +111,6 @@ fn analyze(
     // An occurrence is a hash with the number of its batch in the low bits, so that one sort orders by both.
     const BATCH_MASK: u64 = 0xffff;
     let (mut all, mut hashes, mut packed, mut table) = (Vec::new(), Vec::new(), 0, 0);
-    let mut packed_rows = 0;
     let mut seen = HashSet::new();
     for (number, batch) in (0..).zip(batches) {
         let keys = grouping.routing_vectors(grouping.id(kind), &batch);
@@ -125,10 +121,7 @@ fn analyze(
             continue;
         }
         all.extend(hashes.iter().map(|&hash| AggregationPlan::fingerprint(hash) | number & BATCH_MASK));
-        if number < MIN_PACKED_BATCHES || number % PACKED_BATCH_STRIDE == 0 {
-            packed += packed_bytes(&grouping.compact(grouping.id(kind), &batch));
-            packed_rows += batch.rows;
-        }
+        packed += packed_bytes(&grouping.compact(grouping.id(kind), &batch));
         table += batch.group_bytes() * batch.rows;
     }
     all.sort_unstable();
@@ -140,7 +133,7 @@ fn analyze(
     let key_stats = KeyStats {
         records,
         cardinality: spectrum.cardinality(),
-        packed_bytes: packed as f64 / packed_rows.max(1) as f64,
+        packed_bytes: packed as f64 / records.max(1.0),
         table_bytes: table as f64 / records.max(1.0),
     };
     (all.into_iter().map(AggregationPlan::fingerprint).collect(), key_stats)
