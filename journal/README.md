@@ -58,6 +58,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Exact sums of doubles in half the bytes](sums-of-doubles.md) | Store a scaled integer and its exact residual | `cef4383` |
 | [UUIDs and codes as integers](string-templates.md) | Learn a fixed pattern from the sample, and pack its digits | `329556d` |
 | [The minimum and maximum of strings](string-extremes.md) | Use order-preserving codes, with a separate vector for the other strings | `2c9a634` |
+| [The workloads without DISTINCT](other-workloads.md) | Compute decimals in words, predict the residuals of doubles, write wide decimals directly, and drop a top K's losers early. The fixed cost of a query remains | |
 | [Pivots](conditional-sums.md) | Compare each dictionary entry once, blend, and skip zeros | `b2c5479` |
 | [Ten million string groups](many-string-groups.md) | Bypass the combiner unless one key is hot | `87cf28f` |
 | [Keys chosen to collide](hash-flooding.md) | Use random seeds, and a hash in which no keys collide under every seed | `e068e58` |
