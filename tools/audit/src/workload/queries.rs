@@ -47,6 +47,7 @@ const PIPELINE: &str = "
     WHERE light_shipment IS NULL AND depot IN (SELECT depot FROM scans)
     GROUP BY GROUPING SETS ((route_id), (depot), (customer_id))";
 
+/// Every group passes HAVING, unless its sketch, its variance or its `bool_and` is wrong.
 const AGGREGATES: &str = "
     SELECT route_id, depot, customer_id,
            GROUPING(route_id, depot, customer_id) AS level,
@@ -57,7 +58,9 @@ const AGGREGATES: &str = "
            arg_max(scanned_at, scanned_at) AS last_scan,
            count(DISTINCT (shipment_id, shipment_id % 7)) AS shipments
     FROM scans
-    GROUP BY GROUPING SETS ((route_id), (depot), (customer_id))";
+    GROUP BY GROUPING SETS ((route_id), (depot), (customer_id))
+    HAVING approx_count_distinct(shipment_id % 16) = count(DISTINCT shipment_id % 16) AND bool_and(weight_g > -1)
+       AND abs(var_pop(weight_g % 2) - avg(weight_g % 2) * (1 - avg(weight_g % 2))) < 1e-9";
 
 /// Returns the SQL of a request.
 ///
