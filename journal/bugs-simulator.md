@@ -73,3 +73,7 @@ finished job did not record such requests, so none counted as idle and none was 
 could not find the cluster. The documents had said that this list never needs to change, and now say when it does. In two, the simulator counted workers that
 had not been promoted yet as voters, and erased the disks of half of the real ones. In one, a retry was refused for lack of disk, and the delayed first try
 was then accepted, so that nobody released its result. The promises now mention that case.
+
+**An old exclusion left no room for a new one.** In seed 2011711, one of three workers was excluded for a disk that was full for 2 s. Then another's
+disk filled. At most half of the workers can be excluded, so that one stayed, and a task failed 24 times while two healthy workers were up. Now, once in
+a job, a task that has used half of its retries ends the exclusions that were for repeated failures.

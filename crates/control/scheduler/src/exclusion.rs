@@ -69,9 +69,16 @@ pub struct ExclusionTracker {
     link_failures: Vec<LinkFailure>,
     /// How often each worker has been excluded.
     counts: BTreeMap<WorkerIdx, u32>,
-    /// The exclusions that are in force, with when each ends.
-    current: BTreeMap<WorkerIdx, (Duration, ExcludedWorkerReport)>,
+    current: BTreeMap<WorkerIdx, ExclusionInForce>,
     history: Vec<ExcludedWorkerReport>,
+    has_pardoned: bool,
+}
+
+#[derive(Debug)]
+struct ExclusionInForce {
+    until: Duration,
+    evidence: Evidence,
+    report: ExcludedWorkerReport,
 }
 
 impl LinkFailure {
@@ -181,7 +188,19 @@ impl ExclusionTracker {
             self.history.push(report.clone());
         }
         *count += 1;
-        self.current.insert(worker, (until, report));
+        self.current.insert(worker, ExclusionInForce { until, evidence, report });
+    }
+
+    /// Lets every exclusion for repeated failures expire now. It does so only once in a job, which could otherwise
+    /// exclude and readmit the same workers for ever.
+    pub fn pardon_once(&mut self, now: Duration) {
+        if !self.has_pardoned {
+            for exclusion in self.current.values_mut().filter(|it| it.evidence == Evidence::RepeatedFailures)
+            {
+                exclusion.until = now;
+                self.has_pardoned = true;
+            }
+        }
     }
 
     /// Gives a worker that has died, or whose exclusion is over, a clean record.
@@ -197,7 +216,7 @@ impl ExclusionTracker {
 
     /// The exclusions that are in force, with when each ends.
     pub fn current(&self) -> impl Iterator<Item = (WorkerIdx, Duration, &ExcludedWorkerReport)> {
-        self.current.iter().map(|(&worker, (until, report))| (worker, *until, report))
+        self.current.iter().map(|(&worker, it)| (worker, it.until, &it.report))
     }
 
     pub fn history(&self) -> &[ExcludedWorkerReport] {

@@ -368,6 +368,11 @@ impl FaultTracker {
             let message = format!("{task} failed {failures} times, last on {worker}: {error}");
             return Err(Failure::new(FailureKind::Faults, message));
         }
+        // The excluded workers may have recovered, and their exclusions may be what leaves no room to exclude the
+        // worker that fails now.
+        if failures == MAX_TASK_FAILURES / 2 {
+            self.exclusions.pardon_once(now);
+        }
         hold_for_retry(execution, task, now + backoff(failures - 1));
         Ok(())
     }
