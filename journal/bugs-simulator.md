@@ -77,3 +77,6 @@ was then accepted, so that nobody released its result. The promises now mention 
 **An old exclusion left no room for a new one.** In seed 2011711, one of three workers was excluded for a disk that was full for 2 s. Then another's
 disk filled. At most half of the workers can be excluded, so that one stayed, and a task failed 24 times while two healthy workers were up. Now, once in
 a job, a task that has used half of its retries ends the exclusions that were for repeated failures.
+
+**A leader that could not receive gave up on an upload.** In seed 2159484 the leader heard nothing for 10 s, which is too short for it to be sure to step down,
+and refused an upload whose holders had not answered. The checker already allowed that when broken links keep the holders from the leader, and now allows it for a one-way partition too.
