@@ -80,3 +80,6 @@ a job, a task that has used half of its retries ends the exclusions that were fo
 
 **A leader that could not receive gave up on an upload.** In seed 2159484 the leader heard nothing for 10 s, which is too short for it to be sure to step down,
 and refused an upload whose holders had not answered. The checker already allowed that when broken links keep the holders from the leader, and now allows it for a one-way partition too.
+
+**A corrupt replica was taken for a leak.** In seed 2143298, faults corrupted all three replicas of a file, one of them on the target of an unfinished move. The
+target kept it, which is right, since `recover` can join the intact pages of damaged replicas. The checker now allows that while no intact replica exists.

@@ -161,7 +161,12 @@ fn leaked_data(world: &World, files: &[StoredFile]) -> Option<String> {
     world.machines.iter().enumerate().find_map(|(at, machine)| {
         let process = machine.process.as_ref()?;
         let id = process.control.consensus().id()?;
-        let is_stray = |file: &&FileId| holders.get(file).is_none_or(|holders| !holders.contains(&id));
+        // While every replica of a table's file is corrupt, a move of it cannot finish, and its target keeps its own.
+        let is_repairable =
+            |file| world.machines.present().any(|at| world.machines.has_intact_replica(at, file));
+        let is_stray = |file: &&FileId| {
+            holders.get(file).is_none_or(|holders| !holders.contains(&id) && is_repairable(**file))
+        };
         let file = machine.disk.files.keys().find(is_stray).map(|file| format!("file {file}"));
         let run = process.runs.keys().next().map(|run| format!("run {run:?}"));
         Some(format!("machine {at} still holds {}", file.or(run)?))
