@@ -137,7 +137,8 @@ class Checker:
             elif client == "hostile" and code in (1, 2, 3):
                 self.excused[f"hostile query {call['query']} gave {code}: {pattern_of(call['message'])}"].append(call["at"])
             elif code not in (0, "killed", *call.get("refusals", [])):
-                self.check_failure(client, code, call["began"], call["at"], call["message"], {**call, "sent": call.get("sent", [])[-3:]})
+                details = f"query {call.get('query')}: {call['message'][-500:]!r}"
+                self.check_failure(client, code, call["began"], call["at"], call["message"], details)
         for answer in self.events["answer"]:
             self.counts["answers compared: queries"] += 1
             if answer["got"] != answer["expected"]:
@@ -172,7 +173,7 @@ class Checker:
                 is_expected = ((call["job"] or {}).get("cause") == "cancelled" or (code == 2 and name not in ("run", "put"))
                                or (name == "hostile" and (operation["cause"] or "\0") in call["message"]))
                 if code not in (0, "killed") and not is_expected:
-                    self.check_failure(f"{name} by {call['interface']}", code, began / 1000, call["ended"] / 1000, call["message"], call["message"][-600:])
+                    self.check_failure(f"{name} by {call['interface']}", code, began / 1000, call["ended"] / 1000, call["message"], repr(call["message"][-500:]))
 
     def check_target(self, name, replaces, expected):
         writes = {it["version"]: it for it in self.events["write"] if it["target"] == name}

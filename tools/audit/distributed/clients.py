@@ -262,7 +262,8 @@ def run_round(clients):
                     Target(clients, f"overwritten-{options.seed}", True, 900_000, bucket)]
         steps += [clients.make_a_mistake] + ([clients.start_spark()] if options.spark_jar else [])
     steps += [clients.finalize] * options.upgrade
-    writers = [it.write for it in targets for _ in range(1 if it.replaces else 2)]
+    # A conditional write is not atomic in `s3s-fs`, so two writers of one Delta table could overwrite each other's commits.
+    writers = [it.write for it in targets for _ in range(1 if it.replaces or it.bucket else 2)]
     with repeating(clients.watch):
         with repeating(*steps, *writers, *(it.read for it in targets)):
             if options.crowd:
