@@ -3,6 +3,24 @@
 These are the results of running [the audit](audit.md) for minutes at a time, newest first.
 [The promises](../docs/promises.md#what-the-audit-has-covered) say what it leaves out.
 
+## On 14 separate machines, before the release of 0.2.0
+
+The audit's episodes give a few faults a minute, so a thousand would have taken hours. In [the distributed audit](../tools/audit/distributed/README.md), each
+machine follows a seeded schedule, and faults overlap. One cluster of 56 workers of 64 MiB and one of five workers of 256 MiB shared the machines for 25 minutes. They ran
+`305de452` for a rolling upgrade, `609f8eb4` for one storm, and `4164ffbe` for the rest, with overflow checks on.
+
+There were 1,122 faults, with 33 power cuts, 46 partitions and 239 bit flips among them. **All 14,122 answers were exact,** and the peaks were 61.9 and 222.7 MiB. It found these problems:
+
+- With 150 clients at once, one ordinary job failed because its task could have only 22.9 MiB.
+- Workers behind a saturated link of 8 or 30 Mbit/s were declared dead again and again. Among five workers, a leader behind such a link was not replaced within 30 s.
+  All four leaders with a slow processor were marked slow within 3 s, and replaced.
+- `recover` exited with 1 because of an old `quarantine/`, although every table was whole.
+- On one machine, a bit that was flipped in a staged export was published unnoticed.
+
+Two confirmed Delta commits were lost, and we first suspected the commit protocol. But `s3s-fs` tests `If-None-Match` first and renames the object later. Of 100 concurrent appends,
+it lost five. Behind a proxy that ran conditional writes one at a time it lost none, and neither did a disk. The audit also gave up on 25 calls after 150 or 240 s
+of continuous faults, which is well within the promised bound, and did not follow those jobs to their end.
+
 ## With the new row format, joins and output by the workers
 
 Two soaks and ten scenarios ran `2abbe412` for 11 minutes, with overflow checks on. They shared eight cores of a busy machine, four
