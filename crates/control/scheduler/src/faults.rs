@@ -368,8 +368,8 @@ impl FaultTracker {
             let message = format!("{task} failed {failures} times, last on {worker}: {error}");
             return Err(Failure::new(FailureKind::Faults, message));
         }
-        // The excluded workers may have recovered, and their exclusions may be what leaves no room to exclude the
-        // worker that fails now.
+        // Only half of the workers can be excluded. Those that are may have recovered, and readmitting them
+        // makes room to exclude the worker that is failing now.
         if failures == MAX_TASK_FAILURES / 2 {
             self.exclusions.pardon_once(now);
         }

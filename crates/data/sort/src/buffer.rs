@@ -11,7 +11,7 @@ const ENTRY_BYTES: usize = 3 * size_of::<SortEntry>();
 const GROWTH_STEPS: usize = 32;
 /// How many leading bytes of the keys are searched for positions at which all keys agree.
 const SEARCHED_BYTES: usize = 64;
-/// Fewer rows than this are compared whole.
+/// With fewer rows than this, whole keys are compared, and prefixes are not used.
 const MIN_ROWS_FOR_PREFIXES: usize = 32;
 /// Sorted rows are scattered over the buffer, so reading one starts to load the row this far after it.
 const PREFETCH_DISTANCE: usize = 16;

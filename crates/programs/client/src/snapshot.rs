@@ -21,7 +21,7 @@ use crate::upload::READER_MEMORY_PER_COLUMN;
 use crate::{Client, Result, no_table, unexpected_reply};
 
 const READER_MEMORY: usize = 64 << 20;
-/// Several splits for each partition even out their sizes.
+/// Each partition gets several splits, which evens out the partitions' sizes.
 const SPLITS_PER_PARTITION: u64 = 4;
 const MIN_SPLIT_SIZE: ByteCount = ByteCount::mib(1);
 

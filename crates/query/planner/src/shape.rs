@@ -261,7 +261,8 @@ impl<'a> ExchangePlanner<'a> {
             _ => vec![Topology::Levels(levels)],
         };
         match (overrides.levels, overrides.fan_in) {
-            // A merge gives every worker a part, and rows that are to be sorted do not combine.
+            // A sort with fewer ranges than workers is direct. Merging would need a range for each worker,
+            // and cannot combine rows that are to be sorted.
             _ if flow.max_ranges < cluster.workers.max(2) => vec![Topology::Direct],
             (Some(levels), _) => with_levels(levels),
             (None, Some(fan_in)) => {

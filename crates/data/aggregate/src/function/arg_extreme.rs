@@ -25,7 +25,7 @@ const WORD_BYTES: usize = size_of::<i64>();
 const END_OF_ORDER: [u8; 2] = [0, 0];
 /// What stands for a zero byte within such a string.
 const ESCAPED_ZERO: [u8; 2] = [0, 1];
-/// It tells an empty string from NULL.
+/// The byte before every value that is not NULL, so that an empty string differs from NULL.
 const START_OF_VALUE: u8 = 1;
 
 pub enum ArgExtreme {

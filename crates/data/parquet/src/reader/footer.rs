@@ -262,7 +262,8 @@ fn buffered_column_chunk(
 ) -> Result<ColumnChunkMetadata> {
     let mut unread = reader.fill(1)?;
     let buffered = unread.len();
-    // This fails if the chunk continues beyond the buffer. A real error is found again.
+    // Decoding from the slice fails if the chunk continues beyond the buffer. It is then decoded from the
+    // reader, which also reports any real error.
     let Ok(metadata) = column_chunk(&mut unread, statistics.as_deref_mut()) else {
         return column_chunk(reader, statistics);
     };

@@ -230,7 +230,7 @@ class FunctionGenerator(Generator):
         function, direction = self.random.choice([("arg_min", "ASC"), ("arg_max", "DESC")])
         # DuckDB's own function breaks ties arbitrarily.
         if self.chance(0.4):
-            # Spark's keep a NULL value.
+            # Spark's min_by and max_by may choose a row whose value is NULL.
             nulls = "FIRST" if direction == "ASC" else "LAST"
             kept = f"FILTER (WHERE ({order}) IS NOT NULL AND {condition or 'true'})"
             first = f"(list({value} ORDER BY {order} {direction}, {value} {direction} NULLS {nulls}) {kept})[1]"

@@ -8,9 +8,10 @@
 //! ranges of a divided group, and sends that *carry* to every later range of the group. Carries add up in any order, so
 //! the ranks do not depend on how the feeding tasks were divided.
 //!
-//! Nearly every row is a value's count, and is dropped. So a row is sent as little more than its sort key, and only
-//! the rows that are kept are decoded. A payload starts with the row's section. A value's then has its count, without
-//! the leading zero bytes. A header's has the total of each ranked value, and the columns that are not in the key.
+//! Nearly every row is a value's count, and is dropped. So a row is sent as little more than its sort key,
+//! and only the rows that are kept are decoded. A payload starts with the row's section. In a value's row,
+//! the count follows, without its leading zero bytes. In a header, what follows is the total of each ranked
+//! value, and the columns that are not in the key.
 
 use std::ops::Range;
 use std::sync::Arc;

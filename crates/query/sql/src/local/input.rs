@@ -117,7 +117,7 @@ struct InputExec {
     /// The filter for pruning, as an expression over `columns`.
     filter: Option<ScalarExpr>,
     inputs: Arc<InputsExtension>,
-    /// The first partition to start opens them all.
+    /// The readers of the partitions that have not started. The first partition to start opens all of them.
     unread: Mutex<HashMap<usize, Batches>>,
     properties: Arc<PlanProperties>,
 }
