@@ -64,14 +64,14 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Keys chosen to collide](hash-flooding.md) | Use random seeds, and a hash in which no keys collide under every seed | `e068e58` |
 | [ORDER BY and LIMIT](ordering.md) | One external sort of byte strings gives a total order. **Partly superseded** by [cliffs.md](cliffs.md) | `1ff07c9` |
 | [Exact percentiles](exact-percentiles.md) | Count each value, sort by range, and carry the counts across the bounds, so that a hot group is spread over many tasks | |
-| [Performance cliffs](cliffs.md) | Give large dictionaries memory, sort in many tasks, and stagger the sample | `42c1ff0` |
+| [Performance cliffs](cliffs.md) | Give large dictionaries memory, sort in many tasks, and stagger the sample. **Partly superseded** by [exact-percentiles.md](exact-percentiles.md), which lifts the limit of 64 sort tasks | `42c1ff0` |
 
 ## SQL and planning
 
 | Subject | Decision | Commit |
 |---|---|---|
 | [How much of DataFusion to use](sql-planning.md) | Plan in the client, and evaluate one expression at a time. **Partly superseded** by [whole-statements.md](whole-statements.md) | `26ea282` |
-| [Planning whole statements](whole-statements.md) | DataFusion plans the relations, our rules type the expressions, and the client runs what lies above the jobs | |
+| [Planning whole statements](whole-statements.md) | DataFusion plans the relations, our rules type the expressions, and the client runs what lies above the jobs, on several threads if that is large | |
 | [Joins, unions and nested aggregations](joins-and-chains.md) | Make the chain of stages longer, let each executor scan and cache a dimension, and refuse one that does not fit | |
 | [The session's time zone](time-zones.md) | Put the zone into the type of each instant | |
 | [INSERT INTO](inserting-rows.md) | Add the files to the table's current version, and check the save's mode at its commit | |
@@ -122,7 +122,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 
 | Subject | Decision | Commit |
 |---|---|---|
-| [Saving a large result](saving-results.md) | Send a result's replicas while it is being written | `f328802` |
+| [Saving a large result](saving-results.md) | Send a result's replicas while it is being written. **Partly superseded** by [other-workloads.md](other-workloads.md), which encodes the sums | `f328802` |
 | [Atomic output without a rename](output-to-s3.md) | The folder has one owner, and `_SUCCESS` is written last | `f85f17f` |
 | [The workers write the output](workers-write-output.md) | Workers stage the files, and the client commits one attempt of each. The entry also covers partitioned output | |
 | [Committing to a Delta table](delta-commits.md) | An ordinary export to a new folder, and one commit with a transaction id | |

@@ -1,6 +1,6 @@
 # Is the growth dead code?
 
-**The problem.** The product grew from about 60,000 to 88,000 lines in one round of work. We guessed that a good part of that was
+**The problem.** The product grew from about 60,000 to 88,000 lines after version 0.1.0. We guessed that a good part of that was
 dead or written twice, and looked for it in four ways.
 
 | Search | What it found |
