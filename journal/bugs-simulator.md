@@ -83,3 +83,7 @@ and refused an upload whose holders had not answered. The checker already allowe
 
 **A corrupt replica was taken for a leak.** In seed 2143298, faults corrupted all three replicas of a file, one of them on the target of an unfinished move. The
 target kept it, which is right, since `recover` can join the intact pages of damaged replicas. The checker now allows that while no intact replica exists.
+
+**A drain took a replica of a result that was being committed.** This was the only failure in [a million seeds](audit-runs.md). In seed 3267571 a job had succeeded,
+so it no longer claimed its workers, and its commit had not been applied, so no table listed them. In that gap the leader removed a draining worker that held one
+of a file's two replicas. A job now claims the holders of its result until it has ended.

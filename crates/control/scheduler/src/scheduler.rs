@@ -227,14 +227,17 @@ impl JobScheduler {
     }
 
     /// Returns whether a worker is running an attempt, or holds a run or a replica that the job may still
-    /// need.
+    /// need. After a success it still needs the result's holders, since no table lists them until the commit.
     pub fn needs_worker(&self, id: WorkerId) -> bool {
-        let Some(worker) = self.find_if_running(id) else { return false };
+        let holds_result = || self.result.iter().any(|file| file.holders.contains(&id));
+        let Some(worker) = self.find_if_running(id) else {
+            return matches!(self.outcome, Some(Ok(_))) && holds_result();
+        };
         self.execution.holds_runs(worker)
             || self.execution.attempts.count_on(worker) > 0
             || self.execution.workers.is_suspected(worker)
             || self.execution.attempts.iter().any(|(.., attempt)| attempt.replicas.contains(&id))
-            || self.result.iter().any(|file| file.holders.contains(&id))
+            || holds_result()
     }
 
     /// Records that repair has changed the holders of a file. A file that is not in the input is ignored.

@@ -132,6 +132,7 @@ fn a_loss_between_success_and_commit_wakes_the_workers() {
     assert!(scheduler.outcome().is_some_and(Result::is_ok));
     assert!(members.iter().all(|it| scheduler.next_task(it.id, false, now).is_none()));
     while scheduler.poll_action().is_some() {}
+    assert!(holders.iter().all(|&holder| scheduler.needs_worker(holder)), "no holder may be drained yet");
 
     holders[..2].iter().for_each(|&lost| scheduler.update_uncommitted(|it| it.worker_lost(lost, now)));
     assert_eq!(scheduler.outcome(), None);
