@@ -191,16 +191,17 @@ impl ExclusionTracker {
         self.current.insert(worker, ExclusionInForce { until, evidence, report });
     }
 
-    /// Lets every exclusion for repeated failures expire now. It does so only once in a job, which could otherwise
-    /// exclude and readmit the same workers for ever.
-    pub fn pardon_once(&mut self, now: Duration) {
-        if !self.has_pardoned {
-            for exclusion in self.current.values_mut().filter(|it| it.evidence == Evidence::RepeatedFailures)
-            {
-                exclusion.until = now;
-                self.has_pardoned = true;
-            }
+    /// Lets every exclusion for repeated failures expire now, and returns whether there were any. It does so only once
+    /// in a job, which could otherwise exclude and readmit the same workers for ever.
+    pub fn pardon_once(&mut self, now: Duration) -> bool {
+        if self.has_pardoned {
+            return false;
         }
+        for exclusion in self.current.values_mut().filter(|it| it.evidence == Evidence::RepeatedFailures) {
+            exclusion.until = now;
+            self.has_pardoned = true;
+        }
+        self.has_pardoned
     }
 
     /// Gives a worker that has died, or whose exclusion is over, a clean record.

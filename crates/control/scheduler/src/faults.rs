@@ -205,7 +205,12 @@ impl FaultTracker {
             self.exclude(execution, exclusion, now);
         }
         let excluded = self.exclusions.current().map(|(worker, ..)| worker);
-        self.retries.check_progress(&execution.workers, excluded, now)?;
+        // Most of the workers that are in use may be failing only because those that have recovered are still excluded.
+        if let Err(failure) = self.retries.check_progress(&execution.workers, excluded, now)
+            && !self.exclusions.pardon_once(now)
+        {
+            return Err(failure);
+        }
         self.end_exclusions(execution, now);
         let slow = speculation::find_slow_attempts(&self.job, execution, &self.retries, now);
         for (task, worker, elapsed) in slow.timed_out {
