@@ -76,7 +76,8 @@ was then accepted, so that nobody released its result. The promises now mention 
 
 **An old exclusion left no room for a new one.** In seed 2011711, one of three workers was excluded for a disk that was full for 2 s. Then another's
 disk filled. At most half of the workers can be excluded, so that one stayed, and a task failed 24 times while two healthy workers were up. Now, once in
-a job, a task that has used half of its retries ends the exclusions that were for repeated failures.
+a job, a task that has used half of its retries ends the exclusions that were for repeated failures. So does the rule that would fail
+a job because most workers keep failing, which seed 17161380 triggered with two full disks of five, and two others excluded.
 
 **A leader that could not receive gave up on an upload.** In seed 2159484 the leader heard nothing for 10 s, which is too short for it to be sure to step down,
 and refused an upload whose holders had not answered. The checker already allowed that when broken links keep the holders from the leader, and now allows it for a one-way partition too.
@@ -84,6 +85,7 @@ and refused an upload whose holders had not answered. The checker already allowe
 **A corrupt replica was taken for a leak.** In seed 2143298, faults corrupted all three replicas of a file, one of them on the target of an unfinished move. The
 target kept it, which is right, since `recover` can join the intact pages of damaged replicas. The checker now allows that while no intact replica exists.
 
-**A drain took a replica of a result that was being committed.** This was the only failure in [a million seeds](audit-runs.md). In seed 3267571 a job had succeeded,
-so it no longer claimed its workers, and its commit had not been applied, so no table listed them. In that gap the leader removed a draining worker that held one
-of a file's two replicas. A job now claims the holders of its result until it has ended.
+**A drain took a replica of a result that was being committed.** This was the only failure in [a million seeds](audit-runs.md). In seed 3267571, broken links
+left a draining worker as the only place for a file's second replica, and it was removed just as the job committed. The first guess was a real gap, but closing it did not
+mend this seed: a job that had succeeded no longer claimed its workers, although no table listed them yet. The removal had also been requested *before* the replica was written. So the leader now
+withdraws that request before it commits the result, and waits if a change of the membership is already under way. A job also claims the holders of its result until it has ended.

@@ -99,7 +99,7 @@ fn every_seed_keeps_every_promise() {
 /// In these seeds, one of three disks filled up just after another had recovered.
 #[test]
 fn disks_that_are_full_one_after_another_fail_no_job() {
-    for seed in [90_673, 98_773, 2_011_711] {
+    for seed in [90_673, 98_773, 2_011_711, 17_161_380] {
         check(Scenario::from_seed(seed)).unwrap();
     }
 }

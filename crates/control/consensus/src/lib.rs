@@ -220,6 +220,12 @@ impl Consensus {
         self.as_leader(now, |node| node.remove(id))
     }
 
+    /// Withdraws any request to remove a worker, and returns whether it is now sure to stay. It is not while a change of
+    /// the membership is under way, because that change may be its removal.
+    pub fn cancel_removal(&mut self, now: Duration, id: WorkerId) -> bool {
+        self.as_leader(now, |node| node.cancel_removal(id)).unwrap_or(false)
+    }
+
     /// Raises the cluster version, if every member supports `version`. Repeat the call until the membership shows it.
     pub fn finalize(&mut self, now: Duration, version: FormatVersion) -> Result<(), ConsensusError> {
         self.as_leader(now, |node| node.finalize(version))

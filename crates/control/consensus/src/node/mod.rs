@@ -140,6 +140,15 @@ impl RaftNode {
         Ok(())
     }
 
+    pub fn cancel_removal(&mut self, id: WorkerId) -> Result<bool, ConsensusError> {
+        Ok(self
+            .leadership
+            .as_mut()
+            .ok_or(ConsensusError::NotLeader)?
+            .pending_changes
+            .cancel_removal(&self.cx, id))
+    }
+
     pub fn finalize(&mut self, version: FormatVersion) -> Result<(), ConsensusError> {
         self.leadership.as_mut().ok_or(ConsensusError::NotLeader)?.pending_changes.finalize(version);
         Ok(())

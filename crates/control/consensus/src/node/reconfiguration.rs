@@ -70,6 +70,11 @@ impl PendingChanges {
         self.removals.insert(id);
     }
 
+    pub fn cancel_removal(&mut self, cx: &RaftContext, id: WorkerId) -> bool {
+        self.removals.remove(&id);
+        cx.membership.is_stable() && !cx.raw_node.raft.has_pending_conf()
+    }
+
     pub fn finalize(&mut self, version: FormatVersion) {
         self.finalization = Some(version);
     }

@@ -150,6 +150,9 @@ impl RunningJob {
                 return None;
             }
         }
+        if outcome.as_ref().is_ok_and(|finished| !keep_draining_holders(cx, finished)) {
+            return None;
+        }
         if let (Ok(finished), true) = (outcome, saves(cx, id)) {
             let replica_check = self
                 .replica_check
@@ -158,6 +161,15 @@ impl RunningJob {
         }
         Some(outcome.clone())
     }
+}
+
+/// A draining worker takes a replica if no other can, and its removal may have been requested before that. Returns
+/// whether every such holder is now sure to stay. One that leaves all the same is a loss, which the scheduler handles.
+fn keep_draining_holders(cx: &mut ControlContext, finished: &CompletedJob) -> bool {
+    let is_holder =
+        |worker: &WorkerId| finished.manifest.files.iter().any(|file| file.holders.contains(worker));
+    let mut holders = cx.catalog.members.draining().map(|(worker, _)| worker).filter(is_holder);
+    holders.all(|worker| cx.consensus.cancel_removal(cx.now, worker))
 }
 
 /// Whether an open job saves its result as a table.
