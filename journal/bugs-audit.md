@@ -14,3 +14,4 @@ The tests are in `crates/programs/cli/tests/promises`, unless another place is g
 | The scenario `commits`, which restarted all five workers during exports | The client waited until the cluster was back, and then exited with code 1, "no replica could be read". Nothing was lost, and `job wait` could finish the export | The client held its error back until a majority had answered, but did not try the file again. It now makes up to three attempts, each after a majority has answered | `an_export_continues_after_every_worker_has_restarted` |
 | A soak with TLS, a gateway and S3 | Two tasks of healthy jobs crashed with "failed to allocate an alternative stack". Both jobs were exact, but the same crash on two workers fails a job | A new thread maps its stacks itself, so at the executor's limit the retained pages did not give way, and the panic counted as a crash. They are now released first, and such a panic counts as running out of memory | `spare_pages_give_way_to_any_allocation_that_needs_their_room`, in `crates/query/executor` |
 | A soak that lost the majority during the first of a percentile's two jobs | After exit code 4, `--report` named the first job, and `job show` later said that it had succeeded, although no table had been saved | The report of the earlier job was written whole. It now keeps the id of the final job, as the message does | `a_statement_that_stops_in_an_earlier_job_reports_the_id_of_its_final_job`, in `tests/commands` |
+| The simulator, with a delayed submission | A first try got no answer, its retry was refused, and the client exited with code 3, "nothing ran". The first try then arrived, ran and published | The client took any refusal as final. It now exits with code 4 if an earlier try of the change was sent and not answered, or timed out at the leader. Asking for the job would settle nothing, because the first try can arrive after any answer. Only a log entry that bars the try could, and that needs a new format | `a_refused_retry_leaves_the_outcome_unknown_while_the_first_try_can_still_arrive`, in `tests/commands` |

@@ -23,6 +23,8 @@ pub const LEASE_DURATION: Duration = Duration::from_secs(15);
 
 /// The longest time that the leader holds a [`ClientRequest::Watch`] while the job is open.
 pub const WATCH_TIMEOUT: Duration = Duration::from_millis(200);
+/// After this long, the leader tells the client to try again, although the request's log entry may still commit.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// No request or reply is larger than this when encoded.
 pub const MAX_MESSAGE_BYTES: usize = WorkerBudget::CLIENT_FRAMES.0 as usize;
@@ -95,7 +97,7 @@ pub enum ClientReply {
         /// This worker has restarted, and may not vote until more workers have compared logs with it.
         is_recovering: bool,
     },
-    /// Nothing was changed.
+    /// This attempt changed nothing. An earlier one that got no answer still may.
     Refused(Failure),
     /// No such job, table, result or worker, at some moment after the request was sent.
     NotFound,

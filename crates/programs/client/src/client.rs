@@ -173,7 +173,7 @@ impl Client {
         request: ClientRequest,
         not_found: impl FnOnce() -> Error,
     ) -> Result<()> {
-        match self.leader.call(&request).await? {
+        match self.leader.change(&request).await? {
             ClientReply::Done => Ok(()),
             ClientReply::NotFound => Err(not_found()),
             _ => Err(unexpected_reply()),

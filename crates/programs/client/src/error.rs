@@ -16,6 +16,9 @@ pub enum Error {
     /// No leader answered. If the call asked for a change, that change may or may not have been made.
     #[error("no majority of the workers could be reached in {leader_timeout:.0?} ({detail})")]
     NoMajority { leader_timeout: Duration, detail: String },
+    /// The cluster refused a change, but an earlier attempt at it may still take effect.
+    #[error("an attempt got no answer and may still take effect, although its retry was refused: {0}")]
+    RetryRefused(Failure),
     /// A table was published, but it is not confirmed to survive the loss of a machine.
     #[error(
         "the table was published, but is not confirmed as saved: for {leader_timeout:.0?}, no majority with workers \

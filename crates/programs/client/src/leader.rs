@@ -5,16 +5,21 @@
 //! once. When the leader is slow to answer, a search runs concurrently, and the request is sent again only if
 //! that search finds a different leader.
 //!
-//! Every request is idempotent, so a retry needs no knowledge of what happened to an earlier attempt.
+//! Every request is idempotent, so a retry needs no knowledge of what happened to an earlier attempt. A refusal is
+//! different: it is final only if no earlier attempt can still take effect. An attempt is *in doubt* if it was sent and
+//! got no answer, because it may still be in the network, or if the leader gave up waiting for its log entry. After a
+//! prompt [`ClientReply::NotLeader`] it is not. Either nothing was proposed, or the proposer was deposed, and the next
+//! leader settles its entries before it refuses anything.
 
 use std::collections::HashSet;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidewater_control::protocol::{
-    ClientReply, ClientRequest, ClusterStatus, MAX_MESSAGE_BYTES, WATCH_TIMEOUT, WorkerLiveness,
+    ClientReply, ClientRequest, ClusterStatus, MAX_MESSAGE_BYTES, REQUEST_TIMEOUT, WATCH_TIMEOUT,
+    WorkerLiveness,
 };
 use tidewater_rpc::{Connection, Credentials, Dialer, NO_WORKER, NetError, NetErrorKind, PeerIdentity};
 use tidewater_types::{ByteCount, ClusterId, Failure, FailureKind};
@@ -152,6 +157,23 @@ impl LeaderClient {
 
     /// Returns the leader's reply. A refusal becomes an error.
     pub async fn call(&self, request: &ClientRequest) -> Result<ClientReply> {
+        self.call_noting_doubt(request, &mut false).await
+    }
+
+    /// Like [`LeaderClient::call`], for a request whose refusal must mean that nothing changes.
+    pub async fn change(&self, request: &ClientRequest) -> Result<ClientReply> {
+        let mut is_in_doubt = false;
+        match self.call_noting_doubt(request, &mut is_in_doubt).await {
+            Err(Error::Failed(refusal)) if is_in_doubt => Err(Error::RetryRefused(refusal)),
+            outcome => outcome,
+        }
+    }
+
+    async fn call_noting_doubt(
+        &self,
+        request: &ClientRequest,
+        is_in_doubt: &mut bool,
+    ) -> Result<ClientReply> {
         let size = postcard::experimental::serialized_size(request).unwrap_or_default();
         if size > MAX_MESSAGE_BYTES {
             let size = ByteCount(size as u64);
@@ -162,7 +184,7 @@ impl LeaderClient {
         }
         let mut rejection = self.rejection.subscribe();
         let outcome = tokio::select! {
-            outcome = timeout(self.leader_timeout, self.retry_until_answered(request)) => outcome,
+            outcome = timeout(self.leader_timeout, self.retry_until_answered(request, is_in_doubt)) => outcome,
             Ok(()) = rejection.changed() => Ok(ClientReply::Refused(rejection.borrow().clone())),
         };
         match outcome {
@@ -178,16 +200,17 @@ impl LeaderClient {
 
     /// Sends a request that only saves the cluster a timeout, and so is not worth waiting for an election.
     pub async fn send_best_effort(&self, request: &ClientRequest) {
-        let _ = timeout(LEADER_RECHECK_DELAY, self.retry_until_answered(request)).await;
+        let _ = timeout(LEADER_RECHECK_DELAY, self.retry_until_answered(request, &mut false)).await;
     }
 
     pub async fn is_answering(&self, address: &str) -> bool {
-        timeout(2 * LEADER_RECHECK_DELAY, self.send(address, &ClientRequest::Cluster))
+        timeout(2 * LEADER_RECHECK_DELAY, self.send(address, &ClientRequest::Cluster, &mut false))
             .await
             .is_ok_and(|answer| answer.is_ok())
     }
 
-    async fn retry_until_answered(&self, request: &ClientRequest) -> ClientReply {
+    /// Sets `is_in_doubt` if an attempt before the answered one may still take effect.
+    async fn retry_until_answered(&self, request: &ClientRequest, is_in_doubt: &mut bool) -> ClientReply {
         if let Err(failure) = self.check_addresses().await {
             return ClientReply::Refused(failure);
         }
@@ -202,15 +225,23 @@ impl LeaderClient {
                     (address, _) => address,
                 },
             };
-            tokio::select! {
-                answer = self.exchange(&address, request) => match answer {
-                    Ok(ClientReply::NotLeader { .. }) | Err(_) => {
-                        self.state.lock().leader = None;
-                        sleep(SEARCH_BACKOFF[0]).await;
-                    }
-                    Ok(reply) => return reply,
-                },
-                () = self.wait_for_new_leader(&address) => {}
+            let started = Instant::now();
+            let mut was_sent = false;
+            let answer = tokio::select! {
+                answer = self.exchange(&address, request, &mut was_sent) => Some(answer),
+                () = self.wait_for_new_leader(&address) => None,
+            };
+            match answer {
+                // The margin allows for clocks that run at different rates.
+                Some(Ok(ClientReply::NotLeader { .. })) => {
+                    *is_in_doubt |= started.elapsed() > REQUEST_TIMEOUT / 2
+                }
+                Some(Ok(reply)) => return reply,
+                Some(Err(_)) | None => *is_in_doubt |= was_sent,
+            }
+            if answer.is_some() {
+                self.state.lock().leader = None;
+                sleep(SEARCH_BACKOFF[0]).await;
             }
         }
     }
@@ -228,7 +259,7 @@ impl LeaderClient {
     /// Probes workers until one answers as the leader. The caller must apply a timeout.
     async fn find_leader(&self) -> (String, ClusterStatus) {
         let probe = |address: String| async move {
-            (self.exchange(&address, &ClientRequest::Cluster).await, address)
+            (self.exchange(&address, &ClientRequest::Cluster, &mut false).await, address)
         };
         let mut probes = FuturesUnordered::new();
         let mut waiting = HashSet::new();
@@ -275,8 +306,13 @@ impl LeaderClient {
     }
 
     /// Sends one request to one worker, and records what the answer says about the cluster.
-    async fn exchange(&self, address: &str, request: &ClientRequest) -> Result<ClientReply, NetError> {
-        let answer = self.send(address, request).await;
+    async fn exchange(
+        &self,
+        address: &str,
+        request: &ClientRequest,
+        was_sent: &mut bool,
+    ) -> Result<ClientReply, NetError> {
+        let answer = self.send(address, request, was_sent).await;
         self.state.lock().is_recovering.take_if(|is_recovering| is_recovering == address);
         match &answer {
             Ok(ClientReply::NotLeader { is_recovering: true, .. }) => {
@@ -292,15 +328,24 @@ impl LeaderClient {
         answer
     }
 
-    async fn send(&self, address: &str, request: &ClientRequest) -> Result<ClientReply, NetError> {
+    /// Sets `was_sent` as soon as the request may have left this process.
+    async fn send(
+        &self,
+        address: &str,
+        request: &ClientRequest,
+        was_sent: &mut bool,
+    ) -> Result<ClientReply, NetError> {
         let idle = {
             let idle = &mut self.state.lock().idle;
+            // Sending on a connection that the worker has closed would put the request in doubt for no reason.
+            idle.retain_mut(|(_, connection)| connection.closed().now_or_never().is_none());
             idle.iter().rposition(|(to, _)| to == address).map(|at| idle.remove(at).1)
         };
         let mut connection = match idle {
             Some(connection) => connection,
             None => self.connect(address).await?,
         };
+        *was_sent = true;
         connection.send_message(request).await?;
         let reply = connection.receive_message(MAX_MESSAGE_BYTES).await?;
         let idle = &mut self.state.lock().idle;

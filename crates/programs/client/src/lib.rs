@@ -4,8 +4,8 @@
 //! planned here, in a child process ([`Planner`]), so that planning never counts against a worker's memory
 //! cap. Rows travel directly between the client and the workers that store them, never through the leader.
 //!
-//! - Every call ends. One that finds no leader within the leader timeout returns [`Error::NoMajority`]. Only
-//!   that error and [`Error::SaveUnconfirmed`] leave an outcome unknown.
+//! - Every call ends. One that finds no leader within the leader timeout returns [`Error::NoMajority`]. Every
+//!   error but [`Error::Failed`] leaves an outcome unknown.
 //! - A client uses one cluster for its whole life, and refuses addresses that belong to different clusters.
 //! - Every request is idempotent, because the client chooses the id of a job or an upload before it sends it.
 //! - A reader sees exactly one version of a table, because it holds a lease on that version while it reads.

@@ -15,10 +15,8 @@ use super::{chunked_proposal, confirm_save};
 use crate::catalog::{CatalogCommand, listing};
 use crate::context::ControlContext;
 use crate::event::CallId;
-use crate::protocol::{CatalogVersion, ClientReply, ClientRequest, WATCH_TIMEOUT};
+use crate::protocol::{CatalogVersion, ClientReply, ClientRequest, REQUEST_TIMEOUT, WATCH_TIMEOUT};
 
-/// After this long, the client is told to try again.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_WAITING: usize = 1024;
 /// A step serves no further request once its replies have listed this many workers, jobs or files.
 const MAX_LISTED_IN_STEP: usize = 2048;

@@ -12,7 +12,7 @@ Exit codes:
   1  The job failed or was cancelled; nothing was published
   2  Bad arguments or SQL; nothing ran
   3  Refused, for lack of disk for example; nothing ran
-  4  No majority could be reached, so the outcome is unknown";
+  4  The cluster did not answer, so the outcome is unknown";
 
 pub const DEMO: &str = "\
 Examples:

@@ -8,6 +8,7 @@ mod cluster;
 mod crashes;
 mod identity;
 mod jobs;
+mod late_requests;
 mod pipelines;
 #[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]
 mod processor;

@@ -13,9 +13,10 @@ const MAX_MESSAGE_BYTES: usize = 2000;
 pub fn status(error: impl Into<Error>) -> Status {
     let error = error.into();
     let code = match &error {
-        Error::NoMajority { .. } | Error::SaveUnconfirmed { .. } | Error::CommitUnknown(_) => {
-            Code::Unavailable
-        }
+        Error::NoMajority { .. }
+        | Error::RetryRefused(_)
+        | Error::SaveUnconfirmed { .. }
+        | Error::CommitUnknown(_) => Code::Unavailable,
         Error::Failed(failure) => match failure.kind {
             FailureKind::Invalid => Code::InvalidArgument,
             FailureKind::Refused => Code::ResourceExhausted,
