@@ -15,3 +15,23 @@ The tests are in `crates/programs/cli/tests/promises`, unless another place is g
 | A soak with TLS, a gateway and S3 | Two tasks of healthy jobs crashed with "failed to allocate an alternative stack". Both jobs were exact, but the same crash on two workers fails a job | A new thread maps its stacks itself, so at the executor's limit the retained pages did not give way, and the panic counted as a crash. They are now released first, and such a panic counts as running out of memory | `spare_pages_give_way_to_any_allocation_that_needs_their_room`, in `crates/query/executor` |
 | A soak that lost the majority during the first of a percentile's two jobs | After exit code 4, `--report` named the first job, and `job show` later said that it had succeeded, although no table had been saved | The report of the earlier job was written whole. It now keeps the id of the final job, as the message does | `a_statement_that_stops_in_an_earlier_job_reports_the_id_of_its_final_job`, in `tests/commands` |
 | The simulator, with a delayed submission | A first try got no answer, its retry was refused, and the client exited with code 3, "nothing ran". The first try then arrived, ran and published | The client took any refusal as final. It now exits with code 4 if an earlier try of the change was sent and not answered, or timed out at the leader. Asking for the job would settle nothing, because the first try can arrive after any answer. Only a log entry that bars the try could, and that needs a new format | `a_refused_retry_leaves_the_outcome_unknown_while_the_first_try_can_still_arrive`, in `tests/commands` |
+
+## Not fixed: heartbeats on a saturated link
+
+With one machine's link cut to 8 Mbit/s, two of its four workers stayed dead for over 30 s, the others were declared dead four and six times, and none was marked slow.
+At 30 Mbit/s, the leader of 56 workers declared 36 deaths in 9 s before it was marked slow and replaced. The leader of five was elected again after 5 s, and
+was marked slow only 28 s after its first false verdict.
+
+The cause is read from the logs and the code, because no packets were recorded. Heartbeats wait in the same queue as dozens of transfers, and 3 s without one,
+or without an acknowledgement, is a death. A control connection is also closed after 3 s without progress. A death ends the session, which discards the worker's
+symptoms and its trial, while a link needs two trials that themselves saturate it. The worker returns as healthy, and is given work again.
+[The earlier measurements](overload.md) with `--network-rate` showed no deaths even at 150 KB/s, where the queue was in the workers and not in the network.
+
+| Option | Against |
+|---|---|
+| A longer death timeout | Every real death costs that much more, and some queue is always longer |
+| Mark control packets with a priority | It helps only where the bottleneck honours the mark |
+| Count repeated deaths of one process as slowness | A partition or a slow leader would get healthy workers marked, and the slow worker's data still fills its link |
+| Lower a worker's data rate while the round trip of its heartbeats grows, and keep the detector's state across sessions | This is the likely fix. But it is congestion control on every transfer, and must first be measured on shaped links |
+
+For now, promises 4.4 and 4.15 state the limit.
