@@ -7,6 +7,8 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
+use tidewater_client::{Client, Error};
+
 use crate::common::{Cluster, Running, command, eventually};
 use crate::{TOTALS, trips};
 
@@ -75,4 +77,18 @@ fn a_refused_retry_leaves_the_outcome_unknown_while_the_first_try_can_still_arri
     });
     outcome.ended_with(4, &format!("The outcome of job {} is unknown", job["id"].as_str().unwrap()));
     assert_eq!(cluster.run_json(&["table", "list"]).as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_refusal_is_final_if_no_earlier_try_left_the_client() {
+    let cluster = Cluster::start(1);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let client = Client::new(vec![cluster.leader().address], Duration::from_secs(120), None);
+    let worker = runtime.block_on(client.cluster()).unwrap().leader;
+    // The restart closes the client's idle connection.
+    cluster.run(&["cluster", "down"]).succeeded();
+    cluster.up();
+    let error = runtime.block_on(client.remove(worker)).unwrap_err();
+    assert!(matches!(error, Error::Failed(_)) && error.to_string().contains("is not down"), "{error}");
 }
