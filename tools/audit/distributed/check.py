@@ -19,8 +19,9 @@ CATCH_UP_S = 15
 DEATH_BOUND_S = 5
 SLACK_S = 2
 REPLICAS = 3
-SILENCING = {"kill", "restart", "pause", "stop", "upgrade", "flip marker", "flip small files", "flip log", "empty disk", "old disk",
-             "delete the folder", "remove", "drain"}
+LATE_S = 150
+SILENCING = {"kill", "restart", "pause", "stop", "upgrade", "roll back", "flip marker", "flip small files", "flip log", "empty disk",
+             "old disk", "delete the folder", "remove", "drain", "hang the disk"}
 DESTRUCTIVE = {"flip log", "empty disk", "old disk", "delete the folder", "remove", "drain", "flip replicas", "fill the disk"}
 GENERAL_PROMISES = re.compile(r"BROKEN (?!Available|Deaths|Ends at \d+: it did not end in time)(\w+) at (\d+): (.*)")
 JOB_ID = re.compile(r"\b[0-9a-f]{16}\b")
@@ -78,7 +79,7 @@ class Checker:
             fault["until"] = min(ends + boots, default=fault["at"])
             kind = fault["kind"]
             self.counts[f"fault: {kind}" + " (the leader)" * fault["on_leader"]] += 1
-            workers = self.on(host_of(fault["worker"])) if kind == "fill the disk" else [fault["worker"]]
+            workers = self.on(host_of(fault["worker"])) if kind in ("fill the disk", "hang the disk") else [fault["worker"]]
             if kind in SILENCING | DESTRUCTIVE:
                 self.mark(workers, fault["at"], fault["until"] + CATCH_UP_S * (kind in DESTRUCTIVE), kind != "flip replicas")
         for event in self.events["exited"]:
@@ -127,11 +128,19 @@ class Checker:
         else:
             self.violation("Available", summary, ended, details)
 
+    def measure_call(self, client, code, began, ended):
+        """Counts late calls, and measures how long they went on once no fault was in force."""
+        self.measure(f"seconds of a call: {client}", ended - began)
+        if ended - began > LATE_S:
+            self.counts[f"late calls: {client}, {code}"] += 1
+            faulty = [tick * TICK_S for tick in ticks(began, ended) if self.impaired[tick] or tick in self.network_faults]
+            self.measure(f"seconds of a late call after its last fault: {client}", ended - max(faulty, default=began))
+
     def check_calls(self):
         for call in self.events["call"]:
             client, code = call["client"], call["code"]
             self.counts[f"calls: {client}, {code}"] += 1
-            self.measure(f"seconds of a call: {client}", call["at"] - call["began"])
+            self.measure_call(client, code, call["began"], call["at"])
             if client == "mistakes" and code == 0:
                 self.violation("Mistakes", f"{call['mistake']} was accepted", call["at"], call)
             elif client == "hostile" and code in (1, 2, 3):
@@ -169,6 +178,7 @@ class Checker:
                 began = first_calls.setdefault(request, call["began"]) if code == 1 else call["began"]
                 first_calls.setdefault(request, call["began"])
                 self.counts[f"calls: general workload, {code}"] += 1
+                self.measure_call("general workload", code, call["began"] / 1000, call["ended"] / 1000)
                 self.hostile_jobs.update(JOB_ID.findall(call["message"]) if name == "hostile" else [])
                 is_expected = ((call["job"] or {}).get("cause") == "cancelled" or (code == 2 and name not in ("run", "put"))
                                or (name == "hostile" and (operation["cause"] or "\0") in call["message"]))
@@ -233,7 +243,10 @@ class Checker:
                     self.violation("Deaths", "a worker with no fault was shown as down", status["at"], worker)
         for fault in (it for it in self.events["fault"] if it["kind"] in ("kill", "pause")):
             alive = [it["began"] for it in statuses if fault["at"] < it["began"] and it["at"] < fault["until"] and fault["worker"] not in it["down"]]
-            self.measure("seconds for which a silent worker was not down", max(alive, default=0) - fault["at"])
+            seconds = max(alive, default=0) - fault["at"]
+            self.measure("seconds for which a silent worker was not down", seconds)
+            if seconds > DEATH_BOUND_S + SLACK_S:
+                self.violation("Deaths", "a silent worker was declared dead late", fault["at"], f"{fault['worker']}, {seconds:.1f} s")
         for fault in (it for it in self.events["fault"] if it["kind"] == "slow processor" and it["until"] - it["at"] > 15):
             during = [it for it in statuses if fault["at"] < it["at"] < fault["until"]]
             marked = [it["at"] - fault["at"] for it in during if fault["worker"] in it["slow"]]
@@ -250,7 +263,7 @@ class Checker:
         formats = [it for it in self.events["format"] if it["version"]]
         raised = [it["at"] for it in formats if it["version"] > formats[0]["version"]]
         self.counts["upgrades finalized"] = len(raised[:1])
-        if upgrades and not (raised and raised[0] > max(upgrades)):
+        if self.events["format"] and upgrades and not (raised and raised[0] > max(upgrades)):
             self.violation("Upgrade", "it was finalized too early, or never", max(upgrades), raised[:1])
 
     def check(self):

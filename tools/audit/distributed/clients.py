@@ -18,7 +18,8 @@ from common import Layout, Records
 import inputs
 from cluster import repeating, wait_until
 
-CALL_TIMEOUT_S = 240
+# This is the least time that the promises allow a job.
+CALL_TIMEOUT_S = 900
 SETTLE_S = 60
 HUNG = "hung"
 KILLED = "killed"
@@ -40,7 +41,7 @@ class Clients:
 
     def call(self, client, *words, kill_after_s=None, cluster=None, **details):
         began = time.time()
-        programs = [self.layout.program] + [self.layout.upgraded_program] * self.options.upgrade
+        programs = [self.layout.program] + [self.layout.upgraded_program] * (self.options.upgrade or self.options.rollback)
         command = [self.random.choice(programs), *map(str, words), f"--cluster={cluster or self.layout.founders}"]
         with tempfile.TemporaryFile("w+") as out, tempfile.TemporaryFile("w+", errors="replace") as errors:
             try:
@@ -301,6 +302,7 @@ def main():
     parser.add_argument("--end", type=float, default=0, help="the Unix time at which to stop")
     parser.add_argument("--crowd", type=int, default=0, help="the number of extra clients that arrive at once")
     parser.add_argument("--upgrade", action="store_true", help="use clients of both releases, and finalize the upgrade")
+    parser.add_argument("--rollback", action="store_true", help="use clients of both releases, and do not finalize")
     parser.add_argument("--spark-jar", type=Path)
     parser.add_argument("--only-saves", action="store_true", help="only write cluster tables, and do not expect the cluster to survive")
     parser.add_argument("--recovered", type=Path, help="only read this output of `tidewater recover`")

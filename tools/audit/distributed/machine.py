@@ -29,7 +29,7 @@ GRACE_S = 10
 WAIT_FOR_FILES_S = 4
 OLD_DISK_AGE_S = 8
 CLOCK_JUMPS_S = [-86_400, -3_600, -20, 20, 3_600, 86_400]
-NEED_OWN_MACHINE = ["clock jump", "fill the disk"]
+NEED_OWN_MACHINE = ["clock jump", "fill the disk", "hang the disk"]
 
 
 def spawn(function, *arguments):
@@ -149,6 +149,10 @@ class Injection:
 
     def upgrade(self):
         self.worker.upgraded.touch()
+        self.stop()
+
+    def roll_back(self):
+        self.worker.upgraded.unlink(missing_ok=True)
         self.stop()
 
     def slow_processor(self):
@@ -285,6 +289,14 @@ class Injection:
             time.sleep(self.fault.seconds)
             filler.unlink(missing_ok=True)
 
+    def hang_the_disk(self):
+        """Blocks every write to the data folders' file system, unless the records are on it too."""
+        mount = next(it for it in self.worker.data.parents if it.is_mount())
+        if mount.stat().st_dev != self.worker.log.stat().st_dev and subprocess.run(["fsfreeze", "--freeze", mount]).returncode == 0:
+            with self.recorded():
+                time.sleep(self.fault.seconds)
+                subprocess.run(["fsfreeze", "--unfreeze", mount], check=True)
+
 
 class Machine:
     def __init__(self, options):
@@ -318,7 +330,7 @@ class Machine:
         worker = self.workers.get(address)
         if not worker or (fault.kind in NEED_OWN_MACHINE and not self.options.own_machine):
             return
-        if worker.lock.acquire(timeout=60 if fault.kind == "upgrade" else 2):
+        if worker.lock.acquire(timeout=60 if fault.kind in schedule.CHANGES_OF_RELEASE else 2):
             try:
                 worker.supervise()
                 getattr(Injection(worker, fault), fault.kind.replace(" ", "_"))()
@@ -386,7 +398,7 @@ def main():
     parser.add_argument("--seconds", type=int, required=True)
     parser.add_argument("--epoch", type=float, default=time.time() - time.monotonic(),
                         help="the Unix time at which the monotonic clock was 0, if the machine's clock may be wrong")
-    parser.add_argument("--own-machine", action="store_true", help="also set this machine's clock, and fill its disk")
+    parser.add_argument("--own-machine", action="store_true", help="also set this machine's clock, and fill and hang its disk")
     options = parser.parse_args()
     options.layout.export()
     for folder in (options.data, options.records):

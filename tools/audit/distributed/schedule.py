@@ -1,6 +1,8 @@
 """Draws a round's faults from a seed. Every machine draws the same list, and injects the faults that are its own."""
 
 import collections
+import functools
+import itertools
 import random
 
 Fault = collections.namedtuple("Fault", "at_s kind address seconds")
@@ -17,6 +19,7 @@ COMMON = {
 ON_THE_LEADER = ["kill", "restart", "pause", "pause", "stop"]
 # These can destroy replicas or votes, so they are rare, and confined to one machine at a time.
 DESTRUCTIVE = ["empty disk", "old disk", "flip log", "flip log", "delete the folder", "remove", "drain"]
+CHANGES_OF_RELEASE = ("upgrade", "roll back")
 DESTRUCTIVE_INTERVAL_S = 20
 SECONDS_PER_DAMAGED_MACHINE = 60
 LEADER_INTERVAL_S = 20
@@ -51,15 +54,22 @@ def slow(layout, draw, seconds):
             yield Fault(at_s + 2, "slow processor", address, SLOW_LEADER_S - 2)
 
 
-def upgrade(layout, draw, seconds):
-    """Upgrades the workers in the first two thirds of the round, while others are killed and paused."""
-    step_s = seconds * 2 / 3 / len(layout.addresses)
-    for position, address in enumerate(draw.sample(layout.addresses, len(layout.addresses))):
-        yield Fault(position * step_s, "upgrade", address, 0)
+def hung(layout, draw, seconds):
+    """Hangs one machine's disk in every wave, which in every other wave is the leader's."""
+    for wave, at_s in enumerate(range(0, seconds - SLOW_LEADER_S, WAVE_S)):
+        yield Fault(at_s, "hang the disk", draw.choice(layout.addresses) if wave % 2 else LEADER, SLOW_LEADER_S)
+
+
+def upgrade(layout, draw, seconds, steps=("upgrade",)):
+    """Takes every worker through the steps in the first two thirds of the round, while others are killed and paused."""
+    restarts = list(itertools.product(steps, draw.sample(layout.addresses, len(layout.addresses))))
+    for position, (kind, address) in enumerate(restarts):
+        yield Fault(position * seconds * 2 / 3 / len(restarts), kind, address, 0)
     yield from (fault for fault in storm(layout, draw, seconds) if fault.kind in ("kill", "restart", "pause"))
 
 
-ROUNDS = {"storm": storm, "slow": slow, "upgrade": upgrade, "calm": lambda *_: []}
+ROUNDS = {"storm": storm, "slow": slow, "hung": hung, "upgrade": upgrade,
+          "rollback": functools.partial(upgrade, steps=CHANGES_OF_RELEASE), "calm": lambda *_: []}
 
 
 def draw_faults(layout, kind, seed, seconds):

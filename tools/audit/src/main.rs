@@ -18,6 +18,10 @@ use tidewater_audit::testbed::TestbedOptions;
 use tidewater_audit::trial::Trial;
 use tidewater_audit::workload::{CallRecorder, ClusterTarget, ServiceOptions, Workload, WorkloadOptions};
 
+/// The least time that the promises allow a job. On other machines, faults may follow each other without a
+/// pause, so a late call is followed for this long to see whether it ends.
+const PROMISED_BOUND: Duration = Duration::from_mins(15);
+
 /// Check Tidewater's promises on real processes. Exits with 1 if one was broken
 #[derive(Parser)]
 enum Command {
@@ -135,7 +139,9 @@ fn clients(
     shared: &Path,
 ) -> io::Result<CheckReport> {
     let scratch = tempfile::tempdir()?;
-    let workload = Workload::prepare(CallRecorder::new(target, scratch.path(), history)?, load, shared)?;
+    let mut caller = CallRecorder::new(target, scratch.path(), history)?;
+    caller.patience = PROMISED_BOUND;
+    let workload = Workload::prepare(caller, load, shared)?;
     eprintln!("The inputs are stored, and the clients are starting.");
     workload.run(|| {
         while !history.with_added_extension("stop").exists() {

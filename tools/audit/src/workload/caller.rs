@@ -63,6 +63,9 @@ pub struct CallRecorder {
     pub history: Recorder,
     /// The size of each file of an upload, in rows.
     pub(super) numbers_per_file: i64,
+    /// How long a call may run before it is killed. The checker reports one that exceeds [`CALL_TIMEOUT`]
+    /// in any case.
+    pub patience: Duration,
     /// The next number for a request or a call.
     next: AtomicU32,
     /// The start time of each call that has not ended.
@@ -86,6 +89,7 @@ impl CallRecorder {
             bucket,
             history,
             numbers_per_file: NUMBERS_PER_FILE,
+            patience: CALL_TIMEOUT,
             next: AtomicU32::new(1),
             open,
             latest_job,
@@ -274,7 +278,7 @@ impl CallRecorder {
             .stderr(File::create(folder.join("stderr"))?)
             .spawn()?;
         let mut ended = false;
-        let is_timely = wait_until(CALL_TIMEOUT, || {
+        let is_timely = wait_until(self.patience, || {
             ended = !matches!(child.try_wait(), Ok(None));
             ended || should_kill()
         });
