@@ -136,16 +136,12 @@ impl ClusterModel {
         Load { network_bytes, ..Load::cpu(network_bytes * byte_s + requests * request_s) }
     }
 
-    /// Whether a core can shuffle rows faster than its share of the link or of the disk can carry them. A link
-    /// between hosts is assumed to be as slow as those of [`BETWEEN_HOSTS`], unless its limit is stated. On one host,
-    /// nothing is assumed to be slow.
+    /// Whether a core can shuffle rows faster than its share of the link or of the disk can carry them. Only limits
+    /// that the operator has stated count.
     pub fn is_short_of_bandwidth(self) -> bool {
-        if self.shares_one_host && self.io_limits == IoLimits::default() {
-            return false;
-        }
-        let bytes_per_s = self.io_limits.link().min(self.io_limits.disk()).0 as f64;
-        let is_link_unknown = !self.shares_one_host && self.io_limits.link_bytes_per_s.is_none();
-        is_link_unknown || bytes_per_s * f64::from(self.workers) < CORE_BYTES_PER_S * f64::from(self.slots)
+        let stated = [self.io_limits.link_bytes_per_s, self.io_limits.disk_bytes_per_s].into_iter().flatten();
+        let cores_bytes_per_s = CORE_BYTES_PER_S * f64::from(self.slots) / f64::from(self.workers);
+        stated.min().is_some_and(|bytes_per_s| (bytes_per_s as f64) < cores_bytes_per_s)
     }
 
     /// The share of so many bytes of runs that does not fit in memory.

@@ -279,7 +279,8 @@ pub struct PlanOverrideArgs {
     /// The approximate amount of input that one map task reads
     #[arg(long, value_name = "SIZE")]
     pub split_size: Option<ByteCount>,
-    /// Whether to compress shuffle data, which costs processor time and saves network and disk bandwidth
+    /// Whether to compress shuffle data, which costs processor time and saves network and disk bandwidth. By default
+    /// rows are compressed, and blocks are also sorted if a stated link or disk is slow. `true` always does both
     #[arg(long, value_name = "true|false")]
     pub compress: Option<bool>,
 }
