@@ -170,6 +170,7 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
             mode: tidewater_types::SaveMode::Replace,
         },
         work_factor: 1,
+        room_for_plans: ByteCount::mib(4),
         peak_disk: ByteCount(100),
         estimates: Default::default(),
     };

@@ -28,6 +28,8 @@ pub struct JobPlan {
     pub work_factor: u32,
     /// An estimate of the job's peak disk usage, summed over the cluster.
     pub peak_disk: ByteCount,
+    /// The most that the other open jobs' plans may take while this job is open. They reduce its tasks' memory.
+    pub room_for_plans: ByteCount,
     pub estimates: PlanEstimates,
 }
 

@@ -41,6 +41,7 @@ pub fn plan(dataset: DatasetSpec, destination: OutputDestination) -> Result<JobP
         result_schema: tidewater_datasource::encode_schema(&DatasetSpec::schema()),
         work_factor: 0,
         estimates: Default::default(),
+        room_for_plans: tidewater_memory::WorkerBudget::CLIENT_FRAMES,
         peak_disk: ByteCount(dataset.rows.saturating_mul(BYTES_PER_SCAN * u64::from(destination.replicas))),
         destination,
     })

@@ -102,7 +102,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
         hot_keys: job.samples[0].hottest.clone(),
         explanation: explanation[..explanation.floor_char_boundary(JobReport::MAX_PLAN_BYTES)].into(),
     };
-    let plan = JobPlan {
+    let mut plan = JobPlan {
         sql: request.sql.into(),
         extension: None,
         exchanges: planned.iter().map(|planned| planned.exchange.clone()).collect(),
@@ -119,8 +119,10 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
         inputs: job.inputs,
         side_inputs: job.side_inputs,
         peak_disk: ByteCount(disk as u64),
+        room_for_plans: ByteCount(0),
         estimates,
         destination: request.destination,
     };
+    plan.room_for_plans = resources.room_for_plans(&plan);
     Ok(PlannedJob { explanation, plan, estimate })
 }

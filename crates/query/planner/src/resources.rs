@@ -6,10 +6,10 @@ use tidewater_datasource::{FileOpener, InputTable};
 use tidewater_exec::{DimensionTables, JoinTable, LoadProgress, SideInputs};
 use tidewater_expr::{Dimension, RowPlan, schema_of};
 use tidewater_memory::{TaskBudget, WorkerBudget};
-use tidewater_physical_plan::{QueryOverhead, refusal};
+use tidewater_physical_plan::{PhysicalPlan, QueryOverhead, refusal};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileList, IoLimits, JobInput, MIN_WORKERS_FOR_DEDICATED_LEADER, Member,
-    StoredList, TaskError,
+    ByteCount, Failure, FailureKind, FileList, IoLimits, JobInput, JobPlan, MIN_WORKERS_FOR_DEDICATED_LEADER,
+    Member, StoredList, TaskError,
 };
 
 use crate::cost::ClusterModel;
@@ -18,6 +18,9 @@ use crate::cost::ClusterModel;
 /// A small dimension may always read `MIN_DIMENSION_SCAN_LIMIT`.
 const MAX_DIMENSION_SCAN_RATIO: u64 = 8;
 const MIN_DIMENSION_SCAN_LIMIT: ByteCount = ByteCount::mib(512);
+
+/// A job's room for other jobs' plans is a multiple of this. One step fits in what every worker keeps for plans.
+const PLAN_ROOM_STEP: u64 = 128 << 10;
 
 pub struct Resources<'a> {
     workers: &'a [Member],
@@ -62,9 +65,11 @@ impl<'a> Resources<'a> {
 
     /// How the typical worker would divide this memory cap.
     fn memory_with(&self, cap: ByteCount) -> WorkerBudget {
-        WorkerBudget::new(cap, self.typical.cores)
-            .reserve_for_tls(self.is_encrypted)
-            .reserve_for_plans(self.list_bytes)
+        self.memory_without_plans(cap).reserve_for_plans(self.list_bytes)
+    }
+
+    fn memory_without_plans(&self, cap: ByteCount) -> WorkerBudget {
+        WorkerBudget::new(cap, self.typical.cores).reserve_for_tls(self.is_encrypted)
     }
 
     fn task_budget_with(&self, cap: ByteCount) -> TaskBudget {
@@ -87,6 +92,27 @@ impl<'a> Resources<'a> {
             io_limits,
             shares_one_host: hosts().zip(hosts().skip(1)).all(|(one, next)| one == next),
         }
+    }
+
+    /// Returns how large the other open jobs' plans may be before they take memory that this job's tasks need. They
+    /// may take only half of what the tasks seem able to spare, because the needs are estimates.
+    pub fn room_for_plans(&self, plan: &JobPlan) -> ByteCount {
+        let cap = self.typical.memory;
+        let idle = self.memory_with(cap).task;
+        let Ok(physical) = PhysicalPlan::decode(plan, idle) else { return ByteCount(PLAN_ROOM_STEP) };
+        let columns = physical.rows.scans.iter().map(|scan| scan.pipeline.columns.len()).max().unwrap_or(0);
+        let input_with = |task| self.overhead.task_budget(task, self.reads_object_store).max_input();
+        let needed_input = TaskBudget::sufficient_input(columns).min(input_with(idle));
+        let is_tolerable = |&others: &ByteCount| {
+            let crowded = self.memory_without_plans(cap).reserve_for_plans(self.list_bytes + others).task;
+            let task = ByteCount((2 * crowded.0).saturating_sub(idle.0));
+            physical.dimension_bytes <= self.overhead.max_dimension_bytes(task)
+                && input_with(task) >= needed_input
+                && PhysicalPlan::decode(plan, task).is_ok()
+        };
+        let steps = 1..=WorkerBudget::CLIENT_FRAMES.0 / PLAN_ROOM_STEP;
+        let sizes: Vec<_> = steps.map(|step| ByteCount(step * PLAN_ROOM_STEP)).collect();
+        sizes[sizes.partition_point(is_tolerable).saturating_sub(1)]
     }
 
     /// Refuses a query whose map tasks would read more columns than they have memory for.

@@ -82,6 +82,8 @@ pub(crate) struct NewJob {
     pub metadata: JobMetadata,
     pub destination: OutputDestination,
     pub disk: ByteCount,
+    /// See [`JobPlan::room_for_plans`].
+    pub room_for_plans: ByteCount,
     /// The plan stays encoded until a worker gets one of its tasks.
     pub plan: Bytes,
 }

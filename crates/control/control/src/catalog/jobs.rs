@@ -117,9 +117,20 @@ impl Jobs {
     }
 
     /// Refuses a new job if the queue has no room for it or for a plan of this size.
-    pub fn check_queue(&self, id: JobId, plan_bytes: usize) -> Result<(), Failure> {
+    ///
+    /// Plans take their memory from the tasks, so every job, open or new, limits the size of the others' plans. A job
+    /// could not wait for that memory once it is accepted, because the jobs that hold it may be queued behind it.
+    pub fn check_queue(
+        &self,
+        id: JobId,
+        plan_bytes: usize,
+        room_for_plans: ByteCount,
+    ) -> Result<(), Failure> {
         let others = self.plan_bytes().as_usize() - self.staged(id).len();
-        if self.open.len() >= MAX_OPEN_JOBS || others + plan_bytes > MAX_OPEN_PLAN_BYTES {
+        let total = others + plan_bytes;
+        let leaves_memory_for_tasks = others <= room_for_plans.as_usize()
+            && self.all_open().all(|open| total - open.job.plan.len() <= open.job.room_for_plans.as_usize());
+        if self.open.len() >= MAX_OPEN_JOBS || total > MAX_OPEN_PLAN_BYTES || !leaves_memory_for_tasks {
             let count = self.open.len();
             let size = ByteCount(others as u64);
             return Err(refusal(format!(
@@ -194,7 +205,7 @@ impl Jobs {
 
     pub(super) fn accept(&mut self, job: NewJob, at: CatalogVersion) -> Result<(), Failure> {
         self.check_not_forgotten(job.id, job.as_of)?;
-        self.check_queue(job.id, job.plan.len())?;
+        self.check_queue(job.id, job.plan.len(), job.room_for_plans)?;
         self.open.insert(
             job.id,
             OpenJob {

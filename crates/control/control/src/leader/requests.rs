@@ -174,7 +174,7 @@ impl RequestHandler<'_> {
                 return Ok(RequestAction::Busy);
             }
             cx.catalog.check_plan(&encoded)?;
-            cx.catalog.jobs.check_queue(id, encoded.len())?;
+            cx.catalog.jobs.check_queue(id, encoded.len(), plan.room_for_plans)?;
             self.leases.renew_upload(cx, id);
         }
         if let Some(next) = chunked_proposal::next(cx, id, &encoded) {
@@ -189,6 +189,7 @@ impl RequestHandler<'_> {
             metadata: JobMetadata { request_id: metadata.request_id.as_deref().map(listed), ..*metadata },
             destination: plan.destination.clone(),
             disk: plan.peak_disk,
+            room_for_plans: plan.room_for_plans,
             plan: Bytes::new(),
         };
         let command = CatalogCommand::Accept(job, chunked_proposal::last(cx, id, &encoded));

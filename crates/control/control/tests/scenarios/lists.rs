@@ -112,3 +112,23 @@ fn long_replies_are_built_one_step_at_a_time() {
     });
     assert!(calls.iter().all(|call| matches!(cluster.replies[call], ClientReply::Opened { .. })));
 }
+
+#[test]
+fn plans_are_refused_before_they_take_the_memory_that_an_open_job_needs() {
+    let mut cluster = TestCluster::new(3);
+    let mut tight = cluster.submission(plan(10_000, 1000, None));
+    tight.plan.room_for_plans = ByteCount(128 << 10);
+    assert_eq!(cluster.request(ClientRequest::Submit(tight.clone())), ClientReply::Done);
+    let short = cluster.submission(plan(1, 1, None));
+    assert_eq!(cluster.request(ClientRequest::Submit(short)), ClientReply::Done);
+    let mut long = cluster.submission(plan(10_000, 1000, None));
+    long.plan.physical_plan = [&long.plan.physical_plan[..], &[0; 200 << 10]].concat().into();
+    let is_full = |reply| matches!(reply, ClientReply::Refused(why) if why.message.contains("queue is full"));
+    assert!(is_full(cluster.request(ClientRequest::Submit(long.clone()))));
+
+    // The same two jobs do not fit in the other order either.
+    cluster.request(ClientRequest::Cancel(tight.id));
+    assert_eq!(cluster.request(ClientRequest::Submit(long)), ClientReply::Done);
+    let again = cluster.submission(tight.plan);
+    assert!(is_full(cluster.request(ClientRequest::Submit(again))));
+}

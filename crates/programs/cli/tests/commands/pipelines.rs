@@ -107,6 +107,10 @@ fn recomputed_tasks_join_the_version_of_a_dimension_that_the_job_began_with() {
 
 /// Joins a million facts to a dimension with this many rows, each of which has a string of about 40 bytes.
 fn join_customers(cluster: &Cluster, rows: u64) -> Outcome {
+    join_customers_with(cluster, rows, &["--format", "csv"])
+}
+
+fn join_customers_with(cluster: &Cluster, rows: u64, flags: &[&str]) -> Outcome {
     let [facts, customers] = ["facts.parquet", "customers.parquet"].map(|name| cluster.path(name));
     duckdb(&format!(
         "COPY (SELECT i % 500000 AS id, md5(i::VARCHAR) || md5(id::VARCHAR) AS note FROM range(1000000) AS r(i)) TO '{facts}'"
@@ -116,7 +120,7 @@ fn join_customers(cluster: &Cluster, rows: u64) -> Outcome {
     ));
     let sql = "SELECT count(*) AS n, count(DISTINCT name) AS names FROM facts JOIN customers USING (id)";
     let tables = [format!("facts={facts}"), format!("customers={customers}")];
-    cluster.run(&["run", sql, "--table", &tables[0], "--table", &tables[1], "--format", "csv"])
+    cluster.run(&[&["run", sql, "--table", &tables[0], "--table", &tables[1]], flags].concat())
 }
 
 #[test]
@@ -130,6 +134,33 @@ fn a_dimension_fits_within_the_cap_or_is_refused_with_its_size() {
     let advised = refusal.split_once("--memory ").unwrap().1.split(',').next().unwrap();
     let larger = Cluster::with_memory(1, advised);
     assert_eq!(join_customers(&larger, 500_000).succeeded().stdout, "n,names\n1000000,500000\n");
+}
+
+/// Every job's plan takes memory from all tasks, and a plan includes the comments in its SQL.
+#[test]
+fn a_crowd_of_jobs_does_not_take_the_memory_that_an_accepted_job_needs() {
+    let cluster =
+        Cluster::with_options(&["--workers", "2", "--memory", "64MiB", "--network-rate", "2MB"], Vec::new());
+    let scans = cluster.path("scans");
+    tidewater(&["scans", "write", &scans, "--rows", "2000000"]).succeeded();
+    let table = format!("scans={scans}");
+    let submit = |sql: &str| [(); 32].map(|()| cluster.spawn(&["run", sql, "--table", &table, "--detach"]));
+    let sql = "SELECT count(DISTINCT shipment_id) FROM scans";
+
+    // These keep the join queued until the crowd has arrived.
+    let running = submit(sql).map(|client| client.wait().succeeded().stdout);
+    let join = join_customers_with(&cluster, 210_000, &["--detach"]).succeeded().stdout;
+    let crowd = submit(&format!("{sql} -- {}", "x".repeat(120_000)));
+    for outcome in crowd.map(|client| client.wait()) {
+        if !outcome.stderr.contains("the queue is full") {
+            outcome.succeeded();
+        }
+    }
+    for job in running {
+        cluster.run(&["job", "cancel", job.trim()]);
+    }
+    cluster.run(&["job", "wait", join.trim()]).succeeded();
+    check_workers(&cluster);
 }
 
 /// Nearly every time of a scan is unique, so the hub's 30% of them span many sort tasks.
