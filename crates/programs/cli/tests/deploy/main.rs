@@ -60,7 +60,7 @@ fn the_dockerfile_is_well_formed_and_names_what_exists() {
     validate("hadolint", &[], "deploy/Dockerfile");
     let dockerfile = read("deploy/Dockerfile");
     let instructions = |name| dockerfile.lines().filter_map(move |line: &str| line.strip_prefix(name));
-    assert!(dockerfile.contains(concat!("FROM rust:", env!("CARGO_PKG_RUST_VERSION"), "-")));
+    assert!(dockerfile.contains(concat!("FROM rust:", env!("CARGO_PKG_RUST_VERSION"), ".")));
     for copy in instructions("COPY ").filter(|copy| !copy.starts_with("--from")) {
         copy.split(' ').rev().skip(1).for_each(|source| assert!(in_repository(source).exists(), "{source}"));
     }
