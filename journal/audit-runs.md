@@ -3,6 +3,15 @@
 These are the results of running [the audit](audit.md) for minutes at a time, newest first.
 [The promises](../docs/promises.md#what-the-audit-has-covered) say what it leaves out.
 
+## A million simulated clusters
+
+Seeds 3,000,000 to 4,000,018 of [the simulator](../tools/sim) ran at `00864f46`, in five minutes on 188 cores. They had 9.4 million successful jobs, 2.3 million elections and
+440,000 power losses in 49 million virtual seconds. **One failed:** a drain left a result with one replica. That is fixed, and the million was not run again. About 110,000 further seeds passed after the fix.
+
+Over a million other seeds ran on the commits just before, and [their findings](bugs-simulator.md) are fixed too, with one exception. Seed 1048200 (1,000 workers, at an earlier commit) and seed 2430350 (193 workers) break the links of
+dozens to hundreds of workers for good. Each broken link is found by a timeout, and near the end of a job they are found one at a time. Those jobs kept advancing, but the runs exceeded the simulator's bound
+of 300 s. The promised bound is over 15 minutes.
+
 ## On 14 separate machines, before the release of 0.2.0
 
 The audit's episodes give a few faults a minute, so a thousand would have taken hours. In [the distributed audit](../tools/audit/distributed/README.md), each

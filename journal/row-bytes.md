@@ -31,7 +31,7 @@ The partials took 2.3 bytes, against 1.6, since there are more rare customers an
 
 The sort was estimated at 11 ns, and takes 20: the two ends run about 165 instructions for a row. That is a loss where the cores are the limit, and it was nearly dropped. It stays because the
 network-bound stage has idle cores, and so does a machine that waits for its disk. The planner asks for it between hosts whose link is not stated, and where
-a stated link or disk carries under 200 MB/s for each slot. `--compress true` forces it.
+a stated link or disk carries under 200 MB/s for each slot. `--compress true` forces it. **[Timings on separate machines](release-nights.md#the-decision-on-sorted-blocks) later removed the first of those rules.**
 
 The first version sorted by the top bits of the hash. But Elias-Fano coding saves the same however the sorted bits are distributed, so any bits will do. Taking the first ones after the
 classes serves partials and every other row without strings, and needs no preset.
