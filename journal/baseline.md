@@ -11,7 +11,7 @@ which added the last missing part, had passed at 16 million rows.
 
 The 42.2 s was the first run on that machine, and lost its time in the map. It was the first to write to that part of
 a thinly provisioned disk, which may be why. Later versions are timed in alternation with this commit: see
-[the earlier benchmarks](earlier-benchmarks.md).
+[the earlier benchmarks](earlier-benchmarks.md), and [version 0.2.0](release-benchmark.md#by-an-independent-script), which took 11.1 to 13.5 s against 23.4 to 25.7 s.
 
 Recovery was built with the engine and not after it, so the first commit that was seen to survive a bad night comes
 soon after: **`682b2cc`**, on 15 workers and 16 million rows, where a clean night took 2.0–2.4 s and one that lost a

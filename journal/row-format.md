@@ -80,6 +80,8 @@ The code did not shrink: it grew by about 1,000 lines, for presets, windows and 
 
 ## The final measurement
 
+These figures are **superseded** by [those for version 0.2.0](release-benchmark.md).
+
 This is `01c4f4bd`, after [a second pass](row-cost.md), against `120d17b`. The builds took turns on 8 cores of an otherwise idle AMD EPYC VM
 (Zen 3, so without AVX-512), three times each, from a cold cache, with new seeds. Every answer was checked against DuckDB's. The rollup has
 384 million rows. "Worst" is the new build's worst run over the old build's median, and decides the verdict. The VM's speed drifted by a
@@ -93,7 +95,7 @@ fifth within minutes, so the ratios of neighbouring runs are given too.
 | Core-seconds with outliers, against 71.2, 65.2 and 69.2 without | | 93.9, 81.3, 84.1 | Not alternated | 1.36, and 1.22 by medians | 1.1 | **Missed** |
 | Bytes sent for each row in both exchanges | 16.79 | 18.02 | | 18.02 | 18.5 | Met. The stretch of 16.8 was missed |
 | Core-seconds of the other spilling workloads | | | | 0.72 to 1.00 | 0.85, and none slower | **Missed** by 11 of 12. None is slower |
-| Time against DuckDB | | | | 0.35 to 1.26 | 1 | **Missed** by [5 of 17](../docs/benchmarks.md) |
+| Time against DuckDB | | | | 0.35 to 1.26 | 1 | **Missed** by 5 of 17, listed below |
 | Core-seconds with a reduce-side merge, two runs | 122.1, 104.4 | 96.7, 85.3 | 0.79, 0.82 | | | |
 
 The first run with outliers took 26.6 s, against 12.8 and 13.1 s for the others, and that was not explained. The workload of small Hive partitions
@@ -120,3 +122,26 @@ was not measured, because Spark had not finished writing its input in the time a
 
 Two workloads took longer than with `120d17b` in every run, and neither has been profiled. TPC-H Q1 took 1.14 to 1.23 s against 1.04 to 1.10 s,
 and the sums of doubles took 1.60 to 1.73 s against 1.48 to 1.52 s.
+
+These were the times against DuckDB 2.0, which had no memory limit. The ratio is Tidewater's worst time over DuckDB's median.
+
+| Workload | Million rows | Tidewater, seconds | DuckDB, seconds | Ratio | DuckDB's memory |
+|---|---|---|---|---|---|
+| **The rollup** | 384 | 10.64 to 12.19 | 34.30 | 0.36 | 17.8 GiB |
+| The rollup on one worker of 16 GiB | 384 | 7.67 to 9.83 | 34.30 | 0.29 | 17.8 GiB |
+| The rollup with string tracking numbers | 96 | 4.13 to 4.41 | 12.69 | 0.35 | 8.8 GiB |
+| The rollup with a hub that appears late | 96 | 3.35 to 3.65 | 7.38 | 0.49 | 5.2 GiB |
+| The rollup with one value in a fifth of the rows | 96 | 4.19 to 4.54 | 7.78 | 0.58 | 5.0 GiB |
+| The rollup with hot NULLs | 96 | 3.93 to 4.33 | 7.35 | 0.59 | 4.1 GiB |
+| The rollup with few distinct values | 96 | 3.46 to 3.70 | 5.38 | 0.69 | 4.0 GiB |
+| The rollup on input sorted by key | 96 | 3.66 to 4.10 | 5.68 | 0.72 | 4.0 GiB |
+| Several DISTINCT columns | 96 | 3.78 to 3.89 | 7.02 | 0.55 | 11.0 GiB |
+| Few groups, no DISTINCT | 96 | 0.92 to 0.99 | 1.04 | 0.95 | 0.5 GiB |
+| Nearly unique groups | 96 | 5.04 to 5.72 | 5.66 | **1.01** | 8.4 GiB |
+| TPC-H Q1 | 96 | 1.14 to 1.23 | 0.98 | **1.26** | 1.0 GiB |
+| Wide: the rollup with UUID ids | 50 | 3.20 to 3.58 | 8.77 | 0.41 | 7.4 GiB |
+| Wide: one row for each shipment | 50 | 2.71 to 2.84 | 4.32 | 0.66 | 11.7 GiB |
+| Wide: a narrow time filter | 50 | 0.35 to 0.41 | 0.53 | 0.77 | 1.0 GiB |
+| Wide: sums of doubles for millions of groups | 50 | 1.60 to 1.73 | 1.63 | **1.06** | 5.2 GiB |
+| Wide: a pivot of `sum(CASE ...)` | 50 | 0.43 to 0.44 | 0.40 | **1.10** | 0.3 GiB |
+| Wide: the top 1,000 of 10 million strings | 50 | 1.97 to 2.37 | 2.05 | **1.16** | 4.2 GiB |
