@@ -8,9 +8,9 @@ These are the results of running [the audit](audit.md) for minutes at a time, ne
 Seeds 3,000,000 to 4,000,018 of [the simulator](../tools/sim) ran at `00864f46`, in five minutes on 188 cores. They had 9.4 million successful jobs, 2.3 million elections and
 440,000 power losses in 49 million virtual seconds. **One failed:** a drain left a result with one replica. That is fixed, and the million was not run again. About 110,000 further seeds passed after the fix.
 
-Over a million other seeds ran on the commits just before, and [their findings](bugs-simulator.md) are fixed too, with one exception. Seed 1048200 (1,000 workers, at an earlier commit) and seed 2430350 (193 workers) break the links of
-dozens to hundreds of workers for good. Each broken link is found by a timeout, and near the end of a job they are found one at a time. Those jobs kept advancing, but the runs exceeded the simulator's bound
-of 300 s. The promised bound is over 15 minutes.
+Over a million other seeds ran on the commits just before, and [their findings](bugs-simulator.md) are fixed too, with one exception. Seed 1048200, at an earlier commit, broke links of
+344 of 1,000 workers for good. Each broken link is found by a timeout, and near the end of a job they are found one at a time. The jobs kept advancing, but the run exceeded the simulator's bound
+of 300 s. Seed 2430350, with 193 workers and lasting broken links, still exceeds it, and was not traced. The promised bound is over 15 minutes.
 
 ## On 14 separate machines, before the release of 0.2.0
 
