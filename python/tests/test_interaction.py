@@ -30,6 +30,8 @@ def in_terminal(program, tmp_path):
     """Starts the endless query, and returns its process and its job's id, as the progress line shows it."""
     screen, terminal = pty.openpty()
     environment = {**os.environ, "COLUMNS": "200", "TMPDIR": str(tmp_path)}
+    # A shell starts background commands with SIGINT ignored, and Python then does not install its handler.
+    program = f"import signal; signal.signal(signal.SIGINT, signal.default_int_handler); {program}"
     with subprocess.Popen([sys.executable, "-c", program], stderr=terminal, env=environment, start_new_session=True) as child:
         os.close(terminal)
         shown = b""
