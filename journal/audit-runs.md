@@ -3,6 +3,41 @@
 These are the results of running [the audit](audit.md) for minutes at a time, newest first.
 [The promises](../docs/promises.md#what-the-audit-has-covered) say what it leaves out.
 
+## The code of 0.2.0, on 28 separate machines
+
+We repeated [the first distributed audit](#on-14-separate-machines-before-the-release-of-020) on `7fb11ce8`, with new inputs, queries and seeds. Two sets of 14 machines
+ran side by side for 19 minutes. Each had a cluster of 56 workers of 64 MiB, one of five workers of 256 MiB, and two more machines for the clients.
+
+| Set | Round and seed | Build | Faults | Also |
+|---|---|---|---|---|
+| First | `storm` 21 and 22 | With overflow checks | 1,064 | 32 power cuts and 46 partitions are among them |
+| First | `calm` 23 and 24 | With overflow checks | 1 | A power cut under saves, `recover`, and a restart |
+| Second | `rollback` 31 | With overflow checks | 184 | Every worker was upgraded and then rolled back |
+| Second | `slow` 32 and `hung` 33 | With overflow checks | 14 | A crowd in each, of 150 clients on the large cluster and 50 on the small one |
+| Second | `storm` 34 | Release | 186 | A third crowd |
+| Second | `upgrade` 35 | Release | 131 | The upgrade was finalized |
+| Second | `calm` 36, on new clusters | Release | 1 | A power cut under saves, and `recover` |
+
+**All 22,442 answers were exact,** and no write was lost, of which the ledger and Delta tables alone had 7,519 confirmed. The peaks were 60.3 and 220.5 MiB. Of the 41,568 calls, 235 came
+through Spark. To test the checker, we planted eight errors in a copy of the records, and it reported all eight.
+
+**Late calls were followed to their end this time.** Twenty-one took over 150 s, and all of them succeeded. The longest took 431 s, and none ended more than 40 s after the last fault that it met.
+
+The checker's reports, and what we found by reading the records, led to changes in the documents only:
+
+- **A full queue.** No accepted job failed in a crowd, which the first audit had seen. But in one of the three crowds of 150, eleven ordinary jobs were refused at about 90 open jobs
+  and 1.4 MiB of plans. A query with 900 sums was refused beside only ten jobs. Once, that refusal followed an unanswered try, and the client rightly exited with 4.
+- **Restarts during an upgrade often took about 9 s,** and rarely took that long in a storm with one release. By our reading of the code, each worker's release is part of the membership,
+  so an upgrade voids the restart markers, and a restarted worker then waits 8 s for any silent member. The audit does not wait for `/readyz`, so 15 of 56 workers were once away together, and two reads failed for lack of a replica. Five more calls
+  failed in that way during a partition or a power cut of every machine.
+- **Twelve silent workers were still not shown as down after 5.0 to 6.8 s,** where 4.4 says 5 s. Each spanned a change of leader, near a partition or a power cut. We did not trace them.
+- **A leader behind a link of 30 Mbit/s** kept the leadership for all 30 s, and had up to 13 workers marked as down. Three calls of `cluster status` gave up after their 5 s.
+  Leaders with a slow processor, a slow disk or a hung disk were all replaced.
+- **`recover` exited with 1 in all ten tries after the storms,** in which logs had been damaged and had healed. It exited with 0 in all ten on new clusters. The tables that we read were whole in all twenty.
+
+On one machine, the same commit ran every query of the catalog but the two large ones. None differed from DuckDB, and twelve hostile ones failed or were refused with a cause. With workers beside
+Spark's executors, 30 queries were exact through 21 more faults. Of 100 concurrent Delta appends, none was lost on a disk or behind a proxy that makes conditional writes atomic.
+
 ## A million simulated clusters
 
 Seeds 3,000,000 to 4,000,018 of [the simulator](../tools/sim) ran at `00864f46`, in five minutes on 188 cores. They had 9.4 million successful jobs, 2.3 million elections and
