@@ -205,7 +205,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [The baseline](baseline.md) | Later commits are timed against the first one that ran the rollup | `1f456c8` |
 | [A benchmark that is fair to other engines](benchmark.md) | Run each engine in its best configuration, and check every answer | `f35a2f7` |
 | [The rollup on separate machines](separate-machines.md) | Runs on 47 to 800 workers, with each target met or missed | `ce4eda1b` |
-| [The nights before 0.2.0](release-nights.md) | The latest runs, against 0.1.0 and the baseline. Blocks are sorted only where a stated limit is low | `7149c409` |
+| [The nights before 0.2.0](release-nights.md) | The latest runs, against 0.1.0 and the baseline. A late loss still costs too much. Blocks are sorted only where a stated limit is low | `37f4777a` |
 | [Version 0.2.0 on one machine](release-benchmark.md) | Every run against 0.1.0, the baseline and DuckDB. Two targets were met, and four were missed | `7149c409` |
 | [Earlier benchmark results](earlier-benchmarks.md) | The published runs from before the present row format. **Superseded** by [docs/benchmarks.md](../docs/benchmarks.md) | `74383c9` |
 | [Realistic wide workloads](wide-workloads.md) | Add seven queries over 40 columns that Spark writes, and two more engines | `0ce3dde` |

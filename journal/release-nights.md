@@ -28,6 +28,19 @@ In the first six clusters, the worst bad night took 0.90 of that of `120d17b`. T
 unsorted build was **no faster than `120d17b`**. In its two worst nights, two more machines were found to have disks at 16 to 24% of their peers' speed, and 14 and 18 GB
 of input were read again, against about 5 for a loss alone. Whether that recomputation helped or harmed was not measured.
 
+### The release itself
+
+Those runs did not compare the final default fairly, so `37f4777a`, which has the release's code, then took turns with `120d17b` on another 47 machines. Each of the six clusters ran a clean night and then a bad one, on the same rows as above.
+
+| Seconds | Clean | Loss at about 30% | 55 to 60% | 80% | Worst bad night |
+|---|---|---|---|---|---|
+| `120d17b` | 28.9, 28.2, 30.2 | 31.8 | 30.5 | 33.2 | 33.2 |
+| 0.2.0 | 27.0, 27.1, 26.9 | 27.0 | 27.5 | **35.4** | **35.4** |
+
+**The worst bad night takes 1.07 times as long as with `120d17b`, which misses the target of 0.75.** By medians the ratio is 0.87, and on clean nights 0.93. The late loss cost 8.5 s, where 4.4 are allowed.
+It came just as the distinct stage was ending. The lost input was mapped again by 28 s, and 35 lost distinct tasks were then recomputed as 340 fragments, which ended at 33 s. In most of those ten seconds
+the median machine was under a third busy, so the time went to a chain of waits. Late losses also cost the most in the table above.
+
 ## The scale model
 
 There were 47 workers of 1,800 MiB, with the same rows in two replicas, and disks limited to 125 MiB/s. The limit was stated to the workers. Each figure is one run.
