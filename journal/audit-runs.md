@@ -22,6 +22,7 @@ ran side by side for 19 minutes. Each had a cluster of 56 workers of 64 MiB, one
 through Spark. To test the checker, we planted eight errors in a copy of the records, and it reported all eight.
 
 **Late calls were followed to their end this time.** Twenty-one took over 150 s, and all of them succeeded. The longest took 431 s, and none ended more than 40 s after the last fault that it met.
+For this run the checker only counted such calls. A review found that looser than before, so they are violations again, and these 21 are open findings.
 
 The checker's reports, and what we found by reading the records, led to changes in the documents only:
 

@@ -129,10 +129,10 @@ class Checker:
             self.violation("Available", summary, ended, details)
 
     def measure_call(self, client, code, began, ended):
-        """Counts late calls, and measures how long they went on once no fault was in force."""
+        """Reports late calls, and measures how long they went on once no fault was in force."""
         self.measure(f"seconds of a call: {client}", ended - began)
         if ended - began > LATE_S:
-            self.counts[f"late calls: {client}, {code}"] += 1
+            self.violation("Ends", f"a call took over {LATE_S} s: {client}, {code}", ended, f"{ended - began:.0f} s")
             faulty = [tick * TICK_S for tick in ticks(began, ended) if self.impaired[tick] or tick in self.network_faults]
             self.measure(f"seconds of a late call after its last fault: {client}", ended - max(faulty, default=began))
 
@@ -259,11 +259,13 @@ class Checker:
         self.counts["terms of leadership"] = len({it["term"] for it in statuses})
 
     def check_upgrade(self):
-        upgrades = [it["at"] for it in self.events["fault"] if it["kind"] == "upgrade"]
+        # An upgrade that was rolled back is not meant to be finalized.
+        rolled_back = max((it["at"] for it in self.events["fault"] if it["kind"] == "roll back"), default=0)
+        upgrades = [it["at"] for it in self.events["fault"] if it["kind"] == "upgrade" and it["at"] > rolled_back]
         formats = [it for it in self.events["format"] if it["version"]]
         raised = [it["at"] for it in formats if it["version"] > formats[0]["version"]]
         self.counts["upgrades finalized"] = len(raised[:1])
-        if self.events["format"] and upgrades and not (raised and raised[0] > max(upgrades)):
+        if upgrades and not (raised and raised[0] > max(upgrades)):
             self.violation("Upgrade", "it was finalized too early, or never", max(upgrades), raised[:1])
 
     def check(self):
