@@ -37,3 +37,11 @@ symptoms and its trial, while a link needs two trials that themselves saturate i
 | Lower a worker's data rate while the round trip of its heartbeats grows, and keep the detector's state across sessions | This is the likely fix. But it is congestion control on every transfer, and must first be measured on shaped links |
 
 For now, promises 4.4 and 4.15 state the limit.
+
+**A worker that returned was filled to only half of the mean.** An earlier audit saw 14 replicas against 26, and a scripted case gave 17 against 36. Only replicas that fitted
+the worker's copysets could move. Others now move too, but only up to 60% of the mean, because each adds a copyset. Test:
+`a_worker_that_returns_is_filled_even_if_no_file_suits_its_copysets`.
+
+**An upload was refused just after a restart.** A durability test failed once on a loaded machine, when the only worker of a second failure domain was apparently still syncing.
+The client is now told to retry. The first regression test passed without the fix, because the sync takes only milliseconds, so
+`an_upload_is_not_refused_while_a_restarted_worker_syncs` pauses the worker in the middle of it.
