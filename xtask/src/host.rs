@@ -47,6 +47,14 @@ const FEATURES: [HostFeature; 3] = [
 
 /// Returns a part of each such test's name, with the feature that it lacks.
 pub fn tests_to_skip() -> Vec<(&'static str, &'static str)> {
-    let missing = FEATURES.iter().filter(|feature| !succeeds("sh", &["-ec", feature.probe]));
-    missing.flat_map(|feature| feature.tests.iter().map(|&test| (test, feature.name))).collect()
+    missing().flat_map(|feature| feature.tests.iter().map(|&test| (test, feature.name))).collect()
+}
+
+/// Returns the name of a feature that this host lacks, if there is one.
+pub fn missing_feature() -> Option<&'static str> {
+    missing().next().map(|feature| feature.name)
+}
+
+fn missing() -> impl Iterator<Item = &'static HostFeature> {
+    FEATURES.iter().filter(|feature| !succeeds("sh", &["-ec", feature.probe]))
 }

@@ -3,6 +3,7 @@
 mod dist;
 mod host;
 mod next_release;
+mod reproductions;
 mod spark;
 
 use std::path::Path;
@@ -19,6 +20,8 @@ Usage: cargo xtask TASK
   spark         Build the jars of the Spark plug-in, in target/spark
   spark test [ARGS]
                 Build them, and test them with PySpark. ARGS go to pytest
+  reproductions [BUG]...
+                Run the reproductions of the bugs that were found in 0.2.0. Those of open bugs are expected to fail
   next-release [--quick]
                 Build this release and a stand-in for the next, to try a rolling upgrade: target/release/tidewater
                 and target/release/tidewater-next. With --quick, build only the second, without optimising it
@@ -26,14 +29,15 @@ Usage: cargo xtask TASK
   fuzz TARGET [ARGS]
                 Fuzz a target of tools/fuzz for five minutes, guided by coverage. ARGS go to libFuzzer
   setup         Only install what the tests need: Python packages, Java, Maven, an S3 server, systemd,
-                QEMU, Chromium and Prometheus
+                QEMU, Chromium, Prometheus and tools that inject faults
   lint          Check the formatting, the documentation and the dependencies' licences, and run clippy
   advisories    Check the dependencies against the RustSec database, which this downloads";
 
 const SETUP_NOTICE: &str = "\
 The full tests need other software, and whatever is missing is installed now.
   Under target/: Python environments from xtask/*requirements.txt, jars for Spark, an S3 server and Prometheus.
-  On the system, with apt-get, which needs root: python3-venv, Java, Maven, systemd, QEMU and Chromium.
+  On the system, with apt-get, which needs root: python3-venv, Java, Maven, systemd, QEMU, Chromium,
+  nftables, iproute2, strace, bindfs and e2fsprogs.
 A plain `cargo test` runs a quick tier that needs none of these.";
 
 /// Selects every crate, with the tests that a plain `cargo test` leaves out.
@@ -58,6 +62,7 @@ fn main() -> ExitCode {
         ["python", "test", ref rest @ ..] => {
             setup().and_then(|()| build()).and_then(|()| dist::test_python(rest))
         }
+        ["reproductions", ref rest @ ..] => setup().and_then(|()| reproductions::test(rest)),
         ["next-release"] => build().and_then(|()| next_release::build(false)),
         ["next-release", "--quick"] => next_release::build(true),
         ["setup"] => setup(),
@@ -88,7 +93,10 @@ fn test(arguments: &[&str]) -> TaskResult {
     for (test, feature) in skipped {
         eprintln!("SKIPPED {test}: this host does not allow {feature}");
     }
-    if arguments.is_empty() { outcome.and(dist::test_python(&[])).and(spark::test(&[])) } else { outcome }
+    if !arguments.is_empty() {
+        return outcome;
+    }
+    outcome.and(dist::test_python(&[])).and(spark::test(&[])).and(reproductions::test(&[]))
 }
 
 fn build() -> TaskResult {
@@ -158,6 +166,7 @@ fn setup() -> TaskResult {
     spark::install()?;
     install_lake_jars()?;
     install_for_deployment()?;
+    reproductions::install()?;
     install_for_monitoring()
 }
 

@@ -1,0 +1,170 @@
+#!/usr/bin/env python3
+"""Short reproductions of the violations that history.py found. They need root, and duckdb."""
+
+import json
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+sys.dont_write_bytecode = True
+from harness import Cluster, case, expect, main, ok, options
+from scans import ROLLUP, write_file
+
+
+def write_scans(folder, rows=1_000_000):
+    folder.mkdir()
+    for part in range(8):
+        write_file(folder / f"{part}.parquet", part * rows // 8, (part + 1) * rows // 8, rows, 1, 0.3)
+    return folder
+
+
+def versions(cluster):
+    return {table["name"]: (table["version"], table["rows"]) for table in json.loads(ok(cluster.call("table", "list", "--json")).stdout)}
+
+
+def interrupt_once_published(cluster, words, is_published):
+    """Lets the client run a millisecond at a time, and presses Ctrl-C as soon as its effect can be seen.
+
+    Returns its exit code and its last message.
+    """
+    words = [options.binary, *words, "--cluster", ",".join(cluster.addresses)]
+    with subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as client:
+        while client.poll() is None:
+            client.send_signal(signal.SIGSTOP)
+            time.sleep(0.02)
+            if is_published():
+                client.send_signal(signal.SIGINT)
+                client.send_signal(signal.SIGCONT)
+                break
+            client.send_signal(signal.SIGCONT)
+            time.sleep(0.001)
+        message = client.communicate(timeout=60)[1].strip().splitlines()
+        return client.returncode, message[-1] if message else ""
+
+
+@case
+def ctrl_c_does_not_say_that_nothing_was_published_when_it_was(folder):
+    """A statement that is interrupted by Ctrl-C and exits with 1, 2 or 3 has published nothing.
+
+    Promise 5.3, and the table of exit codes in docs/using.md: 1 means "failed or was cancelled; nothing was published". A user or a
+    scheduler that believes it and repeats an INSERT or a Delta append counts those rows twice. The Python package cancels in the same way.
+
+    The cause is `Interrupts::guard` in crates/programs/cli/src/interrupt.rs, which drops its work at the first Ctrl-C and returns
+    "cancelled by Ctrl-C" whatever that work had already sent. `run_steps` in crates/programs/cli/src/commands/run.rs guards `advance`,
+    which publishes uploaded rows and drops tables. `run_job` guards `deliver`, which confirms a save, renames an output folder and commits
+    to a Delta table. Only the submission of a job is protected, by `until_second_interrupt`.
+
+    Protect each commit in the same way: once it has been sent, wait for its outcome and exit with 0, or else exit with 4.
+    """
+    (folder / "rows.csv").write_text("k,n\n1,10\n2,20\n")
+    totals = "SELECT k, max(n) AS n FROM rows GROUP BY k"
+    with Cluster(folder, 3) as cluster:
+        cluster.start()
+        cluster.ready()
+        for name in ("rows", "ledger"):
+            ok(cluster.call("table", "put", name, folder / "rows.csv"))
+        ok(cluster.call("run", totals, "--output", folder / "delta", "--output-format", "delta"))
+
+        def commits():
+            return sorted((folder / "delta" / "_delta_log").glob("*.json"))
+
+        statements = {
+            "INSERT INTO ... VALUES": (["run", "INSERT INTO ledger VALUES (3, 30)"], lambda: versions(cluster)),
+            "INSERT INTO ... SELECT": (["run", f"INSERT INTO ledger {totals}"], lambda: versions(cluster)),
+            "--save": (["run", totals, "--save", "ledger"], lambda: versions(cluster)),
+            "an append to a Delta table": (["run", totals, "--output", folder / "delta"], commits),
+            "DROP TABLE": (["run", "DROP TABLE ledger"], lambda: versions(cluster)),
+        }
+        lies = []
+        for name, (words, state) in statements.items():
+            for _ in range(5):
+                ok(cluster.call("table", "put", "ledger", folder / "rows.csv"))
+                before = state()
+                code, message = interrupt_once_published(cluster, words, lambda: state() != before)
+                if code in (1, 2, 3) and state() != before:
+                    lies.append(f"{name} took effect, and exited with {code}: {message}")
+                    break
+        expect(not lies, "\n    " + "\n    ".join(lies))
+
+
+def failures(cluster, clients, sql):
+    """Lets each of these clients run the query three times, and returns the calls that failed."""
+    with ThreadPoolExecutor(clients) as pool:
+        calls = pool.map(lambda _: cluster.call("run", sql, "--format", "csv"), range(3 * clients))
+        return [done for done in calls if done.returncode != 0]
+
+
+@case
+def concurrent_queries_of_a_healthy_cluster_do_not_fail(folder):
+    """Thirty-two clients that query a cluster table at once all get their answers, when nothing has failed.
+
+    Promises 4.1 and 1.8, and "Overload is not a fault" in ARCHITECTURE.md. Most of these queries exit with 1 and say that no replica of a
+    file could be read, which looks like the loss of a table. Through a gateway the error is ABORTED. It shows in every run, from about 16 clients.
+
+    A worker of 64 MiB admits 128 data connections from clients (`ConnectionLimits::for_cap` in crates/base/memory/src/worker.rs), and
+    beyond that `ConnectionLimiter::admit` in crates/base/rpc/src/limiter.rs closes the least recently active one, even in the middle of a
+    request. It says that "every peer must therefore tolerate a closed connection". But `ReplicaClient::read` and `first_to_answer` in
+    crates/data/storage/src/client.rs give a holder up for good at its first error, and never try again. Each client makes it worse: its
+    sample reads with 16 threads, a table of small files is prefetched with 64, and every read that takes 100 ms is sent to the next holder too.
+
+    Retry a read whose connections were closed or reset, with backoff and within a time limit, while its holders are not dead.
+    Limit a client's connections to each worker, and prefer to evict a connection that has no request in progress.
+    """
+    sql = "SELECT depot, count(DISTINCT shipment_id) AS n, sum(charge) AS charge, min(scanned_at) AS first FROM scans GROUP BY depot"
+    with Cluster(folder, 3) as cluster:
+        cluster.start()
+        cluster.ready()
+        ok(cluster.call("table", "put", "scans", write_scans(folder / "scans")))
+        if control := failures(cluster, 2, sql):
+            ok(control[0])
+        failed = failures(cluster, 32, sql)
+        expect(not failed, f"{len(failed)} of 96 queries failed, and no worker had a fault: {failed and failed[0].stderr.strip()[-200:]}")
+
+
+@case
+def a_few_readers_of_a_table_of_many_inserts_do_not_fail(folder):
+    """Sixteen clients that read a table of a year's daily inserts at once all get their rows, when nothing has failed.
+
+    This has the cause and the fix of the case above, but needs fewer clients: `prefetch_files` in crates/data/datasource/src/prefetch.rs opens up
+    to 64 connections for each reader. It showed from 8 readers on workers of 64 MiB (once from three, with 1,100 files), and with 32 on workers of 1 GiB.
+    """
+    with Cluster(folder, 3) as cluster:
+        cluster.start()
+        cluster.ready()
+        ok(cluster.call("run", "CREATE TABLE ledger (k BIGINT, n BIGINT)"))
+        ok(cluster.call("run", ";".join(f"INSERT INTO ledger VALUES ({day}, 1)" for day in range(365)), timeout=600))
+        if control := failures(cluster, 1, "SELECT * FROM ledger"):
+            ok(control[0])
+        failed = failures(cluster, 16, "SELECT * FROM ledger")
+        expect(not failed, f"{len(failed)} of 48 reads failed, and no worker had a fault: {failed and failed[0].stderr.strip()[-200:]}")
+
+
+@case
+def sixty_rollups_are_not_refused_on_large_workers(folder):
+    """Sixty rollups that are submitted together to workers of 2 GiB are accepted or made to wait, and not refused.
+
+    The brief allows a refusal only for lack of disk. Promise 4.1 says that the queue holds 256 jobs unless their plans reach the limit of 3.2,
+    which grows with the cap, and the changelog says about 90 on workers of 64 MiB. In fact about 40 rollups fill it on workers of any size.
+
+    The rollup's plan takes about 100 KiB, and `Jobs::check_queue` in crates/control/control/src/catalog/jobs.rs also limits all open plans together to
+    `MAX_OPEN_PLAN_BYTES`, which is a fixed 4 MiB that no document mentions. The client treats the refusal as final, and exits with 3.
+
+    Let a submission that finds the queue full wait in its client, within the time bound of 4.3. The limit itself bounds a snapshot of the log, so it cannot simply be raised.
+    """
+    table = "--table", f"scans={write_scans(folder / 'scans')}"
+    # The slow links only keep the jobs open.
+    with Cluster(folder, 3, "--network-rate", "100KB", memory="2GiB") as cluster:
+        cluster.start()
+        cluster.ready()
+        for accepted in range(60):
+            done = cluster.call("run", ROLLUP, *table, "--detach", timeout=20)
+            expect(done.returncode != 3, f"after {accepted} rollups, the next was refused: {done.stderr.strip()[-200:]}")
+            if done.returncode is None:
+                break  # It waits for room.
+            ok(done)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,98 @@
+#!/usr/bin/env python3
+"""Runs the cases in cases.txt, each in a process of its own, and compares their outcomes with that list.
+
+Run it as root from the project's root, after building the command and the Spark jars. A case that cannot be set up
+always fails the run.
+"""
+
+import argparse
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+HERE = Path(__file__).resolve().parent
+README = HERE.parents[1] / "README.md"
+ALLOWED_OUTCOMES = {"fixed": {"holds"}, "open": {"BUG"}, "racy": {"holds", "BUG"}}
+CASE_TIMEOUT_S = 1200
+CORES_PER_CASE = 5
+
+
+class Case(NamedTuple):
+    bug: int
+    state: str
+    script: str
+    name: str
+
+
+def listed_cases():
+    rows = [line.split() for line in (HERE / "cases.txt").read_text().splitlines() if line and not line.startswith("#")]
+    return [Case(int(bug), *rest) for bug, *rest in rows]
+
+
+def check_lists(cases):
+    """Exits unless the list has every case, and the README has exactly the bugs that are still open."""
+    defined = {(path.stem, name) for path in HERE.glob("*.py") for name in re.findall(r"^@case\ndef (\w+)", path.read_text(), re.M)}
+    if difference := defined ^ {(case.script, case.name) for case in cases}:
+        sys.exit(f"cases.txt and the scripts disagree on {sorted(difference)}")
+    known_issues = README.read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    described = set(map(int, re.findall(r"^\| (\d+) \|", known_issues, re.M)))
+    still_open = {case.bug for case in cases if case.state != "fixed"}
+    if difference := still_open ^ (described & {case.bug for case in cases}):
+        sys.exit(f"cases.txt and the README's known issues disagree on bugs {sorted(difference)}")
+
+
+def run_case(case, script_arguments):
+    """Returns whether the outcome is one that the list allows."""
+    words = [sys.executable, "-B", HERE / f"{case.script}.py", case.name, *script_arguments]
+    # A file, unlike a pipe, cannot be held open by a process that the case leaves behind.
+    with tempfile.TemporaryFile("w+", errors="replace") as log:
+        child = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True, preexec_fn=restore_ctrl_c)
+        try:
+            child.wait(CASE_TIMEOUT_S)
+        except subprocess.TimeoutExpired:
+            os.killpg(child.pid, signal.SIGKILL)
+            child.wait()
+        log.seek(0)
+        output = log.read()
+    found = re.search(rf"^(holds|BUG|ERROR) +{case.name} (\(\d+ s\))", output, re.M)
+    outcome, duration = found.groups() if found else ("ERROR", "(no outcome)")
+    is_allowed = outcome in ALLOWED_OUTCOMES[case.state]
+    verdict = "FAILED" if not is_allowed else "ok" if case.state == "fixed" else "known"
+    details = "" if is_allowed else f", but it is listed as {case.state}\n{output}"
+    print(f"{verdict:6} bug {case.bug} {case.script} {case.name} {duration}: {outcome}{details}\n", end="", flush=True)
+    return is_allowed
+
+
+def restore_ctrl_c():
+    """A shell starts a background command with SIGINT ignored, and some cases send that signal."""
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("bugs", nargs="*", type=int, metavar="BUG", help="run only the cases of these bugs")
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // CORES_PER_CASE), help="cases at a time")
+    parser.add_argument("--project", help="test the build in another checkout")
+    asked = parser.parse_args()
+    cases = listed_cases()
+    if not asked.project:
+        check_lists(cases)
+    cases = [case for case in cases if case.bug in asked.bugs or not asked.bugs]
+    if not cases:
+        parser.error("there is no such bug")
+    script_arguments = ["--project", asked.project] if asked.project else []
+    with ThreadPoolExecutor(asked.jobs) as pool:
+        results = list(pool.map(lambda case: run_case(case, script_arguments), cases))
+    print(f"{sum(case.state != 'fixed' for case in cases)} of these cases show open bugs, and are expected to fail.")
+    print(f"reproductions: {results.count(True)} passed, {results.count(False)} failed")
+    sys.exit(0 if all(results) else 1)
+
+
+if __name__ == "__main__":
+    main()
