@@ -82,10 +82,20 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
       val rewritten = value.transformUp { case column: Attribute => replacements.getOrElse(column, column) }
       Alias(rewritten, output.name)(output.exprId, output.qualifier, Some(output.metadata))
     }
-    val project = Project(projections, leaf)
+    val project = Project(projections, shuffled(leaf, leaf.output.take(keys.size)))
     Unsupported.when(project.missingInput.nonEmpty, "its result reads a column that is not a key")
     project
   }
+
+  /**
+   * Shuffles the result by its keys, as Spark's own aggregation shuffles its input.
+   *
+   * Adaptive execution finishes every shuffle before a write deletes anything. So a job may overwrite its own input,
+   * and one that fails keeps its old output. A cached frame or an RDD is planned without the write that later reads
+   * it, which is why every aggregation needs the shuffle.
+   */
+  private def shuffled(result: LogicalPlan, keys: Seq[Attribute]): LogicalPlan =
+    if (keys.isEmpty) Repartition(1, shuffle = true, result) else RepartitionByExpression(keys, result, None)
 
   private def translate(aggregate: Aggregate, calls: Seq[AggregateExpression]): AggregationJob = {
     val keys = aggregate.groupingExpressions

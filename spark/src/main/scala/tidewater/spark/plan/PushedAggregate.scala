@@ -24,7 +24,7 @@ final class AggregationJob(
 
   /** Equality lets Spark reuse an exchange or a subquery that a query has twice. */
   override def equals(other: Any): Boolean = other match {
-    case job: AggregationJob => job.original.sameResult(original)
+    case job: AggregationJob => job.sql == sql && job.files == files && job.original.sameResult(original)
     case _ => false
   }
 
