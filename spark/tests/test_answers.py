@@ -122,6 +122,27 @@ def test_explain_says_why_an_aggregation_stays_in_spark(spark, sql, settings, re
         check(spark, sql, declined=reason)
 
 
+UNPIVOTED = "(SELECT flag, n AS a, n % 3 AS b FROM t) UNPIVOT INCLUDE NULLS (v FOR name IN (a, b))"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT count(*) FROM {UNPIVOTED}",
+        f"SELECT flag, count(*) FROM {UNPIVOTED} GROUP BY flag",
+        f"SELECT DISTINCT v FROM {UNPIVOTED}",
+        "SELECT flag, count(*) FROM (SELECT flag, window(ts, '10 minutes', '5 minutes') FROM t) GROUP BY flag",
+        "SELECT DISTINCT flag FROM t GROUP BY CUBE(flag, n)",
+    ],
+)
+def test_copies_of_a_row_that_may_share_a_group_stay_in_spark(spark, sql):
+    check(spark, sql, declined="no key tells apart")
+
+
+def test_copies_of_a_row_that_a_key_tells_apart_are_pushed_down(spark):
+    check(spark, f"SELECT name, v, count(*) FROM {UNPIVOTED} GROUP BY name, v")
+
+
 def test_files_are_read_by_sparks_schema_and_partition_values(spark, tmp_path):
     files = {
         "p=1.50/at=2027-01-01 06%3A30%3A00/a": {"K": pa.array([1, 2], pa.int32()), "p": [7, 8]},

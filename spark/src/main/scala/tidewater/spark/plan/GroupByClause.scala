@@ -2,7 +2,7 @@ package tidewater.spark.plan
 
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Expand, Filter, LogicalPlan}
-import org.apache.spark.sql.types.{IntegerType, LongType}
+import org.apache.spark.sql.types.{IntegerType, LongType, StringType}
 
 import tidewater.spark.Unsupported
 
@@ -89,7 +89,24 @@ object GroupByClause {
         }
       }
     }
+    expand.foreach(expand => requireSeparateGroups(expand.projections.indices, perSet))
     new GroupByClause(perSet, input, select)
+  }
+
+  /**
+   * Tidewater aggregates each set by itself, which is right only if rows of two projections never share a group. Spark
+   * also uses `Expand` for UNPIVOT and for sliding windows, whose rows often do.
+   */
+  private def requireSeparateGroups(projections: Seq[Int], keys: Seq[Seq[Expression]]): Unit = {
+    val labelKeys = keys.filter(_.forall(isLabel))
+    val labels = projections.map(projection => labelKeys.map(_(projection)))
+    Unsupported.when(labels.distinct.size < labels.size, "no key tells apart the copies that Spark makes of each row")
+  }
+
+  /** Whether this is a constant that falls into one group only with constants that are identical to it. */
+  private def isLabel(value: Expression): Boolean = value match {
+    case Literal(_, dataType) => ExpressionTranslator.isInteger(dataType) || dataType == StringType
+    case _ => false
   }
 
   /** The value that a column of `expand` has in every set, which is what an aggregate function may read. */
