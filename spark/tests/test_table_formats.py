@@ -70,3 +70,14 @@ def test_iceberg_tables_are_read_at_their_snapshot(spark):
     spark.sql("ALTER TABLE ice.scans SET TBLPROPERTIES ('write.delete.mode' = 'merge-on-read')")
     spark.sql("DELETE FROM ice.scans WHERE id = 100")
     check(spark, QUERY.format("ice.scans"), declined="delete files")
+
+
+def test_iceberg_columns_whose_names_are_escaped_in_the_files_stay_in_spark(spark):
+    spark.sql("CREATE TABLE ice.names USING iceberg AS SELECT id, id AS `a b`, id AS `a-b`, id AS `2nd` FROM range(9)")
+    for name in ["a b", "a-b", "2nd"]:
+        check(spark, f"SELECT sum(`{name}`) FROM ice.names", declined="under another name")
+    check(spark, "SELECT sum(id) FROM ice.names")
+
+    spark.sql("ALTER TABLE ice.names DROP COLUMN `a b`")
+    spark.sql("ALTER TABLE ice.names ADD COLUMN a_x20b BIGINT")
+    check(spark, "SELECT sum(a_x20b) FROM ice.names", declined="another column under the name")

@@ -15,7 +15,7 @@ import tidewater.spark.{SqlValues, Unsupported}
  * A scan of an Iceberg table. This class is loaded only if Iceberg is on the class path.
  *
  * Iceberg finds a column in a file by its id, and Tidewater by its name. They agree if the table's history has never
- * given the id another name, or the name another id.
+ * given the id another name, or the name another id, and if the files spell the name as the table does.
  */
 private final class IcebergScan(scan: BatchScanExec) extends TableScan {
   private val table = IcebergScan.get(scan.table, "table").asInstanceOf[Table]
@@ -35,6 +35,11 @@ private final class IcebergScan(scan: BatchScanExec) extends TableScan {
     val versions = fields.filter(field => ids(field.fieldId))
     Unsupported.when(ids.isEmpty, s"the column $name is not stored in the files")
     Unsupported.when(ids.size > 1 || versions.exists(_.name != name), s"the column $name was renamed or replaced")
+    // Writers store `a b` as `a_x20b` and `2nd` as `_2nd`, which may also be the name of another column.
+    Unsupported.when(!IcebergScan.isPlain(name), s"the files may have the column `$name` under another name")
+    Unsupported.when(
+      IcebergScan.looksEscaped(name) && !fields.forall(field => IcebergScan.isPlain(field.name)),
+      s"the files may have another column under the name $name")
     Unsupported.when(versions.exists(_.initialDefault != null), s"the column $name has a default value")
     Unsupported.when(
       versions.exists(field => !IcebergScan.Types(field.`type`.typeId)),
@@ -68,6 +73,10 @@ private object IcebergScan {
     import TypeID._
     Set(BOOLEAN, INTEGER, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIMESTAMP, STRING, BINARY)
   }
+
+  private def isPlain(name: String): Boolean = name.matches("[A-Za-z_][A-Za-z0-9_]*")
+
+  private def looksEscaped(name: String): Boolean = name.matches("(?i)_[0-9].*|.*_x[0-9a-f].*")
 
   /** Iceberg's classes for Spark are not public, and differ between versions of Spark. */
   private def get(target: AnyRef, getter: String): AnyRef = {
