@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef};
-use arrow::datatypes::DataType;
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Decimal128Type};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
@@ -115,7 +115,15 @@ fn literal(value: &dyn Array) -> Result<String, Failure> {
         Binary | LargeBinary | BinaryView => Ok(format!("X{}", quoted()?)),
         Float32 => cast("REAL"),
         Float64 => cast("DOUBLE"),
-        Decimal128(_, scale @ 0..=38) => cast(&format!("DECIMAL(38, {scale})")),
+        // An operation that would need over 38 digits rounds its operands, so the type has no digit to spare.
+        Decimal128(precision, scale @ 0..=38) => {
+            let unscaled = value.as_primitive::<Decimal128Type>().value(0).unsigned_abs();
+            let digits = unscaled.checked_ilog10().map_or(1, |exponent| exponent + 1);
+            if digits > u32::from(*precision) {
+                return Err(unusable(format!("has {digits} digits")));
+            }
+            cast(&format!("DECIMAL({}, {scale})", digits.max(*scale as u32)))
+        }
         Date32 => cast("DATE"),
         Time32(_) | Time64(_) => cast("TIME"),
         Timestamp(_, None) => cast("TIMESTAMP"),
@@ -128,7 +136,7 @@ fn literal(value: &dyn Array) -> Result<String, Failure> {
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{Int64Array, StringArray};
+    use arrow::array::{Decimal128Array, Int64Array, StringArray};
 
     use super::*;
 
@@ -136,6 +144,20 @@ mod tests {
     fn a_script_is_split_only_between_statements() {
         assert_eq!(split_script("a ';é'; -- ;\n;b /* ; */").unwrap(), ["a ';é'", "b /* ; */"]);
         assert_eq!(split_script("a; -- b").unwrap(), ["a; -- b"]);
+    }
+
+    #[test]
+    fn a_decimal_has_only_the_digits_that_it_needs() {
+        let decimal = |unscaled: i128, precision, scale| {
+            literal(
+                &Decimal128Array::from(vec![unscaled]).with_precision_and_scale(precision, scale).unwrap(),
+            )
+        };
+        assert_eq!(decimal(10, 38, 0).unwrap(), "CAST('10' AS DECIMAL(2, 0))");
+        assert_eq!(decimal(0, 38, 0).unwrap(), "CAST('0' AS DECIMAL(1, 0))");
+        assert_eq!(decimal(-175, 38, 2).unwrap(), "CAST('-1.75' AS DECIMAL(3, 2))");
+        assert_eq!(decimal(125, 38, 7).unwrap(), "CAST('0.0000125' AS DECIMAL(7, 7))");
+        assert!(decimal(1234, 3, 0).is_err());
     }
 
     #[test]

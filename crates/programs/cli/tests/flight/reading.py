@@ -88,6 +88,8 @@ def parameters(connection):
             assert_equal(cursor.execute("SELECT count(*) FROM trips WHERE city = ?", [city]).fetchall(), [(trips,)])
     filtered = "SELECT count(*) AS n FROM trips WHERE day = $1 AND seen < $2 AND fare > $3 AND km > $4 AND paid = $5"
     agrees(connection, filtered, [noon.date(), noon, Decimal("12.125"), 1e3, True])
+    for comparison in ["=", ">", "<="]:
+        agrees(connection, f"SELECT count(*) AS n FROM trips WHERE fare {comparison} ?", [Decimal("12")])
     values = (-(2**63), 0.1, "a\\'--\n", b"\x00\xff", Decimal("-0.10"), noon, noon.replace(tzinfo=None), noon.time())
     assert_equal(rows(connection, "SELECT " + ", ".join("?" * len(values)), values), [values])
 
