@@ -3,7 +3,7 @@
 import pyspark
 import pytest
 
-from harness import check
+from harness import check, plan_of
 
 pytestmark = pytest.mark.skipif(not pyspark.__version__.startswith("4.1"), reason="needs Spark 4.1")
 
@@ -42,6 +42,13 @@ def test_delta_tables_are_read_at_their_snapshot(spark):
     spark.sql("ALTER TABLE scans SET TBLPROPERTIES (delta.enableDeletionVectors = true)")
     spark.sql("DELETE FROM scans WHERE id = 100")
     check(spark, QUERY.format("scans"), declined="deletion vectors")
+
+
+def test_a_subquery_is_not_given_a_delta_snapshot_of_its_own(spark):
+    spark.sql(f"CREATE TABLE versioned USING delta AS {ROWS}")
+    sql = "SELECT sum(id), (SELECT sum(day) FROM versioned) FROM versioned"
+    check(spark, sql)
+    assert plan_of(spark.sql(sql)).count("TidewaterAggregate") == 1
 
 
 def test_a_delta_table_with_column_mapping_stays_in_spark(spark):

@@ -11,9 +11,11 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.trees.TreePattern.AGGREGATE
+import org.apache.spark.sql.execution.datasources.LogicalRelation
 
 import tidewater.spark.{Settings, Unsupported}
 import tidewater.spark.cluster.Cluster
+import tidewater.spark.scan.TableScan
 
 /**
  * Replaces each aggregation that Tidewater can run with a [[PushedAggregate]], and tags the others with the reason.
@@ -34,6 +36,7 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
       pinDeltaSnapshots(plan).transformUpWithPruning(_.containsPattern(AGGREGATE)) { case aggregate: Aggregate =>
         try {
           Unsupported.when(asksForInputFile, "the query asks which file it reads")
+          Unsupported.when(plan.isInstanceOf[Subquery] && readsDelta(aggregate), "it reads a Delta table in a subquery")
           pushDown(aggregate)
         } catch {
           case Unsupported(reason) => decline(aggregate, reason)
@@ -55,6 +58,12 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
     session.sessionState.optimizer.preCBORules
       .filter(_.ruleName == "org.apache.spark.sql.delta.stats.PrepareDeltaScan")
       .foldLeft(plan)((plan, rule) => rule(plan))
+
+  /** A subquery is optimized first and by itself, when Delta has not yet chosen the snapshot for the whole query. */
+  private def readsDelta(plan: LogicalPlan): Boolean = plan.exists {
+    case table: LogicalRelation => TableScan.isDelta(table.relation)
+    case _ => false
+  }
 
   private def decline(aggregate: Aggregate, reason: String): Aggregate = {
     val tagged = aggregate.copy()

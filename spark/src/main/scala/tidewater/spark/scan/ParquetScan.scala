@@ -57,7 +57,7 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
 
   private def checkFormat(): Unit = {
     val format = relation.fileFormat
-    if (format.getClass.getName == "org.apache.spark.sql.delta.DeltaParquetFileFormat") {
+    if (TableScan.isDelta(relation)) {
       val mapping = format.getClass.getMethod("columnMappingMode").invoke(format)
       Unsupported.when(mapping.toString != "NoMapping", "the Delta table has column mapping")
       Unsupported.when(scan.output.exists(_.name == "__delta_internal_is_row_deleted"), ParquetScan.HasDeletions)

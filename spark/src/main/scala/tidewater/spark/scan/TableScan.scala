@@ -2,7 +2,9 @@ package tidewater.spark.scan
 
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.execution.{FileSourceScanExec, SparkPlan}
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation
 import org.apache.spark.sql.execution.datasources.v2.BatchScanExec
+import org.apache.spark.sql.sources.BaseRelation
 
 import tidewater.spark.{SqlValues, Unsupported}
 
@@ -24,6 +26,12 @@ object TableScan {
         new IcebergScan(batch)
       case _ => throw Unsupported(s"its input, ${scan.nodeName}, is not a Parquet, Delta or Iceberg table")
     }
+  }
+
+  /** Delta's classes are known only by name, since they need not be on the class path. */
+  def isDelta(relation: BaseRelation): Boolean = relation match {
+    case files: HadoopFsRelation => files.fileFormat.getClass.getName == "org.apache.spark.sql.delta.DeltaParquetFileFormat"
+    case _ => false
   }
 
   /** A column that Tidewater finds in each file by its name. */
