@@ -64,3 +64,29 @@ def test_an_aggregation_that_fails_leaves_the_old_output(spark, tmp_path, total,
     totals = spark.read.parquet(str(tmp_path / "in")).groupBy(keys).agg(functions.expr(total))
     assert "TidewaterAggregate" in plan_of(totals)
     assert left_after(spark, tmp_path / "out", lambda: overwrite(totals, str(tmp_path / "out"))) == (False, 100)
+
+
+@pytest.fixture(scope="module")
+def table(spark, tmp_path_factory):
+    folder = str(tmp_path_factory.mktemp("table"))
+    spark.range(0, 600, 1, 2).selectExpr("id", "id % 6 AS k", "id % 2 AS p").write.parquet(folder, "overwrite", "p")
+    return spark.read.parquet(folder)
+
+
+AGGREGATIONS = {
+    "by some keys": lambda table: table.repartition(5, "k").distinct(),
+    "by a renamed key": lambda table: table.repartition(5, "k").selectExpr("k AS key", "id").distinct(),
+    "to one partition": lambda table: table.repartition(1).groupBy("id").count(),
+    "coalesced": lambda table: table.coalesce(1).groupBy("id").count(),
+    "by another column": lambda table: table.repartition(5, "k").groupBy("id").count(),
+}
+
+
+@pytest.mark.parametrize("aggregation", AGGREGATIONS)
+def test_rows_are_in_the_partitions_in_which_spark_has_them(spark, table, aggregation):
+    def placed():
+        return sorted(AGGREGATIONS[aggregation](table).select("*", functions.spark_partition_id()).collect())
+
+    with configured(spark, {"spark.sql.adaptive.coalescePartitions.enabled": "false"}):
+        assert placed() == without_plugin(spark, placed)
+    assert ("TidewaterAggregate" in plan_of(AGGREGATIONS[aggregation](table))) == (aggregation == "by another column")

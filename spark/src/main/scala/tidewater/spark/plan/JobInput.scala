@@ -5,23 +5,26 @@ import scala.collection.mutable
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
-import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan}
+import org.apache.spark.sql.catalyst.plans.physical.ClusteredDistribution
+import org.apache.spark.sql.execution.{CoalesceExec, FilterExec, ProjectExec, SparkPlan}
 import org.apache.spark.sql.execution.datasources.LogicalRelation
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 
 import tidewater.spark.Unsupported
 import tidewater.spark.scan.{FileList, TableScan}
 
 /**
- * The rows below an aggregation: projections and filters over one table.
+ * The rows below an aggregation: projections, filters and repartitioning over one table.
  *
  * Spark plans them as it would for itself, and its physical plan is what is translated. So Spark, Delta and Iceberg
  * choose the files, and a filter that they apply in full, such as one on partition columns, may be any expression.
  */
 final class JobInput(plan: LogicalPlan, session: SparkSession) {
   private val physical: SparkPlan = {
+    JobInput.checkShape(plan)
     val state = session.sessionState
-    state.planner.plan(ReturnAnswer(state.optimizer.execute(JobInput.simplify(plan)))).next()
+    state.planner.plan(ReturnAnswer(state.optimizer.execute(plan))).next()
   }
   private val scan = TableScan(physical.collectLeaves().head)
   private val conditions = mutable.Buffer.empty[String]
@@ -33,6 +36,13 @@ final class JobInput(plan: LogicalPlan, session: SparkSession) {
 
   /** The files, with the columns that the translated expressions have used so far. */
   def fileList: FileList = scan.fileList
+
+  /** Whether Spark would aggregate by these keys with no shuffle, so that the result keeps the input's partitions. */
+  def isPartitionedBy(keys: Seq[Expression]): Boolean = {
+    val columns = AttributeMap(plan.output.zip(physical.output))
+    val physicalKeys = keys.map(_.transformUp { case column: Attribute => columns(column) })
+    keys.nonEmpty && physical.outputPartitioning.satisfies(ClusteredDistribution(physicalKeys))
+  }
 
   private def translate(node: SparkPlan): ExpressionTranslator = node match {
     case ProjectExec(columns, child) =>
@@ -46,6 +56,8 @@ final class JobInput(plan: LogicalPlan, session: SparkSession) {
       val below = translate(child)
       conditions += below.sql(condition)
       below
+    // No allowed expression or function can observe a repartitioning.
+    case _: ShuffleExchangeExec | _: CoalesceExec => translate(node.children.head)
     case _ if node.children.isEmpty => new ExpressionTranslator(scan.column)
     case _ => throw Unsupported(s"its input has the operator ${node.nodeName}")
   }
@@ -71,13 +83,11 @@ private object JobInput {
     case _ => false
   }
 
-  /** Checks the plan's shape, and drops any repartitioning, which no allowed expression or function can observe. */
-  def simplify(plan: LogicalPlan): LogicalPlan = {
+  def checkShape(plan: LogicalPlan): Unit = {
     Unsupported.when(plan.expressions.exists(SubqueryExpression.hasSubquery), "its input has a subquery")
     plan match {
-      case _: Project | _: Filter => plan.mapChildren(simplify)
-      case _: RepartitionOperation | _: RebalancePartitions => simplify(plan.children.head)
-      case _: LogicalRelation | _: DataSourceV2Relation => plan
+      case _: Project | _: Filter | _: RepartitionOperation | _: RebalancePartitions => checkShape(plan.children.head)
+      case _: LogicalRelation | _: DataSourceV2Relation =>
       case _: PushedAggregate => throw Unsupported("its input is another aggregation")
       case _ => throw Unsupported(s"its input is a ${plan.nodeName}, and not a scan of files")
     }

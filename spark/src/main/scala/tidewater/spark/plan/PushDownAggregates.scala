@@ -110,6 +110,7 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
     val keys = aggregate.groupingExpressions
     val (expand, keyFilters) = findExpand(aggregate.child).unzip
     val input = new JobInput(expand.fold(aggregate.child)(_.child), session)
+    Unsupported.when(expand.isEmpty && input.isPartitionedBy(keys), "its result keeps the partitions of its input")
     val select = new SelectList
     val sets = GroupByClause(keys, expand, input.translator, select)
     val arguments = expand.fold(input.translator) { expand =>
