@@ -3,7 +3,7 @@
 import pyspark
 import pytest
 
-from harness import check, plan_of
+from harness import check, configured, plan_of
 
 pytestmark = pytest.mark.skipif(not pyspark.__version__.startswith("4.1"), reason="needs Spark 4.1")
 
@@ -88,3 +88,13 @@ def test_iceberg_columns_whose_names_are_escaped_in_the_files_stay_in_spark(spar
     spark.sql("ALTER TABLE ice.names DROP COLUMN `a b`")
     spark.sql("ALTER TABLE ice.names ADD COLUMN a_x20b BIGINT")
     check(spark, "SELECT sum(a_x20b) FROM ice.names", declined="another column under the name")
+
+
+def test_the_fallback_reads_the_iceberg_snapshot_that_was_planned(spark):
+    spark.sql("CREATE TABLE ice.growing USING iceberg AS SELECT id FROM range(10)")
+    unreachable = {"spark.tidewater.cluster": "127.0.0.1:1", "spark.tidewater.timeout": "1s"}
+    with configured(spark, unreachable | {"spark.tidewater.fallback": "true"}):
+        total = spark.sql("SELECT sum(id) FROM ice.growing")
+        assert "TidewaterAggregate" in plan_of(total)
+        spark.sql("INSERT INTO ice.growing VALUES (1000)")
+        assert total.collect()[0][0] == 45

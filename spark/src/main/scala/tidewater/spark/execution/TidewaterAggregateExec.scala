@@ -9,7 +9,7 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
-import org.apache.spark.sql.execution.{LeafExecNode, SQLExecution}
+import org.apache.spark.sql.execution.{LeafExecNode, QueryExecution, SQLExecution}
 import org.apache.spark.sql.execution.metric.{SQLMetric, SQLMetrics}
 
 import tidewater.spark.{Settings, TidewaterException, Unsupported}
@@ -51,8 +51,11 @@ final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: 
         throw new TidewaterException(s"Tidewater could not be started: ${error.getMessage}", error)
     }
 
+  /** The plan is part of a query that has chosen its tables' versions, so it is neither refreshed nor sought in the cache. */
   private def toRdd(plan: LogicalPlan): RDD[InternalRow] = {
-    val execution = session.sessionState.executePlan(plan)
+    val execution = new QueryExecution(session, plan, refreshPhaseEnabled = false) {
+      override def withCachedData: LogicalPlan = normalized
+    }
     PushDownAggregates.suspended(execution.executedPlan)
     execution.toRdd
   }
