@@ -90,3 +90,10 @@ def test_rows_are_in_the_partitions_in_which_spark_has_them(spark, table, aggreg
     with configured(spark, {"spark.sql.adaptive.coalescePartitions.enabled": "false"}):
         assert placed() == without_plugin(spark, placed)
     assert ("TidewaterAggregate" in plan_of(AGGREGATIONS[aggregation](table))) == (aggregation == "by another column")
+
+
+def test_an_aggregated_frame_lists_its_input_files(spark, table):
+    def listed():
+        return sorted(table.where("p = 1").distinct().inputFiles())
+
+    assert listed() == without_plugin(spark, listed) != []

@@ -37,6 +37,8 @@ final class JobInput(plan: LogicalPlan, session: SparkSession) {
   /** The files, with the columns that the translated expressions have used so far. */
   def fileList: FileList = scan.fileList
 
+  def inputFiles: Array[String] = scan.inputFiles
+
   /** Whether Spark would aggregate by these keys with no shuffle, so that the result keeps the input's partitions. */
   def isPartitionedBy(keys: Seq[Expression]): Boolean = {
     val columns = AttributeMap(plan.output.zip(physical.output))

@@ -3,6 +3,7 @@ package tidewater.spark.plan
 import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
 import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap}
 import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.execution.FileRelation
 
 import tidewater.spark.scan.FileList
 
@@ -11,6 +12,7 @@ import tidewater.spark.scan.FileList
  *
  * @param sql           the query, over a table `t`
  * @param files         that table
+ * @param inputFiles    lists what `Dataset.inputFiles` gives for the aggregation's input
  * @param resultColumns the columns of the query's result
  * @param finish        computes the aggregation's output from a plan that has those columns
  * @param original      the same aggregation as Spark runs it
@@ -18,6 +20,7 @@ import tidewater.spark.scan.FileList
 final class AggregationJob(
     val sql: String,
     val files: FileList,
+    val inputFiles: () => Array[String],
     val resultColumns: Seq[Attribute],
     val finish: LogicalPlan => LogicalPlan,
     val original: Aggregate) {
@@ -36,7 +39,10 @@ final class AggregationJob(
 /** The logical operator for a job. It is a leaf, so that no later rule changes what was translated. */
 final case class PushedAggregate(output: Seq[Attribute], job: AggregationJob)
     extends LeafNode
-    with MultiInstanceRelation {
+    with MultiInstanceRelation
+    with FileRelation {
+
+  override def inputFiles: Array[String] = job.inputFiles()
 
   override def newInstance(): LogicalPlan = copy(output = output.map(_.newInstance()))
 

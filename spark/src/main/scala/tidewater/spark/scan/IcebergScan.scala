@@ -66,6 +66,9 @@ private final class IcebergScan(scan: BatchScanExec) extends TableScan {
     }
     FileList(stored.toSeq, Nil, files)
   }
+
+  /** Spark lists no files for an Iceberg table. */
+  override def inputFiles: Array[String] = Array.empty
 }
 
 private object IcebergScan {

@@ -44,6 +44,8 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
     FileList(stored.toSeq, partitioned.values.toSeq, files)
   }
 
+  override def inputFiles: Array[String] = relation.inputFiles
+
   private def partitionValue(values: InternalRow, index: Int): String = {
     val dataType = relation.partitionSchema(index).dataType
     (values.get(index, dataType), dataType) match {

@@ -15,6 +15,9 @@ trait TableScan {
   def column(attribute: Attribute): String
 
   def fileList: FileList
+
+  /** What `Dataset.inputFiles` lists for this scan. */
+  def inputFiles: Array[String]
 }
 
 object TableScan {
