@@ -69,6 +69,7 @@ final class ExpressionTranslator(column: Attribute => String) extends PredicateH
     case e @ EndsWith(OfString(), _) => call("ends_with", e)
     case Contains(text @ OfString(), part) => s"(strpos(${sql(text)}, ${sql(part)}) > 0)"
     case e @ Like(_, StringLiteral(pattern), '\\') if !pattern.contains('\\') => infix("LIKE", e.children)
+    case Concat(Seq(text @ OfString())) => sql(text)
     case e @ Concat(OfString() +: _) => infix("||", e.children)
     case StringTrim(text, None) => s"TRIM(BOTH ' ' FROM ${sql(text)})"
   }

@@ -29,6 +29,10 @@ final class GroupByClause private (keys: Seq[Seq[Expression]], input: Expression
   private val hasRepeats = copyNumbers.max > 0
 
   Unsupported.when(setCount > 1 && columns.size >= java.lang.Long.SIZE, "its grouping sets have too many keys")
+  // Tidewater would take `a || b || c` and `(a || b) || c` for one key.
+  Unsupported.when(
+    setCount > 1 && columns.distinctBy(_.replaceAll("[()]", "")).size < columns.size,
+    "two keys of its grouping sets differ only in parentheses")
 
   /** The value of each key, computed from [[groups]]. */
   val values: Seq[Expression] = keys.map { key =>
