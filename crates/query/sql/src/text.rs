@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Decimal128Type};
+use arrow::datatypes::{DataType, Decimal128Type, Time64NanosecondType, TimestampNanosecondType};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
@@ -125,18 +125,30 @@ fn literal(value: &dyn Array) -> Result<String, Failure> {
             cast(&format!("DECIMAL({}, {scale})", digits.max(*scale as u32)))
         }
         Date32 => cast("DATE"),
+        Time64(_) if has_nanoseconds(value) => Err(unusable("has a fraction of a microsecond".into())),
         Time32(_) | Time64(_) => cast("TIME"),
+        Timestamp(_, None) if has_nanoseconds(value) => cast("TIMESTAMP(9)"),
+        Timestamp(_, Some(_)) if has_nanoseconds(value) => cast("TIMESTAMPTZ(9)"),
         Timestamp(_, None) => cast("TIMESTAMP"),
         Timestamp(_, Some(_)) => cast("TIMESTAMPTZ"),
         _ => Err(unusable("is not supported".into())),
     }
 }
 
+/// Whether a time has digits that SQL's default unit, the microsecond, would drop.
+fn has_nanoseconds(value: &dyn Array) -> bool {
+    let timestamp = value.as_primitive_opt::<TimestampNanosecondType>().map(|array| array.value(0));
+    let time = value.as_primitive_opt::<Time64NanosecondType>().map(|array| array.value(0));
+    timestamp.or(time).is_some_and(|nanoseconds| nanoseconds % 1000 != 0)
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{Decimal128Array, Int64Array, StringArray};
+    use arrow::array::{
+        Decimal128Array, Int64Array, StringArray, Time64NanosecondArray, TimestampNanosecondArray,
+    };
 
     use super::*;
 
@@ -158,6 +170,19 @@ mod tests {
         assert_eq!(decimal(-175, 38, 2).unwrap(), "CAST('-1.75' AS DECIMAL(3, 2))");
         assert_eq!(decimal(125, 38, 7).unwrap(), "CAST('0.0000125' AS DECIMAL(7, 7))");
         assert!(decimal(1234, 3, 0).is_err());
+    }
+
+    #[test]
+    fn nanoseconds_are_kept_or_refused() {
+        let at = |nanoseconds: i64| TimestampNanosecondArray::from(vec![nanoseconds]);
+        assert_eq!(literal(&at(1000)).unwrap(), "CAST('1970-01-01T00:00:00.000001' AS TIMESTAMP)");
+        assert_eq!(literal(&at(-1)).unwrap(), "CAST('1969-12-31T23:59:59.999999999' AS TIMESTAMP(9))");
+        assert_eq!(
+            literal(&at(1).with_timezone("+01:00")).unwrap(),
+            "CAST('1970-01-01T01:00:00.000000001+01:00' AS TIMESTAMPTZ(9))"
+        );
+        assert!(literal(&Time64NanosecondArray::from(vec![1000])).is_ok());
+        assert!(literal(&Time64NanosecondArray::from(vec![1001])).is_err());
     }
 
     #[test]
