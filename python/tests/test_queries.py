@@ -39,6 +39,15 @@ def test_types_and_nulls_survive(tmp_path):
         assert result.to_arrow().to_pylist() == table.to_pylist()
 
 
+@pytest.mark.parametrize("options", [{}, {"date_as_object": False}])
+def test_pandas_keeps_large_integers_beside_a_null(options):
+    ids = [2**60 + 1, 2**60 + 2]
+    query = f"SELECT id, 1::BIGINT AS one FROM (VALUES ({ids[0]}), ({ids[1]}), (NULL)) v(id) ORDER BY id"
+    frame = tw.sql(query).to_pandas(**options)
+    assert frame["id"].dropna().tolist() == ids
+    assert list(map(str, frame.dtypes)) == ["Int64", "int64"]
+
+
 def test_a_result_of_many_batches_keeps_its_order(cluster, numbers):
     result = tw.connect(cluster.folder).sql("SELECT DISTINCT n FROM numbers ORDER BY n", numbers)
     assert result.to_arrow()["n"].to_pylist() == list(range(300_000))

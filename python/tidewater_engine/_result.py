@@ -29,8 +29,18 @@ class Result:
         return self._table
 
     def to_pandas(self, **options: Any) -> pandas.DataFrame:
-        """The options go to `pyarrow.Table.to_pandas`."""
-        return self._table.to_pandas(**options)
+        """The options go to `pyarrow.Table.to_pandas`. An integer column that has a NULL gets a nullable integer type."""
+        exact = {
+            position: _to_nullable_integers(column)
+            for position, column in enumerate(self._table.columns)
+            if pa.types.is_integer(column.type) and column.null_count > 0
+        }
+        frame = self._table.to_pandas(**options)
+        for position, integers in exact.items():
+            # Unless an option says otherwise, pyarrow makes the column DOUBLE, which rounds integers above 2^53.
+            if frame.dtypes.iloc[position] == "float64":
+                frame.isetitem(position, integers)
+        return frame
 
     def to_polars(self) -> polars.DataFrame:
         import polars
@@ -47,6 +57,14 @@ class Result:
     def __repr__(self) -> str:
         columns = ", ".join(f"{field.name}: {field.type}" for field in self._table.schema)
         return self._plan or f"Result(rows={len(self):,}, columns=[{columns}])"
+
+
+def _to_nullable_integers(column: pa.ChunkedArray) -> Any:
+    import pandas
+
+    sign = "U" if pa.types.is_unsigned_integer(column.type) else ""
+    nullable = pandas.api.types.pandas_dtype(f"{sign}Int{column.type.bit_width}")
+    return column.to_pandas(types_mapper=lambda _: nullable).array
 
 
 def read_result(stdout: IO[bytes], report: dict[str, Any]) -> Result:
