@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import signal
 import socket
 import threading
 
@@ -92,6 +93,18 @@ def test_a_mistake_is_not_retryable(trips, query, options, error, text):
     with pytest.raises(error, match=text) as raised:
         tw.sql(query, trips, **options)
     assert not raised.value.retryable
+
+
+def test_a_failure_raises_even_if_the_exit_code_is_lost(trips):
+    previous = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    try:
+        assert tw.sql(FARES, trips).to_arrow().to_pydict() == EXPECTED
+        with pytest.raises(tw.DataError):
+            tw.sql("SELECT sum(CAST(city AS INT)) FROM trips", trips)
+        with pytest.raises(tw.InvalidQueryError, match="plenty"):
+            tw.sql(FARES, trips, memory="plenty")
+    finally:
+        signal.signal(signal.SIGCHLD, previous)
 
 
 def test_an_unreachable_cluster_is_retryable():

@@ -64,9 +64,14 @@ def from_event(kind: str | None, message: str) -> Error:
 
 
 def from_exit(code: int, stderr: str) -> Error:
-    """Explains an exit without an error event: the command refused its arguments, could not start, or was killed."""
-    if code == 2:
+    """Explains an exit without an error event: the command refused its arguments, could not start, or was killed.
+
+    The code 0 means that the real one is not known.
+    """
+    if code == 2 or (code == 0 and stderr.startswith("error: ")):
         return InvalidQueryError(stderr.removeprefix("error: ").split("\n\n")[0])
+    if code == 0:
+        return OutcomeUnknownError(f"the tidewater command ended without reporting its outcome\n{stderr}".strip())
     if code < 0:
         return OutcomeUnknownError(f"the tidewater command was ended by signal {-code}\n{stderr}".strip())
     return InternalError(f"the tidewater command exited with code {code}\n{stderr}".strip())

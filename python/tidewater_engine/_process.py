@@ -51,7 +51,8 @@ def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], 
             code = _supervise(command, [script.fileno(), report.fileno()], stdout, events)
         finally:
             display.clear()
-        if code != 0:
+        # The code is always 0 if SIGCHLD is ignored, or if something else in this process has reaped the child.
+        if code != 0 or not events.has_succeeded:
             raise events.error or _errors.from_exit(code, "".join(events.other_lines).strip())
         return read_result(stdout, json.load(report))
 
@@ -70,7 +71,8 @@ def _supervise(command: list[str], inherited: list[int], stdout: IO[bytes], even
             child.send_signal(signal.SIGINT)
             events.on_progress = lambda _: None
             events.follow(child.stderr)
-            if child.wait() == 0:
+            child.wait()
+            if events.has_succeeded:
                 _log.warning("The query succeeded before it could be cancelled.")
             elif events.error and not isinstance(events.error, _errors.CancelledError):
                 _log.warning("%s", events.error)
@@ -82,6 +84,7 @@ class _Events:
     display: Display
     on_progress: Callable[[Progress], object]
     error: _errors.Error | None = None
+    has_succeeded: bool = False
     other_lines: list[str] = dataclasses.field(default_factory=list)
 
     def follow(self, stderr: IO[bytes]) -> None:
@@ -96,6 +99,8 @@ class _Events:
                 self.on_progress(Progress(**{field.name: event[field.name] for field in dataclasses.fields(Progress)}))
             elif kind == "error":
                 self.error = _errors.from_event(event["kind"], event["message"])
+            elif kind == "succeeded":
+                self.has_succeeded = True
             elif kind == "message":
                 self.display.clear()
                 _log.log(logging.WARNING if event["message"].startswith("warning:") else logging.INFO, event["message"])

@@ -38,7 +38,11 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
     let time_zone = args.planning.time_zone.take();
     let mut last = QueryRun { args: &args, name, monitor, save, time_zone, temporary: None, is_retry: false };
     let outcome = last.run_script(&interrupts).await;
-    last.monitor.finish(outcome)
+    last.monitor.finish(outcome)?;
+    if args.events {
+        events::Event::Succeeded.emit();
+    }
+    Ok(())
 }
 
 /// Runs one statement.

@@ -29,6 +29,8 @@ pub enum Event<'a> {
         kind: Option<FailureKind>,
         message: &'a str,
     },
+    /// The command has done and delivered everything. This is for a parent that cannot learn its exit code.
+    Succeeded,
 }
 
 pub fn enable() {
