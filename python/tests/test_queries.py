@@ -4,6 +4,8 @@ import datetime
 import decimal
 import signal
 import socket
+import subprocess
+import sys
 import threading
 
 import pyarrow as pa
@@ -105,6 +107,12 @@ def test_a_failure_raises_even_if_the_exit_code_is_lost(trips):
             tw.sql(FARES, trips, memory="plenty")
     finally:
         signal.signal(signal.SIGCHLD, previous)
+
+
+@pytest.mark.parametrize("closed", [1, 3])
+def test_a_query_ends_in_a_process_whose_standard_streams_are_closed(closed):
+    program = f"import os, tidewater_engine as tw; os.closerange(0, {closed}); assert len(tw.sql('SELECT 1', progress=False)) == 1"
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
 
 
 def test_an_unreachable_cluster_is_retryable():

@@ -6,6 +6,7 @@ The engine is not linked into Python, because it plans and runs tasks by startin
 from __future__ import annotations
 
 import dataclasses
+import fcntl
 import functools
 import importlib.metadata
 import json
@@ -24,6 +25,7 @@ from ._progress import Display, Progress, detect_display
 from ._result import Result, read_result
 
 _log = logging.getLogger("tidewater_engine")
+_STANDARD_STREAMS = 3
 
 
 @functools.cache
@@ -41,8 +43,7 @@ def find_binary() -> str:
 def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], object]) -> Result:
     display = detect_display() if progress is True else Display()
     events = _Events(display, progress if callable(progress) else display.show)
-    # These files have no names, so nothing is left of them even if this process is killed.
-    with TemporaryFile() as script, TemporaryFile() as report, TemporaryFile() as stdout:
+    with _temporary_file() as script, _temporary_file() as report, _temporary_file() as stdout:
         script.write(query.encode())
         script.flush()
         files = [f"--file=/dev/fd/{script.fileno()}", f"--report=/dev/fd/{report.fileno()}"]
@@ -55,6 +56,15 @@ def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], 
         if code != 0 or not events.has_succeeded:
             raise events.error or _errors.from_exit(code, "".join(events.other_lines).strip())
         return read_result(stdout, json.load(report))
+
+
+def _temporary_file() -> IO[bytes]:
+    """Opens a file that has no name, so that nothing is left of it even if this process is killed.
+
+    Its descriptor is never that of a closed standard stream, because in the child those numbers are taken.
+    """
+    with TemporaryFile() as file:
+        return open(fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, _STANDARD_STREAMS), "r+b")
 
 
 def _supervise(command: list[str], inherited: list[int], stdout: IO[bytes], events: _Events) -> int:
