@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import os
 import signal
 import socket
 import subprocess
@@ -54,6 +55,14 @@ def test_pandas_keeps_large_integers_beside_a_null(options):
 def test_a_result_of_many_batches_keeps_its_order(cluster, numbers):
     result = tw.connect(cluster.folder).sql("SELECT DISTINCT n FROM numbers ORDER BY n", numbers)
     assert result.to_arrow()["n"].to_pylist() == list(range(300_000))
+
+
+def test_results_that_are_kept_hold_no_descriptors(cluster, numbers):
+    connection = tw.connect(cluster.folder)
+    before = len(os.listdir("/proc/self/fd"))
+    kept = [connection.sql(query, numbers).to_arrow() for query in ["SELECT 7 AS n", "SELECT DISTINCT n FROM numbers"]]
+    assert len(os.listdir("/proc/self/fd")) <= before
+    assert [max(table["n"].to_pylist()) for table in kept] == [7, 299_999]
 
 
 def test_an_empty_result_has_its_columns(cluster, trips):

@@ -1,9 +1,9 @@
-"""A statement's result, as Arrow data in a memory-mapped temporary file."""
+"""A statement's result, as Arrow data. A large one stays in a memory-mapped temporary file."""
 
 from __future__ import annotations
 
-import mmap
 import os
+import re
 from typing import IO, TYPE_CHECKING, Any
 
 import pyarrow as pa
@@ -13,7 +13,9 @@ if TYPE_CHECKING:
     import polars
 
 # An Arrow IPC stream starts with this byte, and UTF-8 text never contains it.
-_STREAM_START = b"\xff"
+_STREAM_START = re.compile(b"\xff")
+# Smaller results are read into memory, because a process may have only so many mappings.
+_MIN_MAPPED_BYTES = 64 << 10
 
 
 class Result:
@@ -70,15 +72,21 @@ def _to_nullable_integers(column: pa.ChunkedArray) -> Any:
 def read_result(stdout: IO[bytes], report: dict[str, Any]) -> Result:
     """Returns the last of a script's results. Each is an Arrow stream, or the text of an EXPLAIN."""
     result = Result(pa.table({}), report)
-    if os.fstat(stdout.fileno()).st_size == 0:
-        return result
-    data = mmap.mmap(stdout.fileno(), 0, access=mmap.ACCESS_READ)
-    reader = pa.BufferReader(pa.py_buffer(data))
+    data = _load(stdout)
+    reader = pa.BufferReader(data)
     while (start := reader.tell()) < len(data):
-        stream = data.find(_STREAM_START, start)
+        found = _STREAM_START.search(memoryview(data), start)
+        stream = found.start() if found else len(data)
         if stream == start:
             result = Result(pa.ipc.open_stream(reader).read_all(), report)
         else:
-            plan = reader.read((stream if stream >= 0 else len(data)) - start).decode().rstrip()
+            plan = reader.read(stream - start).decode().rstrip()
             result = Result(pa.table({"plan": [plan]}), report, plan)
     return result
+
+
+def _load(file: IO[bytes]) -> pa.Buffer:
+    """Returns a file's contents in a buffer that holds no descriptor."""
+    is_small = os.fstat(file.fileno()).st_size < _MIN_MAPPED_BYTES
+    with (pa.OSFile if is_small else pa.memory_map)(f"/dev/fd/{file.fileno()}") as source:
+        return source.read_buffer()
