@@ -160,6 +160,16 @@ def test_files_are_read_by_sparks_schema_and_partition_values(spark, tmp_path):
     check(spark, lambda: rescaled.groupBy("p").count(), declined="the scale of its column")
 
 
+@pytest.mark.parametrize("schema", ["ts timestamp_ntz", "ntz timestamp", "price int", "unsigned double"])
+def test_a_file_that_contradicts_the_schema_is_read_as_spark_reads_it(spark, tmp_path, schema):
+    values = "TIMESTAMP'0001-01-01' AS ts, TIMESTAMP_NTZ'0001-01-01' AS ntz, CAST(1 AS DECIMAL(9, 2)) AS price"
+    with configured(spark, {f"spark.sql.parquet.{kind}RebaseModeInWrite": "LEGACY" for kind in ["datetime", "int96"]}):
+        spark.sql(f"SELECT {values}").write.parquet(str(tmp_path), "overwrite")
+    pq.write_table(pa.table({"unsigned": pa.array([4_000_000_000], pa.uint32())}), tmp_path / "unsigned.parquet")
+    with configured(spark, {"spark.tidewater.fallback": "true"}):
+        check(spark, lambda: spark.read.schema(schema).parquet(str(tmp_path)).distinct())
+
+
 def test_what_tidewater_cannot_read_falls_back(spark, tmp_path):
     pq.write_table(pa.table({"s": [b"\xff", b"\xfe", b"a"]}), tmp_path / "invalid-utf-8.parquet")
     table = spark.read.schema("s string").parquet(str(tmp_path))

@@ -41,6 +41,7 @@ final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: 
 
   private def run(): RDD[InternalRow] =
     try {
+      job.scan.findTypeConflict().foreach(conflict => throw Unsupported(conflict))
       JobFolder.using(sparkContext, Settings(session).stagingDir) { folder =>
         val (result, report) = new JobRunner(session, job, folder).run()
         post(ReportedMetrics.map(metric => metric.key -> metric.read(report)))

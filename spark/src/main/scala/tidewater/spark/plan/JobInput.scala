@@ -26,7 +26,7 @@ final class JobInput(plan: LogicalPlan, session: SparkSession) {
     val state = session.sessionState
     state.planner.plan(ReturnAnswer(state.optimizer.execute(plan))).next()
   }
-  private val scan = TableScan(physical.collectLeaves().head)
+  val scan: TableScan = TableScan(physical.collectLeaves().head)
   private val conditions = mutable.Buffer.empty[String]
 
   /** Translates expressions over the output of `plan`. */
@@ -36,8 +36,6 @@ final class JobInput(plan: LogicalPlan, session: SparkSession) {
 
   /** The files, with the columns that the translated expressions have used so far. */
   def fileList: FileList = scan.fileList
-
-  def inputFiles: Array[String] = scan.inputFiles
 
   /** Whether Spark would aggregate by these keys with no shuffle, so that the result keeps the input's partitions. */
   def isPartitionedBy(keys: Seq[Expression]): Boolean = {

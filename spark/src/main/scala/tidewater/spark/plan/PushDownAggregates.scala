@@ -125,7 +125,7 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
     new AggregationJob(
       s"SELECT ${select.sql} FROM t${input.whereClause}${sets.sql}",
       input.fileList,
-      () => input.inputFiles,
+      input.scan,
       select.attributes,
       result => Project(outputs, filters.foldLeft(sets.groups(result))((rows, condition) => Filter(condition, rows))),
       aggregate)

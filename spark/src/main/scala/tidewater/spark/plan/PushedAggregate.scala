@@ -5,14 +5,14 @@ import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.execution.FileRelation
 
-import tidewater.spark.scan.FileList
+import tidewater.spark.scan.{FileList, TableScan}
 
 /**
  * An aggregation as Tidewater runs it.
  *
  * @param sql           the query, over a table `t`
  * @param files         that table
- * @param inputFiles    lists what `Dataset.inputFiles` gives for the aggregation's input
+ * @param scan          the scan that listed its files
  * @param resultColumns the columns of the query's result
  * @param finish        computes the aggregation's output from a plan that has those columns
  * @param original      the same aggregation as Spark runs it
@@ -20,7 +20,7 @@ import tidewater.spark.scan.FileList
 final class AggregationJob(
     val sql: String,
     val files: FileList,
-    val inputFiles: () => Array[String],
+    val scan: TableScan,
     val resultColumns: Seq[Attribute],
     val finish: LogicalPlan => LogicalPlan,
     val original: Aggregate) {
@@ -42,7 +42,7 @@ final case class PushedAggregate(output: Seq[Attribute], job: AggregationJob)
     with MultiInstanceRelation
     with FileRelation {
 
-  override def inputFiles: Array[String] = job.inputFiles()
+  override def inputFiles: Array[String] = job.scan.inputFiles
 
   override def newInstance(): LogicalPlan = copy(output = output.map(_.newInstance()))
 

@@ -69,6 +69,9 @@ private final class IcebergScan(scan: BatchScanExec) extends TableScan {
 
   /** Spark lists no files for an Iceberg table. */
   override def inputFiles: Array[String] = Array.empty
+
+  /** Iceberg allows only widenings, which both engines make alike. */
+  override def findTypeConflict(): Option[String] = None
 }
 
 private object IcebergScan {

@@ -14,9 +14,10 @@ import tidewater.spark.{SqlValues, Unsupported}
 /** A scan of Parquet files, which a folder, a catalog or a Delta table's log has listed. */
 private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
   private val relation = scan.relation
-  private val stored = mutable.LinkedHashSet.empty[Column]
+  private val stored = mutable.LinkedHashMap.empty[Column, StructField]
   /** The columns by their index in the partition schema. */
   private val partitioned = mutable.LinkedHashMap.empty[Int, Column]
+  private lazy val listing = relation.location.listFiles(scan.partitionFilters, scan.dataFilters)
 
   checkFormat()
 
@@ -25,7 +26,7 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
       case -1 =>
         checkStored(attribute)
         val column = TableScan.storedColumn(attribute)
-        stored += column
+        stored(column) = StructField(attribute.name, attribute.dataType)
         column
       // Under its own name, Tidewater would prefer a column that the files also have. Spark prefers the partition's.
       case index => partitioned.getOrElseUpdate(index, Column(s"__p$index", SqlValues.typeName(attribute.dataType)))
@@ -34,17 +35,24 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
   }
 
   override def fileList: FileList = {
-    val files = relation.location.listFiles(scan.partitionFilters, scan.dataFilters).flatMap { partition =>
+    val files = listing.flatMap { partition =>
       val values = partitioned.keys.toSeq.map(partitionValue(partition.values, _))
       partition.files.map { file =>
         Unsupported.when(file.metadata.keys.exists(_.startsWith("row_index_filter")), ParquetScan.HasDeletions)
         DataFile(FileList.location(file.getPath), file.getLen, values)
       }
     }
-    FileList(stored.toSeq, partitioned.values.toSeq, files)
+    FileList(stored.keys.toSeq, partitioned.values.toSeq, files)
   }
 
   override def inputFiles: Array[String] = relation.inputFiles
+
+  override def findTypeConflict(): Option[String] = {
+    val session = relation.sparkSession
+    val hadoop = session.sessionState.newHadoopConfWithOptions(relation.options)
+    val files = listing.flatMap(_.files).map(_.getPath.toUri)
+    if (stored.isEmpty) None else FileTypes.findConflict(session.sparkContext, hadoop, files, stored.values.toSeq)
+  }
 
   private def partitionValue(values: InternalRow, index: Int): String = {
     val dataType = relation.partitionSchema(index).dataType

@@ -18,6 +18,9 @@ trait TableScan {
 
   /** What `Dataset.inputFiles` lists for this scan. */
   def inputFiles: Array[String]
+
+  /** Describes a file of [[fileList]] whose types Tidewater might read otherwise than Spark. This may run a Spark job. */
+  def findTypeConflict(): Option[String]
 }
 
 object TableScan {

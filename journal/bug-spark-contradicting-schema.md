@@ -1,0 +1,18 @@
+# The plug-in's values differed from Spark's where a given schema contradicted a file
+
+Bug 92 of the audit of `bdc434ae`.
+
+**How it showed.** Spark reads the DECIMAL 1.00 as the INT 100, and a large unsigned INT as a negative DOUBLE. It converts old timestamps
+from its legacy calendar by the schema's type. The plug-in gave other values for each.
+
+**Cause.** Tidewater converts any value that it can convert exactly, and knows the calendar by the file's type.
+
+**Fix.** Before the job, Spark's tasks read each file's footer, and the aggregation falls back unless every column has its own type or a
+listed widening. A strict mode in the workers would save that pass, but needs a new field in the plan, which a cluster of 0.2.0 could not
+honour.
+
+**Test.** `test_a_file_that_contradicts_the_schema_is_read_as_spark_reads_it` in `spark/tests/test_answers.py`.
+
+**Cost.** A job on Parquet or Delta is preceded by a Spark job that reads every footer. For 100 local files that was lost in the noise of a
+query of about a second. It grows with the number of files for each of Spark's cores, and was not measured for many files or in S3. A file
+that Spark refuses, such as a BIGINT that the schema calls INT, now fails with the plug-in too.

@@ -1,0 +1,73 @@
+package tidewater.spark.scan
+
+import java.net.URI
+
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+import scala.util.control.NonFatal
+
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.Path
+import org.apache.parquet.HadoopReadOptions
+import org.apache.parquet.format.converter.ParquetMetadataConverter.SKIP_ROW_GROUPS
+import org.apache.parquet.hadoop.ParquetFileReader
+import org.apache.parquet.hadoop.metadata.FileMetaData
+import org.apache.parquet.hadoop.util.HadoopInputFile
+import org.apache.parquet.schema.{MessageType, Type}
+import org.apache.spark.SparkContext
+import org.apache.spark.sql.execution.datasources.DataSourceUtils
+import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter
+import org.apache.spark.sql.internal.LegacyBehaviorPolicy.CORRECTED
+import org.apache.spark.sql.types._
+import org.apache.spark.util.SerializableConfiguration
+
+/**
+ * The allow-list of types that a Parquet file may have for a column.
+ *
+ * If a file contradicts its table, Tidewater converts the values, but Spark may reinterpret their bits. It reads the
+ * DECIMAL 1.00 as the INT 100, for example. Only a file's footer can tell.
+ */
+private object FileTypes {
+
+  /** Reads the footers in a Spark job, and describes a file that the engines might read differently, if there is one. */
+  def findConflict(context: SparkContext, hadoop: Configuration, files: Seq[URI], columns: Seq[StructField]): Option[String] = {
+    val settings = new SerializableConfiguration(hadoop)
+    val tasks = context.parallelize(files, files.size.min(context.defaultParallelism))
+    tasks.mapPartitions(_.flatMap(conflictIn(_, settings.value, columns)).take(1)).collect().headOption
+  }
+
+  private def conflictIn(file: URI, hadoop: Configuration, columns: Seq[StructField]): Option[String] =
+    try {
+      val options = HadoopReadOptions.builder(hadoop).withMetadataFilter(SKIP_ROW_GROUPS).build()
+      val reader = ParquetFileReader.open(HadoopInputFile.fromPath(new Path(file), hadoop), options)
+      val footer = Using.resource(reader)(_.getFileMetaData)
+      val conflict = columns.find { column =>
+        val fields = footer.getSchema.getFields.asScala.filter(_.getName.equalsIgnoreCase(column.name))
+        fields.size > 1 || !fields.forall(isReadAlike(_, column.dataType, footer))
+      }
+      conflict.map(column => s"in $file, the column ${column.name} is not one column of type ${column.dataType.sql}")
+    } catch {
+      // Spark's own scan decides whether to skip such a file or to fail.
+      case NonFatal(error) => Some(s"the footer of $file could not be read: $error")
+    }
+
+  private def isReadAlike(field: Type, wanted: DataType, footer: FileMetaData): Boolean = {
+    val stored = new ParquetToSparkSchemaConverter().convert(new MessageType("file", field)).head.dataType
+    (stored, wanted) match {
+      case _ if stored == wanted => true
+      case (ByteType | ShortType | IntegerType, ByteType | ShortType | IntegerType | LongType | DoubleType) => true
+      case (FloatType, DoubleType) | (BinaryType, StringType) | (StringType, BinaryType) => true
+      case (from: DecimalType, to: DecimalType) => to.scale >= from.scale && to.precision - to.scale >= from.precision - from.scale
+      // Spark decides by the table's type whether to convert from its legacy calendar, and Tidewater by the file's.
+      case (TimestampType, TimestampNTZType) | (TimestampNTZType, TimestampType) | (DateType, TimestampNTZType) =>
+        !hasLegacyCalendar(footer)
+      case _ => false
+    }
+  }
+
+  private def hasLegacyCalendar(footer: FileMetaData): Boolean = {
+    val lookUp = (key: String) => footer.getKeyValueMetaData.get(key)
+    DataSourceUtils.datetimeRebaseSpec(lookUp, CORRECTED.toString).mode != CORRECTED ||
+    DataSourceUtils.int96RebaseSpec(lookUp, CORRECTED.toString).mode != CORRECTED
+  }
+}
