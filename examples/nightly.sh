@@ -75,6 +75,9 @@ marker=_$(request_id "$try")
 if $is_new; then
     # These would be left from a try of the same number that the cluster has forgotten.
     rm -rf "$staged" "${totals:?}/$marker"
+    for folder in "$totals_root" "$totals"; do
+        [[ ! -e $folder ]] || sync "$folder"
+    done
 fi
 if [[ -e $totals/$marker || -e $staged ]]; then
     # An export appears whole or not at all, so one that is there is done.
@@ -84,10 +87,13 @@ else
 fi
 if [[ -e $staged ]]; then
     touch "$staged/$marker"
+    sync "$staged/$marker" "$staged"
     if [[ -e $totals ]]; then
         rm -rf "$replaced"
         mv "$totals" "$replaced"
     fi
     mv "$staged" "$totals"
 fi
+# The renames must survive a power cut, even if they are those of an earlier run that was killed here.
+sync "$totals_root"
 rm -rf "$replaced"
