@@ -2,6 +2,7 @@
 
 sample_lake.py create LAKE         three days of scans as a Delta table, and a list of depots
 sample_lake.py late LAKE DAY       add late scans to one day, and delete those of a faulty scanner
+sample_lake.py withdraw LAKE DAY   delete all of one day's scans
 sample_lake.py check LAKE          print the days whose totals are missing or wrong, and exit with 1 if there are any
 """
 
@@ -45,12 +46,17 @@ def late(lake, day):
     DeltaTable(lake / "scans").delete(f"day = '{day}' AND depot = 'DEP-7'")
 
 
+def withdraw(lake, day):
+    DeltaTable(lake / "scans").delete(f"day = '{day}'")
+
+
 def check(lake):
     db = duckdb.connect()
     for name in ["scans", "totals"]:
         db.register(name, DeltaTable(lake / name).to_pyarrow_table())
     db.read_csv(str(lake / "depots.csv")).create_view("depots")
-    expected = Path(__file__).with_name("totals.sql").read_text().format(first_day=DAYS[0], last_day=DAYS[-1])
+    days = ", ".join(f"(DATE '{day}')" for day in DAYS)
+    expected = Path(__file__).with_name("totals.sql").read_text().format(first_day=DAYS[0], last_day=DAYS[-1], days=days)
     actual = f"SELECT {', '.join(db.sql(expected).columns)} FROM totals"
     differences = f"(({expected}) EXCEPT ALL {actual}) UNION ALL ({actual} EXCEPT ALL ({expected}))"
     wrong = [str(day) for (day,) in db.sql(f"SELECT DISTINCT day FROM ({differences}) ORDER BY day").fetchall()]
@@ -59,7 +65,7 @@ def check(lake):
 
 
 if __name__ == "__main__":
-    commands = {"create": create, "late": late, "check": check}
+    commands = {"create": create, "late": late, "withdraw": withdraw, "check": check}
     if len(sys.argv) < 3 or sys.argv[1] not in commands:
         sys.exit(__doc__)
     sys.exit(commands[sys.argv[1]](Path(sys.argv[2]), *sys.argv[3:]))

@@ -53,5 +53,9 @@ fn the_pipeline_gives_duckdbs_totals_and_reruns_one_day_after_late_data() {
         "csv",
     ]);
     assert_eq!(days.succeeded().stdout, "days\n3\n");
+
+    sample("withdraw", &["2027-01-02"]).succeeded();
+    input_rows_of_run("2027-01-02", "2027-01-02");
+    sample("check", &[]).succeeded();
     check_workers(&cluster);
 }
