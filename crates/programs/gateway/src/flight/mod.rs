@@ -46,6 +46,8 @@ use crate::Gateway;
 
 /// A prepared statement's handle may hold the longest SQL text twice.
 const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// Half of the largest message that a gRPC client accepts by default.
+const MAX_SLICE_BYTES: usize = 2 << 20;
 const PREPARE: &str = "CreatePreparedStatement";
 const CLOSE_PREPARED: &str = "ClosePreparedStatement";
 
@@ -203,6 +205,37 @@ fn flight_stream(
     schema: SchemaRef,
     batches: impl Stream<Item = Result<RecordBatch, Status>> + Send + 'static,
 ) -> Response<Replies<FlightData>> {
-    let data = FlightDataEncoderBuilder::new().with_schema(schema).build(batches.map_err(FlightError::from));
+    let slices =
+        batches.map_ok(|batch| stream::iter(split_by_bytes(batch)).map(Ok::<_, Status>)).try_flatten();
+    let data = FlightDataEncoderBuilder::new().with_schema(schema).build(slices.map_err(FlightError::from));
     Response::new(data.map_err(Status::from).boxed())
+}
+
+/// Halves a batch until each slice fits a message or is one row. Arrow's encoder assumes rows of equal size.
+fn split_by_bytes(batch: RecordBatch) -> Vec<RecordBatch> {
+    let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+    let rows = batch.num_rows();
+    if rows <= 1 || sizes.flatten().sum::<usize>() <= MAX_SLICE_BYTES {
+        return vec![batch];
+    }
+    let halves = [batch.slice(0, rows / 2), batch.slice(rows / 2, rows - rows / 2)];
+    halves.into_iter().flat_map(split_by_bytes).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, StringArray};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn large_rows_that_come_together_are_sent_in_small_messages() {
+        let texts = (0..8000).map(|row| "x".repeat(if row < 30 { 900_000 } else { 0 }));
+        let column: ArrayRef = Arc::new(StringArray::from_iter_values(texts));
+        let batch = RecordBatch::try_from_iter([("text", column)]).unwrap();
+        let replies = flight_stream(batch.schema(), stream::iter([Ok(batch)])).into_inner();
+        let sizes: Vec<_> = replies.map_ok(|message| message.encoded_len()).try_collect().await.unwrap();
+        assert!(sizes.iter().sum::<usize>() > 27_000_000);
+        assert!(sizes.iter().all(|&size| size < 4 << 20), "{sizes:?}");
+    }
 }
