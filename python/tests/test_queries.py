@@ -2,7 +2,11 @@
 
 import datetime
 import decimal
+import os
+import signal
 import socket
+import subprocess
+import sys
 import threading
 
 import pyarrow as pa
@@ -39,9 +43,26 @@ def test_types_and_nulls_survive(tmp_path):
         assert result.to_arrow().to_pylist() == table.to_pylist()
 
 
+@pytest.mark.parametrize("options", [{}, {"date_as_object": False}])
+def test_pandas_keeps_large_integers_beside_a_null(options):
+    ids = [2**60 + 1, 2**60 + 2]
+    query = f"SELECT id, 1::BIGINT AS one FROM (VALUES ({ids[0]}), ({ids[1]}), (NULL)) v(id) ORDER BY id"
+    frame = tw.sql(query).to_pandas(**options)
+    assert frame["id"].dropna().tolist() == ids
+    assert list(map(str, frame.dtypes)) == ["Int64", "int64"]
+
+
 def test_a_result_of_many_batches_keeps_its_order(cluster, numbers):
     result = tw.connect(cluster.folder).sql("SELECT DISTINCT n FROM numbers ORDER BY n", numbers)
     assert result.to_arrow()["n"].to_pylist() == list(range(300_000))
+
+
+def test_results_that_are_kept_hold_no_descriptors(cluster, numbers):
+    connection = tw.connect(cluster.folder)
+    before = len(os.listdir("/proc/self/fd"))
+    kept = [connection.sql(query, numbers).to_arrow() for query in ["SELECT 7 AS n", "SELECT DISTINCT n FROM numbers"]]
+    assert len(os.listdir("/proc/self/fd")) <= before
+    assert [max(table["n"].to_pylist()) for table in kept] == [7, 299_999]
 
 
 def test_an_empty_result_has_its_columns(cluster, trips):
@@ -83,6 +104,24 @@ def test_a_mistake_is_not_retryable(trips, query, options, error, text):
     with pytest.raises(error, match=text) as raised:
         tw.sql(query, trips, **options)
     assert not raised.value.retryable
+
+
+def test_a_failure_raises_even_if_the_exit_code_is_lost(trips):
+    previous = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    try:
+        assert tw.sql(FARES, trips).to_arrow().to_pydict() == EXPECTED
+        with pytest.raises(tw.DataError):
+            tw.sql("SELECT sum(CAST(city AS INT)) FROM trips", trips)
+        with pytest.raises(tw.InvalidQueryError, match="plenty"):
+            tw.sql(FARES, trips, memory="plenty")
+    finally:
+        signal.signal(signal.SIGCHLD, previous)
+
+
+@pytest.mark.parametrize("closed", [1, 3])
+def test_a_query_ends_in_a_process_whose_standard_streams_are_closed(closed):
+    program = f"import os, tidewater_engine as tw; os.closerange(0, {closed}); assert len(tw.sql('SELECT 1', progress=False)) == 1"
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
 
 
 def test_an_unreachable_cluster_is_retryable():

@@ -6,6 +6,7 @@ The engine is not linked into Python, because it plans and runs tasks by startin
 from __future__ import annotations
 
 import dataclasses
+import fcntl
 import functools
 import importlib.metadata
 import json
@@ -24,6 +25,7 @@ from ._progress import Display, Progress, detect_display
 from ._result import Result, read_result
 
 _log = logging.getLogger("tidewater_engine")
+_STANDARD_STREAMS = 3
 
 
 @functools.cache
@@ -41,8 +43,7 @@ def find_binary() -> str:
 def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], object]) -> Result:
     display = detect_display() if progress is True else Display()
     events = _Events(display, progress if callable(progress) else display.show)
-    # These files have no names, so nothing is left of them even if this process is killed.
-    with TemporaryFile() as script, TemporaryFile() as report, TemporaryFile() as stdout:
+    with _temporary_file() as script, _temporary_file() as report, _temporary_file() as stdout:
         script.write(query.encode())
         script.flush()
         files = [f"--file=/dev/fd/{script.fileno()}", f"--report=/dev/fd/{report.fileno()}"]
@@ -51,9 +52,19 @@ def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], 
             code = _supervise(command, [script.fileno(), report.fileno()], stdout, events)
         finally:
             display.clear()
-        if code != 0:
+        # The code is always 0 if SIGCHLD is ignored, or if something else in this process has reaped the child.
+        if code != 0 or not events.has_succeeded:
             raise events.error or _errors.from_exit(code, "".join(events.other_lines).strip())
         return read_result(stdout, json.load(report))
+
+
+def _temporary_file() -> IO[bytes]:
+    """Opens a file that has no name, so that nothing is left of it even if this process is killed.
+
+    Its descriptor is never that of a closed standard stream, because in the child those numbers are taken.
+    """
+    with TemporaryFile() as file:
+        return open(fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, _STANDARD_STREAMS), "r+b")
 
 
 def _supervise(command: list[str], inherited: list[int], stdout: IO[bytes], events: _Events) -> int:
@@ -70,7 +81,8 @@ def _supervise(command: list[str], inherited: list[int], stdout: IO[bytes], even
             child.send_signal(signal.SIGINT)
             events.on_progress = lambda _: None
             events.follow(child.stderr)
-            if child.wait() == 0:
+            child.wait()
+            if events.has_succeeded:
                 _log.warning("The query succeeded before it could be cancelled.")
             elif events.error and not isinstance(events.error, _errors.CancelledError):
                 _log.warning("%s", events.error)
@@ -82,6 +94,7 @@ class _Events:
     display: Display
     on_progress: Callable[[Progress], object]
     error: _errors.Error | None = None
+    has_succeeded: bool = False
     other_lines: list[str] = dataclasses.field(default_factory=list)
 
     def follow(self, stderr: IO[bytes]) -> None:
@@ -96,6 +109,8 @@ class _Events:
                 self.on_progress(Progress(**{field.name: event[field.name] for field in dataclasses.fields(Progress)}))
             elif kind == "error":
                 self.error = _errors.from_event(event["kind"], event["message"])
+            elif kind == "succeeded":
+                self.has_succeeded = True
             elif kind == "message":
                 self.display.clear()
                 _log.log(logging.WARNING if event["message"].startswith("warning:") else logging.INFO, event["message"])

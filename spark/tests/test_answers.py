@@ -74,6 +74,7 @@ def test_every_allowed_expression_is_pushed_down_and_agrees_on_every_row(spark, 
         "SELECT 'all', count(*) FROM t WHERE n > 1000 GROUP BY 1",
         "SELECT s, grouping_id(), count(*) FROM t GROUP BY GROUPING SETS ((s), (), (s), (s))",
         "SELECT a, b, c, count(DISTINCT d, s) FROM (SELECT *, n a, n b, 'x' c FROM t) GROUP BY CUBE(a, b, c)",
+        "SELECT x, y, grouping_id(), count(*) FROM (SELECT s x, concat(s) y FROM t) GROUP BY CUBE(x, y)",
         "SELECT flag, avg(price), avg(charge), avg(rate), sum(price), avg(DISTINCT price), avg(n) FROM t GROUP BY 1",
         "SELECT d, f, special, min(d), max(d), min(f), count(DISTINCT special), count(DISTINCT s) FROM t GROUP BY ALL",
         "SELECT x_dt, x_ts, bytes, max(x_wide), min(x_big), sum(x_n) FROM t GROUP BY ALL",
@@ -114,12 +115,34 @@ def test_dataframes_are_pushed_down(spark):
         ("SELECT count(*) FROM t WHERE d = 0", {}, "may skip -0"),
         ("SELECT max(dt) FROM t", {"spark.sql.parquet.datetimeRebaseModeInRead": "LEGACY"}, "rebase mode"),
         ("SELECT input_file_name(), c FROM (SELECT count(*) AS c FROM t GROUP BY city)", {}, "which file it reads"),
+        ("SELECT count(*) FROM (SELECT s, s || s AS x FROM t) GROUP BY CUBE(x, x || s, s || s || s)", {}, "parentheses"),
         ("SELECT count(*) FROM t WHERE city = 'nowhere'", {}, "no files"),
     ],
 )
 def test_explain_says_why_an_aggregation_stays_in_spark(spark, sql, settings, reason):
     with configured(spark, settings):
         check(spark, sql, declined=reason)
+
+
+UNPIVOTED = "(SELECT flag, n AS a, n % 3 AS b FROM t) UNPIVOT INCLUDE NULLS (v FOR name IN (a, b))"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT count(*) FROM {UNPIVOTED}",
+        f"SELECT flag, count(*) FROM {UNPIVOTED} GROUP BY flag",
+        f"SELECT DISTINCT v FROM {UNPIVOTED}",
+        "SELECT flag, count(*) FROM (SELECT flag, window(ts, '10 minutes', '5 minutes') FROM t) GROUP BY flag",
+        "SELECT DISTINCT flag FROM t GROUP BY CUBE(flag, n)",
+    ],
+)
+def test_copies_of_a_row_that_may_share_a_group_stay_in_spark(spark, sql):
+    check(spark, sql, declined="no key tells apart")
+
+
+def test_copies_of_a_row_that_a_key_tells_apart_are_pushed_down(spark):
+    check(spark, f"SELECT name, v, count(*) FROM {UNPIVOTED} GROUP BY name, v")
 
 
 def test_files_are_read_by_sparks_schema_and_partition_values(spark, tmp_path):
@@ -135,6 +158,16 @@ def test_files_are_read_by_sparks_schema_and_partition_values(spark, tmp_path):
     check(spark, lambda: table.groupBy("_metadata.file_name").count(), declined="is not supported")
     rescaled = spark.read.schema("k long, p decimal(5, 3)").parquet(str(tmp_path))
     check(spark, lambda: rescaled.groupBy("p").count(), declined="the scale of its column")
+
+
+@pytest.mark.parametrize("schema", ["ts timestamp_ntz", "ntz timestamp", "price int", "unsigned double"])
+def test_a_file_that_contradicts_the_schema_is_read_as_spark_reads_it(spark, tmp_path, schema):
+    values = "TIMESTAMP'0001-01-01' AS ts, TIMESTAMP_NTZ'0001-01-01' AS ntz, CAST(1 AS DECIMAL(9, 2)) AS price"
+    with configured(spark, {f"spark.sql.parquet.{kind}RebaseModeInWrite": "LEGACY" for kind in ["datetime", "int96"]}):
+        spark.sql(f"SELECT {values}").write.parquet(str(tmp_path), "overwrite")
+    pq.write_table(pa.table({"unsigned": pa.array([4_000_000_000], pa.uint32())}), tmp_path / "unsigned.parquet")
+    with configured(spark, {"spark.tidewater.fallback": "true"}):
+        check(spark, lambda: spark.read.schema(schema).parquet(str(tmp_path)).distinct())
 
 
 def test_what_tidewater_cannot_read_falls_back(spark, tmp_path):

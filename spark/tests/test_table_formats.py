@@ -3,7 +3,7 @@
 import pyspark
 import pytest
 
-from harness import check
+from harness import check, configured, plan_of
 
 pytestmark = pytest.mark.skipif(not pyspark.__version__.startswith("4.1"), reason="needs Spark 4.1")
 
@@ -44,6 +44,13 @@ def test_delta_tables_are_read_at_their_snapshot(spark):
     check(spark, QUERY.format("scans"), declined="deletion vectors")
 
 
+def test_a_subquery_is_not_given_a_delta_snapshot_of_its_own(spark):
+    spark.sql(f"CREATE TABLE versioned USING delta AS {ROWS}")
+    sql = "SELECT sum(id), (SELECT sum(day) FROM versioned) FROM versioned"
+    check(spark, sql)
+    assert plan_of(spark.sql(sql)).count("TidewaterAggregate") == 1
+
+
 def test_a_delta_table_with_column_mapping_stays_in_spark(spark):
     spark.sql(f"CREATE TABLE mapped USING delta TBLPROPERTIES (delta.columnMapping.mode = 'name') AS {ROWS}")
     check(spark, QUERY.format("mapped"), declined="column mapping")
@@ -70,3 +77,24 @@ def test_iceberg_tables_are_read_at_their_snapshot(spark):
     spark.sql("ALTER TABLE ice.scans SET TBLPROPERTIES ('write.delete.mode' = 'merge-on-read')")
     spark.sql("DELETE FROM ice.scans WHERE id = 100")
     check(spark, QUERY.format("ice.scans"), declined="delete files")
+
+
+def test_iceberg_columns_whose_names_are_escaped_in_the_files_stay_in_spark(spark):
+    spark.sql("CREATE TABLE ice.names USING iceberg AS SELECT id, id AS `a b`, id AS `a-b`, id AS `2nd` FROM range(9)")
+    for name in ["a b", "a-b", "2nd"]:
+        check(spark, f"SELECT sum(`{name}`) FROM ice.names", declined="under another name")
+    check(spark, "SELECT sum(id) FROM ice.names")
+
+    spark.sql("ALTER TABLE ice.names DROP COLUMN `a b`")
+    spark.sql("ALTER TABLE ice.names ADD COLUMN a_x20b BIGINT")
+    check(spark, "SELECT sum(a_x20b) FROM ice.names", declined="another column under the name")
+
+
+def test_the_fallback_reads_the_iceberg_snapshot_that_was_planned(spark):
+    spark.sql("CREATE TABLE ice.growing USING iceberg AS SELECT id FROM range(10)")
+    unreachable = {"spark.tidewater.cluster": "127.0.0.1:1", "spark.tidewater.timeout": "1s"}
+    with configured(spark, unreachable | {"spark.tidewater.fallback": "true"}):
+        total = spark.sql("SELECT sum(id) FROM ice.growing")
+        assert "TidewaterAggregate" in plan_of(total)
+        spark.sql("INSERT INTO ice.growing VALUES (1000)")
+        assert total.collect()[0][0] == 45

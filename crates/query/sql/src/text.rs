@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef};
-use arrow::datatypes::DataType;
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Decimal128Type, Time64NanosecondType, TimestampNanosecondType};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
@@ -115,20 +115,40 @@ fn literal(value: &dyn Array) -> Result<String, Failure> {
         Binary | LargeBinary | BinaryView => Ok(format!("X{}", quoted()?)),
         Float32 => cast("REAL"),
         Float64 => cast("DOUBLE"),
-        Decimal128(_, scale @ 0..=38) => cast(&format!("DECIMAL(38, {scale})")),
+        // An operation that would need over 38 digits rounds its operands, so the type has no digit to spare.
+        Decimal128(precision, scale @ 0..=38) => {
+            let unscaled = value.as_primitive::<Decimal128Type>().value(0).unsigned_abs();
+            let digits = unscaled.checked_ilog10().map_or(1, |exponent| exponent + 1);
+            if digits > u32::from(*precision) {
+                return Err(unusable(format!("has {digits} digits")));
+            }
+            cast(&format!("DECIMAL({}, {scale})", digits.max(*scale as u32)))
+        }
         Date32 => cast("DATE"),
+        Time64(_) if has_nanoseconds(value) => Err(unusable("has a fraction of a microsecond".into())),
         Time32(_) | Time64(_) => cast("TIME"),
+        Timestamp(_, None) if has_nanoseconds(value) => cast("TIMESTAMP(9)"),
+        Timestamp(_, Some(_)) if has_nanoseconds(value) => cast("TIMESTAMPTZ(9)"),
         Timestamp(_, None) => cast("TIMESTAMP"),
         Timestamp(_, Some(_)) => cast("TIMESTAMPTZ"),
         _ => Err(unusable("is not supported".into())),
     }
 }
 
+/// Whether a time has digits that SQL's default unit, the microsecond, would drop.
+fn has_nanoseconds(value: &dyn Array) -> bool {
+    let timestamp = value.as_primitive_opt::<TimestampNanosecondType>().map(|array| array.value(0));
+    let time = value.as_primitive_opt::<Time64NanosecondType>().map(|array| array.value(0));
+    timestamp.or(time).is_some_and(|nanoseconds| nanoseconds % 1000 != 0)
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{Int64Array, StringArray};
+    use arrow::array::{
+        Decimal128Array, Int64Array, StringArray, Time64NanosecondArray, TimestampNanosecondArray,
+    };
 
     use super::*;
 
@@ -136,6 +156,33 @@ mod tests {
     fn a_script_is_split_only_between_statements() {
         assert_eq!(split_script("a ';é'; -- ;\n;b /* ; */").unwrap(), ["a ';é'", "b /* ; */"]);
         assert_eq!(split_script("a; -- b").unwrap(), ["a; -- b"]);
+    }
+
+    #[test]
+    fn a_decimal_has_only_the_digits_that_it_needs() {
+        let decimal = |unscaled: i128, precision, scale| {
+            literal(
+                &Decimal128Array::from(vec![unscaled]).with_precision_and_scale(precision, scale).unwrap(),
+            )
+        };
+        assert_eq!(decimal(10, 38, 0).unwrap(), "CAST('10' AS DECIMAL(2, 0))");
+        assert_eq!(decimal(0, 38, 0).unwrap(), "CAST('0' AS DECIMAL(1, 0))");
+        assert_eq!(decimal(-175, 38, 2).unwrap(), "CAST('-1.75' AS DECIMAL(3, 2))");
+        assert_eq!(decimal(125, 38, 7).unwrap(), "CAST('0.0000125' AS DECIMAL(7, 7))");
+        assert!(decimal(1234, 3, 0).is_err());
+    }
+
+    #[test]
+    fn nanoseconds_are_kept_or_refused() {
+        let at = |nanoseconds: i64| TimestampNanosecondArray::from(vec![nanoseconds]);
+        assert_eq!(literal(&at(1000)).unwrap(), "CAST('1970-01-01T00:00:00.000001' AS TIMESTAMP)");
+        assert_eq!(literal(&at(-1)).unwrap(), "CAST('1969-12-31T23:59:59.999999999' AS TIMESTAMP(9))");
+        assert_eq!(
+            literal(&at(1).with_timezone("+01:00")).unwrap(),
+            "CAST('1970-01-01T01:00:00.000000001+01:00' AS TIMESTAMPTZ(9))"
+        );
+        assert!(literal(&Time64NanosecondArray::from(vec![1000])).is_ok());
+        assert!(literal(&Time64NanosecondArray::from(vec![1001])).is_err());
     }
 
     #[test]

@@ -11,9 +11,11 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.trees.TreePattern.AGGREGATE
+import org.apache.spark.sql.execution.datasources.LogicalRelation
 
 import tidewater.spark.{Settings, Unsupported}
 import tidewater.spark.cluster.Cluster
+import tidewater.spark.scan.TableScan
 
 /**
  * Replaces each aggregation that Tidewater can run with a [[PushedAggregate]], and tags the others with the reason.
@@ -34,6 +36,7 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
       pinDeltaSnapshots(plan).transformUpWithPruning(_.containsPattern(AGGREGATE)) { case aggregate: Aggregate =>
         try {
           Unsupported.when(asksForInputFile, "the query asks which file it reads")
+          Unsupported.when(plan.isInstanceOf[Subquery] && readsDelta(aggregate), "it reads a Delta table in a subquery")
           pushDown(aggregate)
         } catch {
           case Unsupported(reason) => decline(aggregate, reason)
@@ -55,6 +58,12 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
     session.sessionState.optimizer.preCBORules
       .filter(_.ruleName == "org.apache.spark.sql.delta.stats.PrepareDeltaScan")
       .foldLeft(plan)((plan, rule) => rule(plan))
+
+  /** A subquery is optimized first and by itself, when Delta has not yet chosen the snapshot for the whole query. */
+  private def readsDelta(plan: LogicalPlan): Boolean = plan.exists {
+    case table: LogicalRelation => TableScan.isDelta(table.relation)
+    case _ => false
+  }
 
   private def decline(aggregate: Aggregate, reason: String): Aggregate = {
     val tagged = aggregate.copy()
@@ -82,15 +91,26 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
       val rewritten = value.transformUp { case column: Attribute => replacements.getOrElse(column, column) }
       Alias(rewritten, output.name)(output.exprId, output.qualifier, Some(output.metadata))
     }
-    val project = Project(projections, leaf)
+    val project = Project(projections, shuffled(leaf, leaf.output.take(keys.size)))
     Unsupported.when(project.missingInput.nonEmpty, "its result reads a column that is not a key")
     project
   }
+
+  /**
+   * Shuffles the result by its keys, as Spark's own aggregation shuffles its input.
+   *
+   * Adaptive execution finishes every shuffle before a write deletes anything. So a job may overwrite its own input,
+   * and one that fails keeps its old output. A cached frame or an RDD is planned without the write that later reads
+   * it, which is why every aggregation needs the shuffle.
+   */
+  private def shuffled(result: LogicalPlan, keys: Seq[Attribute]): LogicalPlan =
+    if (keys.isEmpty) Repartition(1, shuffle = true, result) else RepartitionByExpression(keys, result, None)
 
   private def translate(aggregate: Aggregate, calls: Seq[AggregateExpression]): AggregationJob = {
     val keys = aggregate.groupingExpressions
     val (expand, keyFilters) = findExpand(aggregate.child).unzip
     val input = new JobInput(expand.fold(aggregate.child)(_.child), session)
+    Unsupported.when(expand.isEmpty && input.isPartitionedBy(keys), "its result keeps the partitions of its input")
     val select = new SelectList
     val sets = GroupByClause(keys, expand, input.translator, select)
     val arguments = expand.fold(input.translator) { expand =>
@@ -105,6 +125,7 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
     new AggregationJob(
       s"SELECT ${select.sql} FROM t${input.whereClause}${sets.sql}",
       input.fileList,
+      input.scan,
       select.attributes,
       result => Project(outputs, filters.foldLeft(sets.groups(result))((rows, condition) => Filter(condition, rows))),
       aggregate)

@@ -2,7 +2,9 @@ package tidewater.spark.scan
 
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.execution.{FileSourceScanExec, SparkPlan}
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation
 import org.apache.spark.sql.execution.datasources.v2.BatchScanExec
+import org.apache.spark.sql.sources.BaseRelation
 
 import tidewater.spark.{SqlValues, Unsupported}
 
@@ -13,6 +15,12 @@ trait TableScan {
   def column(attribute: Attribute): String
 
   def fileList: FileList
+
+  /** What `Dataset.inputFiles` lists for this scan. */
+  def inputFiles: Array[String]
+
+  /** Describes a file of [[fileList]] whose types Tidewater might read otherwise than Spark. This may run a Spark job. */
+  def findTypeConflict(): Option[String]
 }
 
 object TableScan {
@@ -24,6 +32,12 @@ object TableScan {
         new IcebergScan(batch)
       case _ => throw Unsupported(s"its input, ${scan.nodeName}, is not a Parquet, Delta or Iceberg table")
     }
+  }
+
+  /** Delta's classes are known only by name, since they need not be on the class path. */
+  def isDelta(relation: BaseRelation): Boolean = relation match {
+    case files: HadoopFsRelation => files.fileFormat.getClass.getName == "org.apache.spark.sql.delta.DeltaParquetFileFormat"
+    case _ => false
   }
 
   /** A column that Tidewater finds in each file by its name. */
