@@ -11,11 +11,12 @@
 //! - A monotonic condition, such as `x > 5`, holds for some row only if it holds at one of the bounds. `x =
 //!   5` becomes `x <= 5 AND x >= 5`.
 //!
-//! Any other condition is assumed to match, and so is one whose evaluation fails.
+//! Any other condition is assumed to match. So is one whose evaluation fails, and a monotonic one that is NULL at a
+//! bound, which says nothing about the values next to that bound.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion_physical_expr::PhysicalExprRef;
 
@@ -87,8 +88,10 @@ impl PruningPredicate {
         is_monotonic: bool,
         bounds: &[Option<ArrayRef>],
     ) -> Option<bool> {
-        let mut read = bounds.iter().zip(reads).filter(|(_, reads)| **reads);
-        let rows = read.try_fold(1, |rows, (column_bounds, _)| Some(column_bounds.as_ref()?.len().max(rows)));
+        let read = bounds.iter().zip(reads).filter(|(_, reads)| **reads);
+        let rows = read
+            .clone()
+            .try_fold(1, |rows, (column_bounds, _)| Some(column_bounds.as_ref()?.len().max(rows)));
         let rows = rows.filter(|&rows| rows == 1 || is_monotonic)?;
         let columns =
             bounds.iter().zip(reads).zip(self.columns.fields()).map(|((column_bounds, &reads), field)| {
@@ -101,7 +104,12 @@ impl PruningPredicate {
         let batch = RecordBatch::try_new_with_options(Arc::clone(&self.columns), columns.collect(), &options);
         budget::reset(budget::SLICE_BYTES);
         let matches = condition.evaluate(&batch.ok()?).and_then(|matches| matches.into_array(rows)).ok()?;
-        Some(matches.as_boolean_opt()?.true_count() > 0)
+        let matches = matches.as_boolean_opt()?;
+        let is_bound = |row| read.clone().all(|(it, _)| it.as_ref().is_some_and(|it| it.is_valid(row)));
+        if rows > 1 && (0..rows).any(|row| matches.is_null(row) && is_bound(row)) {
+            return None;
+        }
+        Some(matches.true_count() > 0)
     }
 }
 
@@ -186,9 +194,11 @@ impl PredicateBuilder<'_> {
                 let (from, to) = (self.order_preserving_type(operands.first()?)?, &to.0);
                 let are_both = |is: fn(&DataType) -> bool| is(&from) && is(to);
                 let is_instant = |it: &DataType| matches!(it, DataType::Timestamp(_, Some(_)));
+                // NaN and the infinities have no decimal, and become NULL. Other numeric casts fail instead.
+                let makes_nulls = from.is_floating() && to.is_decimal();
                 (from == *to
                     || are_both(is_instant)
-                    || are_both(DataType::is_numeric)
+                    || (are_both(DataType::is_numeric) && !makes_nulls)
                     || are_both(is_utc_time))
                 .then(|| to.clone())
             }
@@ -202,5 +212,60 @@ fn is_utc_time(kind: &DataType) -> bool {
     match kind {
         DataType::Timestamp(_, zone) => matches!(zone.as_deref(), None | Some("UTC" | "+00:00")),
         other => *other == DataType::Date32,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Float64Array;
+    use arrow::compute::{cast, concat};
+    use arrow::datatypes::{Field, Schema};
+    use datafusion_common::ScalarValue;
+
+    use super::*;
+    use crate::scalar::{Literal, SerializedType};
+
+    fn values_of(data_type: &DataType) -> Vec<ArrayRef> {
+        let large = [-1e300, -1e19, -200.0, -1.5, 0.0, 0.5, 1.0, 100.25, 300.0, 1e19, 1e300];
+        let doubles = [&[f64::NEG_INFINITY][..], &large, &[f64::INFINITY, f64::NAN]].concat();
+        let values = doubles.iter().map(|&it| cast(&Float64Array::from(vec![it]), data_type).unwrap());
+        values.filter(|value| value.is_valid(0)).collect()
+    }
+
+    fn conditions(to: &DataType) -> Vec<ScalarExpr> {
+        let value =
+            ScalarExpr::Apply(Operation::Cast(SerializedType(to.clone())), vec![ScalarExpr::Column(0)]);
+        let one = ScalarValue::Int8(Some(1)).cast_to(to).unwrap();
+        let operands = vec![value.clone(), ScalarExpr::Literal(Literal::new(&one).unwrap())];
+        let compare = |symbol: &str| ScalarExpr::Apply(Operation::Binary(symbol.into()), operands.clone());
+        let mut conditions = Vec::from(["=", "<", ">"].map(compare));
+        conditions.push(ScalarExpr::Apply(Operation::IsNull, vec![value]));
+        let negated = conditions.iter().map(|it| ScalarExpr::Apply(Operation::Not, vec![it.clone()]));
+        conditions.iter().cloned().chain(negated).collect()
+    }
+
+    #[test]
+    fn no_numeric_cast_prunes_a_value_that_matches() {
+        use DataType::*;
+        let types = [Int8, Int64, UInt64, Float32, Float64, Decimal128(10, 2), Decimal128(38, 4)];
+        for from in &types {
+            let columns = Arc::new(Schema::new(vec![Field::new("x", from.clone(), true)]));
+            let values = values_of(from);
+            for condition in types.iter().flat_map(conditions) {
+                let predicate = PruningPredicate::for_filter(columns.clone(), &condition);
+                let compiled = compile(&condition, &columns).unwrap();
+                let matches = |value: &ArrayRef| {
+                    let row = RecordBatch::try_new(columns.clone(), vec![value.clone()]).unwrap();
+                    let outcome = compiled.evaluate(&row).and_then(|it| it.into_array(1));
+                    outcome.is_ok_and(|it| it.as_boolean().true_count() == 1)
+                };
+                for (min, max) in (0..values.len()).flat_map(|max| (0..=max).map(move |min| (min, max))) {
+                    let bounds = concat(&[&values[min], &values[max]]).unwrap();
+                    let is_needed = values[min..=max].iter().any(matches);
+                    let is_kept = predicate.may_match(&[Some(bounds.clone())]);
+                    assert!(is_kept || !is_needed, "{condition:?} prunes {bounds:?}");
+                }
+            }
+        }
     }
 }
