@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use bytes::Bytes;
-use iceberg::spec::{DataContentType, DataFile, DataFileFormat, ManifestContentType, Struct};
+use iceberg::spec::{DataContentType, DataFileFormat, ManifestContentType};
 use roaring::RoaringTreemap;
 use tidewater_datasource::{
     EqualityDeletes, FileOpener, InputTable, RowDeletes, cast_to_schema, encode_schema, parallel_map_with,
@@ -14,6 +14,7 @@ use tidewater_datasource::{
 };
 use tidewater_types::{Failure, InputFile, InputFormat, TaskError};
 
+use super::manifest_file::{ContentFile, Partition};
 use super::manifests::{LiveFile, Manifests, parquet_file};
 use super::schema::IcebergColumns;
 use crate::storage;
@@ -27,7 +28,7 @@ pub(super) struct DeleteIndex {
     /// By the path of the data file, as its manifest writes it.
     positions: HashMap<String, Vec<PositionDeletes>>,
     /// By partition spec and partition. Those of an unpartitioned spec have no key, and apply to every partition.
-    equality: HashMap<Option<(i32, Struct)>, Vec<EqualityFile>>,
+    equality: HashMap<Option<(i32, Partition)>, Vec<EqualityFile>>,
 }
 
 struct PositionDeletes {
@@ -45,24 +46,24 @@ impl DeleteIndex {
     pub fn read(manifests: &Manifests, open: &Arc<dyn FileOpener>) -> Result<Self, Failure> {
         let mut files = Vec::new();
         let own = |entry: LiveFile| {
-            let partition =
-                (!entry.spec.is_unpartitioned()).then(|| (entry.spec_id, entry.file.partition().clone()));
-            Ok(Some((entry.file.clone(), partition, entry.sequence_number)))
+            let partition = (!entry.spec.is_unpartitioned())
+                .then(|| (entry.spec.spec_id(), entry.file.partition.clone()));
+            Ok(Some((entry.file, partition, entry.sequence_number)))
         };
         manifests.map_entries(ManifestContentType::Deletes, own, |file| files.push(file))?;
         let (equality, by_position): (Vec<_>, Vec<_>) =
-            files.into_iter().partition(|(file, ..)| file.content_type() == DataContentType::EqualityDeletes);
+            files.into_iter().partition(|(file, ..)| file.content == DataContentType::EqualityDeletes);
 
         let mut index = Self::default();
         for (file, partition, sequence_number) in equality {
-            let field_ids = file.equality_ids().unwrap_or_default();
+            let field_ids = file.equality_ids.clone();
             let file = EqualityFile { sequence_number, field_ids, file: parquet_file(&file)? };
             index.equality.entry(partition).or_default().push(file);
         }
         let positions = parallel_map_with(
             &by_position,
             || (),
-            |(file, ..), ()| match file.file_format() {
+            |(file, ..), ()| match file.format {
                 DataFileFormat::Puffin => read_deletion_vector(file).map(|vector| HashMap::from([vector])),
                 _ => read_position_deletes(parquet_file(file)?, open),
             },
@@ -78,12 +79,12 @@ impl DeleteIndex {
     /// Returns a data file's [`InputFile::deletes`].
     pub fn for_file(&self, data: &LiveFile, columns: &IcebergColumns) -> Result<Bytes, Failure> {
         // A deletion vector includes all earlier position deletes, so their union is right with or without one.
-        let positions = self.positions.get(data.file.file_path()).into_iter().flatten();
+        let positions = self.positions.get(&data.file.path).into_iter().flatten();
         let positions = positions.filter(|deletes| deletes.sequence_number >= data.sequence_number);
         let positions = positions.fold(RoaringTreemap::new(), |all, deletes| all | &deletes.rows);
 
         let mut by_key: BTreeMap<&[i32], Vec<InputFile>> = BTreeMap::new();
-        let partitions = [None, Some((data.spec_id, data.file.partition().clone()))];
+        let partitions = [None, Some((data.spec.spec_id(), data.file.partition.clone()))];
         for deletes in partitions.iter().filter_map(|partition| self.equality.get(partition)).flatten() {
             if deletes.sequence_number > data.sequence_number {
                 by_key.entry(&deletes.field_ids).or_default().push(deletes.file.clone());
@@ -130,17 +131,17 @@ fn read_position_deletes(
 }
 
 /// Reads a `deletion-vector-v1` blob of a Puffin file: a length, a magic number, a Roaring bitmap and a CRC-32.
-fn read_deletion_vector(file: &DataFile) -> Result<(String, RoaringTreemap), Failure> {
-    let invalid = || Failure::data(format!("{} has an invalid deletion vector", file.file_path()));
-    let (offset, size) = file.content_offset().zip(file.content_size_in_bytes()).ok_or_else(invalid)?;
-    let blob = storage::read(file.file_path(), Some(offset as u64..offset.saturating_add(size) as u64))?;
+fn read_deletion_vector(file: &ContentFile) -> Result<(String, RoaringTreemap), Failure> {
+    let invalid = || Failure::data(format!("{} has an invalid deletion vector", file.path));
+    let (offset, size) = file.content_offset.zip(file.content_size).ok_or_else(invalid)?;
+    let blob = storage::read(&file.path, Some(offset as u64..offset.saturating_add(size) as u64))?;
     let decode = || {
         let (length, rest) = blob.split_first_chunk()?;
         let (body, checksum) = rest.split_last_chunk()?;
         let is_intact = u32::from_be_bytes(*length) as usize == body.len()
             && u32::from_be_bytes(*checksum) == crc32fast::hash(body);
         let bitmap = body.strip_prefix(&DELETION_VECTOR_MAGIC).filter(|_| is_intact)?;
-        file.referenced_data_file().zip(RoaringTreemap::deserialize_from(bitmap).ok())
+        file.referenced_data_file.clone().zip(RoaringTreemap::deserialize_from(bitmap).ok())
     };
     decode().ok_or_else(invalid)
 }

@@ -1,14 +1,18 @@
 //! Reads the manifests of a snapshot.
 
+use std::collections::HashMap;
+use std::fmt::Display;
+
 use arrow::array::ArrayRef;
 use arrow::datatypes::Schema;
 use iceberg::spec::{
-    DataFile, DataFileFormat, Manifest, ManifestContentType, ManifestFile, ManifestList, PartitionSpec,
+    DataFileFormat, ManifestContentType, ManifestFile, ManifestList, PartitionSpec, PartitionSpecRef,
     SnapshotRef, TableMetadata,
 };
 use tidewater_datasource::{FileStatistics, parallel_map_with};
 use tidewater_types::{Failure, InputFile};
 
+use super::manifest_file::{ContentFile, live_entries};
 use super::schema::IcebergColumns;
 use crate::storage;
 
@@ -18,13 +22,13 @@ const MAX_CONCURRENT_BYTES: i64 = 16 << 20;
 #[derive(Debug)]
 pub(super) struct Manifests {
     files: Vec<ManifestFile>,
+    specs: HashMap<i32, PartitionSpecRef>,
     pub columns: IcebergColumns,
 }
 
 /// A data file or a delete file that is part of the snapshot.
 pub(super) struct LiveFile<'a> {
-    pub file: &'a DataFile,
-    pub spec_id: i32,
+    pub file: ContentFile,
     pub spec: &'a PartitionSpec,
     /// A delete applies only to data that is not newer than it.
     pub sequence_number: i64,
@@ -36,7 +40,8 @@ impl Manifests {
         metadata: &TableMetadata,
         columns: IcebergColumns,
     ) -> Result<Self, Failure> {
-        let Some(snapshot) = snapshot else { return Ok(Self { files: Vec::new(), columns }) };
+        let specs = metadata.partition_specs_iter().map(|spec| (spec.spec_id(), spec.clone())).collect();
+        let Some(snapshot) = snapshot else { return Ok(Self { files: Vec::new(), specs, columns }) };
         let location = snapshot.manifest_list();
         if snapshot.encryption_key_id().is_some() {
             return Err(encrypted(location));
@@ -44,8 +49,8 @@ impl Manifests {
         let list =
             ManifestList::parse_with_version(&storage::read(location, None)?, metadata.format_version());
         let files =
-            list.map_err(|error| unreadable(location, &error))?.consume_entries().into_iter().collect();
-        Ok(Self { files, columns })
+            list.map_err(|error| unreadable(location, error))?.consume_entries().into_iter().collect();
+        Ok(Self { files, specs, columns })
     }
 
     /// Calls `map` concurrently for the entries of the manifests of one kind, and passes its results to `consume`.
@@ -63,30 +68,32 @@ impl Manifests {
                 bytes = next.manifest_length.saturating_add(bytes);
                 Some(next)
             }));
-            let mapped = parallel_map_with(&batch, || (), |manifest, ()| map_manifest(manifest, &map))?;
+            let mapped = parallel_map_with(&batch, || (), |manifest, ()| self.map_manifest(manifest, &map))?;
             mapped.into_iter().flatten().for_each(&mut consume);
         }
         Ok(())
     }
-}
 
-fn map_manifest<T>(
-    listed: &ManifestFile,
-    map: impl Fn(LiveFile) -> Result<Option<T>, Failure>,
-) -> Result<Vec<T>, Failure> {
-    let location = &listed.manifest_path;
-    if listed.key_metadata.is_some() {
-        return Err(encrypted(location));
+    fn map_manifest<T>(
+        &self,
+        listed: &ManifestFile,
+        map: impl Fn(LiveFile) -> Result<Option<T>, Failure>,
+    ) -> Result<Vec<T>, Failure> {
+        let location = &listed.manifest_path;
+        if listed.key_metadata.is_some() {
+            return Err(encrypted(location));
+        }
+        let spec = self.specs.get(&listed.partition_spec_id);
+        let spec = spec.ok_or_else(|| unreadable(location, "the table does not have its partition spec"))?;
+        let entries = live_entries(&storage::read(location, None)?, spec)
+            .map_err(|error| unreadable(location, error))?;
+        let files = entries.into_iter().map(|entry| LiveFile {
+            file: entry.file,
+            spec,
+            sequence_number: entry.sequence_number.unwrap_or(listed.sequence_number),
+        });
+        files.filter_map(|file| map(file).transpose()).collect()
     }
-    let manifest = Manifest::parse_avro(&storage::read(location, None)?)
-        .map_err(|error| unreadable(location, &error))?;
-    let entries = manifest.entries().iter().filter(|entry| entry.is_alive()).map(|entry| LiveFile {
-        file: entry.data_file(),
-        spec_id: listed.partition_spec_id,
-        spec: manifest.metadata().partition_spec(),
-        sequence_number: entry.sequence_number().unwrap_or(listed.sequence_number),
-    });
-    entries.filter_map(|entry| map(entry).transpose()).collect()
 }
 
 impl FileStatistics for Manifests {
@@ -99,8 +106,9 @@ impl FileStatistics for Manifests {
         let find = |name: &String| self.columns.iter().find(|column| column.field.name() == name);
         let columns = Vec::from_iter(columns.fields().iter().map(|field| find(field.name())));
         let bounds = |entry: LiveFile| {
-            let name = storage::normalize(entry.file.file_path())?;
-            Ok(is_wanted(&name).then(|| (name, columns.iter().map(|it| (*it)?.bounds(entry.file)).collect())))
+            let name = storage::normalize(&entry.file.path)?;
+            Ok(is_wanted(&name)
+                .then(|| (name, columns.iter().map(|it| (*it)?.bounds(&entry.file)).collect())))
         };
         self.map_entries(ManifestContentType::Data, bounds, |(name, bounds): (String, _)| {
             visit(&name, bounds)
@@ -109,11 +117,11 @@ impl FileStatistics for Manifests {
 }
 
 /// Returns a data or delete file, and refuses one that is not plain Parquet.
-pub(super) fn parquet_file(file: &DataFile) -> Result<InputFile, Failure> {
-    let location = file.file_path();
-    match file.file_format() {
-        _ if file.key_metadata().is_some() => Err(encrypted(location)),
-        DataFileFormat::Parquet => storage::data_file(location, file.file_size_in_bytes()),
+pub(super) fn parquet_file(file: &ContentFile) -> Result<InputFile, Failure> {
+    let location = &file.path;
+    match file.format {
+        _ if file.is_encrypted => Err(encrypted(location)),
+        DataFileFormat::Parquet => storage::data_file(location, file.size),
         format => Err(Failure::invalid(format!(
             "{location} is in the {format} format, which is not supported: rewrite the table's files as Parquet"
         ))),
@@ -124,6 +132,6 @@ fn encrypted(location: &str) -> Failure {
     Failure::invalid(format!("{location} is encrypted, and Iceberg's encryption is not supported"))
 }
 
-fn unreadable(location: &str, error: &iceberg::Error) -> Failure {
+fn unreadable(location: &str, error: impl Display) -> Failure {
     Failure::data(format!("{location} is not a valid Iceberg manifest: {error}"))
 }

@@ -1,11 +1,12 @@
 //! Resolves a snapshot of an Iceberg table to its files, following the
 //! [table specification](https://iceberg.apache.org/spec/), versions 1 to 3.
 //!
-//! The `iceberg` crate parses the metadata and the manifests. Its own scan planning is not used, because it does not
-//! pass on the files' bounds.
+//! The `iceberg` crate parses the metadata and the manifest list. Its reader of manifests is not used, because it finds
+//! partition fields by name, and neither is its scan planning, which does not pass on the files' bounds.
 
 mod catalog;
 mod deletes;
+mod manifest_file;
 mod manifests;
 mod metadata_file;
 mod schema;
@@ -77,18 +78,15 @@ fn list_files(manifests: &Manifests, open: &Arc<dyn FileOpener>) -> Result<Vec<I
     let deletes = DeleteIndex::read(manifests, open)?;
     let mut files = Vec::new();
     let file = |entry: manifests::LiveFile| {
-        if entry.file.content_type() != DataContentType::Data {
-            return Err(Failure::data(format!(
-                "{} is listed as data, but holds deletes",
-                entry.file.file_path()
-            )));
+        if entry.file.content != DataContentType::Data {
+            return Err(Failure::data(format!("{} is listed as data, but holds deletes", entry.file.path)));
         }
         Ok(Some(InputFile {
             partition_values: encode_partition_values(
-                &manifests.columns.partition_values(entry.spec, entry.file),
+                &manifests.columns.partition_values(entry.spec, &entry.file),
             ),
             deletes: deletes.for_file(&entry, &manifests.columns)?,
-            ..parquet_file(entry.file)?
+            ..parquet_file(&entry.file)?
         }))
     };
     manifests.map_entries(ManifestContentType::Data, file, |file| files.push(file))?;

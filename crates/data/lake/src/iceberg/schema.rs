@@ -9,11 +9,13 @@ use arrow::compute::{cast, concat};
 use arrow::datatypes::{DataType, Field, SchemaRef, TimeUnit};
 use arrow::util::display::array_value_to_string;
 use iceberg::spec::{
-    DataFile, Literal, MappedField, NameMapping, NestedField, PartitionSpec, PrimitiveLiteral, PrimitiveType,
-    Schema, StructType, TableMetadata, Transform, Type,
+    Datum, MappedField, NameMapping, NestedField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema,
+    StructType, TableMetadata, Transform, Type,
 };
 use tidewater_datasource::parse_value;
 use tidewater_types::ColumnMapping;
+
+use super::manifest_file::ContentFile;
 
 /// The table property that says which columns a file without field ids has.
 const NAME_MAPPING: &str = "schema.name-mapping.default";
@@ -24,6 +26,7 @@ pub(super) struct IcebergColumn {
     pub id: i32,
     pub field: Field,
     pub has_initial_default: bool,
+    primitive_type: Option<PrimitiveType>,
     physical_names: Option<Vec<String>>,
 }
 
@@ -49,6 +52,7 @@ impl IcebergColumns {
                 id: field.id,
                 field: arrow_field(field).with_name(&name),
                 has_initial_default: field.initial_default.is_some(),
+                primitive_type: field.field_type.as_primitive_type().cloned(),
                 physical_names: None,
             });
             if let Type::Struct(children) = &*field.field_type {
@@ -81,17 +85,14 @@ impl IcebergColumns {
 
     /// Returns a file's values of the columns that partition it unchanged. A file that was imported from a Hive table
     /// does not have these columns itself. A value that has no exact text is left to be read from the file.
-    pub fn partition_values(&self, spec: &PartitionSpec, file: &DataFile) -> Vec<(&str, Option<String>)> {
-        let identities = spec.fields().iter().zip(file.partition().iter());
+    pub fn partition_values(&self, spec: &PartitionSpec, file: &ContentFile) -> Vec<(&str, Option<String>)> {
+        let identities = spec.fields().iter().zip(&file.partition);
         let identities = identities.filter(|(field, _)| field.transform == Transform::Identity);
         let values = identities.filter_map(|(partition_field, value)| {
             let field = &self.by_id(partition_field.source_id)?.field;
             let text = match value {
                 None => None,
-                Some(Literal::Primitive(literal)) => {
-                    Some(exact_text(&arrow_value(literal, field.data_type())?)?)
-                }
-                Some(_) => return None,
+                Some(literal) => Some(exact_text(&arrow_value(literal, field.data_type())?)?),
             };
             Some((field.name().as_str(), text))
         });
@@ -106,12 +107,15 @@ impl IcebergColumn {
     }
 
     /// Returns a file's bounds of this column, in the form that a filter is pruned with.
-    pub fn bounds(&self, file: &DataFile) -> Option<ArrayRef> {
+    pub fn bounds(&self, file: &ContentFile) -> Option<ArrayRef> {
         let data_type = self.field.data_type();
-        let min = arrow_value(file.lower_bounds().get(&self.id)?.literal(), data_type)?;
-        let max = arrow_value(file.upper_bounds().get(&self.id)?.literal(), data_type)?;
-        let may_have_nulls =
-            file.null_value_counts().get(&self.id) != Some(&0) || self.field.name().contains('.');
+        let id = i64::from(self.id);
+        let decode = |bytes: &[u8]| {
+            arrow_value(Datum::try_from_bytes(bytes, self.primitive_type.clone()?).ok()?.literal(), data_type)
+        };
+        let min = decode(file.lower_bounds.get(&id)?)?;
+        let max = decode(file.upper_bounds.get(&id)?)?;
+        let may_have_nulls = file.null_counts.get(&id) != Some(&0) || self.field.name().contains('.');
         concat(&[&min, &max, &new_null_array(data_type, may_have_nulls.into())]).ok()
     }
 }

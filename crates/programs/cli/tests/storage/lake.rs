@@ -36,3 +36,15 @@ fn tables_from_deltalake_and_pyiceberg_are_read_from_disk_from_s3_and_through_ca
     Running::start(python.env("PLAIN_ENDPOINT", server.plain_endpoint())).wait().succeeded();
     check_workers(&cluster);
 }
+
+fn check_case(function: &str) {
+    let cluster = Cluster::start(1);
+    let mut python = cluster.python("storage", &format!("import lake_cases; lake_cases.{function}()"));
+    Running::start(&mut python).wait().succeeded();
+    check_workers(&cluster);
+}
+
+#[test]
+fn iceberg_partition_fields_are_found_whatever_their_names() {
+    check_case("iceberg_partition_fields_are_found_whatever_their_names");
+}

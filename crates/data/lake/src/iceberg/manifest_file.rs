@@ -1,0 +1,223 @@
+//! Decodes one manifest, with the Avro schema that it was written with.
+//!
+//! The fields of a partition are identified by their ids. Their names mean nothing, because each writer escapes a
+//! column's name for Avro in its own way.
+
+use std::collections::HashMap;
+use std::error::Error;
+use std::io::Read;
+
+use apache_avro::types::Value;
+use apache_avro::{Reader, Schema, from_avro_datum, to_avro_datum};
+use iceberg::spec::{
+    DataContentType, DataFileFormat, ManifestStatus, PartitionSpec, PrimitiveLiteral, Transform,
+};
+use serde_json::Value as Json;
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+const AVRO_MAGIC: &[u8] = b"Obj\x01";
+const AVRO_SCHEMA_KEY: &str = "avro.schema";
+
+/// A value for each field of a partition spec, or `None` for NULL.
+pub(super) type Partition = Vec<Option<PrimitiveLiteral>>;
+
+/// An entry whose file is part of the snapshot.
+pub(super) struct LiveEntry {
+    /// `None` if it is inherited from the manifest list.
+    pub sequence_number: Option<i64>,
+    pub file: ContentFile,
+}
+
+/// A data file or a delete file.
+pub(super) struct ContentFile {
+    pub content: DataContentType,
+    pub path: String,
+    pub format: DataFileFormat,
+    pub size: u64,
+    pub is_encrypted: bool,
+    pub partition: Partition,
+    /// These three are by field id. A bound is in the specification's binary form for a single value.
+    pub null_counts: HashMap<i64, i64>,
+    pub lower_bounds: HashMap<i64, Vec<u8>>,
+    pub upper_bounds: HashMap<i64, Vec<u8>>,
+    pub equality_ids: Vec<i32>,
+    /// These three locate a deletion vector.
+    pub referenced_data_file: Option<String>,
+    pub content_offset: Option<i64>,
+    pub content_size: Option<i64>,
+}
+
+pub(super) fn live_entries(bytes: &[u8], spec: &PartitionSpec) -> Result<Vec<LiveEntry>> {
+    let mut blocks = bytes.strip_prefix(AVRO_MAGIC).ok_or("it is not an Avro file")?;
+    let header_schema = Schema::map(Schema::Bytes);
+    let Value::Map(mut header) = from_avro_datum(&header_schema, &mut blocks, None)? else {
+        return Err("it has no header".into());
+    };
+    let Some(Value::Bytes(schema)) = header.get_mut(AVRO_SCHEMA_KEY) else {
+        return Err("it has no schema".into());
+    };
+    let positions = prepare_schema(schema, spec)?;
+    let header = to_avro_datum(&header_schema, Value::Map(header))?;
+
+    let mut entries = Vec::new();
+    for entry in Reader::new(AVRO_MAGIC.chain(&header[..]).chain(blocks))? {
+        let mut entry = Record::new(entry?)?;
+        if ManifestStatus::try_from(entry.required("status", int)?)? == ManifestStatus::Deleted {
+            continue;
+        }
+        let is_version_1 = !entry.0.iter().any(|(name, _)| name == "sequence_number");
+        entries.push(LiveEntry {
+            sequence_number: if is_version_1 { Some(0) } else { entry.optional("sequence_number", long)? },
+            file: content_file(entry.required("data_file", Record::new)?, &positions)?,
+        });
+    }
+    Ok(entries)
+}
+
+/// Returns the position of each of the spec's fields in a partition record, or `None` for one that is always NULL.
+///
+/// It also rewrites that record's schema for the Avro library, which refuses some names that other libraries write.
+fn prepare_schema(encoded: &mut Vec<u8>, spec: &PartitionSpec) -> Result<Vec<Option<usize>>> {
+    fn field_type<'a>(record: &'a mut Json, name: &str) -> Option<&'a mut Json> {
+        let mut fields = record.get_mut("fields")?.as_array_mut()?.iter_mut();
+        fields.find(|field| field["name"] == name)?.get_mut("type")
+    }
+    let mut schema: Json = serde_json::from_slice(encoded)?;
+    let partition = field_type(&mut schema, "data_file").and_then(|file| field_type(file, "partition"));
+    let fields =
+        partition.and_then(|it| it.get_mut("fields")?.as_array_mut()).ok_or("it has no partitions")?;
+    let has_ids = fields.iter().any(|field| field.get("field-id").is_some());
+    let mut positions = Vec::new();
+    for (index, wanted) in spec.fields().iter().enumerate() {
+        let position = match has_ids {
+            true => fields.iter().position(|field| field["field-id"] == wanted.field_id),
+            false => (fields.len() == spec.fields().len()).then_some(index),
+        };
+        positions.push(match wanted.transform {
+            Transform::Void => None,
+            _ => Some(position.ok_or_else(|| format!("it lacks the partition field {}", wanted.name))?),
+        });
+    }
+    for (position, field) in fields.iter_mut().enumerate() {
+        *field = serde_json::json!({"name": format!("_{position}"), "type": physical_type(&field["type"])});
+    }
+    *encoded = serde_json::to_vec(&schema)?;
+    Ok(positions)
+}
+
+/// Removes the logical types other than decimals. The table's schema says what a value means.
+fn physical_type(avro_type: &Json) -> Json {
+    match avro_type {
+        Json::Array(union) => union.iter().map(physical_type).collect(),
+        Json::Object(attributes) if avro_type["logicalType"] != "decimal" => {
+            let mut attributes = attributes.clone();
+            attributes.remove("logicalType");
+            attributes.into()
+        }
+        other => other.clone(),
+    }
+}
+
+fn content_file(mut file: Record, positions: &[Option<usize>]) -> Result<ContentFile> {
+    let partition = file.required("partition", Record::new)?.0;
+    let value = |position: &Option<usize>| position.map_or(Ok(None), |it| literal(&partition[it].1));
+    let ids = |ids| array(ids)?.into_iter().map(int).collect();
+    Ok(ContentFile {
+        content: file.optional("content", int)?.unwrap_or_default().try_into()?,
+        path: file.required("file_path", string)?,
+        format: file.required("file_format", string)?.parse()?,
+        size: file.required("file_size_in_bytes", long)?.try_into()?,
+        is_encrypted: file.optional("key_metadata", bytes)?.is_some(),
+        partition: positions.iter().map(value).collect::<Result<_>>()?,
+        null_counts: file.by_field_id("null_value_counts", long)?,
+        lower_bounds: file.by_field_id("lower_bounds", bytes)?,
+        upper_bounds: file.by_field_id("upper_bounds", bytes)?,
+        equality_ids: file.optional("equality_ids", ids)?.unwrap_or_default(),
+        referenced_data_file: file.optional("referenced_data_file", string)?,
+        content_offset: file.optional("content_offset", long)?,
+        content_size: file.optional("content_size_in_bytes", long)?,
+    })
+}
+
+fn literal(value: &Value) -> Result<Option<PrimitiveLiteral>> {
+    Ok(Some(match value {
+        Value::Null => return Ok(None),
+        Value::Union(_, inner) => return literal(inner),
+        &Value::Boolean(value) => PrimitiveLiteral::Boolean(value),
+        &Value::Int(value) => PrimitiveLiteral::Int(value),
+        &Value::Long(value) => PrimitiveLiteral::Long(value),
+        &Value::Float(value) => PrimitiveLiteral::Float(value.into()),
+        &Value::Double(value) => PrimitiveLiteral::Double(value.into()),
+        Value::String(value) => PrimitiveLiteral::String(value.clone()),
+        Value::Bytes(value) | Value::Fixed(_, value) => PrimitiveLiteral::Binary(value.clone()),
+        Value::Decimal(value) => PrimitiveLiteral::Int128(unscaled_value(&Vec::try_from(value)?)?),
+        _ => return Err("a partition value is not of a primitive type".into()),
+    }))
+}
+
+/// Decodes a big-endian number in two's complement.
+fn unscaled_value(bytes: &[u8]) -> Result<i128> {
+    let sign = bytes.first().map_or(0, |first| i128::from(first.cast_signed() >> 7));
+    let append = |value: i128, &byte: &u8| value.checked_mul(256)?.checked_add(byte.into());
+    Ok(bytes.iter().try_fold(sign, append).ok_or("a decimal is too large")?)
+}
+
+/// An Avro record, whose fields are moved out as they are read.
+struct Record(Vec<(String, Value)>);
+
+impl Record {
+    fn new(value: Value) -> Result<Self> {
+        let Value::Record(fields) = value else { return Err("a record is expected".into()) };
+        Ok(Self(fields))
+    }
+
+    fn optional<T>(&mut self, name: &str, convert: impl FnOnce(Value) -> Result<T>) -> Result<Option<T>> {
+        let Some((_, field)) = self.0.iter_mut().find(|(it, _)| it == name) else { return Ok(None) };
+        let value = match std::mem::replace(field, Value::Null) {
+            Value::Union(_, inner) => *inner,
+            other => other,
+        };
+        match value {
+            Value::Null => Ok(None),
+            value => convert(value).map(Some).map_err(|error| format!("{name}: {error}").into()),
+        }
+    }
+
+    fn required<T>(&mut self, name: &str, convert: impl FnOnce(Value) -> Result<T>) -> Result<T> {
+        self.optional(name, convert)?.ok_or_else(|| format!("{name} is missing").into())
+    }
+
+    /// Reads a map whose keys are field ids, which Avro holds as an array of pairs.
+    fn by_field_id<T>(&mut self, name: &str, convert: fn(Value) -> Result<T>) -> Result<HashMap<i64, T>> {
+        let decode = |pair| {
+            let mut pair = Self::new(pair)?;
+            Ok((pair.required("key", long)?, pair.required("value", convert)?))
+        };
+        self.optional(name, array)?.unwrap_or_default().into_iter().map(decode).collect()
+    }
+}
+
+fn long(value: Value) -> Result<i64> {
+    match value {
+        Value::Int(number) => Ok(number.into()),
+        Value::Long(number) => Ok(number),
+        _ => Err("an integer is expected".into()),
+    }
+}
+
+fn int(value: Value) -> Result<i32> {
+    Ok(long(value)?.try_into()?)
+}
+
+fn string(value: Value) -> Result<String> {
+    if let Value::String(text) = value { Ok(text) } else { Err("a string is expected".into()) }
+}
+
+fn bytes(value: Value) -> Result<Vec<u8>> {
+    if let Value::Bytes(bytes) = value { Ok(bytes) } else { Err("bytes are expected".into()) }
+}
+
+fn array(value: Value) -> Result<Vec<Value>> {
+    if let Value::Array(items) = value { Ok(items) } else { Err("an array is expected".into()) }
+}

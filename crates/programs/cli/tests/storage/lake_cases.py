@@ -1,0 +1,96 @@
+"""Lake tables in unusual states. Each function is one test in lake.rs."""
+
+import datetime
+import decimal
+import os
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from lake_checks import run
+from pyiceberg import manifest
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.table.snapshots import Operation, Snapshot, Summary
+from pyiceberg.table.update import AddSnapshotUpdate, SetSnapshotRefUpdate
+from pyiceberg.typedef import Record
+
+catalog = SqlCatalog("local", uri="sqlite:///catalog.db", warehouse=f"file://{os.getcwd()}")
+catalog.create_namespace("db")
+
+
+def check(sql, path, wanted):
+    found = run(sql, path)[0]
+    assert found == sorted(wanted, key=repr), (sql, path, found, wanted)
+
+
+def create(name, schema, *partition_by, **properties):
+    """Creates an Iceberg table in the folder db/NAME."""
+    table = catalog.create_table(f"db.{name}", schema, properties=properties)
+    with table.update_spec() as spec:
+        for column in partition_by:
+            spec.add_identity(column)
+    return table
+
+
+def listed_file(table, path, partition, content=manifest.DataFileContent.DATA, **more):
+    file = manifest.DataFile.from_args(
+        content=content, file_path=os.path.abspath(path), file_format=manifest.FileFormat.PARQUET, partition=Record(*partition),
+        record_count=pq.read_metadata(path).num_rows, file_size_in_bytes=os.path.getsize(path), **more,
+    )
+    file.spec_id = table.spec().spec_id
+    return file
+
+
+class DeleteManifestWriter(manifest.ManifestWriterV2):
+    def content(self):
+        return manifest.ManifestContent.DELETES
+
+    @property
+    def _meta(self):
+        return {**super()._meta, "content": "deletes"}
+
+
+def delete_by_equality(table, keys, *partition):
+    """Commits a file of equality deletes, for which PyIceberg has no interface."""
+    ids = [table.schema().find_field(name).field_id for name in keys.schema.names]
+    fields = [field.with_metadata({"PARQUET:field_id": str(id)}) for field, id in zip(keys.schema, ids)]
+    parent = table.current_snapshot()
+    id = table.metadata.new_snapshot_id()
+    sequence = table.metadata.next_sequence_number()
+    stem = Path(f"deletes-{id}").absolute()
+    pq.write_table(keys.cast(pa.schema(fields)), f"{stem}.parquet")
+    file = listed_file(table, f"{stem}.parquet", partition, manifest.DataFileContent.EQUALITY_DELETES, equality_ids=ids)
+    with DeleteManifestWriter(table.spec(), table.schema(), table.io.new_output(f"{stem}-m0.avro"), id, "deflate") as deletes:
+        deletes.add_entry(manifest.ManifestEntry.from_args(status=manifest.ManifestEntryStatus.ADDED, snapshot_id=id, data_file=file))
+    with manifest.write_manifest_list(2, table.io.new_output(f"{stem}.avro"), id, parent.snapshot_id, sequence, "deflate") as listed:
+        listed.add_manifests([deletes.to_manifest_file(), *parent.manifests(table.io)])
+    snapshot = Snapshot(
+        snapshot_id=id, parent_snapshot_id=parent.snapshot_id, sequence_number=sequence, manifest_list=f"{stem}.avro",
+        summary=Summary(Operation.DELETE), schema_id=table.schema().schema_id,
+    )
+    updates = (AddSnapshotUpdate(snapshot=snapshot), SetSnapshotRefUpdate(ref_name="main", type="branch", snapshot_id=id))
+    catalog.commit_table(table, (), updates)
+    table.refresh()
+
+
+def iceberg_partition_fields_are_found_whatever_their_names():
+    columns = {
+        "scan-day": [datetime.date(1969, 12, 31), datetime.date(2027, 1, 1)],
+        "Depot Name": ["Oslo", None],
+        "1st": [decimal.Decimal("-1.28"), decimal.Decimal("2.55")],
+        "år": [-1, 2**40],
+        "is/late": [False, True],
+        "seen at": [datetime.datetime(2027, 1, 1, 6), datetime.datetime(2027, 1, 1, 7)],
+    }
+    for number, (name, (first, second)) in enumerate(columns.items()):
+        rows = pa.table({"n": [1, 2, 4], name: [first, first, second]})
+        table = create(f"t{number}", rows.schema, name)
+        table.append(rows)
+        sums = f'SELECT "{name}", sum(n) FROM t GROUP BY 1'
+        check(sums, f"db/t{number}", [(first, 3), (second, 4)])
+        delete_by_equality(table, pa.table({"n": [1, 4]}), *table.scan(row_filter="n = 1").plan_files()[0].file.partition)
+        check(sums, f"db/t{number}", [(first, 2), (second, 4)])
+
+    rows = pa.table({"n": [1, 2], "address": [{"city": "Oslo"}, {"city": "Bergen"}]})
+    create("nested", rows.schema, "address.city").append(rows)
+    check("SELECT sum(n) FROM t WHERE address.city = 'Bergen'", "db/nested", [(2,)])
