@@ -3,6 +3,9 @@
 //! The client infers their names and types. A worker parses each value from the file's own path, so partition values
 //! do not make a plan larger. A file that is under no folder of a column has NULL in that column.
 //!
+//! If some of the files have a column of a folder's name, it is not a partition column, and no file is pruned by it.
+//! The folder then gives a default, for a file that lacks the column.
+//!
 //! The files of an explicit list or of a lake table carry their partition values instead.
 
 use std::collections::HashMap;
@@ -14,7 +17,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use bytes::Bytes;
 use tidewater_fileio::{Result, ScanError, corrupt};
 use tidewater_types::format;
-use tidewater_types::{Failure, InputFile, PartitionColumns};
+use tidewater_types::{Failure, InputFile, PartitionColumns, ReadOptions};
 
 use crate::text::{TypeEvidence, parse_stated};
 
@@ -87,7 +90,7 @@ fn may_be_typed(value: &str) -> bool {
 }
 
 /// A partition column's value as text, or `None` for NULL.
-type ValueText = Option<String>;
+pub(crate) type ValueText = Option<String>;
 
 /// Encodes [`InputFile::partition_values`]: the name of each column, and its value as text or `None` for NULL. A
 /// partition column that is left out is read from the file.
@@ -119,20 +122,36 @@ pub(crate) fn texts(
     Ok(wanted.fields().iter().map(|field| text(field.name())).collect())
 }
 
+/// Returns, for each wanted column that a folder of this file names, the value that it has if the file lacks it.
+pub(crate) fn folder_defaults(
+    file: &InputFile,
+    wanted: &Schema,
+    columns: &PartitionColumns,
+    options: &ReadOptions,
+) -> Vec<Option<ValueText>> {
+    let mut folders = Vec::new();
+    if !columns.are_listed {
+        folders.extend(partition_values(&file.name()));
+    }
+    let text = |name: &String| {
+        let innermost_first = folders.iter().rev().map(|(column, _)| column.as_str());
+        options.find_column(innermost_first, name).map(|depth| folders[folders.len() - 1 - depth].1.clone())
+    };
+    wanted.fields().iter().map(|field| text(field.name())).collect()
+}
+
 /// Parses the result of [`texts`] into arrays of one row.
 pub(crate) fn parse(texts: &[Option<ValueText>], wanted: &Schema) -> Result<Vec<Option<ArrayRef>>> {
-    let value = |text: &ValueText, column: &Field| {
-        parse_stated(BinaryArray::from_iter([text.as_ref()]), column.data_type()).map_err(|_| {
-            let text = text.as_deref().unwrap_or_default();
-            ScanError::InvalidData(format!(
-                "its partition value {text:?} is not of type {}",
-                column.data_type()
-            ))
-            .in_column(column.name())
-        })
-    };
     let columns = texts.iter().zip(wanted.fields());
-    columns.map(|(text, column)| text.as_ref().map(|text| value(text, column)).transpose()).collect()
+    columns.map(|(text, column)| text.as_ref().map(|text| parse_one(text, column)).transpose()).collect()
+}
+
+pub(crate) fn parse_one(text: &ValueText, column: &Field) -> Result<ArrayRef> {
+    parse_stated(BinaryArray::from_iter([text.as_ref()]), column.data_type()).map_err(|_| {
+        let text = text.as_deref().unwrap_or_default();
+        ScanError::InvalidData(format!("its partition value {text:?} is not of type {}", column.data_type()))
+            .in_column(column.name())
+    })
 }
 
 /// Returns an array that repeats `value` for `rows` rows.

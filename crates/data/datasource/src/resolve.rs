@@ -56,13 +56,21 @@ pub fn open_files(mut spec: TableSpec, open: &dyn FileOpener) -> Result<InputTab
     };
     inferred.checks.has_identical_files &= sampled.len() == files.len() && stated.is_empty();
 
-    // A file's own column hides a folder of its name, but a value in a list is meant to be used.
+    // A file's own column hides a folder of its name, but a value in a list is meant to be used. The scan still gives
+    // the folder's value to a file that lacks the column.
     let has = |fields: &[Field], field: &Field| {
         fields.iter().any(|it| it.name().eq_ignore_ascii_case(field.name()))
     };
     if are_values_listed {
         inferred.fields.retain(|field| !has(&partition_fields, field));
     } else {
+        for field in inferred.fields.iter_mut().filter(|field| field.data_type().is_null()) {
+            let folder = partition_fields.iter().find(|it| it.name().eq_ignore_ascii_case(field.name()));
+            if let Some(folder) = folder {
+                field.set_data_type(folder.data_type().clone());
+                inferred.checks.has_identical_files = false;
+            }
+        }
         partition_fields.retain(|field| !has(&inferred.fields, field));
     }
     crate::partition_columns::check_names(&partition_fields)?;

@@ -12,7 +12,7 @@ use tidewater_fileio::{
     ScanOutput, ScanStats, SliceReader,
 };
 use tidewater_memory::MemoryReservation;
-use tidewater_parquet::ParquetSlice;
+use tidewater_parquet::{Footer, ParquetSlice};
 use tidewater_types::{
     Failure, FileSlice, InputFile, InputFormat, JobInput, PartitionColumns, ReadOptions, Split, TaskError,
 };
@@ -219,22 +219,17 @@ impl SliceSequence {
     ) -> Result<Box<dyn SliceReader>> {
         let texts = partition_columns::texts(file, &self.logical, &self.partitions)?;
         self.partition_values = partition_columns::parse(&texts, &self.logical)?;
-        let fields = self.logical.fields().iter().zip(&self.partition_values);
-        let fields = fields.filter(|(_, value)| value.is_none()).map(|(field, _)| field.clone());
-        let in_file = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let deletes = DeleteFilter::load(file, &self.options, open, &self.budget)?;
-        let file = self.open_file(file, open)?;
-        let budget = &self.budget;
+        let mut opened = self.open_file(file, open)?;
         if self.format != InputFormat::Parquet {
-            return Ok(Box::new(TextSlice::open(
-                &file,
-                bytes,
-                &in_file,
-                self.format,
-                &self.options,
-                budget,
-            )?));
+            let in_file = self.columns_in_file();
+            let defaults =
+                partition_columns::folder_defaults(file, &in_file, &self.partitions, &self.options);
+            let slice = TextSlice::open(&opened, bytes, &in_file, self.format, &self.options, &self.budget)?;
+            return Ok(Box::new(slice.with_defaults(defaults)));
         }
+        self.apply_folder_defaults(file, &mut opened)?;
+        let in_file = self.columns_in_file();
         let pruning = self.pruning.as_ref().map(|pruning| {
             |bounds: Vec<Option<ArrayRef>>| {
                 pruning(&interleave(&self.partition_values, bounds, |value| Some(value.clone())))
@@ -242,12 +237,12 @@ impl SliceSequence {
         });
         let columns = deletes.as_ref().map_or(in_file.clone(), |deletes| deletes.columns_to_read(&in_file));
         let slice = ParquetSlice::open(
-            file,
+            opened,
             bytes,
             &columns,
             &self.options,
             pruning.as_ref().map(|it| it as _),
-            budget,
+            &self.budget,
         )?;
         self.pruned_row_groups += slice.pruned_row_groups;
         self.next_footer = self.request_next_footer(open);
@@ -255,6 +250,36 @@ impl SliceSequence {
             Some(deletes) => Box::new(deletes.apply(slice, columns, in_file.fields().len())),
             None => Box::new(slice),
         })
+    }
+
+    /// Returns the wanted columns that have no partition value in the current file.
+    fn columns_in_file(&self) -> SchemaRef {
+        let fields = self.logical.fields().iter().zip(&self.partition_values);
+        let fields = fields.filter(|(_, value)| value.is_none()).map(|(field, _)| field.clone());
+        Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+    }
+
+    /// Gives each column that this Parquet file lacks the value of the folder that names it, if one does.
+    fn apply_folder_defaults(&mut self, file: &InputFile, opened: &mut OpenFile) -> Result<()> {
+        let mut defaults =
+            partition_columns::folder_defaults(file, &self.logical, &self.partitions, &self.options);
+        if defaults
+            .iter()
+            .zip(&self.partition_values)
+            .all(|(default, value)| default.is_none() || value.is_some())
+        {
+            return Ok(());
+        }
+        let columns = Footer::read(opened, &self.budget)?.columns;
+        let names = columns.iter().map(|column| column.name.as_str());
+        for (default, field) in defaults.iter_mut().zip(self.logical.fields()) {
+            default.take_if(|_| self.options.find_column(names.clone(), field.name()).is_some());
+        }
+        let defaults = partition_columns::parse(&defaults, &self.logical)?;
+        for (value, default) in self.partition_values.iter_mut().zip(defaults) {
+            *value = value.take().or(default);
+        }
+        Ok(())
     }
 
     /// Errors are ignored here. They recur, and are reported, when the scan reaches that file.

@@ -86,6 +86,8 @@ pub(super) struct JsonRows {
     bytes: Vec<u8>,
     /// For each wanted column, its value's range in `bytes`, and whether it is a string.
     values: Vec<Option<(Range<usize>, bool)>>,
+    /// For each wanted column, whether the current row has its key.
+    has_key: Vec<bool>,
 }
 
 #[derive(Default)]
@@ -116,6 +118,7 @@ impl JsonRows {
             ignores_case: options.ignores_case,
             bytes: Vec::new(),
             values: vec![None; columns.len()],
+            has_key: vec![false; columns.len()],
         })
     }
 }
@@ -127,9 +130,11 @@ impl TextRows for JsonRows {
         }
         self.bytes.clear();
         self.values.fill(None);
+        self.has_key.fill(false);
         self.lines.visit(&mut |name, _, value| {
             let Some(key) = self.keys.get(&*fold_case(name, self.ignores_case)) else { return Ok(false) };
             if let Some(column) = key.column {
+                self.has_key[column] = true;
                 self.values[column] = text_of(value)?.map(|text| {
                     self.bytes.extend_from_slice(text.as_bytes());
                     (self.bytes.len() - text.len()..self.bytes.len(), is_string(value))
@@ -142,6 +147,10 @@ impl TextRows for JsonRows {
 
     fn field(&self, column: usize) -> Option<&[u8]> {
         self.values[column].as_ref().map(|(range, _)| &self.bytes[range.clone()])
+    }
+
+    fn has_column(&self, column: usize) -> bool {
+        self.has_key[column]
     }
 
     fn observe(&self, column: usize, evidence: &mut TypeEvidence) {

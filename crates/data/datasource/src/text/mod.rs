@@ -15,11 +15,12 @@ mod values;
 
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, BinaryArray, BinaryBuilder};
+use arrow::array::{ArrayRef, BinaryArray, BinaryBuilder, BooleanArray, Scalar};
+use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Field, SchemaRef};
 use tidewater_fileio::{
     BATCH_ROWS, DecodedColumns, OpenFile, Result, RowFilter, ScanError, ScanMemory, ScanOutput, ScanStats,
-    SliceReader,
+    SliceReader, corrupt,
 };
 use tidewater_types::{CsvOptions, InputFormat, ReadOptions};
 
@@ -28,6 +29,7 @@ pub(crate) use self::infer::{TextInference, find_values};
 use self::rows::TextRows;
 use self::stream::TextStream;
 pub(crate) use self::types::{TypeEvidence, parse_stated};
+use crate::partition_columns::{self, ValueText};
 
 /// Parses one value of a stated type, as an array of one row.
 pub fn parse_value(text: &str, data_type: &DataType) -> Option<ArrayRef> {
@@ -60,6 +62,8 @@ pub(crate) struct TextSlice {
     is_stated: Vec<bool>,
     /// For each wanted column, whether an empty field is NULL even if that is not the file's marker for NULL.
     is_empty_null: Vec<bool>,
+    /// For each wanted column, its value in a row that lacks it, if a folder gives one.
+    defaults: Vec<Option<ValueText>>,
     batch_bytes: usize,
     start: u64,
     rows_read: u64,
@@ -82,10 +86,26 @@ impl TextSlice {
             wanted: wanted.clone(),
             is_stated: names.iter().map(|name| options.stated_columns.contains(name)).collect(),
             is_empty_null: wanted.fields().iter().map(|field| is_empty_null(field)).collect(),
+            defaults: vec![None; names.len()],
             batch_bytes: budget.batch / 3,
             start: slice.start,
             rows_read: 0,
         })
+    }
+
+    pub fn with_defaults(self, defaults: Vec<Option<ValueText>>) -> Self {
+        Self { defaults, ..self }
+    }
+
+    /// Puts a column's default into the rows that lack the column. `is_missing` is empty if it has no default.
+    fn fill_missing(&self, column: usize, values: ArrayRef, is_missing: Vec<bool>) -> Result<ArrayRef> {
+        match &self.defaults[column] {
+            Some(text) if is_missing.contains(&true) => {
+                let default = Scalar::new(partition_columns::parse_one(text, self.wanted.field(column))?);
+                zip(&BooleanArray::from(is_missing), &default, &values).map_err(corrupt)
+            }
+            _ => Ok(values),
+        }
     }
 
     fn parse(&self, column: usize, text: BinaryArray, row_starts: &[u64]) -> Result<ArrayRef> {
@@ -119,6 +139,7 @@ impl TextSlice {
 impl SliceReader for TextSlice {
     fn next(&mut self, _: Option<RowFilter>) -> Result<Option<ScanOutput<DecodedColumns>>> {
         let mut texts = Vec::from_iter(self.is_stated.iter().map(|_| BinaryBuilder::with_capacity(0, 0)));
+        let mut is_missing = vec![Vec::new(); texts.len()];
         let mut row_starts = Vec::new();
         let mut bytes = 0;
         while row_starts.len() < BATCH_ROWS && bytes < self.batch_bytes && self.rows.advance()? {
@@ -128,14 +149,19 @@ impl SliceReader for TextSlice {
                     self.rows.field(column).filter(|it| !(it.is_empty() && self.is_empty_null[column]));
                 text.append_option(field);
                 bytes += field.map_or(0, <[u8]>::len) + size_of::<i64>();
+                if let Some(default) = &self.defaults[column] {
+                    is_missing[column].push(!self.rows.has_column(column));
+                    bytes += default.as_ref().map_or(0, String::len);
+                }
             }
         }
         if row_starts.is_empty() {
             return Ok(None);
         }
         self.rows_read += row_starts.len() as u64;
-        let arrays =
-            texts.iter_mut().enumerate().map(|(column, text)| self.parse(column, text.finish(), &row_starts));
+        let arrays = texts.iter_mut().zip(is_missing).enumerate().map(|(column, (text, is_missing))| {
+            self.fill_missing(column, self.parse(column, text.finish(), &row_starts)?, is_missing)
+        });
         Ok(Some(ScanOutput::Rows(DecodedColumns {
             rows: row_starts.len(),
             arrays: arrays.collect::<Result<_>>()?,

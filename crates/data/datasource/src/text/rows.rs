@@ -13,6 +13,9 @@ pub(super) trait TextRows: Send {
     /// The current row's value in one of the columns that were asked for, or `None` for NULL.
     fn field(&self, column: usize) -> Option<&[u8]>;
 
+    /// Whether the current row has a column at all, if only as NULL.
+    fn has_column(&self, column: usize) -> bool;
+
     /// Adds the current row's value in a column to what is known of its type.
     fn observe(&self, column: usize, evidence: &mut TypeEvidence);
 

@@ -165,3 +165,27 @@ fn an_explicit_list_gives_the_files_and_their_partition_values() {
     document["files"][1] = document["files"][0].clone();
     check_invalid(&list(document), &["twice"]);
 }
+
+#[test]
+fn a_folder_gives_its_value_to_a_file_that_lacks_the_column() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    write(&at("day=01/a.parquet"), &[("n", numbers(0..1))]);
+    write(&at("day=2/a.parquet"), &[("n", numbers(1..2)), ("Day", numbers(7..8))]);
+    write(&at("day=__HIVE_DEFAULT_PARTITION__/a.parquet"), &[("n", numbers(2..3))]);
+    check_table(&at("*/*.parquet"), &["n Int64: 0|1|2", "Day Int64: 1|7|NULL"]);
+    let is_first = |bounds: &[Option<ArrayRef>]| bounds[0] == Some(numbers(1..2));
+    assert_eq!(&read_column(&at("*/*.parquet"), "Day", is_first), &numbers(1..2));
+
+    fs::write(at("day=01/a.csv"), "n,m\n0,0\n").unwrap();
+    fs::write(at("day=2/a.csv"), "n,day\n1,7\n2,\n").unwrap();
+    check_table(&at("*/*.csv"), &["n Int64: 0|1|2", "m Int64: 0|NULL|NULL", "day Int64: 1|7|NULL"]);
+    fs::write(at("day=01/a.json"), "{\"n\": 0}").unwrap();
+    fs::write(at("day=2/a.json"), "{\"n\": 1, \"day\": 7}\n{\"n\": 2, \"day\": null}").unwrap();
+    check_table(&at("*/*.json"), &["n Int64: 0|1|2", "day Int64: 1|7|NULL"]);
+
+    write(&at("day=2/a.parquet"), &[("n", numbers(1..2)), ("day", Arc::new(NullArray::new(1)))]);
+    check_table(&at("*/*.parquet"), &["n Int64: 0|1|2", "day Utf8: 01|NULL|NULL"]);
+    write(&at("day=2/a.parquet"), &[("n", numbers(1..2)), ("day", value("2027-01-02", &DataType::Date32))]);
+    check_refused(&at("*/*.parquet"), &["day=01", "partition value \"01\" is not of type Date32"]);
+}

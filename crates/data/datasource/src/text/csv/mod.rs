@@ -218,6 +218,10 @@ impl TextRows for CsvRows {
         Some(self.records.field(self.positions[column]?)).filter(|field| *field != self.null_value)
     }
 
+    fn has_column(&self, column: usize) -> bool {
+        self.positions[column].is_some()
+    }
+
     fn observe(&self, column: usize, evidence: &mut TypeEvidence) {
         evidence.observe(self.field(column).unwrap_or_default());
     }
