@@ -1,8 +1,10 @@
 //! Finds and reads an Iceberg table's metadata file without a catalog.
 
+use std::fmt::Display;
 use std::io::Read;
 
 use iceberg::spec::TableMetadata;
+use serde_json::Value;
 use tidewater_types::Failure;
 
 use crate::storage;
@@ -54,21 +56,39 @@ fn version_of(name: &str) -> Option<u64> {
 }
 
 pub(super) fn read(location: &str) -> Result<TableMetadata, Failure> {
-    let invalid =
-        |error: String| Failure::invalid(format!("{location} is not valid Iceberg metadata: {error}"));
+    let json = read_json(location)?;
+    let parsed = serde_json::from_slice(&json).or_else(|_| parse_upgraded(&json));
+    parsed.map_err(|error| invalid(location, unsupported_in(&json).unwrap_or(error.to_string())))
+}
+
+fn read_json(location: &str) -> Result<Vec<u8>, Failure> {
     let mut json = storage::read(location, None)?;
     if json.starts_with(GZIP_MAGIC) {
         let compressed = std::mem::take(&mut json);
         let decompressed = flate2::read::GzDecoder::new(&compressed[..]).read_to_end(&mut json);
-        decompressed.map_err(|error| invalid(error.to_string()))?;
+        decompressed.map_err(|error| invalid(location, error))?;
     }
-    serde_json::from_slice(&json).map_err(|error| invalid(unsupported_in(&json).unwrap_or(error.to_string())))
+    Ok(json)
+}
+
+fn invalid(location: &str, error: impl Display) -> Failure {
+    Failure::invalid(format!("{location} is not valid Iceberg metadata: {error}"))
+}
+
+/// Parses a table that keeps snapshots of format version 1. They have no sequence number, which the library requires.
+fn parse_upgraded(json: &[u8]) -> serde_json::Result<TableMetadata> {
+    let mut metadata: Value = serde_json::from_slice(json)?;
+    let snapshots = metadata.get_mut("snapshots").and_then(Value::as_array_mut);
+    for snapshot in snapshots.into_iter().flatten().filter_map(Value::as_object_mut) {
+        snapshot.entry("sequence-number").or_insert(0.into());
+    }
+    serde_json::from_value(metadata)
 }
 
 /// The library's error does not say what it could not parse, so this looks for what it is known to lack.
 fn unsupported_in(json: &[u8]) -> Option<String> {
     const MAX_FORMAT_VERSION: u64 = 3;
-    let metadata: serde_json::Value = serde_json::from_slice(json).ok()?;
+    let metadata: Value = serde_json::from_slice(json).ok()?;
     let version = metadata["format-version"].as_u64()?;
     if version > MAX_FORMAT_VERSION {
         return Some(format!("format version {version} is not supported"));

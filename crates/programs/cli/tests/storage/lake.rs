@@ -48,3 +48,8 @@ fn check_case(function: &str) {
 fn iceberg_partition_fields_are_found_whatever_their_names() {
     check_case("iceberg_partition_fields_are_found_whatever_their_names");
 }
+
+#[test]
+fn iceberg_tables_that_began_in_format_version_1_are_read() {
+    check_case("iceberg_tables_that_began_in_format_version_1_are_read");
+}

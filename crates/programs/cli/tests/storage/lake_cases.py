@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import json
 import os
 from pathlib import Path
 
@@ -94,3 +95,19 @@ def iceberg_partition_fields_are_found_whatever_their_names():
     rows = pa.table({"n": [1, 2], "address": [{"city": "Oslo"}, {"city": "Bergen"}]})
     create("nested", rows.schema, "address.city").append(rows)
     check("SELECT sum(n) FROM t WHERE address.city = 'Bergen'", "db/nested", [(2,)])
+
+
+def iceberg_tables_that_began_in_format_version_1_are_read():
+    rows = pa.table({"n": [1, 2], "p": [0, 1]})
+    table = create("dropped", rows.schema, "p", **{"format-version": "1"})
+    table.update_spec().remove_field("p").commit()
+    table.append(rows)
+    check("SELECT p, sum(n) FROM t GROUP BY 1", "db/dropped", [(0, 1), (1, 2)])
+
+    table = create("upgraded", rows.schema, **{"format-version": "1"})
+    table.append(rows)
+    table.transaction().upgrade_table_version(2).commit_transaction()
+    metadata = json.loads(Path(table.metadata_location.removeprefix("file://")).read_text())
+    metadata["snapshots"][0].pop("sequence-number", None)
+    Path("v3.metadata.json").write_text(json.dumps({**metadata, "format-version": 3, "next-row-id": 0}))
+    check("SELECT sum(n) FROM t", "v3.metadata.json", [(3,)])

@@ -1,0 +1,17 @@
+# Valid Iceberg tables were refused
+
+Bug 121 of the audit of `bdc434ae`.
+
+**How it showed.** No query ran on a table of version 1 that had dropped a partition field, on one that was upgraded from version 1 to 3, or
+on one whose partition column had a letter outside ASCII.
+
+**Cause.** The `iceberg` crate is stricter than the specification. It requires a sequence number in every snapshot of a table of version 3,
+and its reader of manifests rejects some partition specs and Avro names.
+
+**Fix.** A snapshot with no sequence number gets 0. The other two cases went away with that reader of manifests.
+
+**Test.** `iceberg_tables_that_began_in_format_version_1_are_read` and `iceberg_partition_fields_are_found_whatever_their_names` in
+`crates/programs/cli/tests/storage/lake.rs`.
+
+**Cost.** None. A REST catalog's response is still parsed by the crate alone, so an upgraded table is refused there if the catalog leaves
+out the number.
