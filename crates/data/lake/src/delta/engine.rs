@@ -61,10 +61,30 @@ impl DeltaEngine {
             return Ok(None);
         }
         match Snapshot::builder_for(self.url.as_str()).build(&*self.engine) {
-            Ok(snapshot) => Ok(Some(snapshot)),
+            Ok(snapshot) => self.check_complete(snapshot).map(Some),
             Err(error) if matches!(cause(&error), KernelError::EmptyLog) => Ok(None),
             Err(error) => Err(self.failure(error)),
         }
+    }
+
+    pub fn snapshot_at(&self, version: u64) -> Result<SnapshotRef, Failure> {
+        let builder = Snapshot::builder_for(self.url.as_str()).at_version(version);
+        self.check_complete(builder.build(&*self.engine).map_err(|error| self.failure(error))?)
+    }
+
+    /// The kernel refuses a gap between commits, but replays a log that lacks its first ones.
+    fn check_complete(&self, snapshot: SnapshotRef) -> Result<SnapshotRef, Failure> {
+        let log = snapshot.log_segment();
+        let first_commit = log.listed.ascending_commit_files.first().map(|commit| commit.version);
+        if log.checkpoint_version.is_some() || first_commit == Some(0) {
+            return Ok(snapshot);
+        }
+        Err(Failure::invalid(format!(
+            "the Delta table {}: version {} cannot be rebuilt, because its log has neither commit 0 nor a checkpoint \
+             at or before that version",
+            self.name,
+            snapshot.version()
+        )))
     }
 
     /// Returns the local path or the `s3://` location of a data file, whose path in the log is a URL reference.

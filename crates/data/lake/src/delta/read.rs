@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
+use delta_kernel::KernelError;
 use delta_kernel::engine::arrow_conversion::TryIntoArrow;
 use delta_kernel::scan::StatsOptions;
 use delta_kernel::scan::state::{DvInfo, ScanFile};
 use delta_kernel::schema::{self, PrimitiveType, StructType};
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
-use delta_kernel::{KernelError, Snapshot};
 use tidewater_datasource::{InputTable, RowDeletes, TableSpec, encode_partition_values, parallel_map_with};
 use tidewater_types::{ColumnMapping, Failure, InputFile, InputFormat};
 
@@ -33,10 +33,7 @@ pub(crate) fn open_table(mut spec: TableSpec) -> Result<InputTable, Failure> {
     spec.finish("a Delta table")?;
     let table = DeltaEngine::open(&spec.path)?;
     let snapshot = match version {
-        Some(version) => {
-            let builder = Snapshot::builder_for(table.url.as_str()).at_version(version);
-            builder.build(&*table.engine).map_err(|error| table.failure(error))?
-        }
+        Some(version) => table.snapshot_at(version)?,
         None => table.latest_snapshot()?.ok_or_else(|| spec.invalid("it has no Delta log"))?,
     };
     let mode = snapshot.table_configuration().column_mapping_mode();

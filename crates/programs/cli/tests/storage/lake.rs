@@ -53,3 +53,8 @@ fn iceberg_partition_fields_are_found_whatever_their_names() {
 fn iceberg_tables_that_began_in_format_version_1_are_read() {
     check_case("iceberg_tables_that_began_in_format_version_1_are_read");
 }
+
+#[test]
+fn a_delta_log_without_its_first_commits_is_refused() {
+    check_case("a_delta_log_without_its_first_commits_is_refused");
+}

@@ -6,14 +6,17 @@ import json
 import os
 from pathlib import Path
 
+import deltalake
 import pyarrow as pa
 import pyarrow.parquet as pq
-from lake_checks import run
+from lake_checks import refused, run
 from pyiceberg import manifest
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.table.snapshots import Operation, Snapshot, Summary
 from pyiceberg.table.update import AddSnapshotUpdate, SetSnapshotRefUpdate
 from pyiceberg.typedef import Record
+
+COUNT = "SELECT count(*) FROM t"
 
 catalog = SqlCatalog("local", uri="sqlite:///catalog.db", warehouse=f"file://{os.getcwd()}")
 catalog.create_namespace("db")
@@ -111,3 +114,17 @@ def iceberg_tables_that_began_in_format_version_1_are_read():
     metadata["snapshots"][0].pop("sequence-number", None)
     Path("v3.metadata.json").write_text(json.dumps({**metadata, "format-version": 3, "next-row-id": 0}))
     check("SELECT sum(n) FROM t", "v3.metadata.json", [(3,)])
+
+
+def a_delta_log_without_its_first_commits_is_refused():
+    deltalake.write_deltalake("t", pa.table({"n": [1]}))
+    deltalake.DeltaTable("t").alter.set_table_properties({"delta.enableChangeDataFeed": "true"})
+    for _ in range(2):
+        deltalake.write_deltalake("t", pa.table({"n": [1]}), mode="append")
+    deltalake.DeltaTable("t").create_checkpoint()
+    os.remove(f"t/_delta_log/{0:020}.json")
+    check(COUNT, "t", [(3,)])
+    refused(COUNT, "t#version=2", "version 2 cannot be rebuilt")
+    for checkpoint in Path("t/_delta_log").glob("*checkpoint*"):
+        checkpoint.unlink()
+    refused(COUNT, "t", "version 3 cannot be rebuilt")
