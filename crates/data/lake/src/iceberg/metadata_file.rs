@@ -1,11 +1,14 @@
 //! Finds and reads an Iceberg table's metadata file without a catalog.
 
+use std::collections::HashMap;
 use std::fmt::Display;
 use std::io::Read;
 
 use iceberg::spec::TableMetadata;
 use serde_json::Value;
-use tidewater_types::Failure;
+use serde_json::value::RawValue;
+use tidewater_datasource::parallel_map_with;
+use tidewater_types::{Failure, FailureKind};
 
 use crate::storage;
 
@@ -34,15 +37,77 @@ pub(super) fn find(path: &str) -> Result<String, Failure> {
     let names = storage::all_names(root, FOLDER)?;
     let mut versions = Vec::from_iter(names.iter().filter_map(|name| Some((version_of(name)?, name))));
     versions.sort();
-    match versions[..] {
+    let Some(&(_, latest)) = versions.last() else {
+        return Err(Failure::invalid(format!("{root}/{FOLDER} has no Iceberg metadata file with a version")));
+    };
+    let rivals = match versions[..] {
         [(first, one), (second, other), ..] | [.., (first, one), (second, other)] if first == second => {
-            Err(Failure::invalid(format!(
-                "the Iceberg table {root} has both {one} and {other}, so its current version is not certain: read it \
-                 through its catalog, or give the path of one metadata file"
-            )))
+            Some((one, other))
         }
-        [.., (_, latest)] => Ok(format!("{root}/{FOLDER}/{latest}")),
-        [] => Err(Failure::invalid(format!("{root}/{FOLDER} has no Iceberg metadata file with a version"))),
+        _ => find_other_history(root, &versions)?.map(|other| (other, latest)),
+    };
+    match rivals {
+        Some((one, other)) => Err(Failure::invalid(format!(
+            "the Iceberg table {root} has both {one} and {other}, so its current version is not certain: read it \
+             through its catalog, or give the path of one metadata file"
+        ))),
+        None => Ok(format!("{root}/{FOLDER}/{latest}")),
+    }
+}
+
+/// Returns a metadata file which shows that the last of the sorted `versions` may not be the current one: it is named by
+/// another kind of catalog, belongs to another table, or was written later.
+///
+/// A table may have thousands of files. A second history either holds the first of them, or has one that shares its
+/// number or has no successor, so only those are read.
+fn find_other_history<'a>(root: &str, versions: &[(u64, &'a String)]) -> Result<Option<&'a String>, Failure> {
+    let [(_, first), .., (_, latest)] = *versions else { return Ok(None) };
+    let mut names = versions.iter().map(|&(_, name)| name);
+    if let Some(other) = names.find(|name| name.starts_with('v') != latest.starts_with('v')) {
+        return Ok(Some(other));
+    }
+    let mut suspects = vec![first];
+    for pair in versions.windows(2).filter(|pair| pair[1].0 - pair[0].0 != 1) {
+        suspects.extend([pair[0].1, pair[1].1]);
+    }
+    suspects.dedup();
+    let stamp_of = |name: &String| Stamp::read(&format!("{root}/{FOLDER}/{name}"));
+    let current = stamp_of(latest)?;
+    // An old file may be deleted by a commit meanwhile, or be what is left of a failed one.
+    let stamps = parallel_map_with(
+        &suspects,
+        || (),
+        |name, ()| match stamp_of(name) {
+            Err(failure) if failure.kind == FailureKind::Faults => Err(failure),
+            outcome => Ok(outcome.ok()),
+        },
+    )?;
+    let is_rival = |stamp: &Stamp| {
+        let is_other_table = stamp.table_uuid.is_some() && stamp.table_uuid != current.table_uuid;
+        is_other_table || stamp.last_updated_ms > current.last_updated_ms
+    };
+    Ok(suspects
+        .into_iter()
+        .zip(stamps)
+        .find(|(_, stamp)| stamp.as_ref().is_some_and(is_rival))
+        .map(|(name, _)| name))
+}
+
+/// Which table a metadata file belongs to, and when it was written.
+struct Stamp {
+    table_uuid: Option<String>,
+    last_updated_ms: Option<i64>,
+}
+
+impl Stamp {
+    fn read(location: &str) -> Result<Self, Failure> {
+        let json = read_json(location)?;
+        let fields: HashMap<String, &RawValue> =
+            serde_json::from_slice(&json).map_err(|error| invalid(location, error))?;
+        Ok(Self {
+            table_uuid: fields.get("table-uuid").map(|uuid| uuid.get().into()),
+            last_updated_ms: fields.get("last-updated-ms").and_then(|time| time.get().parse().ok()),
+        })
     }
 }
 

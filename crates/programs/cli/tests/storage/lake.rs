@@ -58,3 +58,8 @@ fn iceberg_tables_that_began_in_format_version_1_are_read() {
 fn a_delta_log_without_its_first_commits_is_refused() {
     check_case("a_delta_log_without_its_first_commits_is_refused");
 }
+
+#[test]
+fn an_iceberg_folder_with_two_histories_is_refused() {
+    check_case("an_iceberg_folder_with_two_histories_is_refused");
+}

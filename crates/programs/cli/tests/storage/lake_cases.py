@@ -128,3 +128,33 @@ def a_delta_log_without_its_first_commits_is_refused():
     for checkpoint in Path("t/_delta_log").glob("*checkpoint*"):
         checkpoint.unlink()
     refused(COUNT, "t", "version 3 cannot be rebuilt")
+
+
+def an_iceberg_folder_with_two_histories_is_refused():
+    row = pa.table({"n": [1]})
+
+    def grow(table, commits):
+        for _ in range(commits):
+            table.append(row)
+        return table
+
+    keeps_two = {"write.metadata.delete-after-commit.enabled": "true", "write.metadata.previous-versions-max": "1"}
+    grow(create("again", row.schema, **keeps_two), 5)
+    check(COUNT, "db/again", [(5,)])
+    catalog.drop_table("db.again")
+    grow(create("again", row.schema), 1)
+    refused(COUNT, "db/again", "current version is not certain")
+
+    earlier = grow(create("restored", row.schema), 1).metadata_location
+    grow(catalog.load_table("db.restored"), 3)
+    catalog.drop_table("db.restored")
+    grow(catalog.register_table("db.restored", earlier), 1)
+    refused(COUNT, "db/restored", "current version is not certain")
+
+    grow(create("moved", row.schema), 3)
+    catalog.drop_table("db.moved")
+    for path in list(Path("db/moved/metadata").glob("*.metadata.json")):
+        path.rename(path.with_name(f"v{int(path.name[:5]) + 5}.metadata.json"))
+    check(COUNT, "db/moved", [(3,)])
+    grow(catalog.register_table("db.moved", max(map(str, Path("db/moved/metadata").absolute().glob("v*")))), 1)
+    refused(COUNT, "db/moved", "current version is not certain")
