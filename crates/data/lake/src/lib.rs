@@ -22,7 +22,8 @@ pub fn open_table(path: &str, open: &Arc<dyn FileOpener>) -> Result<InputTable, 
         Some(format) => {
             spec.take("format");
             match format {
-                TableFormat::Delta => delta::open_table(spec),
+                TableFormat::Delta => delta::open_table(spec, false),
+                TableFormat::Both => delta::open_table(spec, true),
                 TableFormat::Iceberg => iceberg::open_table(spec, open),
             }
         }
@@ -32,6 +33,8 @@ pub fn open_table(path: &str, open: &Arc<dyn FileOpener>) -> Result<InputTable, 
 enum TableFormat {
     Delta,
     Iceberg,
+    /// The folder has both kinds of metadata.
+    Both,
 }
 
 fn detect_format(spec: &TableSpec) -> Result<Option<TableFormat>, Failure> {
@@ -44,8 +47,11 @@ fn detect_format(spec: &TableSpec) -> Result<Option<TableFormat>, Failure> {
             Some(TableFormat::Iceberg)
         }
         None if path.starts_with('@') => None,
-        // A table that has both kinds of metadata is a Delta table with a copy for Iceberg's readers (UniForm).
-        None if !storage::first_names(path, delta::LOG_FOLDER)?.is_empty() => Some(TableFormat::Delta),
+        None if !storage::first_names(path, delta::LOG_FOLDER)?.is_empty() => {
+            // Only a Delta table has the option `version`.
+            let is_ambiguous = spec.get("version").is_none() && iceberg::has_metadata(path)?;
+            Some(if is_ambiguous { TableFormat::Both } else { TableFormat::Delta })
+        }
         None => iceberg::has_metadata(path)?.then_some(TableFormat::Iceberg),
     })
 }

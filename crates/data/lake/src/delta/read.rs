@@ -28,7 +28,8 @@ struct DeltaColumn {
     field_id: Option<i32>,
 }
 
-pub(crate) fn open_table(mut spec: TableSpec) -> Result<InputTable, Failure> {
+/// If the table `must_be_uniform`, its folder has Iceberg metadata too, and the user has not chosen between them.
+pub(crate) fn open_table(mut spec: TableSpec, must_be_uniform: bool) -> Result<InputTable, Failure> {
     let version = spec.take_parsed("version", "a number", |value| value.parse().ok())?;
     spec.finish("a Delta table")?;
     let table = DeltaEngine::open(&spec.path)?;
@@ -36,6 +37,12 @@ pub(crate) fn open_table(mut spec: TableSpec) -> Result<InputTable, Failure> {
         Some(version) => table.snapshot_at(version)?,
         None => table.latest_snapshot()?.ok_or_else(|| spec.invalid("it has no Delta log"))?,
     };
+    if must_be_uniform && !is_uniform(&snapshot) {
+        return Err(spec.invalid(
+            "it has both a Delta log and Iceberg metadata, and either may be out of date: choose one with \
+             #format=delta or #format=iceberg",
+        ));
+    }
     let mode = snapshot.table_configuration().column_mapping_mode();
     let mut columns = Vec::new();
     flatten(&snapshot.schema(), mode, None, &mut columns).map_err(|error| table.failure(error))?;
@@ -59,6 +66,12 @@ pub(crate) fn open_table(mut spec: TableSpec) -> Result<InputTable, Failure> {
         columns.into_iter().map(|column| (column.field.name().clone(), column.physical_path)).collect();
     input.statistics = Some(Arc::new(DeltaStatistics { table, snapshot, paths }));
     Ok(input)
+}
+
+/// Whether the table keeps a copy of its metadata for Iceberg's readers (UniForm).
+fn is_uniform(snapshot: &SnapshotRef) -> bool {
+    let properties = snapshot.table_configuration().metadata().configuration();
+    properties.get("delta.universalFormat.enabledFormats").is_some_and(|formats| formats.contains("iceberg"))
 }
 
 impl DeltaColumn {

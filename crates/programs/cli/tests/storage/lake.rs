@@ -63,3 +63,8 @@ fn a_delta_log_without_its_first_commits_is_refused() {
 fn an_iceberg_folder_with_two_histories_is_refused() {
     check_case("an_iceberg_folder_with_two_histories_is_refused");
 }
+
+#[test]
+fn a_folder_of_both_formats_is_read_as_delta_only_with_uniform() {
+    check_case("a_folder_of_both_formats_is_read_as_delta_only_with_uniform");
+}

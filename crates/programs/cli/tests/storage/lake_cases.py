@@ -158,3 +158,16 @@ def an_iceberg_folder_with_two_histories_is_refused():
     check(COUNT, "db/moved", [(3,)])
     grow(catalog.register_table("db.moved", max(map(str, Path("db/moved/metadata").absolute().glob("v*")))), 1)
     refused(COUNT, "db/moved", "current version is not certain")
+
+
+def a_folder_of_both_formats_is_read_as_delta_only_with_uniform():
+    row = pa.table({"n": [1]})
+    deltalake.write_deltalake("t", row)
+    table = catalog.create_table("db.t", row.schema, location=f"file://{os.getcwd()}/t")
+    table.append(pa.table({"n": [1, 2]}))
+    refused(COUNT, "t", "both a Delta log and Iceberg metadata")
+    check(COUNT, "t#format=iceberg", [(2,)])
+    check(COUNT, "t#format=delta", [(1,)])
+    uniform = {"delta.universalFormat.enabledFormats": "iceberg"}
+    deltalake.DeltaTable("t").alter.set_table_properties(uniform, raise_if_not_exists=False)
+    check(COUNT, "t", [(1,)])
