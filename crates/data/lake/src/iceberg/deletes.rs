@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use bytes::Bytes;
-use iceberg::spec::{DataContentType, DataFileFormat, ManifestContentType};
+use iceberg::spec::{DataContentType, DataFileFormat, ManifestContentType, PrimitiveLiteral};
 use roaring::RoaringTreemap;
 use tidewater_datasource::{
     EqualityDeletes, FileOpener, InputTable, RowDeletes, cast_to_schema, encode_schema, parallel_map_with,
@@ -46,8 +46,7 @@ impl DeleteIndex {
     pub fn read(manifests: &Manifests, open: &Arc<dyn FileOpener>) -> Result<Self, Failure> {
         let mut files = Vec::new();
         let own = |entry: LiveFile| {
-            let partition = (!entry.spec.is_unpartitioned())
-                .then(|| (entry.spec.spec_id(), entry.file.partition.clone()));
+            let partition = (!entry.spec.is_unpartitioned()).then(|| partition_key(&entry));
             Ok(Some((entry.file, partition, entry.sequence_number)))
         };
         manifests.map_entries(ManifestContentType::Deletes, own, |file| files.push(file))?;
@@ -84,7 +83,7 @@ impl DeleteIndex {
         let positions = positions.fold(RoaringTreemap::new(), |all, deletes| all | &deletes.rows);
 
         let mut by_key: BTreeMap<&[i32], Vec<InputFile>> = BTreeMap::new();
-        let partitions = [None, Some((data.spec.spec_id(), data.file.partition.clone()))];
+        let partitions = [None, Some(partition_key(data))];
         for deletes in partitions.iter().filter_map(|partition| self.equality.get(partition)).flatten() {
             if deletes.sequence_number > data.sequence_number {
                 by_key.entry(&deletes.field_ids).or_default().push(deletes.file.clone());
@@ -103,6 +102,21 @@ impl DeleteIndex {
         });
         Ok(RowDeletes::encode(positions, equality.collect::<Result<_, Failure>>()?))
     }
+}
+
+/// Identifies a file's partition. Each manifest has its values in the types of its own time, so they are promoted to
+/// the widest. Floats are compared by their bits, as the specification says, with all NaNs alike.
+fn partition_key(entry: &LiveFile) -> (i32, Partition) {
+    let bits = |value: f64| {
+        PrimitiveLiteral::UInt128(if value.is_nan() { f64::NAN } else { value }.to_bits().into())
+    };
+    let promote = |value: &PrimitiveLiteral| match *value {
+        PrimitiveLiteral::Int(value) => PrimitiveLiteral::Long(value.into()),
+        PrimitiveLiteral::Float(value) => bits(value.0.into()),
+        PrimitiveLiteral::Double(value) => bits(value.0),
+        _ => value.clone(),
+    };
+    (entry.spec.spec_id(), entry.file.partition.iter().map(|value| value.as_ref().map(promote)).collect())
 }
 
 /// Returns the deleted positions by the path of their data file.

@@ -68,3 +68,8 @@ fn an_iceberg_folder_with_two_histories_is_refused() {
 fn a_folder_of_both_formats_is_read_as_delta_only_with_uniform() {
     check_case("a_folder_of_both_formats_is_read_as_delta_only_with_uniform");
 }
+
+#[test]
+fn equality_deletes_apply_after_a_partition_column_is_widened() {
+    check_case("equality_deletes_apply_after_a_partition_column_is_widened");
+}

@@ -15,6 +15,7 @@ from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.table.snapshots import Operation, Snapshot, Summary
 from pyiceberg.table.update import AddSnapshotUpdate, SetSnapshotRefUpdate
 from pyiceberg.typedef import Record
+from pyiceberg.types import DecimalType, DoubleType, LongType
 
 COUNT = "SELECT count(*) FROM t"
 
@@ -171,3 +172,14 @@ def a_folder_of_both_formats_is_read_as_delta_only_with_uniform():
     uniform = {"delta.universalFormat.enabledFormats": "iceberg"}
     deltalake.DeltaTable("t").alter.set_table_properties(uniform, raise_if_not_exists=False)
     check(COUNT, "t", [(1,)])
+
+
+def equality_deletes_apply_after_a_partition_column_is_widened():
+    cases = [(pa.int32(), LongType(), -7), (pa.float32(), DoubleType(), 0.5), (pa.decimal128(3, 2), DecimalType(20, 2), decimal.Decimal("-1.28"))]
+    for number, (narrow, wide, value) in enumerate(cases):
+        rows = pa.table({"id": [1, 2, 1], "p": pa.array([value, value, None], narrow)})
+        table = create(f"t{number}", rows.schema, "p")
+        table.append(rows)
+        table.update_schema().update_column("p", wide).commit()
+        delete_by_equality(table, pa.table({"id": [1]}), value)
+        check("SELECT p, sum(id) FROM t GROUP BY 1", f"db/t{number}", [(value, 2), (None, 1)])
