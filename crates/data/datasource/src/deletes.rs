@@ -21,8 +21,9 @@ use tidewater_fileio::{
 use tidewater_memory::MemoryReservation;
 use tidewater_parquet::ParquetSlice;
 use tidewater_types::format;
-use tidewater_types::{InputFile, ReadOptions};
+use tidewater_types::{InputFile, PartitionColumns, ReadOptions};
 
+use crate::partition_columns;
 use crate::schema::decode_schema;
 
 /// The decoded form of [`InputFile::deletes`].
@@ -65,6 +66,7 @@ impl DeleteFilter {
     /// Returns `None` if the file has no deletes.
     pub fn load(
         file: &InputFile,
+        partitions: &PartitionColumns,
         options: &ReadOptions,
         open: &dyn FileOpener,
         budget: &ScanMemory,
@@ -78,15 +80,22 @@ impl DeleteFilter {
             true => RoaringTreemap::new(),
             false => RoaringTreemap::deserialize_from(&positions[..]).map_err(invalid)?,
         };
-        let key_sets = equality.iter().map(|deletes| KeySet::load(deletes, options, open, budget));
+        let key_sets = equality.iter().map(|deletes| {
+            let mut set = KeySet::load(deletes, options, open, budget)?;
+            let texts = partition_columns::texts(file, &set.schema, partitions)?;
+            set.partition_values = partition_columns::parse(&texts, &set.schema)?;
+            Ok(set)
+        });
         Ok(Some(Self { positions, key_sets: key_sets.collect::<Result<_>>()?, _reserved: reserved }))
     }
 
-    /// Returns the columns that the file must be read with: the wanted ones, and then the keys that they lack.
+    /// Returns the columns that the file must be read with: the wanted ones, and then the keys that they lack, other
+    /// than partition columns.
     pub fn columns_to_read(&self, wanted: &SchemaRef) -> SchemaRef {
         let mut fields = wanted.fields().to_vec();
-        for key in self.key_sets.iter().flat_map(|keys| keys.schema.fields()) {
-            if !fields.iter().any(|field| field.name() == key.name()) {
+        let keys = self.key_sets.iter().flat_map(|set| set.schema.fields().iter().zip(&set.partition_values));
+        for (key, partition_value) in keys {
+            if partition_value.is_none() && !fields.iter().any(|field| field.name() == key.name()) {
                 fields.push(key.clone());
             }
         }
@@ -107,6 +116,8 @@ fn invalid(error: impl ToString) -> ScanError {
 /// The keys of some equality deletes, in Arrow's row format.
 struct KeySet {
     schema: SchemaRef,
+    /// For each column of the key, the data file's partition value. An imported file does not hold that column itself.
+    partition_values: Vec<Option<ArrayRef>>,
     converter: RowConverter,
     keys: HashSet<Box<[u8]>>,
     reserved: Vec<MemoryReservation>,
@@ -125,7 +136,13 @@ impl KeySet {
         let schema = decode_schema(&deletes.key_schema).map_err(invalid)?;
         let fields = schema.fields().iter().map(|field| SortField::new(field.data_type().clone()));
         let converter = RowConverter::new(fields.collect()).map_err(invalid)?;
-        let mut set = Self { schema, converter, keys: HashSet::new(), reserved: Vec::new() };
+        let mut set = Self {
+            schema,
+            partition_values: Vec::new(),
+            converter,
+            keys: HashSet::new(),
+            reserved: Vec::new(),
+        };
         let pool = ReadPool::default();
         for file in &deletes.files {
             // The limit on memory is for the whole set, and a sample must be able to recognize it.
@@ -191,8 +208,14 @@ impl LiveRows {
     fn remove_deleted(&mut self, DecodedColumns { rows, arrays }: DecodedColumns) -> Result<DecodedColumns> {
         let mut is_live = self.next_positions(rows);
         for set in &self.deletes.key_sets {
-            let column = |name| &arrays[self.columns.index_of(name).expect("every key is read")];
-            let keys = set.encode(set.schema.fields().iter().map(|field| column(field.name())))?;
+            let columns =
+                set.schema.fields().iter().zip(&set.partition_values).map(|(field, value)| match value {
+                    Some(value) => partition_columns::repeat(value, rows),
+                    None => {
+                        arrays[self.columns.index_of(field.name()).expect("every other key is read")].clone()
+                    }
+                });
+            let keys = set.encode(Vec::from_iter(columns).iter())?;
             for (row, _) in keys.iter().enumerate().filter(|(_, key)| set.keys.contains(key.data())) {
                 is_live.set_bit(row, false);
             }

@@ -98,6 +98,15 @@ impl DeleteIndex {
                     "{name} has equality deletes on a dropped column, which are not supported"
                 ))
             })?;
+            if let Some(column) =
+                columns.iter().find(|it| it.has_initial_default && field_ids.contains(&it.id))
+            {
+                return Err(Failure::invalid(format!(
+                    "{} has equality deletes on column \"{}\", whose initial default value is not supported",
+                    files[0].name(),
+                    column.field.name()
+                )));
+            }
             Ok(EqualityDeletes { key_schema: encode_schema(&Schema::new(key)), files })
         });
         Ok(RowDeletes::encode(positions, equality.collect::<Result<_, Failure>>()?))

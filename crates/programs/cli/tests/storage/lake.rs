@@ -73,3 +73,8 @@ fn a_folder_of_both_formats_is_read_as_delta_only_with_uniform() {
 fn equality_deletes_apply_after_a_partition_column_is_widened() {
     check_case("equality_deletes_apply_after_a_partition_column_is_widened");
 }
+
+#[test]
+fn equality_deletes_apply_to_a_key_that_is_not_in_the_data_file() {
+    check_case("equality_deletes_apply_to_a_key_that_is_not_in_the_data_file");
+}

@@ -46,6 +46,16 @@ def listed_file(table, path, partition, content=manifest.DataFileContent.DATA, *
     return file
 
 
+def import_file(table, rows, *partition):
+    """Adds a file as it comes from a Hive table, with neither field ids nor the partition column."""
+    path = f"imported-{table.metadata.new_snapshot_id()}.parquet"
+    pq.write_table(rows, path)
+    with table.transaction() as change:
+        change.set_properties({"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()})
+        with change.update_snapshot().fast_append() as append:
+            append.append_data_file(listed_file(table, path, partition))
+
+
 class DeleteManifestWriter(manifest.ManifestWriterV2):
     def content(self):
         return manifest.ManifestContent.DELETES
@@ -183,3 +193,17 @@ def equality_deletes_apply_after_a_partition_column_is_widened():
         table.update_schema().update_column("p", wide).commit()
         delete_by_equality(table, pa.table({"id": [1]}), value)
         check("SELECT p, sum(id) FROM t GROUP BY 1", f"db/t{number}", [(value, 2), (None, 1)])
+
+
+def equality_deletes_apply_to_a_key_that_is_not_in_the_data_file():
+    table = create("t", pa.schema({"id": pa.int64(), "depot": pa.string()}), "depot")
+    for depot in ["Oslo", "Bergen"]:
+        import_file(table, pa.table({"id": [1, 2, 4]}), depot)
+    delete_by_equality(table, pa.table({"id": [1, 2], "depot": ["Oslo", "Oslo"]}), "Oslo")
+    check("SELECT depot, sum(id) FROM t GROUP BY 1", "db/t", [("Oslo", 4), ("Bergen", 7)])
+    check(COUNT, "db/t", [(4,)])
+
+    metadata = json.loads(Path(table.metadata_location.removeprefix("file://")).read_text())
+    metadata["schemas"][0]["fields"][0]["initial-default"] = 1
+    Path("default.metadata.json").write_text(json.dumps({**metadata, "format-version": 3, "next-row-id": 0}))
+    refused(COUNT, "default.metadata.json", "initial default value")
