@@ -13,7 +13,9 @@ mod schema;
 
 use std::sync::Arc;
 
-use iceberg::spec::{DataContentType, ManifestContentType, SnapshotRef, TableMetadata, Transform};
+use iceberg::spec::{
+    DataContentType, MAIN_BRANCH, ManifestContentType, SnapshotRef, TableMetadata, Transform,
+};
 use tidewater_datasource::{DeferredChecks, FileOpener, InputTable, TableSpec, encode_partition_values};
 use tidewater_types::{Failure, InputFile, InputFormat};
 
@@ -38,7 +40,11 @@ pub(crate) fn open_table(mut spec: TableSpec, open: &Arc<dyn FileOpener>) -> Res
             let missing =
                 || spec.invalid(format!("the Iceberg table has no snapshot, tag or branch {reference}"));
             let snapshot = find_snapshot(&metadata, &reference).ok_or_else(missing)?;
-            (Some(snapshot), snapshot.schema(&metadata).map_err(invalid)?)
+            // A branch can still be written to, so it has the table's schema. A tag has that of its snapshot.
+            match is_branch(&metadata, &reference).map_err(|error| spec.invalid(error.to_string()))? {
+                true => (Some(snapshot), metadata.current_schema().clone()),
+                false => (Some(snapshot), snapshot.schema(&metadata).map_err(invalid)?),
+            }
         }
     };
     let columns = IcebergColumns::new(&schema, &metadata).map_err(invalid)?;
@@ -72,6 +78,14 @@ pub(crate) fn open_table(mut spec: TableSpec, open: &Arc<dyn FileOpener>) -> Res
 
 fn find_snapshot<'a>(metadata: &'a TableMetadata, reference: &str) -> Option<&'a SnapshotRef> {
     metadata.snapshot_for_ref(reference).or_else(|| metadata.snapshot_by_id(reference.parse().ok()?))
+}
+
+/// The library shows the kind of a reference only in the metadata's JSON.
+fn is_branch(metadata: &TableMetadata, reference: &str) -> serde_json::Result<bool> {
+    if reference == MAIN_BRANCH || metadata.snapshot_for_ref(reference).is_none() {
+        return Ok(reference == MAIN_BRANCH);
+    }
+    Ok(serde_json::to_value(metadata)?["refs"][reference]["type"] == "branch")
 }
 
 fn list_files(manifests: &Manifests, open: &Arc<dyn FileOpener>) -> Result<Vec<InputFile>, Failure> {

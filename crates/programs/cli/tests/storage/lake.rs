@@ -78,3 +78,8 @@ fn equality_deletes_apply_after_a_partition_column_is_widened() {
 fn equality_deletes_apply_to_a_key_that_is_not_in_the_data_file() {
     check_case("equality_deletes_apply_to_a_key_that_is_not_in_the_data_file");
 }
+
+#[test]
+fn an_iceberg_branch_has_the_schema_of_its_table() {
+    check_case("an_iceberg_branch_has_the_schema_of_its_table");
+}

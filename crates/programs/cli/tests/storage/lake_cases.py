@@ -207,3 +207,15 @@ def equality_deletes_apply_to_a_key_that_is_not_in_the_data_file():
     metadata["schemas"][0]["fields"][0]["initial-default"] = 1
     Path("default.metadata.json").write_text(json.dumps({**metadata, "format-version": 3, "next-row-id": 0}))
     refused(COUNT, "default.metadata.json", "initial default value")
+
+
+def an_iceberg_branch_has_the_schema_of_its_table():
+    rows = pa.table({"price": [1], "corrected": [100]})
+    table = create("t", rows.schema)
+    table.append(rows)
+    id = table.current_snapshot().snapshot_id
+    table.manage_snapshots().create_branch(id, "audit").create_tag(id, "first").commit()
+    table.update_schema().delete_column("price").commit()
+    table.update_schema().rename_column("corrected", "price").commit()
+    for reference, price in [("main", 100), ("audit", 100), ("first", 1), (id, 1)]:
+        check("SELECT sum(price) FROM t", f"db/t#snapshot={reference}", [(price,)])
