@@ -97,7 +97,7 @@ fn list_files(manifests: &Manifests, open: &Arc<dyn FileOpener>) -> Result<Vec<I
         }
         Ok(Some(InputFile {
             partition_values: encode_partition_values(
-                &manifests.columns.partition_values(entry.spec, &entry.file),
+                &manifests.columns.partition_values(entry.spec, &entry.file)?,
             ),
             deletes: deletes.for_file(&entry, &manifests.columns)?,
             ..parquet_file(&entry.file)?

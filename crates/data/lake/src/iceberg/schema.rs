@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, BooleanArray, Decimal128Array, Int32Array, Int64Array, StringArray, new_null_array,
+    Array, ArrayRef, BooleanArray, Decimal128Array, Float32Array, Float64Array, Int32Array, Int64Array,
+    StringArray, new_null_array,
 };
 use arrow::compute::{cast, concat};
 use arrow::datatypes::{DataType, Field, SchemaRef, TimeUnit};
@@ -13,7 +14,7 @@ use iceberg::spec::{
     StructType, TableMetadata, Transform, Type,
 };
 use tidewater_datasource::parse_value;
-use tidewater_types::ColumnMapping;
+use tidewater_types::{ColumnMapping, Failure};
 
 use super::manifest_file::ContentFile;
 
@@ -84,19 +85,31 @@ impl IcebergColumns {
     }
 
     /// Returns a file's values of the columns that partition it unchanged. A file that was imported from a Hive table
-    /// does not have these columns itself. A value that has no exact text is left to be read from the file.
-    pub fn partition_values(&self, spec: &PartitionSpec, file: &ContentFile) -> Vec<(&str, Option<String>)> {
+    /// does not have these columns itself. A value that has no exact text is left to be read from the file, unless the
+    /// file may be such a one.
+    pub fn partition_values(
+        &self,
+        spec: &PartitionSpec,
+        file: &ContentFile,
+    ) -> Result<Vec<(&str, Option<String>)>, Failure> {
         let identities = spec.fields().iter().zip(&file.partition);
-        let identities = identities.filter(|(field, _)| field.transform == Transform::Identity);
-        let values = identities.filter_map(|(partition_field, value)| {
-            let field = &self.by_id(partition_field.source_id)?.field;
-            let text = match value {
-                None => None,
-                Some(literal) => Some(exact_text(&arrow_value(literal, field.data_type())?)?),
-            };
-            Some((field.name().as_str(), text))
-        });
-        values.collect()
+        let mut values = Vec::new();
+        for (field, value) in identities.filter(|(field, _)| field.transform == Transform::Identity) {
+            let Some(column) = self.by_id(field.source_id) else { continue };
+            let name = column.field.name().as_str();
+            match value.as_ref().map(|value| column.partition_text(value)) {
+                Some(None) if column.may_be_missing_from(file) => {
+                    return Err(Failure::invalid(format!(
+                        "{} may be an imported file, and its value of the partition column \"{name}\" is not \
+                         supported: rewrite the file",
+                        file.path
+                    )));
+                }
+                Some(None) => {}
+                text => values.push((name, text.flatten())),
+            }
+        }
+        Ok(values)
     }
 }
 
@@ -104,6 +117,23 @@ impl IcebergColumn {
     pub fn mapping(&self) -> ColumnMapping {
         let name = self.field.name().clone();
         ColumnMapping { name, field_id: Some(self.id), physical_names: self.physical_names.clone() }
+    }
+
+    /// Returns the text from which a worker parses exactly this value, if there is one.
+    fn partition_text(&self, literal: &PrimitiveLiteral) -> Option<String> {
+        let data_type = self.field.data_type();
+        let value: ArrayRef = match literal {
+            PrimitiveLiteral::Float(value) => cast(&Float32Array::from(vec![value.0]), data_type).ok()?,
+            PrimitiveLiteral::Double(value) => Arc::new(Float64Array::from(vec![value.0])),
+            PrimitiveLiteral::Binary(bytes) => return String::from_utf8(bytes.clone()).ok(),
+            other => arrow_value(other, data_type)?,
+        };
+        exact_text(&value)
+    }
+
+    /// Only a table with a name mapping has imported files, and a file has statistics only of its own columns.
+    fn may_be_missing_from(&self, file: &ContentFile) -> bool {
+        self.physical_names.is_some() && !file.null_counts.contains_key(&self.id.into())
     }
 
     /// Returns a file's bounds of this column, in the form that a filter is pruned with.

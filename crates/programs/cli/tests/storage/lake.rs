@@ -83,3 +83,8 @@ fn equality_deletes_apply_to_a_key_that_is_not_in_the_data_file() {
 fn an_iceberg_branch_has_the_schema_of_its_table() {
     check_case("an_iceberg_branch_has_the_schema_of_its_table");
 }
+
+#[test]
+fn imported_iceberg_partitions_of_floats_and_bytes_have_their_values() {
+    check_case("imported_iceberg_partitions_of_floats_and_bytes_have_their_values");
+}

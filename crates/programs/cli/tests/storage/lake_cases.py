@@ -219,3 +219,14 @@ def an_iceberg_branch_has_the_schema_of_its_table():
     table.update_schema().rename_column("corrected", "price").commit()
     for reference, price in [("main", 100), ("audit", 100), ("first", 1), (id, 1)]:
         check("SELECT sum(price) FROM t", f"db/t#snapshot={reference}", [(price,)])
+
+
+def imported_iceberg_partitions_of_floats_and_bytes_have_their_values():
+    cases = [(pa.float32(), [0.5, float("inf")]), (pa.float64(), [0.1, -1e300]), (pa.binary(), [b"a b", "ø".encode()])]
+    for number, (kind, values) in enumerate(cases):
+        table = create(f"t{number}", pa.schema({"id": pa.int64(), "p": kind}), "p")
+        for value in values:
+            import_file(table, pa.table({"id": [1]}), value)
+        check("SELECT p, count(*) FROM t GROUP BY 1", f"db/t{number}", [(value, 1) for value in values])
+    import_file(table, pa.table({"id": [1]}), b"\xff")
+    refused("SELECT count(p) FROM t", "db/t2", "may be an imported file")
