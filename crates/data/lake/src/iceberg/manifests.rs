@@ -6,8 +6,8 @@ use std::fmt::Display;
 use arrow::array::ArrayRef;
 use arrow::datatypes::Schema;
 use iceberg::spec::{
-    DataFileFormat, ManifestContentType, ManifestFile, ManifestList, PartitionSpec, PartitionSpecRef,
-    SnapshotRef, TableMetadata,
+    DataFileFormat, FormatVersion, ManifestContentType, ManifestFile, ManifestList, PartitionSpec,
+    PartitionSpecRef, SnapshotRef, TableMetadata,
 };
 use tidewater_datasource::{FileStatistics, parallel_map_with};
 use tidewater_types::{Failure, InputFile};
@@ -46,8 +46,7 @@ impl Manifests {
         if snapshot.encryption_key_id().is_some() {
             return Err(encrypted(location));
         }
-        let list =
-            ManifestList::parse_with_version(&storage::read(location, None)?, metadata.format_version());
+        let list = parse_list(&storage::read(location, None)?, metadata.format_version());
         let files =
             list.map_err(|error| unreadable(location, error))?.consume_entries().into_iter().collect();
         Ok(Self { files, specs, columns })
@@ -87,12 +86,31 @@ impl Manifests {
         let spec = spec.ok_or_else(|| unreadable(location, "the table does not have its partition spec"))?;
         let entries = live_entries(&storage::read(location, None)?, spec)
             .map_err(|error| unreadable(location, error))?;
+        // An Avro file that is cut after a block is still valid. Its listed length is stale if its paths were rewritten.
+        let counts = [listed.added_files_count, listed.existing_files_count];
+        let expected: u64 = counts.into_iter().flatten().map(u64::from).sum();
+        if (entries.len() as u64) < expected {
+            let found = entries.len();
+            return Err(unreadable(
+                location,
+                format!("it has only {found} of its {expected} files, so it may be truncated"),
+            ));
+        }
         let files = entries.into_iter().map(|entry| LiveFile {
             file: entry.file,
             spec,
             sequence_number: entry.sequence_number.unwrap_or(listed.sequence_number),
         });
         files.filter_map(|file| map(file).transpose()).collect()
+    }
+}
+
+/// The library's reader of version 1 loses the counts of files. That of version 2 reads such a list if it has them.
+fn parse_list(bytes: &[u8], version: FormatVersion) -> iceberg::Result<ManifestList> {
+    let parse = |version| ManifestList::parse_with_version(bytes, version);
+    match version {
+        FormatVersion::V1 => parse(FormatVersion::V2).or_else(|_| parse(version)),
+        _ => parse(version),
     }
 }
 

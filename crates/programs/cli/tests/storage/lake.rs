@@ -88,3 +88,8 @@ fn an_iceberg_branch_has_the_schema_of_its_table() {
 fn imported_iceberg_partitions_of_floats_and_bytes_have_their_values() {
     check_case("imported_iceberg_partitions_of_floats_and_bytes_have_their_values");
 }
+
+#[test]
+fn an_iceberg_manifest_that_is_cut_short_is_refused() {
+    check_case("an_iceberg_manifest_that_is_cut_short_is_refused");
+}

@@ -230,3 +230,15 @@ def imported_iceberg_partitions_of_floats_and_bytes_have_their_values():
         check("SELECT p, count(*) FROM t GROUP BY 1", f"db/t{number}", [(value, 1) for value in values])
     import_file(table, pa.table({"id": [1]}), b"\xff")
     refused("SELECT count(p) FROM t", "db/t2", "may be an imported file")
+
+
+def an_iceberg_manifest_that_is_cut_short_is_refused():
+    rows = pa.table({"day": range(3)})
+    for version in "12":
+        create(f"v{version}", rows.schema, "day", **{"format-version": version}).append(rows)
+        path = next(Path(f"db/v{version}/metadata").glob("*-m0.avro"))
+        content = path.read_bytes()
+        # The header and every block end with the same marker.
+        marker = content[-16:]
+        path.write_bytes(content[: content.rindex(marker, 0, -16)] + marker)
+        refused(COUNT, f"db/v{version}", "may be truncated", code=1)
