@@ -128,7 +128,11 @@ fn find_file_column<'a>(
         columns.iter().any(|it| it.field_id.is_some()) || columns.iter().all(|it| it.leaf.is_none());
     match (mapping.field_id, &mapping.physical_names) {
         (Some(id), _) if has_ids => Ok(columns.iter().find(|column| column.field_id == Some(id))),
-        (_, Some(names)) => Ok(columns.iter().find(|column| names.contains(&column.name))),
+        (_, Some(physical_names)) => {
+            let names = columns.iter().map(|column| column.name.as_str());
+            let position = physical_names.iter().find_map(|name| options.find_column(names.clone(), name));
+            Ok(position.map(|position| &columns[position]))
+        }
         (_, None) => Err(ScanError::InvalidData(
             "the file has no field ids, and its table has no name mapping to find the column by".into(),
         )),

@@ -93,3 +93,8 @@ fn imported_iceberg_partitions_of_floats_and_bytes_have_their_values() {
 fn an_iceberg_manifest_that_is_cut_short_is_refused() {
     check_case("an_iceberg_manifest_that_is_cut_short_is_refused");
 }
+
+#[test]
+fn delta_column_mapping_finds_a_column_in_any_case() {
+    check_case("delta_column_mapping_finds_a_column_in_any_case");
+}

@@ -56,6 +56,21 @@ def import_file(table, rows, *partition):
             append.append_data_file(listed_file(table, path, partition))
 
 
+def write_delta_log(fields, files, partition_by=(), **properties):
+    """Makes the folder t a Delta table. `files` has the partition values of each file in it."""
+    fields = [{"name": name, "type": kind, "nullable": True, "metadata": metadata} for name, kind, metadata in fields]
+    table = {
+        "id": "t", "format": {"provider": "parquet", "options": {}}, "schemaString": json.dumps({"type": "struct", "fields": fields}),
+        "partitionColumns": list(partition_by), "configuration": properties,
+    }
+    actions = [{"protocol": {"minReaderVersion": 2, "minWriterVersion": 5}}, {"metaData": table}]
+    for name, values in files.items():
+        size = os.path.getsize(f"t/{name}")
+        actions.append({"add": {"path": name, "partitionValues": values, "size": size, "modificationTime": 0, "dataChange": True}})
+    os.makedirs("t/_delta_log", exist_ok=True)
+    Path(f"t/_delta_log/{0:020}.json").write_text("".join(json.dumps(action) + "\n" for action in actions))
+
+
 class DeleteManifestWriter(manifest.ManifestWriterV2):
     def content(self):
         return manifest.ManifestContent.DELETES
@@ -242,3 +257,13 @@ def an_iceberg_manifest_that_is_cut_short_is_refused():
         marker = content[-16:]
         path.write_bytes(content[: content.rindex(marker, 0, -16)] + marker)
         refused(COUNT, f"db/v{version}", "may be truncated", code=1)
+
+
+def delta_column_mapping_finds_a_column_in_any_case():
+    os.mkdir("t")
+    pq.write_table(pa.table({"n": [1]}), "t/a.parquet")
+    pq.write_table(pa.table({"N": [10]}), "t/b.parquet")
+    fields = [("renamed", "long", {"delta.columnMapping.id": 1, "delta.columnMapping.physicalName": "n"})]
+    properties = {"delta.columnMapping.mode": "name", "delta.columnMapping.maxColumnId": "1"}
+    write_delta_log(fields, {"a.parquet": {}, "b.parquet": {}}, **properties)
+    check("SELECT sum(renamed) FROM t", "t", [(11,)])
