@@ -13,7 +13,7 @@ pub struct ReadOptions {
     /// The columns of a text file whose types the user has stated. Their numbers may have leading zeros.
     pub stated_columns: Vec<String>,
     pub csv: CsvOptions,
-    /// How a lake table's columns are found in its files. A column that is not here is found by its name.
+    /// How a table's columns are found in its files. A column that is not here is found by its name.
     pub column_mapping: Vec<ColumnMapping>,
     /// The version of a lake table that the files belong to, in words.
     pub snapshot: Option<String>,
@@ -57,6 +57,12 @@ impl Default for CsvOptions {
 }
 
 impl ReadOptions {
+    /// Whether a file may have this column in another case. If some of a table's columns must be spelled exactly, it
+    /// does not set `ignores_case`, and maps each of the others to its spellings.
+    pub fn ignores_case_of(&self, column: &str) -> bool {
+        self.ignores_case || self.column_mapping.iter().any(|it| it.name == column && it.field_id.is_none())
+    }
+
     /// Returns the position of the table's column `wanted` among a file's columns.
     pub fn find_column<'a>(
         &self,
@@ -64,7 +70,7 @@ impl ReadOptions {
         wanted: &str,
     ) -> Option<usize> {
         names.clone().position(|name| name == wanted).or_else(|| {
-            let wanted = self.ignores_case.then(|| wanted.to_lowercase())?;
+            let wanted = self.ignores_case_of(wanted).then(|| wanted.to_lowercase())?;
             names.position(|name| name.to_lowercase() == wanted)
         })
     }

@@ -36,6 +36,8 @@ pub(crate) struct MergedColumn<T> {
     pub name: String,
     pub column_type: T,
     pub conflict: Option<Failure>,
+    /// The names that the files have for the column, or `None` if it must be spelled exactly.
+    pub spellings: Option<Vec<String>>,
     /// The last file that changed the type, and the column's type in that file.
     origin: (String, T),
 }
@@ -62,8 +64,8 @@ pub(crate) struct SchemaMerger<T> {
     columns: Vec<MergedColumn<T>>,
     positions: HashMap<String, usize>,
     lowercase_names: HashSet<String>,
-    /// Whether some file has two names that differ only in case.
-    is_case_sensitive: bool,
+    /// The names, in lower case, that some file has in two spellings.
+    paired_names: HashSet<String>,
 }
 
 impl<T: ColumnType> SchemaMerger<T> {
@@ -72,7 +74,7 @@ impl<T: ColumnType> SchemaMerger<T> {
             columns: Vec::new(),
             positions: HashMap::new(),
             lowercase_names: HashSet::new(),
-            is_case_sensitive: false,
+            paired_names: HashSet::new(),
         }
     }
 
@@ -96,7 +98,7 @@ impl<T: ColumnType> SchemaMerger<T> {
     pub fn add(&mut self, file: &str, columns: &[(String, T)]) {
         let mut lowercase_names = HashSet::new();
         for (name, column_type) in columns {
-            self.is_case_sensitive |= !lowercase_names.insert(name.to_lowercase());
+            self.paired_names.extend(lowercase_names.replace(name.to_lowercase()));
             if let Some(&position) = self.positions.get(name) {
                 self.columns[position].merge(column_type, file);
                 continue;
@@ -106,29 +108,36 @@ impl<T: ColumnType> SchemaMerger<T> {
                 name: name.clone(),
                 column_type: column_type.clone(),
                 conflict: None,
+                spellings: None,
                 origin: (file.into(), column_type.clone()),
             });
         }
         self.lowercase_names.extend(lowercase_names);
     }
 
-    /// Returns the columns in the order of their first appearance, and whether their names match in any case.
+    /// Returns the columns in the order of their first appearance, and whether all their names match in any case.
     pub fn finish(self) -> (Vec<MergedColumn<T>>, bool) {
-        if self.is_case_sensitive {
-            return (self.columns, false);
-        }
         let mut merged: Vec<MergedColumn<T>> = Vec::new();
         let mut positions = HashMap::new();
-        for column in self.columns {
-            let position = *positions.entry(column.name.to_lowercase()).or_insert(merged.len());
+        for mut column in self.columns {
+            let lowercase = column.name.to_lowercase();
+            // The fields of the structs `s` and `S` must be kept apart too.
+            let mut ends = lowercase.match_indices('.').map(|(dot, _)| dot).chain([lowercase.len()]);
+            if ends.any(|end| self.paired_names.contains(&lowercase[..end])) {
+                merged.push(column);
+                continue;
+            }
+            column.spellings = Some(vec![column.name.clone()]);
+            let position = *positions.entry(lowercase).or_insert(merged.len());
             match merged.get_mut(position) {
                 Some(first) => {
                     first.merge(&column.column_type, &column.origin.0);
                     first.conflict = first.conflict.take().or(column.conflict);
+                    first.spellings.get_or_insert_default().push(column.name);
                 }
                 None => merged.push(column),
             }
         }
-        (merged, true)
+        (merged, self.paired_names.is_empty())
     }
 }

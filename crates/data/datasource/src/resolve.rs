@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_parquet::{FileColumn, Footer};
-use tidewater_types::{Failure, FailureKind, InputFile, InputFormat, ReadOptions};
+use tidewater_types::{ColumnMapping, Failure, FailureKind, InputFile, InputFormat, ReadOptions};
 
 use crate::listing::{self, Listing};
 use crate::merge::{ColumnType, MergedColumn, SchemaMerger};
@@ -156,6 +156,19 @@ impl InferredSchema {
     }
 }
 
+/// Returns the options that say which of these columns a file may have in another case.
+fn name_matching<T>(columns: &[MergedColumn<T>], ignores_case: bool) -> ReadOptions {
+    let mapping = |column: &MergedColumn<T>| {
+        let spellings = column.spellings.clone().filter(|_| !ignores_case)?;
+        Some(ColumnMapping { name: column.name.clone(), field_id: None, physical_names: Some(spellings) })
+    };
+    ReadOptions {
+        ignores_case,
+        column_mapping: columns.iter().filter_map(mapping).collect(),
+        ..ReadOptions::default()
+    }
+}
+
 /// If the table `is_partitioned`, a damaged file fails only the queries that do not prune it.
 fn merge_footers(
     files: &[InputFile],
@@ -187,8 +200,8 @@ fn merge_footers(
         return Err(failure.clone());
     }
     let (columns, ignores_case) = merger.finish();
+    inferred.options = name_matching(&columns, ignores_case);
     columns.into_iter().for_each(|column| inferred.add(column));
-    inferred.options.ignores_case = ignores_case;
     inferred.checks.has_identical_files = schema_changes == 0;
     Ok(inferred)
 }
@@ -219,7 +232,7 @@ fn infer_from_text(
         }
     }
     let (mut columns, ignores_case) = merger.finish();
-    let options = ReadOptions { ignores_case, csv: inference.csv.clone(), ..ReadOptions::default() };
+    let options = ReadOptions { csv: inference.csv.clone(), ..name_matching(&columns, ignores_case) };
     let mut inferred = InferredSchema { options, ..InferredSchema::default() };
     if inference.format == InputFormat::Csv && inference.csv.has_header {
         inferred.options.csv.column_names = columns.iter().map(|column| column.name.clone()).collect();

@@ -79,9 +79,8 @@ pub(super) fn find_split_points(file: &OpenFile, spacing: u64, budget: &ScanMemo
 
 pub(super) struct JsonRows {
     lines: LineReader,
-    /// Each wanted column and each object around one, by its name, in lower case if case is ignored.
+    /// Each wanted column and each object around one, by its name in lower case.
     keys: HashMap<String, Key>,
-    ignores_case: bool,
     /// The current row's values, concatenated.
     bytes: Vec<u8>,
     /// For each wanted column, its value's range in `bytes`, and whether it is a string.
@@ -92,8 +91,14 @@ pub(super) struct JsonRows {
 
 #[derive(Default)]
 struct Key {
-    column: Option<usize>,
+    columns: Vec<WantedColumn>,
     has_wanted_fields: bool,
+}
+
+struct WantedColumn {
+    position: usize,
+    name: String,
+    ignores_case: bool,
 }
 
 impl JsonRows {
@@ -105,17 +110,18 @@ impl JsonRows {
         budget: &ScanMemory,
     ) -> Result<Self> {
         let mut keys: HashMap<String, Key> = HashMap::new();
-        for (column, name) in columns.iter().enumerate() {
-            let name = fold_case(name, options.ignores_case);
+        for (position, name) in columns.iter().enumerate() {
+            let column =
+                WantedColumn { position, name: name.clone(), ignores_case: options.ignores_case_of(name) };
+            let name = fold_case(name);
             for (dot, _) in name.match_indices('.') {
                 keys.entry(name[..dot].into()).or_default().has_wanted_fields = true;
             }
-            keys.entry(name.into()).or_default().column = Some(column);
+            keys.entry(name.into()).or_default().columns.push(column);
         }
         Ok(Self {
             lines: LineReader::new(TextStream::open(file, slice, budget)?, budget),
             keys,
-            ignores_case: options.ignores_case,
             bytes: Vec::new(),
             values: vec![None; columns.len()],
             has_key: vec![false; columns.len()],
@@ -132,8 +138,13 @@ impl TextRows for JsonRows {
         self.values.fill(None);
         self.has_key.fill(false);
         self.lines.visit(&mut |name, _, value| {
-            let Some(key) = self.keys.get(&*fold_case(name, self.ignores_case)) else { return Ok(false) };
-            if let Some(column) = key.column {
+            let Some(key) = self.keys.get(&*fold_case(name)) else { return Ok(false) };
+            for wanted in &key.columns {
+                let column = wanted.position;
+                // If a line has several spellings, the exact one wins, and otherwise the first.
+                if wanted.name != name && (!wanted.ignores_case || self.has_key[column]) {
+                    continue;
+                }
                 self.has_key[column] = true;
                 self.values[column] = text_of(value)?.map(|text| {
                     self.bytes.extend_from_slice(text.as_bytes());
@@ -168,9 +179,9 @@ impl TextRows for JsonRows {
     }
 }
 
-fn fold_case(name: &str, ignores_case: bool) -> Cow<'_, str> {
+fn fold_case(name: &str) -> Cow<'_, str> {
     let may_change = |byte: u8| byte.is_ascii_uppercase() || !byte.is_ascii();
-    if ignores_case && name.bytes().any(may_change) { name.to_lowercase().into() } else { name.into() }
+    if name.bytes().any(may_change) { name.to_lowercase().into() } else { name.into() }
 }
 
 fn observe(text: &[u8], is_string: bool, evidence: &mut TypeEvidence) {

@@ -189,3 +189,24 @@ fn a_folder_gives_its_value_to_a_file_that_lacks_the_column() {
     write(&at("day=2/a.parquet"), &[("n", numbers(1..2)), ("day", value("2027-01-02", &DataType::Date32))]);
     check_refused(&at("*/*.parquet"), &["day=01", "partition value \"01\" is not of type Date32"]);
 }
+
+#[test]
+fn two_spellings_in_one_file_affect_no_other_column() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    write(&at("a.parquet"), &[("n", numbers(0..1)), ("x", numbers(5..6)), ("X", numbers(6..7))]);
+    write(&at("b.parquet"), &[("N", numbers(1..2)), ("X", numbers(7..8))]);
+    fs::write(at("a.csv"), "n,x,X\n0,5,6\n").unwrap();
+    fs::write(at("b.csv"), "N,X\n1,7\n").unwrap();
+    fs::write(at("a.json"), r#"{"n": 0, "x": 5, "X": 6}"#).unwrap();
+    fs::write(at("b.json"), r#"{"N": 1, "X": 7}"#).unwrap();
+    for files in ["*.parquet", "*.csv", "*.json"] {
+        check_table(&at(files), &["n Int64: 0|1", "x Int64: 5|NULL", "X Int64: 6|7"]);
+    }
+    check_table(&at("*.parquet#schema_files=1"), &["n Int64: 0|1", "x Int64: 5|NULL", "X Int64: 6|7"]);
+
+    fs::write(at("a.json"), r#"{"n": 0}"#).unwrap();
+    fs::write(at("b.json"), [r#"{"n": 1, "N": 9}"#, r#"{"N": 9, "n": 2}"#, r#"{"N": 3}"#].join("\n"))
+        .unwrap();
+    check_table(&at("*.json#schema_files=1"), &["n Int64: 0|1|2|3"]);
+}
