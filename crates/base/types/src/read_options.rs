@@ -40,6 +40,9 @@ pub struct CsvOptions {
     /// The field that means NULL.
     pub null_value: String,
     /// The table's columns. Without a header they are in the files' order, and a header must name at least one.
+    ///
+    /// So must a Parquet file. For those, this is empty unless the client has left some files unchecked, and it has the
+    /// fields of a struct but not the struct itself.
     pub column_names: Vec<String>,
 }
 

@@ -56,6 +56,13 @@ pub fn open_files(mut spec: TableSpec, open: &dyn FileOpener) -> Result<InputTab
     };
     inferred.checks.has_identical_files &= sampled.len() == files.len() && stated.is_empty();
 
+    if format == InputFormat::Parquet && !are_values_listed && sampled.len() < files.len() {
+        // The workers check the other files against these names.
+        let columns =
+            inferred.fields.iter().filter(|field| !matches!(field.data_type(), DataType::Struct(_)));
+        inferred.options.csv.column_names = columns.map(|field| field.name().clone()).collect();
+    }
+
     // A file's own column hides a folder of its name, but a value in a list is meant to be used. The scan still gives
     // the folder's value to a file that lacks the column.
     let has = |fields: &[Field], field: &Field| {

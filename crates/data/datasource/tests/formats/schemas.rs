@@ -210,3 +210,14 @@ fn two_spellings_in_one_file_affect_no_other_column() {
         .unwrap();
     check_table(&at("*.json#schema_files=1"), &["n Int64: 0|1|2|3"]);
 }
+
+#[test]
+fn a_file_of_another_table_is_refused_even_if_the_client_has_not_seen_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    write(&at("a.parquet"), &[("n", numbers(0..1)), ("m", numbers(0..1))]);
+    write(&at("b.parquet"), &[("other", numbers(0..1)), ("M", numbers(0..1))]);
+    assert_eq!(read_column(&at("#schema_files=1"), "n", |_| true).len(), 2);
+    write(&at("b.parquet"), &[("other", numbers(0..1))]);
+    check_refused(&at("#schema_files=1"), &["b.parquet", "no column in common"]);
+}

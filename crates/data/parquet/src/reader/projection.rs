@@ -1,5 +1,6 @@
 //! Matches the table's columns to a file's, and selects the row groups that can match the filter.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, new_null_array};
@@ -37,6 +38,7 @@ pub(super) fn project(
     budget: &ScanMemory,
 ) -> Result<(Vec<Option<ProjectedColumn>>, RowGroupSelection)> {
     let footer = Footer::read(file, budget)?;
+    check_related(&footer.columns, &options.csv.column_names)?;
     let find = |field: &Field| {
         ProjectedColumn::find(&footer.columns, field, options).map_err(|error| error.in_column(field.name()))
     };
@@ -63,6 +65,27 @@ pub(super) fn project(
         selection = select(Footer::read(file, budget)?, &columns, &selection.unreliable_leaves)?;
     }
     Ok((columns, selection))
+}
+
+/// Refuses a file that has none of the table's columns, as the client does for those that it takes the schema from.
+fn check_related(columns: &[FileColumn], table_columns: &[String]) -> Result<()> {
+    if columns.is_empty() || table_columns.is_empty() || table_columns.contains(&columns[0].name) {
+        return Ok(());
+    }
+    let names: HashSet<String> = columns.iter().map(|column| column.name.to_lowercase()).collect();
+    let is_in_file = |name: &str| names.contains(&name.to_lowercase());
+    if table_columns.iter().any(|name| is_in_file(name) || parents(name).any(is_in_file)) {
+        return Ok(());
+    }
+    Err(ScanError::InvalidData(
+        "the files' schemas disagree: it has no column in common with the others. Leave it out with a glob"
+            .into(),
+    ))
+}
+
+/// Returns `a` and `a.b` for `a.b.c`.
+fn parents(name: &str) -> impl Iterator<Item = &str> {
+    name.match_indices('.').map(|(dot, _)| &name[..dot])
 }
 
 impl ProjectedColumn {
