@@ -15,13 +15,17 @@ pub(crate) trait ColumnType: Clone {
     fn merge(&mut self, other: &Self) -> Option<bool>;
 
     fn data_type(&self) -> DataType;
+
+    fn is_struct(&self) -> bool {
+        matches!(self.data_type(), DataType::Struct(_))
+    }
 }
 
 impl ColumnType for DataType {
     fn merge(&mut self, other: &Self) -> Option<bool> {
         // A nested column is never read as a whole, and the fields of a struct are merged on their own.
         if self.is_nested() && other.is_nested() {
-            return Some(false);
+            return (self.is_struct() == other.is_struct()).then_some(false);
         }
         let common = common_type(self, other)?;
         Some(std::mem::replace(self, common) != *self)
@@ -38,12 +42,15 @@ pub(crate) struct MergedColumn<T> {
     pub conflict: Option<Failure>,
     /// The names that the files have for the column, or `None` if it must be spelled exactly.
     pub spellings: Option<Vec<String>>,
+    /// Whether it is a struct in any file.
+    has_fields: bool,
     /// The last file that changed the type, and the column's type in that file.
     origin: (String, T),
 }
 
 impl<T: ColumnType> MergedColumn<T> {
     fn merge(&mut self, other: &T, file: &str) {
+        self.has_fields |= other.is_struct();
         match self.column_type.merge(other) {
             Some(true) => self.origin = (file.into(), other.clone()),
             Some(false) => {}
@@ -109,6 +116,7 @@ impl<T: ColumnType> SchemaMerger<T> {
                 column_type: column_type.clone(),
                 conflict: None,
                 spellings: None,
+                has_fields: column_type.is_struct(),
                 origin: (file.into(), column_type.clone()),
             });
         }
@@ -133,11 +141,31 @@ impl<T: ColumnType> SchemaMerger<T> {
                 Some(first) => {
                     first.merge(&column.column_type, &column.origin.0);
                     first.conflict = first.conflict.take().or(column.conflict);
+                    first.has_fields |= column.has_fields;
                     first.spellings.get_or_insert_default().push(column.name);
                 }
                 None => merged.push(column),
             }
         }
+        spread_conflicts_to_fields(&mut merged);
         (merged, self.paired_names.is_empty())
+    }
+}
+
+/// Where a struct is something else in another file, its fields cannot be read either.
+fn spread_conflicts_to_fields<T>(columns: &mut [MergedColumn<T>]) {
+    for parent in 0..columns.len() {
+        let MergedColumn { name, spellings, conflict: Some(conflict), has_fields: true, .. } =
+            &columns[parent]
+        else {
+            continue;
+        };
+        let conflict = conflict.clone();
+        let names = spellings.as_deref().unwrap_or(std::slice::from_ref(name));
+        let prefixes = Vec::from_iter(names.iter().map(|name| format!("{name}.")));
+        for field in columns.iter_mut().filter(|it| prefixes.iter().any(|prefix| it.name.starts_with(prefix)))
+        {
+            field.conflict.get_or_insert_with(|| conflict.clone());
+        }
     }
 }

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::NullBuffer;
 use arrow::compute::{cast, concat};
-use arrow::datatypes::{DataType, Field, TimeUnit};
+use arrow::datatypes::{DataType, Field, Int64Type, TimeUnit};
 use serde_json::json;
-use tidewater_datasource::{PathOpener, build_input, cast_to_schema, resolve_table, scan};
-use tidewater_types::{ByteCount, InputSplits};
+use tidewater_datasource::{PathOpener, build_input, cast_to_schema, resolve_table, scan, scan_file};
+use tidewater_types::{ByteCount, InputFile, InputSplits};
 
 use crate::csv::check_table;
 use crate::tables::{numbers, write};
@@ -220,4 +220,29 @@ fn a_file_of_another_table_is_refused_even_if_the_client_has_not_seen_it() {
     assert_eq!(read_column(&at("#schema_files=1"), "n", |_| true).len(), 2);
     write(&at("b.parquet"), &[("other", numbers(0..1))]);
     check_refused(&at("#schema_files=1"), &["b.parquet", "no column in common"]);
+}
+
+#[test]
+fn a_field_cannot_be_read_if_its_struct_is_something_else_in_another_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    let read_field = |path: &str| {
+        let mut table = resolve_table(at(path).to_str().unwrap()).unwrap();
+        table.schema = Arc::new(table.schema.project(&[table.schema.index_of("s.x").unwrap()]).unwrap());
+        table.check_columns(&table.schema, &PathOpener).map_err(|failure| failure.message)?;
+        let scan = |file: &InputFile| scan_file(&table, file.clone(), MEMORY, Arc::new(PathOpener));
+        table.files.iter().flat_map(scan).try_for_each(|batch| batch.map(drop).map_err(|it| it.to_string()))
+    };
+    let with_field = StructArray::try_from(vec![("x", numbers(0..1))]).unwrap();
+    let list = ListArray::from_iter_primitive::<Int64Type, _, _>([Some([Some(1)])]);
+    write(&at("a.parquet"), &[("s", Arc::new(with_field))]);
+    for other in [Arc::new(list), value("{}", &DataType::Utf8)] {
+        write(&at("b.parquet"), &[("s", other)]);
+        for path in ["", "#schema_files=1"] {
+            let message = read_field(path).unwrap_err();
+            assert!(message.contains("disagree") && message.contains("b.parquet"), "{message}");
+        }
+    }
+    write(&at("a.parquet"), &[("s", numbers(0..1)), ("s.x", numbers(0..1))]);
+    assert_eq!([read_field(""), read_field("#schema_files=1")], [Ok(()), Ok(())]);
 }

@@ -39,6 +39,7 @@ pub(super) fn project(
 ) -> Result<(Vec<Option<ProjectedColumn>>, RowGroupSelection)> {
     let footer = Footer::read(file, budget)?;
     check_related(&footer.columns, &options.csv.column_names)?;
+    check_structs(&footer.columns, wanted, options)?;
     let find = |field: &Field| {
         ProjectedColumn::find(&footer.columns, field, options).map_err(|error| error.in_column(field.name()))
     };
@@ -81,6 +82,30 @@ fn check_related(columns: &[FileColumn], table_columns: &[String]) -> Result<()>
         "the files' schemas disagree: it has no column in common with the others. Leave it out with a glob"
             .into(),
     ))
+}
+
+/// Refuses a file in which the struct around a wanted field is something else. Otherwise the field would be NULL.
+fn check_structs(columns: &[FileColumn], wanted: &Schema, options: &ReadOptions) -> Result<()> {
+    let table_columns = &options.csv.column_names;
+    if table_columns.is_empty() {
+        return Ok(());
+    }
+    for name in wanted.fields().iter().map(|field| field.name()) {
+        // A name may also have a dot of its own, as `price.usd` has beside a column `price`.
+        for parent in parents(name).filter(|parent| !table_columns.iter().any(|it| it == parent)) {
+            if let Some(column) = find_file_column(columns, parent, options)?
+                && !matches!(column.logical, DataType::Struct(_) | DataType::Null)
+                && find_file_column(columns, name, options)?.is_none()
+            {
+                let message = format!(
+                    "the files' schemas disagree: it is {} here, but a struct in the table",
+                    column.logical
+                );
+                return Err(ScanError::InvalidData(message).in_column(parent));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns `a` and `a.b` for `a.b.c`.

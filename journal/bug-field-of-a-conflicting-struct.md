@@ -1,0 +1,14 @@
+# A struct's field was NULL where another file had no struct
+
+Bug 78 of the audit of `bdc434ae`.
+
+**How it showed.** If `s` was a struct in one Parquet file, and a map, a list or text in another, `s.x` was NULL in the other file's rows.
+
+**Cause.** Any two nested types were merged without a conflict, and a conflict on `s` did not apply to `s.x`.
+
+**Fix.** A struct conflicts with every other type but NULL, and the conflict applies to its fields. Workers make the same check in the files
+that the client has not seen. A column whose own name has a dot is not affected.
+
+**Test.** `a_field_cannot_be_read_if_its_struct_is_something_else_in_another_file` in `crates/data/datasource/tests/formats/schemas.rs`.
+
+**Cost.** Such queries now fail, as docs/input.md says.
