@@ -43,6 +43,12 @@ fn the_dialect_can_be_stated() {
 }
 
 #[test]
+fn an_escape_character_that_escapes_nothing_is_kept() {
+    let text = [r#""C:\temp",1"#, r#""\\\n\"\,",2"#, "\"a\\\nb\",3"].join("\r\n");
+    check(&text, "#escape=\\&columns=s,n", &["s Utf8: C:\\temp|\\\\n\"\\,|a\\\nb", "n Int64: 1|2|3"]);
+}
+
+#[test]
 fn a_header_is_optional() {
     check("1,x\n2,y\n", "#header=false", &["column0 Int64: 1|2", "column1 Utf8: x|y"]);
     check("1,x\n2,y\n", "#columns=n:SMALLINT,s", &["n Int16: 1|2", "s Utf8: x|y"]);

@@ -87,11 +87,16 @@ impl RecordReader {
             // The last line may lack its ending.
             let buffered = self.reader.fill(1)?;
             let (input, is_end) = if buffered.is_empty() { (&b"\n"[..], true) } else { (buffered, false) };
+            // The parser drops an escape character before any byte. To keep one that escapes nothing, it is doubled.
+            let escape = self.options.escape;
+            let is_literal = matches!(quotes, QuoteState::Escaped)
+                && ![self.options.quote, escape].contains(&Some(input[0]));
+            let input = if is_literal { escape.as_slice() } else { through_next_escape(input, escape) };
             let (result, used, written, ended) =
                 self.parser.read_record(input, &mut self.bytes[filled..], &mut self.ends[self.fields..]);
             quotes = quotes.after(&input[..used], &self.options)?;
             self.after_return = input[..used].last() == Some(&b'\r');
-            self.reader.consume(if is_end { 0 } else { used });
+            self.reader.consume(if is_end || is_literal { 0 } else { used });
             (filled, self.fields) = (filled + written, self.fields + ended);
             match result {
                 ReadRecordResult::Record | ReadRecordResult::End => return Ok(()),
@@ -120,4 +125,10 @@ impl RecordReader {
         self.ends.resize(self.ends.len() + fields, 0);
         Ok(())
     }
+}
+
+/// Returns the input up to and including its first escape character. The search also ends with the line.
+fn through_next_escape(input: &[u8], escape: Option<u8>) -> &[u8] {
+    let end = escape.and_then(|escape| memchr::memchr3(escape, b'\n', b'\r', input));
+    end.map_or(input, |at| &input[..=at])
 }
