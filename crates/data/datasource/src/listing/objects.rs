@@ -11,7 +11,7 @@ use super::names::{
     ListedFile, SHELL_MATCH_OPTIONS, STARTED_MARKER, SUCCESS_MARKER, WILDCARDS, check_skippable,
     format_by_suffix, format_of, is_hidden_by_wildcard,
 };
-use super::table_format::{self, MARKERS, TableMarker};
+use super::table_format::{self, MARKERS, SNAPSHOT_PREFIX, TableMarker};
 use crate::parallel::{THREADS, parallel_map, parallel_map_with};
 
 pub(super) fn list(url: &S3Url, stated: Option<InputFormat>) -> Result<Vec<ListedFile>, Failure> {
@@ -147,8 +147,16 @@ fn find_marker(url: &S3Url, folder: &str) -> Result<Option<&'static TableMarker>
             continue;
         }
         let inside = children_of(&format!("{folder}{}/", marker.folder))?;
-        if inside.is_some_and(|inside| inside.names.iter().any(|name| marker.is_confirmed_by(name))) {
+        let Some(inside) = inside else { continue };
+        if inside.names.iter().any(|name| marker.is_confirmed_by(name)) {
             return Ok(Some(marker));
+        }
+        if !inside.is_complete {
+            let snapshots = url.list_prefix(&format!("{folder}{}/{SNAPSHOT_PREFIX}", marker.folder));
+            let snapshots = snapshots.map_err(tidewater_s3::S3Error::into_client_failure)?;
+            if snapshots.iter().any(|listed| marker.is_confirmed_by(listed.url.name())) {
+                return Ok(Some(marker));
+            }
         }
     }
     Ok(None)

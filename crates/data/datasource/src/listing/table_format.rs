@@ -17,6 +17,10 @@ pub(super) struct TableMarker {
     pub required_file: Option<fn(&str) -> bool>,
 }
 
+/// How Iceberg's manifest lists and Paimon's snapshots start. Any number of other names may sort before them.
+pub(super) const SNAPSHOT_PREFIX: &str = "snap";
+
+const UUID_LENGTH: usize = 36;
 const DELTA: &str = "a Delta Lake table";
 const ICEBERG: &str = "an Iceberg table";
 
@@ -44,6 +48,13 @@ fn is_iceberg_metadata(name: &str) -> bool {
         || name.ends_with(".metadata.json.gz")
         || name == "version-hint.text"
         || (name.starts_with("snap-") && name.ends_with(".avro"))
+        || is_iceberg_manifest(name)
+}
+
+/// Matches `UUID-m0.avro`.
+fn is_iceberg_manifest(name: &str) -> bool {
+    let parts = name.strip_suffix(".avro").and_then(|stem| stem.rsplit_once("-m"));
+    parts.is_some_and(|(uuid, number)| uuid.len() >= UUID_LENGTH && is_number(number))
 }
 
 fn is_paimon_snapshot(name: &str) -> bool {
@@ -76,7 +87,6 @@ fn is_hive_acid_folder(name: &str) -> bool {
 
 /// Matches `ducklake-` followed by a UUID.
 fn is_ducklake_file(name: &str) -> bool {
-    const UUID_LENGTH: usize = 36;
     let uuid = name.strip_prefix("ducklake-").and_then(|rest| rest.get(..UUID_LENGTH));
     uuid.is_some_and(|uuid| uuid.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-'))
 }

@@ -74,3 +74,20 @@ put('torn/a.parquet', row); put('torn/b.parquet', b'')
         cluster.run(&["run", COUNT, "--table", &format!("t=s3://lake/{folder}")]).ended_with(code, words);
     }
 }
+
+#[test]
+fn an_iceberg_table_is_recognized_beyond_the_first_page_of_its_metadata() {
+    let server = Server::start();
+    let script = r#"
+import uuid
+for table, suffix in [('manifests', '-m0.avro'), ('statistics', '.stats')]:
+    put(f'{table}/data/a.parquet', row)
+    put(f'{table}/metadata/snap-1.avro', b'x')
+    for n in range(1001): pathlib.Path(f'buckets/lake/{table}/metadata/{uuid.UUID(int=n)}{suffix}').write_bytes(b'x')
+"#;
+    server.python(&format!("{PRELUDE}\n{script}"));
+    let cluster = server.cluster(1);
+    for table in ["t=s3://lake/manifests/data", "t=s3://lake/statistics/data"] {
+        cluster.run(&["run", COUNT, "--table", table]).ended_with(2, "is an Iceberg table");
+    }
+}
