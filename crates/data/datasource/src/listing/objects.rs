@@ -41,8 +41,16 @@ pub(super) fn list(url: &S3Url, stated: Option<InputFormat>) -> Result<Vec<Liste
         }
     }
     let listed = listed.map_err(tidewater_s3::S3Error::into_client_failure)?;
+    // As on a disk, a name that exists is not a glob, whatever characters it has.
+    let as_folder = format!("{key}/");
+    let is_folder = listed.iter().any(|listed| listed.url.key().starts_with(&as_folder));
+    let is_named = |listed: &&ListedObject| !is_folder && key.contains(WILDCARDS) && listed.url.key() == key;
+    if let Some(object) = listed.iter().find(is_named) {
+        return Ok(Vec::from_iter(listed_object(object.clone(), stated, stated.or(Some(InputFormat::Csv)))?));
+    }
+    let glob = if is_folder { Pattern::escape(key) } else { key.to_owned() };
     let table_roots = table_roots(url, &prefix, &listed)?;
-    let matched = matching(url, listed)?;
+    let matched = matching(url, &glob, listed)?;
     matched.iter().try_for_each(|listed| check_not_table_format(&listed.url, &table_roots))?;
     let found = parallel_map_with(&matched, || (), |listed, ()| listed_object(listed.clone(), stated, None))?;
     let found: Vec<ListedFile> = found.into_iter().flatten().collect();
@@ -53,7 +61,7 @@ pub(super) fn list(url: &S3Url, stated: Option<InputFormat>) -> Result<Vec<Liste
 }
 
 /// Selects the objects that a folder or a glob matches. It fails if one belongs to an unfinished export.
-fn matching(url: &S3Url, mut listed: Vec<ListedObject>) -> Result<Vec<ListedObject>, Failure> {
+fn matching(url: &S3Url, glob: &str, mut listed: Vec<ListedObject>) -> Result<Vec<ListedObject>, Failure> {
     fn folder(listed: &ListedObject) -> &str {
         listed.url.key().strip_suffix(listed.url.name()).unwrap_or_default()
     }
@@ -62,7 +70,7 @@ fn matching(url: &S3Url, mut listed: Vec<ListedObject>) -> Result<Vec<ListedObje
     let incomplete: HashSet<String> =
         folders_with(STARTED_MARKER).filter(|folder| !complete.contains(folder)).map(String::from).collect();
 
-    let pattern = Pattern::new(url.key()).map_err(|error| Failure::invalid(format!("{url}: {error}")))?;
+    let pattern = Pattern::new(glob).map_err(|error| Failure::invalid(format!("{url}: {error}")))?;
     let parents: HashSet<&str> = listed.iter().flat_map(|listed| folders_of(listed.url.key())).collect();
     let parents: HashSet<String> = parents.iter().map(|folder| folder.trim_end_matches('/').into()).collect();
     listed.retain(|ListedObject { url: object, size, .. }| {

@@ -91,3 +91,19 @@ for table, suffix in [('manifests', '-m0.avro'), ('statistics', '.stats')]:
         cluster.run(&["run", COUNT, "--table", table]).ended_with(2, "is an Iceberg table");
     }
 }
+
+#[test]
+fn a_key_that_exists_is_not_a_glob() {
+    let server = Server::start();
+    server.python(
+        r#"
+for key, n in [('a[1].csv', 1), ('a1.csv', 2), ('b[1]/x.csv', 3), ('b1/x.csv', 4)]: put(key, f'n\n{n}\n'.encode())"#,
+    );
+    let cluster = server.cluster(1);
+    for (key, n) in
+        [("a[1].csv", "1"), ("a[12].csv", "2"), ("b[1]", "3"), ("b[1]/x.csv", "3"), ("b[12]", "4")]
+    {
+        let table = format!("t=s3://lake/{key}");
+        assert_eq!(answer(&cluster, "SELECT sum(n) FROM t", &["--table", &table]).0, [n], "{key}");
+    }
+}
