@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::error::{Result, S3Error, S3ErrorKind};
+use crate::listing_check::CheckedConnector;
 use crate::url::S3Url;
 
 /// Each client holds its own connections and its own copy of the trusted certificates.
@@ -106,6 +107,7 @@ fn connect(bucket: &str, direction: TransferDirection) -> object_store::Result<A
     let retry_timeout = direction.deadline() - direction.read_timeout() - BACKOFF.max_backoff;
     timed
         .with_allow_http(endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")))
+        .with_http_connector(CheckedConnector)
         .with_retry(RetryConfig { backoff: BACKOFF, max_retries: MAX_RETRIES, retry_timeout })
         .build()
 }

@@ -11,6 +11,7 @@
 
 mod bucket;
 mod error;
+mod listing_check;
 mod read;
 mod url;
 mod write;

@@ -1,5 +1,7 @@
 //! Locations in S3 that would give a wrong answer are refused.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use crate::answer;
 use crate::proxy::Fault;
 use crate::server::Server;
@@ -106,4 +108,29 @@ for key, n in [('a[1].csv', 1), ('a1.csv', 2), ('b[1]/x.csv', 3), ('b1/x.csv', 4
         let table = format!("t=s3://lake/{key}");
         assert_eq!(answer(&cluster, "SELECT sum(n) FROM t", &["--table", &table]).0, [n], "{key}");
     }
+}
+
+#[test]
+fn a_listing_that_ends_early_is_not_taken_as_whole() {
+    let server = Server::start();
+    server.python(&format!(
+        "{PRELUDE}\nfor n in range(1001): pathlib.Path(f'buckets/lake/{{n}}.parquet').write_bytes(row)"
+    ));
+    let cluster = server.cluster(1);
+    let table = ["--table", "t=s3://lake/*.parquet#schema_files=1"];
+    let has_failed = AtomicBool::new(false);
+    server.proxy.set(move |head| {
+        match head.contains("continuation-token=") && !has_failed.swap(true, Ordering::Relaxed) {
+            true => Fault::error("200 OK", "InternalError"),
+            false => Fault::None,
+        }
+    });
+    assert_eq!(answer(&cluster, COUNT, &table).0, ["1001"]);
+
+    let truncated = "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>";
+    server.proxy.set(move |head| match head.contains("continuation-token=") {
+        true => Fault::Respond("200 OK", truncated.into()),
+        false => Fault::None,
+    });
+    cluster.run(&[&["run", COUNT], &table[..]].concat()).ended_with(1, "no continuation token");
 }
