@@ -39,10 +39,12 @@ pub trait FileStatistics: Debug + Send + Sync {
 }
 
 /// What was found while a table was opened, and matters only to a query that uses the column or the file.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct DeferredChecks {
     /// The columns that cannot be read, as when their types conflict between files.
     pub(crate) conflicts: Vec<(String, Failure)>,
+    /// The columns that can be read only in a session whose time zone is UTC.
+    pub(crate) utc_only_columns: Vec<(String, Failure)>,
     /// The files whose footers could not be read.
     pub(crate) unreadable_files: Vec<(InputFile, Failure)>,
     /// The columns of text files that are taken for text because no value of theirs was seen.
@@ -56,6 +58,11 @@ impl DeferredChecks {
     pub fn refusing(columns: Vec<(String, Failure)>) -> Self {
         Self { conflicts: columns, ..Self::default() }
     }
+
+    /// Fails the queries that use one of these columns in another time zone than UTC.
+    pub fn refusing_outside_utc(columns: Vec<(String, Failure)>) -> Self {
+        Self { utc_only_columns: columns, ..Self::default() }
+    }
 }
 
 impl InputTable {
@@ -68,6 +75,16 @@ impl InputTable {
             options: ReadOptions::default(),
             checks: Arc::default(),
             statistics: None,
+        }
+    }
+
+    /// States the time zone of the statement that reads the table.
+    pub fn set_time_zone(&mut self, zone: &str) {
+        const UTC_NAMES: [&str; 9] =
+            ["UTC", "Etc/UTC", "GMT", "Etc/GMT", "Zulu", "+00:00", "-00:00", "+0000", "+00"];
+        if !UTC_NAMES.iter().any(|name| name.eq_ignore_ascii_case(zone)) {
+            let checks = Arc::make_mut(&mut self.checks);
+            checks.conflicts.append(&mut checks.utc_only_columns);
         }
     }
 

@@ -3,6 +3,7 @@
 //! The kernel replays the log, and refuses a table that needs a reader feature that it lacks. The features that are
 //! left to an engine are handled here or by the scan: column mapping, deletion vectors and type widening.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
@@ -13,7 +14,9 @@ use delta_kernel::scan::state::{DvInfo, ScanFile};
 use delta_kernel::schema::{self, PrimitiveType, StructType};
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
-use tidewater_datasource::{InputTable, RowDeletes, TableSpec, encode_partition_values, parallel_map_with};
+use tidewater_datasource::{
+    DeferredChecks, InputTable, RowDeletes, TableSpec, encode_partition_values, parallel_map_with,
+};
 use tidewater_types::{ColumnMapping, Failure, InputFile, InputFormat};
 
 use super::engine::DeltaEngine;
@@ -52,8 +55,19 @@ pub(crate) fn open_table(mut spec: TableSpec, must_be_uniform: bool) -> Result<I
     let partitions = Vec::from_iter(columns.iter().filter(is_partition));
 
     let schema = Schema::new(Vec::from_iter(columns.iter().map(|column| column.field.clone())));
-    let mut input =
-        InputTable::new(InputFormat::Parquet, list_files(&table, &snapshot, &partitions)?, schema.into());
+    let mut local_times = BTreeSet::new();
+    let files = list_files(&table, &snapshot, &partitions, &mut local_times)?;
+    let mut input = InputTable::new(InputFormat::Parquet, files, schema.into());
+    let refusal = |name: String| {
+        let failure = spec.invalid(format!(
+            "the partition column \"{name}\" has timestamps with no offset, and the log does not say in which time \
+             zone they were written. Query it in UTC, where they keep the date and the hour that the writer saw, or \
+             rewrite the table with offsets"
+        ));
+        (name, failure)
+    };
+    input.checks =
+        DeferredChecks::refusing_outside_utc(local_times.into_iter().map(refusal).collect()).into();
     input.partition_columns.names = partitions.iter().map(|column| column.field.name().clone()).collect();
     input.partition_columns.are_listed = true;
     input.options.has_declared_types = true;
@@ -126,10 +140,12 @@ fn arrow_type(data_type: &schema::DataType) -> Result<DataType, KernelError> {
     })
 }
 
+/// Adds to `local_times` the partition columns of instants that have a value with no offset.
 fn list_files(
     table: &DeltaEngine,
     snapshot: &SnapshotRef,
     partitions: &[&DeltaColumn],
+    local_times: &mut BTreeSet<String>,
 ) -> Result<Vec<InputFile>, Failure> {
     let failed = |error| table.failure(error);
     let scan = snapshot.clone().scan_builder().with_stats(StatsOptions::none()).without_row_transforms();
@@ -138,6 +154,15 @@ fn list_files(
     for batch in scan.scan_metadata(&*table.engine).map_err(failed)? {
         let collect = |listed: &mut Vec<ScanFile>, file| listed.push(file);
         let listed = batch.and_then(|batch| batch.visit_scan_files(Vec::new(), collect)).map_err(failed)?;
+        for column in
+            partitions.iter().filter(|it| matches!(it.field.data_type(), DataType::Timestamp(_, Some(_))))
+        {
+            let mut values =
+                listed.iter().filter_map(|file| file.partition_values.get(&column.physical_path[0]));
+            if values.any(|value| !value.is_empty() && !has_offset(value)) {
+                local_times.insert(column.field.name().clone());
+            }
+        }
         let file = |listed: &ScanFile, (): &mut ()| {
             let value = |column: &DeltaColumn| listed.partition_values.get(&column.physical_path[0]).cloned();
             // The protocol takes an empty string for NULL, whatever the type.
@@ -158,6 +183,12 @@ fn list_files(
         }
         None => Ok(files),
     }
+}
+
+fn has_offset(timestamp: &str) -> bool {
+    timestamp
+        .split_once([' ', 'T'])
+        .is_some_and(|(_, time)| time.contains(['Z', '+', '-']) || time.ends_with("UTC"))
 }
 
 fn read_deletion_vector(table: &DeltaEngine, vector: &DvInfo) -> Result<bytes::Bytes, Failure> {

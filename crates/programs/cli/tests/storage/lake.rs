@@ -98,3 +98,8 @@ fn an_iceberg_manifest_that_is_cut_short_is_refused() {
 fn delta_column_mapping_finds_a_column_in_any_case() {
     check_case("delta_column_mapping_finds_a_column_in_any_case");
 }
+
+#[test]
+fn a_delta_partition_time_with_no_offset_is_read_only_in_utc() {
+    check_case("a_delta_partition_time_with_no_offset_is_read_only_in_utc");
+}

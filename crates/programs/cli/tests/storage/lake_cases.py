@@ -267,3 +267,18 @@ def delta_column_mapping_finds_a_column_in_any_case():
     properties = {"delta.columnMapping.mode": "name", "delta.columnMapping.maxColumnId": "1"}
     write_delta_log(fields, {"a.parquet": {}, "b.parquet": {}}, **properties)
     check("SELECT sum(renamed) FROM t", "t", [(11,)])
+
+
+def a_delta_partition_time_with_no_offset_is_read_only_in_utc():
+    os.mkdir("t")
+    pq.write_table(pa.table({"n": [1]}), "t/a.parquet")
+    by_hour = "SELECT hour(seen), sum(n) FROM t GROUP BY 1"
+    in_oslo = "SET TIME ZONE 'Europe/Oslo'; "
+    fields = [("n", "long", {}), ("seen", "timestamp", {})]
+    write_delta_log(fields, {"a.parquet": {"seen": "2027-01-15T22:00:00.000000Z"}}, ["seen"])
+    check(in_oslo + by_hour, "t", [(23, 1)])
+    write_delta_log(fields, {"a.parquet": {"seen": "2027-01-15 23:00:00"}}, ["seen"])
+    check(by_hour, "t", [(23, 1)])
+    check(in_oslo + COUNT, "t", [(1,)])
+    for sql in [by_hour, f"{COUNT} WHERE hour(seen) = 23", "SELECT seen FROM t"]:
+        refused(in_oslo + sql, "t", "timestamps with no offset")

@@ -67,10 +67,13 @@ impl PlannerSession {
         let mut inputs = Vec::new();
         let mut catalog = PlanningCatalog { tables: Vec::new(), listing, time_zone };
         for (name, source) in tables {
-            let input = match source {
+            let mut input = match source {
                 TableSource::Path(path) => open_path(&path, allowed.clone())?,
                 TableSource::Stored(table) => open_stored(&table, &stored_files)?,
             };
+            if let Some(zone) = &catalog.time_zone {
+                input.table.set_time_zone(zone);
+            }
             catalog.tables.push(TableInfo {
                 name,
                 schema: input.table.schema.clone(),
