@@ -146,12 +146,33 @@ pub fn unify_pair(left: TypedExpr, right: TypedExpr) -> Result<[TypedExpr; 2]> {
 
 /// Casts values that are compared with each other to their common type.
 pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
+    check_no_uuid_as_text(&values)?;
     let prepare = |value: TypedExpr| match value.storage {
         DataType::Interval(_) => value.through(kernels::INTERVAL_LENGTH),
         DataType::Null => TypedExpr::constant(ScalarValue::Boolean(None)),
         _ => value.comparable(),
     };
     unify(values)?.into_iter().map(prepare).collect()
+}
+
+/// A UUID column is 16 bytes of BINARY, which would never equal the 36 bytes of its text.
+fn check_no_uuid_as_text(compared: &[TypedExpr]) -> Result<()> {
+    const UUID_DIGITS: usize = 32;
+    if !compared.iter().any(|value| value.storage == DataType::Binary) {
+        return Ok(());
+    }
+    for value in compared {
+        let Some(ScalarValue::Utf8(Some(text))) = value.value() else { continue };
+        let digits = text.replace('-', "");
+        let is_hexadecimal = digits.bytes().all(|digit| digit.is_ascii_hexdigit());
+        if digits.len() == UUID_DIGITS && is_hexadecimal && text.contains('-') {
+            return plan_err!(
+                "a binary value is compared with the text '{text}'. If it is a UUID, write X'{digits}', and if it holds \
+                 text, write CAST('{text}' AS BINARY)"
+            );
+        }
+    }
+    Ok(())
 }
 
 fn widest(mut types: impl Iterator<Item = DataType>) -> Result<DataType> {

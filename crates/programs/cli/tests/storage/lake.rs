@@ -103,3 +103,8 @@ fn delta_column_mapping_finds_a_column_in_any_case() {
 fn a_delta_partition_time_with_no_offset_is_read_only_in_utc() {
     check_case("a_delta_partition_time_with_no_offset_is_read_only_in_utc");
 }
+
+#[test]
+fn a_uuid_column_is_not_compared_with_the_bytes_of_its_text() {
+    check_case("a_uuid_column_is_not_compared_with_the_bytes_of_its_text");
+}

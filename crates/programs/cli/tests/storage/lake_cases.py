@@ -4,6 +4,7 @@ import datetime
 import decimal
 import json
 import os
+import uuid
 from pathlib import Path
 
 import deltalake
@@ -282,3 +283,14 @@ def a_delta_partition_time_with_no_offset_is_read_only_in_utc():
     check(in_oslo + COUNT, "t", [(1,)])
     for sql in [by_hour, f"{COUNT} WHERE hour(seen) = 23", "SELECT seen FROM t"]:
         refused(in_oslo + sql, "t", "timestamps with no offset")
+
+
+def a_uuid_column_is_not_compared_with_the_bytes_of_its_text():
+    id = uuid.UUID("1571effb-facd-42a3-90e9-0af522e9b6c2")
+    rows = pa.table({"id": pa.array([id.bytes], pa.uuid()), "label": [str(id).encode()]})
+    pq.write_table(rows, "a.parquet")
+    create("t", rows.schema).append(rows)
+    for path in ["a.parquet", "db/t"]:
+        for condition in [f"id = '{id}'", f"'{id}' <> id", f"id IN ('{id}', NULL)", f"id BETWEEN '{id}' AND '{id}'"]:
+            refused(f"{COUNT} WHERE {condition}", path, f"write X'{id.hex}'")
+        check(f"{COUNT} WHERE id = X'{id.hex}' AND label = CAST('{id}' AS BINARY)", path, [(1,)])
