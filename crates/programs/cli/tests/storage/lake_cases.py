@@ -4,10 +4,12 @@ import datetime
 import decimal
 import json
 import os
+import subprocess
 import uuid
 from pathlib import Path
 
 import deltalake
+import harness
 import pyarrow as pa
 import pyarrow.parquet as pq
 from lake_checks import refused, run
@@ -294,3 +296,11 @@ def a_uuid_column_is_not_compared_with_the_bytes_of_its_text():
         for condition in [f"id = '{id}'", f"'{id}' <> id", f"id IN ('{id}', NULL)", f"id BETWEEN '{id}' AND '{id}'"]:
             refused(f"{COUNT} WHERE {condition}", path, f"write X'{id.hex}'")
         check(f"{COUNT} WHERE id = X'{id.hex}' AND label = CAST('{id}' AS BINARY)", path, [(1,)])
+
+
+def a_uuid_column_equals_a_column_of_its_text_or_is_refused():
+    id = uuid.UUID("1571effb-facd-42a3-90e9-0af522e9b6c2")
+    pq.write_table(pa.table({"id": pa.array([id.bytes], pa.uuid()), "label": [str(id)]}), "a.parquet")
+    command = [harness.BINARY, "run", f"{COUNT} WHERE id = label", "--table", "t=a.parquet", "--format", "csv"]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 2 or done.stdout.split()[-1] == "1", "a UUID differs from its text"
