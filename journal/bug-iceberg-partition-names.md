@@ -13,4 +13,6 @@ metadata, and a manifest that lacks one is refused.
 
 **Test.** `iceberg_partition_fields_are_found_whatever_their_names` in `crates/programs/cli/tests/storage/lake.rs`.
 
-**Cost.** None. `apache-avro`, which the `iceberg` crate already needed, is now a direct dependency.
+**Cost.** `apache-avro`, which the `iceberg` crate already needed, is now a direct dependency.
+A request id that 0.2.0 used for a table that this bug affected no longer matches it, because
+the files' partition values are part of the input's identity.

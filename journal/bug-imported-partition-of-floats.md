@@ -13,3 +13,5 @@ is refused if that file may be an imported one.
 
 **Cost.** A table is refused if it has a name mapping, and a file has both a partition value with no exact text, such as bytes that are not
 UTF-8, and no statistics of that column.
+A request id that 0.2.0 used for a table that this bug affected no longer matches it, because
+the files' partition values are part of the input's identity.
