@@ -8,10 +8,11 @@ on one whose partition column had a letter outside ASCII.
 **Cause.** The `iceberg` crate is stricter than the specification. It requires a sequence number in every snapshot of a table of version 3,
 and its reader of manifests rejects some partition specs and Avro names.
 
-**Fix.** A snapshot with no sequence number gets 0. The other two cases went away with that reader of manifests.
+**Fix.** A snapshot with no sequence number gets 0. The other two cases went away with that reader of manifests. A dropped partition field
+whose column was dropped too, which the crate also refuses, is given another column as its source.
 
 **Test.** `iceberg_tables_that_began_in_format_version_1_are_read` and `iceberg_partition_fields_are_found_whatever_their_names` in
 `crates/programs/cli/tests/storage/lake.rs`.
 
-**Cost.** None. A REST catalog's response is still parsed by the crate alone, so an upgraded table is refused there if the catalog leaves
-out the number.
+**Cost.** None. A REST catalog's response is still parsed by the crate alone, so there a snapshot with no sequence number, or a dropped
+partition field of a dropped column, is still refused.

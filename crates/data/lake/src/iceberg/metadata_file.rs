@@ -122,7 +122,7 @@ fn version_of(name: &str) -> Option<u64> {
 
 pub(super) fn read(location: &str) -> Result<TableMetadata, Failure> {
     let json = read_json(location)?;
-    let parsed = serde_json::from_slice(&json).or_else(|_| parse_upgraded(&json));
+    let parsed = serde_json::from_slice(&json).or_else(|_| parse_leniently(&json));
     parsed.map_err(|error| invalid(location, unsupported_in(&json).unwrap_or(error.to_string())))
 }
 
@@ -140,14 +140,28 @@ fn invalid(location: &str, error: impl Display) -> Failure {
     Failure::invalid(format!("{location} is not valid Iceberg metadata: {error}"))
 }
 
-/// Parses a table that keeps snapshots of format version 1. They have no sequence number, which the library requires.
-fn parse_upgraded(json: &[u8]) -> serde_json::Result<TableMetadata> {
+/// Parses a table with remains of format version 1 that the library refuses: snapshots with no sequence number, and
+/// dropped partition fields whose column has been dropped too.
+fn parse_leniently(json: &[u8]) -> serde_json::Result<TableMetadata> {
     let mut metadata: Value = serde_json::from_slice(json)?;
     let snapshots = metadata.get_mut("snapshots").and_then(Value::as_array_mut);
     for snapshot in snapshots.into_iter().flatten().filter_map(Value::as_object_mut) {
         snapshot.entry("sequence-number").or_insert(0.into());
     }
+    replace_void_sources(&mut metadata);
     serde_json::from_value(metadata)
+}
+
+/// A `void` partition field is always NULL, so any column that still exists can stand in for its source.
+fn replace_void_sources(metadata: &mut Value) {
+    let mut schemas = metadata["schemas"].as_array().into_iter().flatten();
+    let current = schemas.find(|schema| schema["schema-id"] == metadata["current-schema-id"]);
+    let column_id = current.unwrap_or(&metadata["schema"])["fields"][0]["id"].clone();
+    let specs = metadata.get_mut("partition-specs").and_then(Value::as_array_mut).into_iter().flatten();
+    let fields = specs.filter_map(|spec| spec.get_mut("fields")?.as_array_mut()).flatten();
+    for field in fields.filter(|field| field["transform"] == "void") {
+        field["source-id"] = column_id.clone();
+    }
 }
 
 /// The library's error does not say what it could not parse, so this looks for what it is known to lack.

@@ -135,6 +135,12 @@ def iceberg_tables_that_began_in_format_version_1_are_read():
     table.update_spec().remove_field("p").commit()
     table.append(rows)
     check("SELECT p, sum(n) FROM t GROUP BY 1", "db/dropped", [(0, 1), (1, 2)])
+    # Spark can then drop the column too, which PyIceberg refuses to do.
+    metadata = json.loads(Path(table.metadata_location.removeprefix("file://")).read_text())
+    for schema in [metadata["schema"], *metadata["schemas"]]:
+        schema["fields"].pop()
+    Path("v1.metadata.json").write_text(json.dumps(metadata))
+    check("SELECT sum(n) FROM t", "v1.metadata.json", [(3,)])
 
     table = create("upgraded", rows.schema, **{"format-version": "1"})
     table.append(rows)
