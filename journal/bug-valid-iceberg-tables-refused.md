@@ -9,10 +9,12 @@ on one whose partition column had a letter outside ASCII.
 and its reader of manifests rejects some partition specs and Avro names.
 
 **Fix.** A snapshot with no sequence number gets 0. The other two cases went away with that reader of manifests. A dropped partition field
-whose column was dropped too, which the crate also refuses, is given another column as its source.
+whose column was dropped too, which the crate also refuses, is given another column as its source. Two partition fields of one decimal
+type, which the Avro library could not read, now each get their own copy of that type.
 
 **Test.** `iceberg_tables_that_began_in_format_version_1_are_read` and `iceberg_partition_fields_are_found_whatever_their_names` in
-`crates/programs/cli/tests/storage/lake.rs`.
+`crates/programs/cli/tests/storage/lake.rs`, and `two_partition_fields_may_share_a_named_type` in
+`crates/data/lake/src/iceberg/manifest_file.rs`.
 
 **Cost.** None. A REST catalog's response is still parsed by the crate alone, so there a snapshot with no sequence number, or a dropped
 partition field of a dropped column, is still refused.

@@ -99,24 +99,32 @@ fn prepare_schema(encoded: &mut Vec<u8>, spec: &PartitionSpec) -> Result<Vec<Opt
             _ => Some(position.ok_or_else(|| format!("it lacks the partition field {}", wanted.name))?),
         });
     }
+    let mut definitions = HashMap::new();
     for (position, field) in fields.iter_mut().enumerate() {
-        *field = serde_json::json!({"name": format!("_{position}"), "type": physical_type(&field["type"])});
+        let name = format!("_{position}");
+        *field =
+            serde_json::json!({"name": name, "type": plain_type(&field["type"], &name, &mut definitions)});
     }
     *encoded = serde_json::to_vec(&schema)?;
     Ok(positions)
 }
 
-/// Removes the logical types other than decimals. The table's schema says what a value means.
-fn physical_type(avro_type: &Json) -> Json {
-    match avro_type {
-        Json::Array(union) => union.iter().map(physical_type).collect(),
-        Json::Object(attributes) if avro_type["logicalType"] != "decimal" => {
-            let mut attributes = attributes.clone();
-            attributes.remove("logicalType");
-            attributes.into()
-        }
-        other => other.clone(),
+/// Removes the logical types other than decimals, since the table's schema says what a value means.
+///
+/// The library cannot refer to a decimal by its name, so each use of a named type repeats it under `new_name`.
+fn plain_type(avro_type: &Json, new_name: &str, definitions: &mut HashMap<String, Json>) -> Json {
+    if let Json::Array(union) = avro_type {
+        return union.iter().map(|branch| plain_type(branch, new_name, definitions)).collect();
     }
+    if let Some(name) = avro_type["name"].as_str() {
+        definitions.insert(name.into(), avro_type.clone());
+    }
+    let mut plain = avro_type.as_str().and_then(|name| definitions.get(name)).unwrap_or(avro_type).clone();
+    if let Json::Object(attributes) = &mut plain {
+        attributes.retain(|key, value| key != "logicalType" || value == "decimal");
+        attributes.entry("name").and_modify(|name| *name = new_name.into());
+    }
+    plain
 }
 
 fn content_file(mut file: Record, positions: &[Option<usize>]) -> Result<ContentFile> {
@@ -220,4 +228,31 @@ fn bytes(value: Value) -> Result<Vec<u8>> {
 
 fn array(value: Value) -> Result<Vec<Value>> {
     if let Value::Array(items) = value { Ok(items) } else { Err("an array is expected".into()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn two_partition_fields_may_share_a_named_type() {
+        let record = |name, fields: Json| json!({"type": "record", "name": name, "fields": fields});
+        let decimal =
+            json!({"type": "fixed", "name": "d", "size": 1, "logicalType": "decimal", "precision": 2});
+        let fields = json!([{"name": "a", "type": ["null", decimal]}, {"name": "b", "type": ["null", "d"]}]);
+        let file = record("file", json!([{"name": "partition", "type": record("partition", fields)}]));
+        let mut schema =
+            record("entry", json!([{"name": "data_file", "type": file}])).to_string().into_bytes();
+        prepare_schema(&mut schema, &PartitionSpec::unpartition_spec()).unwrap();
+
+        let schema = Schema::parse_reader(&mut &schema[..]).unwrap();
+        // Each value follows the index of its branch in the union.
+        let entry = from_avro_datum(&schema, &mut &[2, 0xFF, 2, 7][..], None).unwrap();
+        let mut file = Record::new(entry).unwrap().required("data_file", Record::new).unwrap();
+        let partition = file.required("partition", Record::new).unwrap().0;
+        let values = Vec::from_iter(partition.iter().map(|(_, value)| literal(value).unwrap()));
+        assert_eq!(values, [-1, 7].map(|value| Some(PrimitiveLiteral::Int128(value))));
+    }
 }
