@@ -7,10 +7,10 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::NullBuffer;
 use arrow::compute::{cast, concat};
-use arrow::datatypes::{DataType, Field, TimeUnit};
+use arrow::datatypes::{DataType, Field, Int64Type, TimeUnit};
 use serde_json::json;
-use tidewater_datasource::{PathOpener, build_input, cast_to_schema, resolve_table, scan};
-use tidewater_types::{ByteCount, InputSplits};
+use tidewater_datasource::{PathOpener, build_input, cast_to_schema, resolve_table, scan, scan_file};
+use tidewater_types::{ByteCount, InputFile, InputSplits};
 
 use crate::csv::check_table;
 use crate::tables::{numbers, write};
@@ -164,4 +164,85 @@ fn an_explicit_list_gives_the_files_and_their_partition_values() {
     check_invalid(&list(document.clone()), &["as its value of day"]);
     document["files"][1] = document["files"][0].clone();
     check_invalid(&list(document), &["twice"]);
+}
+
+#[test]
+fn a_folder_gives_its_value_to_a_file_that_lacks_the_column() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    write(&at("day=01/a.parquet"), &[("n", numbers(0..1))]);
+    write(&at("day=2/a.parquet"), &[("n", numbers(1..2)), ("Day", numbers(7..8))]);
+    write(&at("day=__HIVE_DEFAULT_PARTITION__/a.parquet"), &[("n", numbers(2..3))]);
+    check_table(&at("*/*.parquet"), &["n Int64: 0|1|2", "Day Int64: 1|7|NULL"]);
+    let is_first = |bounds: &[Option<ArrayRef>]| bounds[0] == Some(numbers(1..2));
+    assert_eq!(&read_column(&at("*/*.parquet"), "Day", is_first), &numbers(1..2));
+
+    fs::write(at("day=01/a.csv"), "n,m\n0,0\n").unwrap();
+    fs::write(at("day=2/a.csv"), "n,day\n1,7\n2,\n").unwrap();
+    check_table(&at("*/*.csv"), &["n Int64: 0|1|2", "m Int64: 0|NULL|NULL", "day Int64: 1|7|NULL"]);
+    fs::write(at("day=01/a.json"), "{\"n\": 0}").unwrap();
+    fs::write(at("day=2/a.json"), "{\"n\": 1, \"day\": 7}\n{\"n\": 2, \"day\": null}").unwrap();
+    check_table(&at("*/*.json"), &["n Int64: 0|1|2", "day Int64: 1|7|NULL"]);
+
+    write(&at("day=2/a.parquet"), &[("n", numbers(1..2)), ("day", Arc::new(NullArray::new(1)))]);
+    check_table(&at("*/*.parquet"), &["n Int64: 0|1|2", "day Utf8: 01|NULL|NULL"]);
+    write(&at("day=2/a.parquet"), &[("n", numbers(1..2)), ("day", value("2027-01-02", &DataType::Date32))]);
+    check_refused(&at("*/*.parquet"), &["day=01", "partition value \"01\" is not of type Date32"]);
+}
+
+#[test]
+fn two_spellings_in_one_file_affect_no_other_column() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    write(&at("a.parquet"), &[("n", numbers(0..1)), ("x", numbers(5..6)), ("X", numbers(6..7))]);
+    write(&at("b.parquet"), &[("N", numbers(1..2)), ("X", numbers(7..8))]);
+    fs::write(at("a.csv"), "n,x,X\n0,5,6\n").unwrap();
+    fs::write(at("b.csv"), "N,X\n1,7\n").unwrap();
+    fs::write(at("a.json"), r#"{"n": 0, "x": 5, "X": 6}"#).unwrap();
+    fs::write(at("b.json"), r#"{"N": 1, "X": 7}"#).unwrap();
+    for files in ["*.parquet", "*.csv", "*.json"] {
+        check_table(&at(files), &["n Int64: 0|1", "x Int64: 5|NULL", "X Int64: 6|7"]);
+    }
+    check_table(&at("*.parquet#schema_files=1"), &["n Int64: 0|1", "x Int64: 5|NULL", "X Int64: 6|7"]);
+
+    fs::write(at("a.json"), r#"{"n": 0}"#).unwrap();
+    fs::write(at("b.json"), [r#"{"n": 1, "N": 9}"#, r#"{"N": 9, "n": 2}"#, r#"{"N": 3}"#].join("\n"))
+        .unwrap();
+    check_table(&at("*.json#schema_files=1"), &["n Int64: 0|1|2|3"]);
+}
+
+#[test]
+fn a_file_of_another_table_is_refused_even_if_the_client_has_not_seen_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    write(&at("a.parquet"), &[("n", numbers(0..1)), ("m", numbers(0..1))]);
+    write(&at("b.parquet"), &[("other", numbers(0..1)), ("M", numbers(0..1))]);
+    assert_eq!(read_column(&at("#schema_files=1"), "n", |_| true).len(), 2);
+    write(&at("b.parquet"), &[("other", numbers(0..1))]);
+    check_refused(&at("#schema_files=1"), &["b.parquet", "no column in common"]);
+}
+
+#[test]
+fn a_field_cannot_be_read_if_its_struct_is_something_else_in_another_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    let read_field = |path: &str| {
+        let mut table = resolve_table(at(path).to_str().unwrap()).unwrap();
+        table.schema = Arc::new(table.schema.project(&[table.schema.index_of("s.x").unwrap()]).unwrap());
+        table.check_columns(&table.schema, &PathOpener).map_err(|failure| failure.message)?;
+        let scan = |file: &InputFile| scan_file(&table, file.clone(), MEMORY, Arc::new(PathOpener));
+        table.files.iter().flat_map(scan).try_for_each(|batch| batch.map(drop).map_err(|it| it.to_string()))
+    };
+    let with_field = StructArray::try_from(vec![("x", numbers(0..1))]).unwrap();
+    let list = ListArray::from_iter_primitive::<Int64Type, _, _>([Some([Some(1)])]);
+    write(&at("a.parquet"), &[("s", Arc::new(with_field))]);
+    for other in [Arc::new(list), value("{}", &DataType::Utf8)] {
+        write(&at("b.parquet"), &[("s", other)]);
+        for path in ["", "#schema_files=1"] {
+            let message = read_field(path).unwrap_err();
+            assert!(message.contains("disagree") && message.contains("b.parquet"), "{message}");
+        }
+    }
+    write(&at("a.parquet"), &[("s", numbers(0..1)), ("s.x", numbers(0..1))]);
+    assert_eq!([read_field(""), read_field("#schema_files=1")], [Ok(()), Ok(())]);
 }

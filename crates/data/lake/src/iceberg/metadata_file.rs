@@ -1,9 +1,14 @@
 //! Finds and reads an Iceberg table's metadata file without a catalog.
 
+use std::collections::HashMap;
+use std::fmt::Display;
 use std::io::Read;
 
 use iceberg::spec::TableMetadata;
-use tidewater_types::Failure;
+use serde_json::Value;
+use serde_json::value::RawValue;
+use tidewater_datasource::parallel_map_with;
+use tidewater_types::{Failure, FailureKind};
 
 use crate::storage;
 
@@ -32,15 +37,77 @@ pub(super) fn find(path: &str) -> Result<String, Failure> {
     let names = storage::all_names(root, FOLDER)?;
     let mut versions = Vec::from_iter(names.iter().filter_map(|name| Some((version_of(name)?, name))));
     versions.sort();
-    match versions[..] {
+    let Some(&(_, latest)) = versions.last() else {
+        return Err(Failure::invalid(format!("{root}/{FOLDER} has no Iceberg metadata file with a version")));
+    };
+    let rivals = match versions[..] {
         [(first, one), (second, other), ..] | [.., (first, one), (second, other)] if first == second => {
-            Err(Failure::invalid(format!(
-                "the Iceberg table {root} has both {one} and {other}, so its current version is not certain: read it \
-                 through its catalog, or give the path of one metadata file"
-            )))
+            Some((one, other))
         }
-        [.., (_, latest)] => Ok(format!("{root}/{FOLDER}/{latest}")),
-        [] => Err(Failure::invalid(format!("{root}/{FOLDER} has no Iceberg metadata file with a version"))),
+        _ => find_other_history(root, &versions)?.map(|other| (other, latest)),
+    };
+    match rivals {
+        Some((one, other)) => Err(Failure::invalid(format!(
+            "the Iceberg table {root} has both {one} and {other}, so its current version is not certain: read it \
+             through its catalog, or give the path of one metadata file"
+        ))),
+        None => Ok(format!("{root}/{FOLDER}/{latest}")),
+    }
+}
+
+/// Returns a metadata file which shows that the last of the sorted `versions` may not be the current one: it is named by
+/// another kind of catalog, belongs to another table, or was written later.
+///
+/// A table may have thousands of files. A second history either holds the first of them, or has one that shares its
+/// number or has no successor, so only those are read.
+fn find_other_history<'a>(root: &str, versions: &[(u64, &'a String)]) -> Result<Option<&'a String>, Failure> {
+    let [(_, first), .., (_, latest)] = *versions else { return Ok(None) };
+    let mut names = versions.iter().map(|&(_, name)| name);
+    if let Some(other) = names.find(|name| name.starts_with('v') != latest.starts_with('v')) {
+        return Ok(Some(other));
+    }
+    let mut suspects = vec![first];
+    for pair in versions.windows(2).filter(|pair| pair[1].0 - pair[0].0 != 1) {
+        suspects.extend([pair[0].1, pair[1].1]);
+    }
+    suspects.dedup();
+    let stamp_of = |name: &String| Stamp::read(&format!("{root}/{FOLDER}/{name}"));
+    let current = stamp_of(latest)?;
+    // An old file may be deleted by a commit meanwhile, or be what is left of a failed one.
+    let stamps = parallel_map_with(
+        &suspects,
+        || (),
+        |name, ()| match stamp_of(name) {
+            Err(failure) if failure.kind == FailureKind::Faults => Err(failure),
+            outcome => Ok(outcome.ok()),
+        },
+    )?;
+    let is_rival = |stamp: &Stamp| {
+        let is_other_table = stamp.table_uuid.is_some() && stamp.table_uuid != current.table_uuid;
+        is_other_table || stamp.last_updated_ms > current.last_updated_ms
+    };
+    Ok(suspects
+        .into_iter()
+        .zip(stamps)
+        .find(|(_, stamp)| stamp.as_ref().is_some_and(is_rival))
+        .map(|(name, _)| name))
+}
+
+/// Which table a metadata file belongs to, and when it was written.
+struct Stamp {
+    table_uuid: Option<String>,
+    last_updated_ms: Option<i64>,
+}
+
+impl Stamp {
+    fn read(location: &str) -> Result<Self, Failure> {
+        let json = read_json(location)?;
+        let fields: HashMap<String, &RawValue> =
+            serde_json::from_slice(&json).map_err(|error| invalid(location, error))?;
+        Ok(Self {
+            table_uuid: fields.get("table-uuid").map(|uuid| uuid.get().into()),
+            last_updated_ms: fields.get("last-updated-ms").and_then(|time| time.get().parse().ok()),
+        })
     }
 }
 
@@ -54,21 +121,53 @@ fn version_of(name: &str) -> Option<u64> {
 }
 
 pub(super) fn read(location: &str) -> Result<TableMetadata, Failure> {
-    let invalid =
-        |error: String| Failure::invalid(format!("{location} is not valid Iceberg metadata: {error}"));
+    let json = read_json(location)?;
+    let parsed = serde_json::from_slice(&json).or_else(|_| parse_leniently(&json));
+    parsed.map_err(|error| invalid(location, unsupported_in(&json).unwrap_or(error.to_string())))
+}
+
+fn read_json(location: &str) -> Result<Vec<u8>, Failure> {
     let mut json = storage::read(location, None)?;
     if json.starts_with(GZIP_MAGIC) {
         let compressed = std::mem::take(&mut json);
         let decompressed = flate2::read::GzDecoder::new(&compressed[..]).read_to_end(&mut json);
-        decompressed.map_err(|error| invalid(error.to_string()))?;
+        decompressed.map_err(|error| invalid(location, error))?;
     }
-    serde_json::from_slice(&json).map_err(|error| invalid(unsupported_in(&json).unwrap_or(error.to_string())))
+    Ok(json)
+}
+
+fn invalid(location: &str, error: impl Display) -> Failure {
+    Failure::invalid(format!("{location} is not valid Iceberg metadata: {error}"))
+}
+
+/// Parses a table with remains of format version 1 that the library refuses: snapshots with no sequence number, and
+/// dropped partition fields whose column has been dropped too.
+fn parse_leniently(json: &[u8]) -> serde_json::Result<TableMetadata> {
+    let mut metadata: Value = serde_json::from_slice(json)?;
+    let snapshots = metadata.get_mut("snapshots").and_then(Value::as_array_mut);
+    for snapshot in snapshots.into_iter().flatten().filter_map(Value::as_object_mut) {
+        snapshot.entry("sequence-number").or_insert(0.into());
+    }
+    replace_void_sources(&mut metadata);
+    serde_json::from_value(metadata)
+}
+
+/// A `void` partition field is always NULL, so any column that still exists can stand in for its source.
+fn replace_void_sources(metadata: &mut Value) {
+    let mut schemas = metadata["schemas"].as_array().into_iter().flatten();
+    let current = schemas.find(|schema| schema["schema-id"] == metadata["current-schema-id"]);
+    let column_id = current.unwrap_or(&metadata["schema"])["fields"][0]["id"].clone();
+    let specs = metadata.get_mut("partition-specs").and_then(Value::as_array_mut).into_iter().flatten();
+    let fields = specs.filter_map(|spec| spec.get_mut("fields")?.as_array_mut()).flatten();
+    for field in fields.filter(|field| field["transform"] == "void") {
+        field["source-id"] = column_id.clone();
+    }
 }
 
 /// The library's error does not say what it could not parse, so this looks for what it is known to lack.
 fn unsupported_in(json: &[u8]) -> Option<String> {
     const MAX_FORMAT_VERSION: u64 = 3;
-    let metadata: serde_json::Value = serde_json::from_slice(json).ok()?;
+    let metadata: Value = serde_json::from_slice(json).ok()?;
     let version = metadata["format-version"].as_u64()?;
     if version > MAX_FORMAT_VERSION {
         return Some(format!("format version {version} is not supported"));

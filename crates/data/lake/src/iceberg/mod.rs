@@ -1,18 +1,21 @@
 //! Resolves a snapshot of an Iceberg table to its files, following the
 //! [table specification](https://iceberg.apache.org/spec/), versions 1 to 3.
 //!
-//! The `iceberg` crate parses the metadata and the manifests. Its own scan planning is not used, because it does not
-//! pass on the files' bounds.
+//! The `iceberg` crate parses the metadata and the manifest list. Its reader of manifests is not used, because it finds
+//! partition fields by name, and neither is its scan planning, which does not pass on the files' bounds.
 
 mod catalog;
 mod deletes;
+mod manifest_file;
 mod manifests;
 mod metadata_file;
 mod schema;
 
 use std::sync::Arc;
 
-use iceberg::spec::{DataContentType, ManifestContentType, SnapshotRef, TableMetadata, Transform};
+use iceberg::spec::{
+    DataContentType, MAIN_BRANCH, ManifestContentType, SnapshotRef, TableMetadata, Transform,
+};
 use tidewater_datasource::{DeferredChecks, FileOpener, InputTable, TableSpec, encode_partition_values};
 use tidewater_types::{Failure, InputFile, InputFormat};
 
@@ -37,7 +40,11 @@ pub(crate) fn open_table(mut spec: TableSpec, open: &Arc<dyn FileOpener>) -> Res
             let missing =
                 || spec.invalid(format!("the Iceberg table has no snapshot, tag or branch {reference}"));
             let snapshot = find_snapshot(&metadata, &reference).ok_or_else(missing)?;
-            (Some(snapshot), snapshot.schema(&metadata).map_err(invalid)?)
+            // A branch can still be written to, so it has the table's schema. A tag has that of its snapshot.
+            match is_branch(&metadata, &reference).map_err(|error| spec.invalid(error.to_string()))? {
+                true => (Some(snapshot), metadata.current_schema().clone()),
+                false => (Some(snapshot), snapshot.schema(&metadata).map_err(invalid)?),
+            }
         }
     };
     let columns = IcebergColumns::new(&schema, &metadata).map_err(invalid)?;
@@ -73,22 +80,27 @@ fn find_snapshot<'a>(metadata: &'a TableMetadata, reference: &str) -> Option<&'a
     metadata.snapshot_for_ref(reference).or_else(|| metadata.snapshot_by_id(reference.parse().ok()?))
 }
 
+/// The library shows the kind of a reference only in the metadata's JSON.
+fn is_branch(metadata: &TableMetadata, reference: &str) -> serde_json::Result<bool> {
+    if reference == MAIN_BRANCH || metadata.snapshot_for_ref(reference).is_none() {
+        return Ok(reference == MAIN_BRANCH);
+    }
+    Ok(serde_json::to_value(metadata)?["refs"][reference]["type"] == "branch")
+}
+
 fn list_files(manifests: &Manifests, open: &Arc<dyn FileOpener>) -> Result<Vec<InputFile>, Failure> {
     let deletes = DeleteIndex::read(manifests, open)?;
     let mut files = Vec::new();
     let file = |entry: manifests::LiveFile| {
-        if entry.file.content_type() != DataContentType::Data {
-            return Err(Failure::data(format!(
-                "{} is listed as data, but holds deletes",
-                entry.file.file_path()
-            )));
+        if entry.file.content != DataContentType::Data {
+            return Err(Failure::data(format!("{} is listed as data, but holds deletes", entry.file.path)));
         }
         Ok(Some(InputFile {
             partition_values: encode_partition_values(
-                &manifests.columns.partition_values(entry.spec, entry.file),
+                &manifests.columns.partition_values(entry.spec, &entry.file)?,
             ),
             deletes: deletes.for_file(&entry, &manifests.columns)?,
-            ..parquet_file(entry.file)?
+            ..parquet_file(&entry.file)?
         }))
     };
     manifests.map_entries(ManifestContentType::Data, file, |file| files.push(file))?;

@@ -3,17 +3,20 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, BooleanArray, Decimal128Array, Int32Array, Int64Array, StringArray, new_null_array,
+    Array, ArrayRef, BooleanArray, Decimal128Array, Float32Array, Float64Array, Int32Array, Int64Array,
+    StringArray, new_null_array,
 };
 use arrow::compute::{cast, concat};
 use arrow::datatypes::{DataType, Field, SchemaRef, TimeUnit};
 use arrow::util::display::array_value_to_string;
 use iceberg::spec::{
-    DataFile, Literal, MappedField, NameMapping, NestedField, PartitionSpec, PrimitiveLiteral, PrimitiveType,
-    Schema, StructType, TableMetadata, Transform, Type,
+    Datum, MappedField, NameMapping, NestedField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema,
+    StructType, TableMetadata, Transform, Type,
 };
 use tidewater_datasource::parse_value;
-use tidewater_types::ColumnMapping;
+use tidewater_types::{ColumnMapping, Failure};
+
+use super::manifest_file::ContentFile;
 
 /// The table property that says which columns a file without field ids has.
 const NAME_MAPPING: &str = "schema.name-mapping.default";
@@ -24,6 +27,7 @@ pub(super) struct IcebergColumn {
     pub id: i32,
     pub field: Field,
     pub has_initial_default: bool,
+    primitive_type: Option<PrimitiveType>,
     physical_names: Option<Vec<String>>,
 }
 
@@ -49,6 +53,7 @@ impl IcebergColumns {
                 id: field.id,
                 field: arrow_field(field).with_name(&name),
                 has_initial_default: field.initial_default.is_some(),
+                primitive_type: field.field_type.as_primitive_type().cloned(),
                 physical_names: None,
             });
             if let Type::Struct(children) = &*field.field_type {
@@ -80,22 +85,31 @@ impl IcebergColumns {
     }
 
     /// Returns a file's values of the columns that partition it unchanged. A file that was imported from a Hive table
-    /// does not have these columns itself. A value that has no exact text is left to be read from the file.
-    pub fn partition_values(&self, spec: &PartitionSpec, file: &DataFile) -> Vec<(&str, Option<String>)> {
-        let identities = spec.fields().iter().zip(file.partition().iter());
-        let identities = identities.filter(|(field, _)| field.transform == Transform::Identity);
-        let values = identities.filter_map(|(partition_field, value)| {
-            let field = &self.by_id(partition_field.source_id)?.field;
-            let text = match value {
-                None => None,
-                Some(Literal::Primitive(literal)) => {
-                    Some(exact_text(&arrow_value(literal, field.data_type())?)?)
+    /// does not have these columns itself. A value that has no exact text is left to be read from the file, unless the
+    /// file may be such a one.
+    pub fn partition_values(
+        &self,
+        spec: &PartitionSpec,
+        file: &ContentFile,
+    ) -> Result<Vec<(&str, Option<String>)>, Failure> {
+        let identities = spec.fields().iter().zip(&file.partition);
+        let mut values = Vec::new();
+        for (field, value) in identities.filter(|(field, _)| field.transform == Transform::Identity) {
+            let Some(column) = self.by_id(field.source_id) else { continue };
+            let name = column.field.name().as_str();
+            match value.as_ref().map(|value| column.partition_text(value)) {
+                Some(None) if column.may_be_missing_from(file) => {
+                    return Err(Failure::invalid(format!(
+                        "{} may be an imported file, and its value of the partition column \"{name}\" is not \
+                         supported: rewrite the file",
+                        file.path
+                    )));
                 }
-                Some(_) => return None,
-            };
-            Some((field.name().as_str(), text))
-        });
-        values.collect()
+                Some(None) => {}
+                text => values.push((name, text.flatten())),
+            }
+        }
+        Ok(values)
     }
 }
 
@@ -105,13 +119,33 @@ impl IcebergColumn {
         ColumnMapping { name, field_id: Some(self.id), physical_names: self.physical_names.clone() }
     }
 
-    /// Returns a file's bounds of this column, in the form that a filter is pruned with.
-    pub fn bounds(&self, file: &DataFile) -> Option<ArrayRef> {
+    /// Returns the text from which a worker parses exactly this value, if there is one.
+    fn partition_text(&self, literal: &PrimitiveLiteral) -> Option<String> {
         let data_type = self.field.data_type();
-        let min = arrow_value(file.lower_bounds().get(&self.id)?.literal(), data_type)?;
-        let max = arrow_value(file.upper_bounds().get(&self.id)?.literal(), data_type)?;
-        let may_have_nulls =
-            file.null_value_counts().get(&self.id) != Some(&0) || self.field.name().contains('.');
+        let value: ArrayRef = match literal {
+            PrimitiveLiteral::Float(value) => cast(&Float32Array::from(vec![value.0]), data_type).ok()?,
+            PrimitiveLiteral::Double(value) => Arc::new(Float64Array::from(vec![value.0])),
+            PrimitiveLiteral::Binary(bytes) => return String::from_utf8(bytes.clone()).ok(),
+            other => arrow_value(other, data_type)?,
+        };
+        exact_text(&value)
+    }
+
+    /// Only a table with a name mapping has imported files, and a file has statistics only of its own columns.
+    fn may_be_missing_from(&self, file: &ContentFile) -> bool {
+        self.physical_names.is_some() && !file.null_counts.contains_key(&self.id.into())
+    }
+
+    /// Returns a file's bounds of this column, in the form that a filter is pruned with.
+    pub fn bounds(&self, file: &ContentFile) -> Option<ArrayRef> {
+        let data_type = self.field.data_type();
+        let id = i64::from(self.id);
+        let decode = |bytes: &[u8]| {
+            arrow_value(Datum::try_from_bytes(bytes, self.primitive_type.clone()?).ok()?.literal(), data_type)
+        };
+        let min = decode(file.lower_bounds.get(&id)?)?;
+        let max = decode(file.upper_bounds.get(&id)?)?;
+        let may_have_nulls = file.null_counts.get(&id) != Some(&0) || self.field.name().contains('.');
         concat(&[&min, &max, &new_null_array(data_type, may_have_nulls.into())]).ok()
     }
 }

@@ -1,5 +1,6 @@
 //! Matches the table's columns to a file's, and selects the row groups that can match the filter.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, new_null_array};
@@ -37,6 +38,8 @@ pub(super) fn project(
     budget: &ScanMemory,
 ) -> Result<(Vec<Option<ProjectedColumn>>, RowGroupSelection)> {
     let footer = Footer::read(file, budget)?;
+    check_related(&footer.columns, &options.csv.column_names)?;
+    check_structs(&footer.columns, wanted, options)?;
     let find = |field: &Field| {
         ProjectedColumn::find(&footer.columns, field, options).map_err(|error| error.in_column(field.name()))
     };
@@ -63,6 +66,51 @@ pub(super) fn project(
         selection = select(Footer::read(file, budget)?, &columns, &selection.unreliable_leaves)?;
     }
     Ok((columns, selection))
+}
+
+/// Refuses a file that has none of the table's columns, as the client does for those that it takes the schema from.
+fn check_related(columns: &[FileColumn], table_columns: &[String]) -> Result<()> {
+    if columns.is_empty() || table_columns.is_empty() || table_columns.contains(&columns[0].name) {
+        return Ok(());
+    }
+    let names: HashSet<String> = columns.iter().map(|column| column.name.to_lowercase()).collect();
+    let is_in_file = |name: &str| names.contains(&name.to_lowercase());
+    if table_columns.iter().any(|name| is_in_file(name) || parents(name).any(is_in_file)) {
+        return Ok(());
+    }
+    Err(ScanError::InvalidData(
+        "the files' schemas disagree: it has no column in common with the others. Leave it out with a glob"
+            .into(),
+    ))
+}
+
+/// Refuses a file in which the struct around a wanted field is something else. Otherwise the field would be NULL.
+fn check_structs(columns: &[FileColumn], wanted: &Schema, options: &ReadOptions) -> Result<()> {
+    let table_columns = &options.csv.column_names;
+    if table_columns.is_empty() {
+        return Ok(());
+    }
+    for name in wanted.fields().iter().map(|field| field.name()) {
+        // A name may also have a dot of its own, as `price.usd` has beside a column `price`.
+        for parent in parents(name).filter(|parent| !table_columns.iter().any(|it| it == parent)) {
+            if let Some(column) = find_file_column(columns, parent, options)?
+                && !matches!(column.logical, DataType::Struct(_) | DataType::Null)
+                && find_file_column(columns, name, options)?.is_none()
+            {
+                let message = format!(
+                    "the files' schemas disagree: it is {} here, but a struct in the table",
+                    column.logical
+                );
+                return Err(ScanError::InvalidData(message).in_column(parent));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns `a` and `a.b` for `a.b.c`.
+fn parents(name: &str) -> impl Iterator<Item = &str> {
+    name.match_indices('.').map(|(dot, _)| &name[..dot])
 }
 
 impl ProjectedColumn {
@@ -128,7 +176,11 @@ fn find_file_column<'a>(
         columns.iter().any(|it| it.field_id.is_some()) || columns.iter().all(|it| it.leaf.is_none());
     match (mapping.field_id, &mapping.physical_names) {
         (Some(id), _) if has_ids => Ok(columns.iter().find(|column| column.field_id == Some(id))),
-        (_, Some(names)) => Ok(columns.iter().find(|column| names.contains(&column.name))),
+        (_, Some(physical_names)) => {
+            let names = columns.iter().map(|column| column.name.as_str());
+            let position = physical_names.iter().find_map(|name| options.find_column(names.clone(), name));
+            Ok(position.map(|position| &columns[position]))
+        }
         (_, None) => Err(ScanError::InvalidData(
             "the file has no field ids, and its table has no name mapping to find the column by".into(),
         )),

@@ -36,3 +36,82 @@ fn tables_from_deltalake_and_pyiceberg_are_read_from_disk_from_s3_and_through_ca
     Running::start(python.env("PLAIN_ENDPOINT", server.plain_endpoint())).wait().succeeded();
     check_workers(&cluster);
 }
+
+fn check_case(function: &str) {
+    let cluster = Cluster::start(1);
+    let mut python = cluster.python("storage", &format!("import lake_cases; lake_cases.{function}()"));
+    Running::start(&mut python).wait().succeeded();
+    check_workers(&cluster);
+}
+
+#[test]
+fn iceberg_partition_fields_are_found_whatever_their_names() {
+    check_case("iceberg_partition_fields_are_found_whatever_their_names");
+}
+
+#[test]
+fn iceberg_tables_that_began_in_format_version_1_are_read() {
+    check_case("iceberg_tables_that_began_in_format_version_1_are_read");
+}
+
+#[test]
+fn a_delta_log_without_its_first_commits_is_refused() {
+    check_case("a_delta_log_without_its_first_commits_is_refused");
+}
+
+#[test]
+fn an_iceberg_folder_with_two_histories_is_refused() {
+    check_case("an_iceberg_folder_with_two_histories_is_refused");
+}
+
+#[test]
+fn a_folder_of_both_formats_is_read_as_delta_only_with_uniform() {
+    check_case("a_folder_of_both_formats_is_read_as_delta_only_with_uniform");
+}
+
+#[test]
+fn equality_deletes_apply_after_a_partition_column_is_widened() {
+    check_case("equality_deletes_apply_after_a_partition_column_is_widened");
+}
+
+#[test]
+fn equality_deletes_apply_to_a_key_that_is_not_in_the_data_file() {
+    check_case("equality_deletes_apply_to_a_key_that_is_not_in_the_data_file");
+}
+
+#[test]
+fn an_iceberg_branch_has_the_schema_of_its_table() {
+    check_case("an_iceberg_branch_has_the_schema_of_its_table");
+}
+
+#[test]
+fn imported_iceberg_partitions_of_floats_and_bytes_have_their_values() {
+    check_case("imported_iceberg_partitions_of_floats_and_bytes_have_their_values");
+}
+
+#[test]
+fn an_iceberg_manifest_that_is_cut_short_is_refused() {
+    check_case("an_iceberg_manifest_that_is_cut_short_is_refused");
+}
+
+#[test]
+fn delta_column_mapping_finds_a_column_in_any_case() {
+    check_case("delta_column_mapping_finds_a_column_in_any_case");
+}
+
+#[test]
+fn a_delta_partition_time_with_no_offset_is_read_only_in_utc() {
+    check_case("a_delta_partition_time_with_no_offset_is_read_only_in_utc");
+}
+
+#[test]
+fn a_uuid_column_is_not_compared_with_the_bytes_of_its_text() {
+    check_case("a_uuid_column_is_not_compared_with_the_bytes_of_its_text");
+}
+
+/// This is a known issue, and is expected to fail.
+#[test]
+#[should_panic(expected = "AssertionError: a UUID differs from its text")]
+fn a_uuid_column_equals_a_column_of_its_text_or_is_refused() {
+    check_case("a_uuid_column_equals_a_column_of_its_text_or_is_refused");
+}

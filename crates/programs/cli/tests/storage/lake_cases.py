@@ -1,0 +1,312 @@
+"""Lake tables in unusual states. Each function is one test in lake.rs."""
+
+import datetime
+import decimal
+import json
+import os
+import subprocess
+import uuid
+from pathlib import Path
+
+import deltalake
+import harness
+import pyarrow as pa
+import pyarrow.parquet as pq
+from lake_checks import refused, run
+from pyiceberg import manifest
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.table.snapshots import Operation, Snapshot, Summary
+from pyiceberg.table.update import AddSnapshotUpdate, SetSnapshotRefUpdate
+from pyiceberg.typedef import Record
+from pyiceberg.types import DecimalType, DoubleType, LongType
+
+COUNT = "SELECT count(*) FROM t"
+
+catalog = SqlCatalog("local", uri="sqlite:///catalog.db", warehouse=f"file://{os.getcwd()}")
+catalog.create_namespace("db")
+
+
+def check(sql, path, wanted):
+    found = run(sql, path)[0]
+    assert found == sorted(wanted, key=repr), (sql, path, found, wanted)
+
+
+def create(name, schema, *partition_by, **properties):
+    """Creates an Iceberg table in the folder db/NAME."""
+    table = catalog.create_table(f"db.{name}", schema, properties=properties)
+    with table.update_spec() as spec:
+        for column in partition_by:
+            spec.add_identity(column)
+    return table
+
+
+def listed_file(table, path, partition, content=manifest.DataFileContent.DATA, **more):
+    file = manifest.DataFile.from_args(
+        content=content, file_path=os.path.abspath(path), file_format=manifest.FileFormat.PARQUET, partition=Record(*partition),
+        record_count=pq.read_metadata(path).num_rows, file_size_in_bytes=os.path.getsize(path), **more,
+    )
+    file.spec_id = table.spec().spec_id
+    return file
+
+
+def import_file(table, rows, *partition):
+    """Adds a file as it comes from a Hive table, with neither field ids nor the partition column."""
+    path = f"imported-{table.metadata.new_snapshot_id()}.parquet"
+    pq.write_table(rows, path)
+    with table.transaction() as change:
+        change.set_properties({"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()})
+        with change.update_snapshot().fast_append() as append:
+            append.append_data_file(listed_file(table, path, partition))
+
+
+def write_delta_log(fields, files, partition_by=(), **properties):
+    """Makes the folder t a Delta table. `files` has the partition values of each file in it."""
+    fields = [{"name": name, "type": kind, "nullable": True, "metadata": metadata} for name, kind, metadata in fields]
+    table = {
+        "id": "t", "format": {"provider": "parquet", "options": {}}, "schemaString": json.dumps({"type": "struct", "fields": fields}),
+        "partitionColumns": list(partition_by), "configuration": properties,
+    }
+    actions = [{"protocol": {"minReaderVersion": 2, "minWriterVersion": 5}}, {"metaData": table}]
+    for name, values in files.items():
+        size = os.path.getsize(f"t/{name}")
+        actions.append({"add": {"path": name, "partitionValues": values, "size": size, "modificationTime": 0, "dataChange": True}})
+    os.makedirs("t/_delta_log", exist_ok=True)
+    Path(f"t/_delta_log/{0:020}.json").write_text("".join(json.dumps(action) + "\n" for action in actions))
+
+
+class DeleteManifestWriter(manifest.ManifestWriterV2):
+    def content(self):
+        return manifest.ManifestContent.DELETES
+
+    @property
+    def _meta(self):
+        return {**super()._meta, "content": "deletes"}
+
+
+def delete_by_equality(table, keys, *partition):
+    """Commits a file of equality deletes, for which PyIceberg has no interface."""
+    ids = [table.schema().find_field(name).field_id for name in keys.schema.names]
+    fields = [field.with_metadata({"PARQUET:field_id": str(id)}) for field, id in zip(keys.schema, ids)]
+    parent = table.current_snapshot()
+    id = table.metadata.new_snapshot_id()
+    sequence = table.metadata.next_sequence_number()
+    stem = Path(f"deletes-{id}").absolute()
+    pq.write_table(keys.cast(pa.schema(fields)), f"{stem}.parquet")
+    file = listed_file(table, f"{stem}.parquet", partition, manifest.DataFileContent.EQUALITY_DELETES, equality_ids=ids)
+    with DeleteManifestWriter(table.spec(), table.schema(), table.io.new_output(f"{stem}-m0.avro"), id, "deflate") as deletes:
+        deletes.add_entry(manifest.ManifestEntry.from_args(status=manifest.ManifestEntryStatus.ADDED, snapshot_id=id, data_file=file))
+    with manifest.write_manifest_list(2, table.io.new_output(f"{stem}.avro"), id, parent.snapshot_id, sequence, "deflate") as listed:
+        listed.add_manifests([deletes.to_manifest_file(), *parent.manifests(table.io)])
+    snapshot = Snapshot(
+        snapshot_id=id, parent_snapshot_id=parent.snapshot_id, sequence_number=sequence, manifest_list=f"{stem}.avro",
+        summary=Summary(Operation.DELETE), schema_id=table.schema().schema_id,
+    )
+    updates = (AddSnapshotUpdate(snapshot=snapshot), SetSnapshotRefUpdate(ref_name="main", type="branch", snapshot_id=id))
+    catalog.commit_table(table, (), updates)
+    table.refresh()
+
+
+def iceberg_partition_fields_are_found_whatever_their_names():
+    columns = {
+        "scan-day": [datetime.date(1969, 12, 31), datetime.date(2027, 1, 1)],
+        "Depot Name": ["Oslo", None],
+        "1st": [decimal.Decimal("-1.28"), decimal.Decimal("2.55")],
+        "år": [-1, 2**40],
+        "is/late": [False, True],
+        "seen at": [datetime.datetime(2027, 1, 1, 6), datetime.datetime(2027, 1, 1, 7)],
+    }
+    for number, (name, (first, second)) in enumerate(columns.items()):
+        rows = pa.table({"n": [1, 2, 4], name: [first, first, second]})
+        table = create(f"t{number}", rows.schema, name)
+        table.append(rows)
+        sums = f'SELECT "{name}", sum(n) FROM t GROUP BY 1'
+        check(sums, f"db/t{number}", [(first, 3), (second, 4)])
+        delete_by_equality(table, pa.table({"n": [1, 4]}), *table.scan(row_filter="n = 1").plan_files()[0].file.partition)
+        check(sums, f"db/t{number}", [(first, 2), (second, 4)])
+
+    rows = pa.table({"n": [1, 2], "address": [{"city": "Oslo"}, {"city": "Bergen"}]})
+    create("nested", rows.schema, "address.city").append(rows)
+    check("SELECT sum(n) FROM t WHERE address.city = 'Bergen'", "db/nested", [(2,)])
+
+
+def iceberg_tables_that_began_in_format_version_1_are_read():
+    rows = pa.table({"n": [1, 2], "p": [0, 1]})
+    table = create("dropped", rows.schema, "p", **{"format-version": "1"})
+    table.update_spec().remove_field("p").commit()
+    table.append(rows)
+    check("SELECT p, sum(n) FROM t GROUP BY 1", "db/dropped", [(0, 1), (1, 2)])
+    # Spark can then drop the column too, which PyIceberg refuses to do.
+    metadata = json.loads(Path(table.metadata_location.removeprefix("file://")).read_text())
+    for schema in [metadata["schema"], *metadata["schemas"]]:
+        schema["fields"].pop()
+    Path("v1.metadata.json").write_text(json.dumps(metadata))
+    check("SELECT sum(n) FROM t", "v1.metadata.json", [(3,)])
+
+    table = create("upgraded", rows.schema, **{"format-version": "1"})
+    table.append(rows)
+    table.transaction().upgrade_table_version(2).commit_transaction()
+    metadata = json.loads(Path(table.metadata_location.removeprefix("file://")).read_text())
+    metadata["snapshots"][0].pop("sequence-number", None)
+    Path("v3.metadata.json").write_text(json.dumps({**metadata, "format-version": 3, "next-row-id": 0}))
+    check("SELECT sum(n) FROM t", "v3.metadata.json", [(3,)])
+
+
+def a_delta_log_without_its_first_commits_is_refused():
+    deltalake.write_deltalake("t", pa.table({"n": [1]}))
+    deltalake.DeltaTable("t").alter.set_table_properties({"delta.enableChangeDataFeed": "true"})
+    for _ in range(2):
+        deltalake.write_deltalake("t", pa.table({"n": [1]}), mode="append")
+    deltalake.DeltaTable("t").create_checkpoint()
+    os.remove(f"t/_delta_log/{0:020}.json")
+    check(COUNT, "t", [(3,)])
+    refused(COUNT, "t#version=2", "version 2 cannot be rebuilt")
+    for checkpoint in Path("t/_delta_log").glob("*checkpoint*"):
+        checkpoint.unlink()
+    refused(COUNT, "t", "version 3 cannot be rebuilt")
+
+
+def an_iceberg_folder_with_two_histories_is_refused():
+    row = pa.table({"n": [1]})
+
+    def grow(table, commits):
+        for _ in range(commits):
+            table.append(row)
+        return table
+
+    keeps_two = {"write.metadata.delete-after-commit.enabled": "true", "write.metadata.previous-versions-max": "1"}
+    grow(create("again", row.schema, **keeps_two), 5)
+    check(COUNT, "db/again", [(5,)])
+    catalog.drop_table("db.again")
+    grow(create("again", row.schema), 1)
+    refused(COUNT, "db/again", "current version is not certain")
+
+    earlier = grow(create("restored", row.schema), 1).metadata_location
+    grow(catalog.load_table("db.restored"), 3)
+    catalog.drop_table("db.restored")
+    grow(catalog.register_table("db.restored", earlier), 1)
+    refused(COUNT, "db/restored", "current version is not certain")
+
+    grow(create("moved", row.schema), 3)
+    catalog.drop_table("db.moved")
+    for path in list(Path("db/moved/metadata").glob("*.metadata.json")):
+        path.rename(path.with_name(f"v{int(path.name[:5]) + 5}.metadata.json"))
+    check(COUNT, "db/moved", [(3,)])
+    grow(catalog.register_table("db.moved", max(map(str, Path("db/moved/metadata").absolute().glob("v*")))), 1)
+    refused(COUNT, "db/moved", "current version is not certain")
+
+
+def a_folder_of_both_formats_is_read_as_delta_only_with_uniform():
+    row = pa.table({"n": [1]})
+    deltalake.write_deltalake("t", row)
+    table = catalog.create_table("db.t", row.schema, location=f"file://{os.getcwd()}/t")
+    table.append(pa.table({"n": [1, 2]}))
+    refused(COUNT, "t", "both a Delta log and Iceberg metadata")
+    check(COUNT, "t#format=iceberg", [(2,)])
+    check(COUNT, "t#format=delta", [(1,)])
+    uniform = {"delta.universalFormat.enabledFormats": "iceberg"}
+    deltalake.DeltaTable("t").alter.set_table_properties(uniform, raise_if_not_exists=False)
+    check(COUNT, "t", [(1,)])
+
+
+def equality_deletes_apply_after_a_partition_column_is_widened():
+    cases = [(pa.int32(), LongType(), -7), (pa.float32(), DoubleType(), 0.5), (pa.decimal128(3, 2), DecimalType(20, 2), decimal.Decimal("-1.28"))]
+    for number, (narrow, wide, value) in enumerate(cases):
+        rows = pa.table({"id": [1, 2, 1], "p": pa.array([value, value, None], narrow)})
+        table = create(f"t{number}", rows.schema, "p")
+        table.append(rows)
+        table.update_schema().update_column("p", wide).commit()
+        delete_by_equality(table, pa.table({"id": [1]}), value)
+        check("SELECT p, sum(id) FROM t GROUP BY 1", f"db/t{number}", [(value, 2), (None, 1)])
+
+
+def equality_deletes_apply_to_a_key_that_is_not_in_the_data_file():
+    table = create("t", pa.schema({"id": pa.int64(), "depot": pa.string()}), "depot")
+    for depot in ["Oslo", "Bergen"]:
+        import_file(table, pa.table({"id": [1, 2, 4]}), depot)
+    delete_by_equality(table, pa.table({"id": [1, 2], "depot": ["Oslo", "Oslo"]}), "Oslo")
+    check("SELECT depot, sum(id) FROM t GROUP BY 1", "db/t", [("Oslo", 4), ("Bergen", 7)])
+    check(COUNT, "db/t", [(4,)])
+
+    metadata = json.loads(Path(table.metadata_location.removeprefix("file://")).read_text())
+    metadata["schemas"][0]["fields"][0]["initial-default"] = 1
+    Path("default.metadata.json").write_text(json.dumps({**metadata, "format-version": 3, "next-row-id": 0}))
+    refused(COUNT, "default.metadata.json", "initial default value")
+
+
+def an_iceberg_branch_has_the_schema_of_its_table():
+    rows = pa.table({"price": [1], "corrected": [100]})
+    table = create("t", rows.schema)
+    table.append(rows)
+    id = table.current_snapshot().snapshot_id
+    table.manage_snapshots().create_branch(id, "audit").create_tag(id, "first").commit()
+    table.update_schema().delete_column("price").commit()
+    table.update_schema().rename_column("corrected", "price").commit()
+    for reference, price in [("main", 100), ("audit", 100), ("first", 1), (id, 1)]:
+        check("SELECT sum(price) FROM t", f"db/t#snapshot={reference}", [(price,)])
+
+
+def imported_iceberg_partitions_of_floats_and_bytes_have_their_values():
+    cases = [(pa.float32(), [0.5, float("inf")]), (pa.float64(), [0.1, -1e300]), (pa.binary(), [b"a b", "ø".encode()])]
+    for number, (kind, values) in enumerate(cases):
+        table = create(f"t{number}", pa.schema({"id": pa.int64(), "p": kind}), "p")
+        for value in values:
+            import_file(table, pa.table({"id": [1]}), value)
+        check("SELECT p, count(*) FROM t GROUP BY 1", f"db/t{number}", [(value, 1) for value in values])
+    import_file(table, pa.table({"id": [1]}), b"\xff")
+    refused("SELECT count(p) FROM t", "db/t2", "may be an imported file")
+
+
+def an_iceberg_manifest_that_is_cut_short_is_refused():
+    rows = pa.table({"day": range(3)})
+    for version in "12":
+        create(f"v{version}", rows.schema, "day", **{"format-version": version}).append(rows)
+        path = next(Path(f"db/v{version}/metadata").glob("*-m0.avro"))
+        content = path.read_bytes()
+        # The header and every block end with the same marker.
+        marker = content[-16:]
+        path.write_bytes(content[: content.rindex(marker, 0, -16)] + marker)
+        refused(COUNT, f"db/v{version}", "may be truncated", code=1)
+
+
+def delta_column_mapping_finds_a_column_in_any_case():
+    os.mkdir("t")
+    pq.write_table(pa.table({"n": [1]}), "t/a.parquet")
+    pq.write_table(pa.table({"N": [10]}), "t/b.parquet")
+    fields = [("renamed", "long", {"delta.columnMapping.id": 1, "delta.columnMapping.physicalName": "n"})]
+    properties = {"delta.columnMapping.mode": "name", "delta.columnMapping.maxColumnId": "1"}
+    write_delta_log(fields, {"a.parquet": {}, "b.parquet": {}}, **properties)
+    check("SELECT sum(renamed) FROM t", "t", [(11,)])
+
+
+def a_delta_partition_time_with_no_offset_is_read_only_in_utc():
+    os.mkdir("t")
+    pq.write_table(pa.table({"n": [1]}), "t/a.parquet")
+    by_hour = "SELECT hour(seen), sum(n) FROM t GROUP BY 1"
+    in_oslo = "SET TIME ZONE 'Europe/Oslo'; "
+    fields = [("n", "long", {}), ("seen", "timestamp", {})]
+    write_delta_log(fields, {"a.parquet": {"seen": "2027-01-15T22:00:00.000000Z"}}, ["seen"])
+    check(in_oslo + by_hour, "t", [(23, 1)])
+    write_delta_log(fields, {"a.parquet": {"seen": "2027-01-15 23:00:00"}}, ["seen"])
+    check(by_hour, "t", [(23, 1)])
+    check(in_oslo + COUNT, "t", [(1,)])
+    for sql in [by_hour, f"{COUNT} WHERE hour(seen) = 23", "SELECT seen FROM t"]:
+        refused(in_oslo + sql, "t", "timestamps with no offset")
+
+
+def a_uuid_column_is_not_compared_with_the_bytes_of_its_text():
+    id = uuid.UUID("1571effb-facd-42a3-90e9-0af522e9b6c2")
+    rows = pa.table({"id": pa.array([id.bytes], pa.uuid()), "label": [str(id).encode()]})
+    pq.write_table(rows, "a.parquet")
+    create("t", rows.schema).append(rows)
+    for path in ["a.parquet", "db/t"]:
+        for condition in [f"id = '{id}'", f"'{id}' <> id", f"id IN ('{id}', NULL)", f"id BETWEEN '{id}' AND '{id}'"]:
+            refused(f"{COUNT} WHERE {condition}", path, f"write X'{id.hex}'")
+        check(f"{COUNT} WHERE id = X'{id.hex}' AND label = CAST('{id}' AS BINARY)", path, [(1,)])
+
+
+def a_uuid_column_equals_a_column_of_its_text_or_is_refused():
+    id = uuid.UUID("1571effb-facd-42a3-90e9-0af522e9b6c2")
+    pq.write_table(pa.table({"id": pa.array([id.bytes], pa.uuid()), "label": [str(id)]}), "a.parquet")
+    command = [harness.BINARY, "run", f"{COUNT} WHERE id = label", "--table", "t=a.parquet", "--format", "csv"]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 2 or done.stdout.split()[-1] == "1", "a UUID differs from its text"
