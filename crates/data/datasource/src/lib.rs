@@ -42,7 +42,7 @@ pub use prefetch::prefetch_files;
 pub use resolve::{open_files, resolve_table};
 pub use sample::{InputSample, columns_fit_in_memory, sample};
 pub use scan::{SplitScan, scan, scan_file};
-pub use schema::{decode_schema, encode_schema};
+pub use schema::{decode_schema, encode_schema, without_null_types};
 pub use spec::TableSpec;
 pub use stored_list::encode_list;
 pub use table::{DeferredChecks, FileStatistics, InputTable, build_input};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use arrow::ipc::convert::{IpcSchemaEncoder, try_fb_to_schema};
 use arrow::ipc::root_as_schema;
 use arrow::ipc::writer::DictionaryTracker;
@@ -19,4 +19,16 @@ pub fn decode_schema(bytes: &[u8]) -> Result<SchemaRef, Failure> {
     let unsound = |error: String| Failure::internal(format!("a table's schema cannot be read: {error}"));
     let encoded = root_as_schema(bytes).map_err(|error| unsound(error.to_string()))?;
     try_fb_to_schema(encoded).map(Arc::new).map_err(|error| unsound(error.to_string()))
+}
+
+/// Gives each column of the null type the type INT, as every result does. A cluster table needs that to take inserts.
+pub fn without_null_types(schema: &Schema) -> SchemaRef {
+    let typed = |field: &FieldRef| match field.data_type() {
+        DataType::Null => Arc::new(field.as_ref().clone().with_data_type(DataType::Int32)),
+        _ => field.clone(),
+    };
+    Arc::new(Schema::new_with_metadata(
+        Vec::from_iter(schema.fields().iter().map(typed)),
+        schema.metadata().clone(),
+    ))
 }

@@ -7,7 +7,7 @@ use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{CatalogVersion, ClientReply, ClientRequest, ReadTarget, ReaderId};
 use tidewater_datasource::{
     FileOpener, InputTable, SplitScan, build_input, cast_to_schema, decode_schema, prefetch_files, scan,
-    scan_file,
+    scan_file, without_null_types,
 };
 use tidewater_expr::PruningPredicate;
 use tidewater_sql::Batches;
@@ -60,7 +60,8 @@ impl TableSnapshot {
         );
         // The members are fetched after the manifest, so that the address of every replica is known.
         client.cluster().await?;
-        let schema = decode_schema(&manifest.schema)?;
+        // Release 0.2.0 stored the null type, and then inserted files that have an INT in its place.
+        let schema = without_null_types(&*decode_schema(&manifest.schema)?);
         Ok(Some(Self { client: client.clone(), version, manifest, schema, lease }))
     }
 

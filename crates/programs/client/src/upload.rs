@@ -15,7 +15,9 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_datasource::{FileOpener, PathOpener, ResultWriter, build_input, encode_schema, scan};
+use tidewater_datasource::{
+    FileOpener, PathOpener, ResultWriter, build_input, encode_schema, scan, without_null_types,
+};
 use tidewater_sys::{CancellationToken, ScratchFile};
 use tidewater_types::{
     ByteCount, InputFile, InputSplits, JobInput, OutputDestination, QuorumRisk, Split, StoredFile,
@@ -142,7 +144,7 @@ impl Uploader {
         let mut files: Vec<_> = storing.buffer_unordered(MAX_CONCURRENT_SPLITS).try_collect().await?;
         files.sort_by_key(|(index, _)| *index);
         let files = files.into_iter().filter_map(|(_, file)| file).collect();
-        Ok(TableManifest { schema: encode_schema(&self.schema), files })
+        Ok(TableManifest { schema: encode_schema(&without_null_types(&self.schema)), files })
     }
 
     fn check(&self, split: Split) -> Result<ValidatedFile> {

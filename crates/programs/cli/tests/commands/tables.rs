@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::common::{Cluster, Signal, duckdb, eventually};
+use crate::common::{Cluster, Running, Signal, duckdb, eventually};
 use crate::{TOTALS, names_in, trips};
 
 const ROWS: &str = "SELECT i AS n, 'name ' || i % 97 AS name, DATE '2027-01-01' + (i % 9)::INT AS day, i % 40 AS part \
@@ -93,4 +93,22 @@ fn the_files_of_replaced_tables_are_collected() {
     let folders: Vec<_> = cluster.workers().iter().map(|worker| worker.data_dir.join("files")).collect();
     let on_disk = || folders.iter().map(|folder| names_in(folder).len()).sum::<usize>();
     eventually("only the last version's copies to be left", || (on_disk() == 3 * saved).then_some(()));
+}
+
+#[test]
+fn a_column_of_the_null_type_takes_inserts() {
+    let cluster = Cluster::start(3);
+    let write = "import pyarrow as pa, pyarrow.parquet as pq\n\
+        pq.write_table(pa.table({'k': [1], 'note': [None]}), 'nulls.parquet')";
+    Running::start(&mut cluster.python("commands", write)).wait().succeeded();
+    cluster.run(&["table", "put", "t", &cluster.path("nulls.parquet")]).succeeded();
+    cluster.run(&["run", "INSERT INTO t (k) VALUES (2); INSERT INTO t VALUES (3, 7)"]).succeeded();
+    assert_eq!(
+        cluster.run(&["run", "SELECT k, note FROM t ORDER BY k", "--format=json"]).json(),
+        json!([{"k": 1, "note": null}, {"k": 2, "note": null}, {"k": 3, "note": 7}])
+    );
+    assert_eq!(
+        cluster.run(&["run", "SELECT max(note) AS n FROM t", "--format=json"]).json(),
+        json!([{"n": 7}])
+    );
 }
