@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
-use tidewater_parquet::{FileColumn, Footer};
+use tidewater_parquet::Footer;
 use tidewater_types::{Failure, FailureKind, InputFile, InputFormat, ReadOptions};
 
 use crate::listing::{self, Listing};
@@ -186,13 +186,13 @@ fn merge_footers(
 }
 
 fn footer_columns(mut file: OpenFile, budget: &ScanMemory) -> Result<Vec<(String, DataType)>> {
-    let columns: Arc<[FileColumn]> = Footer::read(&mut file, budget)?.columns;
+    let footer = Footer::read(&mut file, budget)?;
     let mut names = HashSet::new();
-    if let Some(repeated) = columns.iter().find(|column| !names.insert(&column.name)) {
+    if let Some(repeated) = footer.columns.iter().find(|column| !names.insert(&column.name)) {
         let message = format!("it has two columns named \"{}\": rename one of them", repeated.name);
         return Err(ScanError::WrongFormat(message));
     }
-    Ok(columns.iter().map(|column| (column.name.clone(), column.logical.clone())).collect())
+    footer.into_column_types(budget)
 }
 
 fn infer_from_text(

@@ -31,7 +31,8 @@ pub fn cast_exactly(operand: TypedExpr, to: &DataType, on_failure: OnFailure) ->
     if let Some(in_session) = time_zone::in_session(to) {
         return cast_exactly(operand, &in_session, on_failure)?.cast(to);
     }
-    let operand = operand.days_as_number();
+    let operand =
+        if matches!(to, DataType::Duration(_)) { as_duration(operand)? } else { operand.days_as_number() };
     let from = &operand.nominal;
     let is_instant = |it: &DataType| matches!(it, DataType::Timestamp(_, Some(_)));
     if from.is_temporal() && to.is_numeric() && !is_instant(from) {

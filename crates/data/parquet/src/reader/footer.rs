@@ -6,12 +6,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use tidewater_fileio::{ByteStream, OpenFile, RangeReader, Result, ScanError, ScanMemory, corrupt};
 use tidewater_memory::MemoryReservation;
 
 use super::calendar::Calendar;
 use super::codec::Codec;
 use super::created_by::CreatedBy;
+use super::durations::find_durations;
 use super::schema::{FileColumn, LeafColumn, decode_schema_cached, skip_schema};
 use super::statistics::{Statistics, read_created_by, read_known_orders};
 use super::thrift::{FieldType, ThriftReader, required};
@@ -54,6 +56,7 @@ type IsNeeded<'a> = &'a dyn Fn(&[Statistics], u64) -> bool;
 pub struct Footer {
     pub columns: Arc<[FileColumn]>,
     leaves: usize,
+    encoded_schema: Vec<u8>,
     /// A reader that is positioned just after the schema.
     reader: RangeReader,
     data: Range<u64>,
@@ -88,10 +91,31 @@ impl Footer {
         let length = (schema.end - schema.start) as usize;
         let reserved = budget.reserve(elements * ELEMENT_BYTES + 4 * length, "a schema")?;
         // The header of field 2, a list: the library then takes this for the start of a footer.
-        let mut encoded = vec![0x29];
-        file.reader_at(schema, 0, budget)?.append_to(&mut encoded, length)?;
-        let (columns, leaves) = decode_schema_cached(encoded)?;
-        Ok(Self { columns, leaves, reader, data: MAGIC.len() as u64..start, _reserved: reserved })
+        let mut encoded_schema = vec![0x29];
+        file.reader_at(schema, 0, budget)?.append_to(&mut encoded_schema, length)?;
+        let (columns, leaves) = decode_schema_cached(&encoded_schema)?;
+        Ok(Self {
+            columns,
+            leaves,
+            encoded_schema,
+            reader,
+            data: MAGIC.len() as u64..start,
+            _reserved: reserved,
+        })
+    }
+
+    /// Returns the name and the type of each column, for a table's schema. Unlike `columns`, it tells durations from
+    /// integers, for which it may have to read the rest of the footer.
+    pub fn into_column_types(mut self, budget: &ScanMemory) -> Result<Vec<(String, DataType)>> {
+        let mut types = Vec::from_iter(self.columns.iter().map(|it| (it.name.clone(), it.logical.clone())));
+        if types.iter().any(|(_, data_type)| *data_type == DataType::Int64) {
+            for duration in find_durations(&self.encoded_schema, &mut self.reader, budget)? {
+                if let Some((_, data_type)) = types.iter_mut().find(|(name, _)| name == duration.name()) {
+                    data_type.clone_from(duration.data_type());
+                }
+            }
+        }
+        Ok(types)
     }
 
     /// Selects the row groups whose midpoint lies in `slice`, so that each row group belongs to exactly one slice.

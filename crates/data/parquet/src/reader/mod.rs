@@ -5,6 +5,7 @@ mod codec;
 mod column;
 mod convert;
 mod created_by;
+mod durations;
 mod encodings;
 mod footer;
 mod lz4;

@@ -76,13 +76,13 @@ pub(super) fn skip_schema(reader: &mut RangeReader) -> Result<usize> {
     Ok(elements as usize)
 }
 
-pub(super) fn decode_schema_cached(encoded: Vec<u8>) -> Result<DecodedSchema> {
+pub(super) fn decode_schema_cached(encoded: &[u8]) -> Result<DecodedSchema> {
     LAST_SCHEMA.with_borrow_mut(|last| {
         if let Some((_, decoded)) = last.as_ref().filter(|(bytes, _)| *bytes == encoded) {
             return Ok(decoded.clone());
         }
-        let decoded = decode_schema(&encoded)?;
-        *last = (encoded.len() <= MAX_CACHED_SCHEMA_BYTES).then(|| (encoded, decoded.clone()));
+        let decoded = decode_schema(encoded)?;
+        *last = (encoded.len() <= MAX_CACHED_SCHEMA_BYTES).then(|| (encoded.to_vec(), decoded.clone()));
         Ok(decoded)
     })
 }
