@@ -94,3 +94,8 @@ fn numbers() {
 fn dates() {
     check("dates.slt");
 }
+
+#[test]
+fn windows() {
+    check("windows.slt");
+}

@@ -4,7 +4,10 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
-use datafusion::functions_aggregate::all_default_aggregate_functions;
+use datafusion::functions_aggregate::{
+    approx_distinct, average, bool_and_or, correlation, count, covariance, grouping, min_max,
+    percentile_cont, stddev, sum, variance,
+};
 use datafusion_common::{Result, not_impl_datafusion_err, not_impl_err};
 use datafusion_expr::{AggregateUDF, Expr, WindowUDF, cast, lit, when};
 use tidewater_aggregate::AggregateFunctionRef;
@@ -12,7 +15,7 @@ use tidewater_expr::types;
 
 use super::scalar::Value;
 use crate::coerce;
-use crate::context::PERCENTILE_CONT;
+use crate::context::{GROUPING, PERCENTILE_CONT};
 use crate::typed::TypedExpr;
 
 /// The arguments of a call, and the types to which its result must be cast.
@@ -20,6 +23,30 @@ pub struct TypedCall {
     pub arguments: Vec<Expr>,
     pub storage: DataType,
     pub nominal: DataType,
+}
+
+/// Pairs our functions with DataFusion's. Names cannot do that: our `any_value` is `min`, and DataFusion's is not.
+fn implementation_of(name: &str) -> Option<Arc<AggregateUDF>> {
+    Some(match name {
+        "approx_count_distinct" => approx_distinct::approx_distinct_udaf(),
+        "avg" => average::avg_udaf(),
+        "bool_and" => bool_and_or::bool_and_udaf(),
+        "bool_or" => bool_and_or::bool_or_udaf(),
+        "corr" => correlation::corr_udaf(),
+        "count" => count::count_udaf(),
+        "covar_pop" => covariance::covar_pop_udaf(),
+        "covar_samp" => covariance::covar_samp_udaf(),
+        "max" => min_max::max_udaf(),
+        "min" => min_max::min_udaf(),
+        "stddev_pop" => stddev::stddev_pop_udaf(),
+        "stddev_samp" => stddev::stddev_udaf(),
+        "sum" => sum::sum_udaf(),
+        "var_pop" => variance::var_pop_udaf(),
+        "var_samp" => variance::var_samp_udaf(),
+        GROUPING => grouping::grouping_udaf(),
+        PERCENTILE_CONT => percentile_cont::percentile_cont_udaf(),
+        _ => return None,
+    })
 }
 
 /// Returns DataFusion's version of an aggregate function, or of GROUPING.
@@ -34,9 +61,7 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
         return aggregate("count", &[Value { expr, ..condition.clone() }]);
     }
     let function = AggregateFunctionRef::named(name);
-    let is_named =
-        |it: &Arc<AggregateUDF>| function.map_or(it.name() == name, |ours| ours.names().contains(&it.name()));
-    let implementation = all_default_aggregate_functions().into_iter().find(is_named).ok_or_else(|| {
+    let implementation = implementation_of(name).ok_or_else(|| {
         not_impl_datafusion_err!(
             "{name} as a window function, or over rows that the workers cannot aggregate"
         )
