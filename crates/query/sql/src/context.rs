@@ -101,7 +101,9 @@ pub struct Context {
 impl Context {
     pub fn new(tables: Vec<TableInfo>) -> Self {
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let options = ConfigOptions::default();
+        let mut options = ConfigOptions::default();
+        // The `sorts` module does this, and keeps the sorts that matter.
+        options.sql_parser.enable_subquery_sort_elimination = false;
         let lowered = LOWERED_FUNCTIONS.map(|name| {
             let body = Arc::new(move |_: &[_]| internal_err!("DataFusion does not compute {name}"));
             Arc::new(create_udf(name, Vec::new(), DataType::Null, Volatility::Immutable, body))

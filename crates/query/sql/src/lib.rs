@@ -26,6 +26,7 @@ mod precedence;
 mod pushdown;
 mod query_plan;
 mod rules;
+mod sorts;
 mod statement;
 mod text;
 mod time_zone;

@@ -17,7 +17,7 @@ use crate::lower::typed_literal;
 use crate::parse::{ParsedStatement, parse};
 use crate::pushdown::{WorkerQuery, push_down};
 use crate::statement::{PlanningCatalog, StatementKind};
-use crate::{bind, deferred, insert, time_zone};
+use crate::{bind, deferred, insert, sorts, time_zone};
 
 pub struct QueryPlan {
     context: Context,
@@ -51,7 +51,7 @@ impl QueryPlan {
                 };
             };
             let mut names = bind::bind(&context, &mut query)?;
-            let mut plan = deferred::expand(context.plan_query(query)?)?;
+            let mut plan = sorts::drop_unneeded(deferred::expand(context.plan_query(query)?)?)?;
             if let StatementKind::Insert { name, columns } = &summary.kind {
                 let table = &context.table(name)?.schema;
                 plan = insert::conform(plan, table, columns)?;

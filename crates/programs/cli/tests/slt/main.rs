@@ -99,3 +99,8 @@ fn dates() {
 fn windows() {
     check("windows.slt");
 }
+
+#[test]
+fn subqueries() {
+    check("subqueries.slt");
+}

@@ -31,6 +31,7 @@ use crate::context::Context;
 use crate::lower::{self, ExprLowerer};
 use crate::names::{UniqueNames, column};
 use crate::pushdown::{GroupingKeys, RowRange, WorkerQuery, as_aggregate, push_down, reads_other_plans};
+use crate::sorts::needs_input_order;
 use crate::{coerce, rules};
 
 /// A query may run at most this many jobs. Each use of a CTE counts, unless it makes the same job.
@@ -408,20 +409,6 @@ impl<'a> Resolver<'a> {
         let plan = LogicalPlanBuilder::window_plan(input.plan, exprs)?;
         let results = cast_results(results, &plan)?;
         self.project(plan, [input.values, results].concat())
-    }
-}
-
-/// Returns `None` for a node that passes its input's order on.
-fn needs_input_order(plan: &LogicalPlan) -> Option<bool> {
-    let is_unordered = |call: &Expr| matches!(call.clone().unalias(), Expr::WindowFunction(it) if it.params.order_by.is_empty());
-    match plan {
-        LogicalPlan::Limit(_) => Some(true),
-        LogicalPlan::Window(window) => Some(window.window_expr.iter().any(is_unordered)),
-        LogicalPlan::Sort(_)
-        | LogicalPlan::Join(_)
-        | LogicalPlan::Aggregate(_)
-        | LogicalPlan::Distinct(_) => Some(false),
-        _ => None,
     }
 }
 

@@ -1,0 +1,14 @@
+# The ORDER BY of a CTE or a subquery was dropped under an outer LIMIT
+
+Bug 14 of the audit of `bdc434ae`.
+
+**How it showed.** `SELECT * FROM (... ORDER BY x) LIMIT n` returned other rows than the first n, on the workers and in the client.
+
+**Cause.** DataFusion's SQL planner drops every sort in a subquery that has no LIMIT within that subquery.
+
+**Fix.** That rule is off. A pass of our own, which sees the whole statement, drops only the sorts whose order cannot show in the result, so
+aggregations above them still run on the workers.
+
+**Test.** `subqueries` in `crates/programs/cli/tests/slt`.
+
+**Cost.** A statement that returns the rows of an ordered subquery now sorts them.
