@@ -24,6 +24,7 @@ use tidewater_expr::ScalarExpr;
 
 use self::expressions::comparable;
 use super::LocalPlan;
+use super::frames;
 use super::functions::{self, TypedCall};
 use super::input::{InputId, InputProvider};
 use super::scalar::Value;
@@ -396,7 +397,13 @@ impl<'a> Resolver<'a> {
             params.args = typed.arguments.clone();
             params.partition_by =
                 self.keys(&params.partition_by, &columns)?.into_iter().map(|key| key.expr).collect();
-            params.order_by = self.sort_keys(&params.order_by, &columns)?;
+            let mut order = self.keys(params.order_by.iter().map(|key| &key.expr), &columns)?;
+            if let Some(key) = order.first_mut() {
+                *key = frames::type_offsets(&mut params.window_frame, key)?;
+            }
+            for (key, value) in params.order_by.iter_mut().zip(order) {
+                key.expr = value.expr;
+            }
             params.filter = self.call_filter(params.filter.as_deref(), &columns)?;
             calls.push(call_value(
                 WindowFunction { fun: function, params }.into(),
