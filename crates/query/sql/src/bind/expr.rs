@@ -218,6 +218,9 @@ impl VisitorMut for BindingVisitor<'_> {
         if self.subquery_depth > 0 {
             return ControlFlow::Continue(());
         }
+        if let ast::Expr::Function(call) = expr {
+            control_flow(super::calls::check(call))?;
+        }
         self.aggregate_depth += usize::from(matches!(expr, ast::Expr::Function(call) if is_aggregate(call)));
         control_flow(super::macros::expand(expr).and_then(|()| rewrite::before_binding(expr)))
     }

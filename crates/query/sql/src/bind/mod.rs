@@ -7,6 +7,7 @@
 //!
 //! This module binds queries and FROM clauses, `select` binds the other clauses, and `expr` binds expressions.
 
+mod calls;
 mod expr;
 mod grouping_sets;
 mod macros;

@@ -8,9 +8,9 @@ use datafusion::functions_aggregate::{
     approx_distinct, average, bool_and_or, correlation, count, covariance, grouping, min_max,
     percentile_cont, stddev, sum, variance,
 };
-use datafusion_common::{Result, not_impl_datafusion_err, not_impl_err};
+use datafusion_common::{Result, ScalarValue, not_impl_datafusion_err, not_impl_err, plan_err};
 use datafusion_expr::{AggregateUDF, Expr, WindowUDF, cast, lit, when};
-use tidewater_aggregate::AggregateFunctionRef;
+use tidewater_aggregate::{AggregateFunctionRef, DistinctEffect};
 use tidewater_expr::types;
 
 use super::scalar::Value;
@@ -98,6 +98,17 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
     Ok((implementation, TypedCall { arguments, storage, nominal }))
 }
 
+/// Whether a call with DISTINCT must remove duplicates. It refuses the functions that the workers refuse.
+pub fn removes_duplicates(name: &str, arguments: &[Value]) -> Result<bool> {
+    let Some(function) = AggregateFunctionRef::named(name) else { return Ok(true) };
+    let given = Vec::from_iter(arguments.iter().map(|argument| argument.storage.clone()));
+    match function.distinct_effect(&types::arguments_of(function, name, &given)?) {
+        DistinctEffect::None => Ok(false),
+        DistinctEffect::Deduplicates => Ok(true),
+        DistinctEffect::Unsupported => not_impl_err!("{name} with DISTINCT"),
+    }
+}
+
 /// Types a call of a function that exists only over windows.
 pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCall> {
     if let ("lag" | "lead", [value, _, default]) = (function.name(), &mut arguments[..]) {
@@ -107,6 +118,11 @@ pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCa
     }
     if let Some(offset) = arguments.get_mut(usize::from(function.name() != "ntile")) {
         *offset = offset.map(|offset: TypedExpr| offset.cast(&DataType::Int64))?;
+        let least = if matches!(function.name(), "lag" | "lead") { i64::MIN } else { 1 };
+        if !matches!(offset.expr.as_literal(), Some(ScalarValue::Int64(Some(number))) if *number >= least) {
+            let kind = if least == 1 { "a positive" } else { "a" };
+            return plan_err!("{} needs {kind} constant, unlike {}", function.name(), offset.name);
+        }
     }
     Ok(match (function.name(), arguments.first()) {
         ("percent_rank" | "cume_dist", _) => as_they_are(&arguments, DataType::Float64),

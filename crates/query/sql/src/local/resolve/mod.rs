@@ -353,8 +353,9 @@ impl<'a> Resolver<'a> {
             let (function, typed) = functions::aggregate(call.func.name(), &arguments)?;
             let filter = self.call_filter(call.params.filter.as_deref(), &columns)?;
             let exprs = typed.arguments.clone();
-            let resolved =
-                AggregateFunction::new_udf(function, exprs, call.params.distinct, filter, Vec::new(), None);
+            let distinct =
+                call.params.distinct && functions::removes_duplicates(call.func.name(), &arguments)?;
+            let resolved = AggregateFunction::new_udf(function, exprs, distinct, filter, Vec::new(), None);
             calls.push(call_value(Expr::AggregateFunction(resolved), call.func.name(), &arguments, typed));
         }
         let passed_on = input.plan.schema().columns().into_iter().map(Expr::Column);
@@ -395,6 +396,7 @@ impl<'a> Resolver<'a> {
                 }
             };
             params.args = typed.arguments.clone();
+            params.distinct = params.distinct && functions::removes_duplicates(fun.name(), &arguments)?;
             params.partition_by =
                 self.keys(&params.partition_by, &columns)?.into_iter().map(|key| key.expr).collect();
             let mut order = self.keys(params.order_by.iter().map(|key| &key.expr), &columns)?;
