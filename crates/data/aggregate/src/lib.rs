@@ -32,6 +32,7 @@ mod value_text;
 pub use combiner::{Combiner, TableSizeHints};
 pub use distinct::DistinctCounter;
 pub use function::ParameterType;
+pub use function::moving::MovingAggregate;
 pub use function::registry::{AggregateExpr, AggregateFunctionRef, DistinctEffect};
 pub use grouping::{EncodedInput, Grouping, InputEncoder, RecordKind};
 pub use key::KeyDictionary;

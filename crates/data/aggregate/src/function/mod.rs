@@ -19,6 +19,7 @@ mod boolean;
 mod count;
 mod extreme;
 mod moments;
+pub mod moving;
 pub mod registry;
 mod sum;
 

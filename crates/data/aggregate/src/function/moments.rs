@@ -35,13 +35,13 @@ static XY: Terms = Terms::of::<0, 1>(&X, &Y);
 static YY: Terms = Terms::of::<1, 1>(&Y, &Y);
 
 /// Whether the rows are a sample, so that the divisor is one less than their number.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Divisor {
     Sample,
     Population,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub enum Moment {
     Variance(Divisor),
     StandardDeviation(Divisor),
@@ -50,16 +50,31 @@ pub enum Moment {
 }
 
 impl Moment {
-    fn terms(self) -> Vec<&'static Terms> {
+    /// The number of [`Terms::inputs`].
+    pub(super) const SUMS_PER_PAIR: usize = 4;
+
+    pub(super) fn named(name: &str) -> Option<Self> {
+        let with_divisor =
+            |divisor| [Self::Variance(divisor), Self::StandardDeviation(divisor), Self::Covariance(divisor)];
+        let all = [Divisor::Sample, Divisor::Population].into_iter().flat_map(with_divisor);
+        all.chain([Self::Correlation]).find(|moment| moment.names().contains(&name))
+    }
+
+    /// The positions of the two arguments of each co-moment that it needs.
+    pub(super) fn pairs(self) -> &'static [[usize; 2]] {
         match self {
-            Self::Variance(_) | Self::StandardDeviation(_) => vec![&XX],
-            Self::Covariance(_) => vec![&XY],
-            Self::Correlation => vec![&XY, &XX, &YY],
+            Self::Variance(_) | Self::StandardDeviation(_) => &[[0, 0]],
+            Self::Covariance(_) => &[[0, 1]],
+            Self::Correlation => &[[0, 1], [0, 0], [1, 1]],
         }
     }
 
-    /// The result for a group of `count` rows. `co_moments` has one entry for each of [`Self::terms`].
-    fn result(self, count: u64, co_moments: &[CoMoments], group: usize) -> Option<f64> {
+    fn terms(self) -> Vec<&'static Terms> {
+        self.pairs().iter().map(|[left, right]| [&XX, &XY, &YY][left + right]).collect()
+    }
+
+    /// The result for a group of `count` rows. `sums` has one entry for each of [`Self::pairs`].
+    pub(super) fn result(self, count: u64, sums: impl Iterator<Item = ExactSums>) -> Option<f64> {
         let lost_degrees = match self {
             Self::Variance(rows) | Self::StandardDeviation(rows) | Self::Covariance(rows) => {
                 u64::from(rows == Divisor::Sample)
@@ -69,7 +84,7 @@ impl Moment {
         if count <= lost_degrees {
             return None;
         }
-        let exact = co_moments.iter().map(|co_moments| co_moments.of_group(group, count));
+        let exact = sums.map(|sums| co_moment(sums, count));
         let Some(exact) = exact.collect::<Option<Vec<_>>>() else { return Some(f64::NAN) };
         let covariance = || {
             let divisor = BigUint::from(count) * (count - lost_degrees);
@@ -115,10 +130,12 @@ impl AggregateFunction for Moment {
     }
 
     fn finish(&self, groups: &CompleteGroups) -> Result<ArrayRef, Failure> {
-        let sums_of = |terms: &'static Terms| CoMoments(terms.inputs().map(|input| groups.float_sums(input)));
-        let co_moments = Vec::from_iter(self.terms().into_iter().map(sums_of));
+        let sums_of = |terms: &'static Terms| terms.inputs().map(|input| groups.float_sums(input));
+        let sums: Vec<[FloatSums; _]> = Vec::from_iter(self.terms().into_iter().map(sums_of));
         let counts = groups.count(Input::Derived(&X));
-        let result = |(group, &count): (usize, &i64)| self.result(count as u64, &co_moments, group);
+        let result = |(group, &count): (usize, &i64)| {
+            self.result(count as u64, sums.iter().map(|sums| sums.each_ref().map(|sum| sum.exact(group))))
+        };
         Ok(Arc::new(Float64Array::from_iter(counts.iter().enumerate().map(result))))
     }
 }
@@ -144,17 +161,14 @@ impl Terms {
     }
 }
 
-/// The sums of [`Terms::inputs`] in some groups.
-struct CoMoments([FloatSums; 4]);
+/// The sums of [`Terms::inputs`] in one group, in units of the smallest double. A sum that is not finite is `None`.
+type ExactSums = [Option<BigInt>; Moment::SUMS_PER_PAIR];
 
-impl CoMoments {
-    /// Returns `n * sum(x * y) - sum(x) * sum(y)` in units of the square of the smallest double, or `None` if a sum is
-    /// not finite.
-    fn of_group(&self, group: usize, count: u64) -> Option<BigInt> {
-        let [left, right, rounded_products, errors] = self.0.each_ref().map(|sums| sums.exact(group));
-        let products = (rounded_products? + errors?) << -FLOAT_UNIT_EXPONENT;
-        Some(products * count - left? * right?)
-    }
+/// Returns `n * sum(x * y) - sum(x) * sum(y)` in units of the square of the smallest double, or `None` if a sum is
+/// not finite.
+fn co_moment([left, right, rounded_products, errors]: ExactSums, count: u64) -> Option<BigInt> {
+    let products = (rounded_products? + errors?) << -FLOAT_UNIT_EXPONENT;
+    Some(products * count - left? * right?)
 }
 
 /// It is NULL if either argument is constant. Dividing the squares keeps it within -1 and 1.

@@ -1,18 +1,18 @@
-//! Aggregate and window functions in a local plan. DataFusion computes them, and they get the result types that
-//! they have on the workers.
+//! Aggregate and window functions in a local plan. DataFusion computes them, apart from those in
+//! [`exact`], and they get the result types that they have on the workers.
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
 use datafusion::functions_aggregate::{
-    approx_distinct, average, bool_and_or, correlation, count, covariance, grouping, min_max,
-    percentile_cont, stddev, sum, variance,
+    approx_distinct, bool_and_or, count, grouping, min_max, percentile_cont, sum,
 };
 use datafusion_common::{Result, ScalarValue, not_impl_datafusion_err, not_impl_err, plan_err};
 use datafusion_expr::{AggregateUDF, Expr, WindowUDF, cast, lit, when};
 use tidewater_aggregate::{AggregateFunctionRef, DistinctEffect};
 use tidewater_expr::types;
 
+use super::exact;
 use super::scalar::Value;
 use crate::coerce;
 use crate::context::{GROUPING, PERCENTILE_CONT};
@@ -29,23 +29,15 @@ pub struct TypedCall {
 fn implementation_of(name: &str) -> Option<Arc<AggregateUDF>> {
     Some(match name {
         "approx_count_distinct" => approx_distinct::approx_distinct_udaf(),
-        "avg" => average::avg_udaf(),
         "bool_and" => bool_and_or::bool_and_udaf(),
         "bool_or" => bool_and_or::bool_or_udaf(),
-        "corr" => correlation::corr_udaf(),
         "count" => count::count_udaf(),
-        "covar_pop" => covariance::covar_pop_udaf(),
-        "covar_samp" => covariance::covar_samp_udaf(),
         "max" => min_max::max_udaf(),
         "min" => min_max::min_udaf(),
-        "stddev_pop" => stddev::stddev_pop_udaf(),
-        "stddev_samp" => stddev::stddev_udaf(),
         "sum" => sum::sum_udaf(),
-        "var_pop" => variance::var_pop_udaf(),
-        "var_samp" => variance::var_samp_udaf(),
         GROUPING => grouping::grouping_udaf(),
         PERCENTILE_CONT => percentile_cont::percentile_cont_udaf(),
-        _ => return None,
+        _ => return exact::function(name),
     })
 }
 
@@ -95,6 +87,8 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
         })
     };
     let arguments = arguments.iter().zip(&coerced).map(prepare).collect::<Result<_>>()?;
+    let implementation =
+        exact::function(name).filter(|_| storage == DataType::Float64).unwrap_or(implementation);
     Ok((implementation, TypedCall { arguments, storage, nominal }))
 }
 
