@@ -1,21 +1,20 @@
 //! Aggregate and window functions in a local plan. DataFusion computes them, apart from those in
-//! [`exact`], and they get the result types that they have on the workers.
+//! [`exact`] and [`percentile`], and they get the result types that they have on the workers.
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
-use datafusion::functions_aggregate::{
-    approx_distinct, bool_and_or, count, grouping, min_max, percentile_cont, sum,
-};
+use datafusion::functions_aggregate::{approx_distinct, bool_and_or, count, grouping, min_max, sum};
 use datafusion_common::{Result, ScalarValue, not_impl_datafusion_err, not_impl_err, plan_err};
 use datafusion_expr::{AggregateUDF, Expr, WindowUDF, cast, lit, when};
 use tidewater_aggregate::{AggregateFunctionRef, DistinctEffect};
 use tidewater_expr::types;
 
-use super::exact;
-use super::scalar::Value;
+use super::scalar::{Operands, Value};
+use super::{exact, percentile};
 use crate::coerce;
 use crate::context::{GROUPING, PERCENTILE_CONT};
+use crate::pushdown::{check_interpolated, fraction_of};
 use crate::typed::TypedExpr;
 
 /// The arguments of a call, and the types to which its result must be cast.
@@ -36,7 +35,6 @@ fn implementation_of(name: &str) -> Option<Arc<AggregateUDF>> {
         "min" => min_max::min_udaf(),
         "sum" => sum::sum_udaf(),
         GROUPING => grouping::grouping_udaf(),
-        PERCENTILE_CONT => percentile_cont::percentile_cont_udaf(),
         _ => return exact::function(name),
     })
 }
@@ -52,20 +50,24 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
         let expr = when(condition.expr.clone(), lit(true)).end()?;
         return aggregate("count", &[Value { expr, ..condition.clone() }]);
     }
+    if let (PERCENTILE_CONT, [value, fraction, is_descending]) = (name, arguments) {
+        if is_descending.expr != lit(false) {
+            return not_impl_err!("a descending percentile over rows that the workers cannot aggregate");
+        }
+        check_interpolated(&value.storage, &value.name)?;
+        let units = fraction_of(Operands::default().typed(fraction), &fraction.name)?;
+        let double = value.map(|value| value.cast(&DataType::Float64)?.comparable())?;
+        return Ok((
+            percentile::function(units),
+            as_they_are(&[double, fraction.clone()], DataType::Float64),
+        ));
+    }
     let function = AggregateFunctionRef::named(name);
     let implementation = implementation_of(name).ok_or_else(|| {
         not_impl_datafusion_err!(
             "{name} as a window function, or over rows that the workers cannot aggregate"
         )
     })?;
-    if let (PERCENTILE_CONT, [value, fraction, is_descending]) = (name, arguments) {
-        if is_descending.expr != lit(false) {
-            return not_impl_err!("a descending percentile over rows that the workers cannot aggregate");
-        }
-        let doubles = [value, fraction].map(|it| it.map(|it| it.cast(&DataType::Float64)));
-        let doubles = doubles.into_iter().collect::<Result<Vec<_>>>()?;
-        return Ok((implementation, as_they_are(&doubles, DataType::Float64)));
-    }
     let Some(function) = function else {
         return Ok((implementation, as_they_are(arguments, DataType::Int64)));
     };

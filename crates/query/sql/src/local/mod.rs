@@ -10,6 +10,7 @@ mod exact;
 mod frames;
 mod functions;
 mod input;
+mod percentile;
 mod resolve;
 mod scalar;
 

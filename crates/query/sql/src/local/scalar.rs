@@ -81,7 +81,7 @@ impl Operands {
     }
 
     /// A constant stays one, so that casts of it are folded.
-    fn typed(&mut self, value: &Value) -> TypedExpr {
+    pub fn typed(&mut self, value: &Value) -> TypedExpr {
         let constant = value.expr.as_literal().and_then(|literal| TypedExpr::constant(literal.clone()).ok());
         let typed = constant.unwrap_or_else(|| TypedExpr::column(self.push(value.clone()), &value.storage));
         typed.with_nominal(value.nominal.clone())

@@ -25,6 +25,7 @@ use tidewater_expr::JobQuery;
 
 pub use self::groups::{GroupingKeys, RowRange, as_aggregate};
 use self::groups::{Groups, is_within_limits};
+pub use self::percentiles::{check_interpolated, fraction_of};
 use self::rows::Rows;
 use self::subquery::{SubqueryTest, join_subquery};
 use crate::context::Context;

@@ -23,7 +23,7 @@ use crate::coerce::{self, OnFailure};
 use crate::context::{Context, PERCENTILE_CONT, is_percentile_name};
 use crate::lower::ExprLowerer;
 use crate::names::{display_name, with_id};
-use crate::typed::DURATION;
+use crate::typed::{DURATION, TypedExpr};
 
 pub fn has_percentiles(aggregate: &Aggregate) -> bool {
     let is_percentile =
@@ -91,17 +91,13 @@ impl Calls {
             return plan_err!("a percentile takes a value and a fraction");
         };
         let is_continuous = call.func.name() == PERCENTILE_CONT;
-        let value_type = rows.type_of(value)?;
-        if is_continuous && !value_type.is_numeric() && !value_type.is_null() {
-            return plan_err!(
-                "a median or a continuous percentile needs a number, but {} is {value_type}: use percentile_disc",
-                display_name(value)
-            );
+        if is_continuous {
+            check_interpolated(&rows.type_of(value)?, &display_name(value))?;
         }
         let expr = filter.map_or(Ok(value.clone()), |filter| when(*filter, value.clone()).end())?;
         let percentile = Percentile {
             value: position_or_push(&mut self.values, RankedValue { expr, is_distinct: distinct }),
-            fraction: fraction_of(rows, fraction)?,
+            fraction: fraction_of(rows.typed(fraction)?, &display_name(fraction))?,
             is_continuous,
             is_descending: rows.typed(is_descending)?.value() == Some(true.into()),
         };
@@ -110,13 +106,24 @@ impl Calls {
     }
 }
 
-fn fraction_of(rows: &ExprLowerer, fraction: &Expr) -> Result<u64> {
+/// Checks the type of a continuous percentile's value.
+pub fn check_interpolated(value_type: &DataType, name: &str) -> Result<()> {
+    if !value_type.is_numeric() && !value_type.is_null() {
+        return plan_err!(
+            "a median or a continuous percentile needs a number, but {name} is {value_type}: use percentile_disc"
+        );
+    }
+    Ok(())
+}
+
+/// Returns a percentile's fraction, in units of one over [`Percentile::ONE`].
+pub fn fraction_of(fraction: TypedExpr, name: &str) -> Result<u64> {
     let decimal = DataType::Decimal128(Percentile::DECIMAL_PLACES + 1, Percentile::DECIMAL_PLACES as i8);
-    match coerce::cast(rows.typed(fraction)?, &decimal, OnFailure::Null)?.value() {
+    match coerce::cast(fraction, &decimal, OnFailure::Null)?.value() {
         Some(ScalarValue::Decimal128(Some(units), ..)) if (0..=Percentile::ONE.into()).contains(&units) => {
             Ok(units as u64)
         }
-        _ => plan_err!("a percentile needs a constant from 0 to 1, unlike {}", display_name(fraction)),
+        _ => plan_err!("a percentile needs a constant from 0 to 1, unlike {name}"),
     }
 }
 
