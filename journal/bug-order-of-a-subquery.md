@@ -8,7 +8,8 @@ Bug 14 of the audit of `bdc434ae`.
 
 **Fix.** That rule is off. A pass of our own, which sees the whole statement, drops only the sorts whose order cannot show in the result, so
 aggregations above them still run on the workers.
+A window function without an ORDER BY also sees its subquery's order.
 
 **Test.** `subqueries` in `crates/programs/cli/tests/slt`.
 
-**Cost.** A statement that returns the rows of an ordered subquery now sorts them.
+**Cost.** A statement that returns the rows of an ordered subquery now sorts them. Below such a window, that sort cannot spill.

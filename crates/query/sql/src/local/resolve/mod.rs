@@ -37,6 +37,8 @@ use crate::{coerce, rules};
 
 /// A query may run at most this many jobs. Each use of a CTE counts, unless it makes the same job.
 const MAX_JOBS: usize = 64;
+/// DataFusion drops a sort whose order no operator asks for, unless it has a limit. No sort reaches this one.
+const ALL_ROWS: usize = 1 << 48;
 
 pub struct Resolver<'a> {
     context: &'a Context,
@@ -47,6 +49,8 @@ pub struct Resolver<'a> {
     outer: Vec<Columns>,
     /// Whether the order of the current node's rows can show in the result.
     keeps_order: bool,
+    /// Whether a window function without an ORDER BY depends on that order.
+    feeds_window: bool,
 }
 
 /// A rebuilt node.
@@ -88,6 +92,7 @@ impl<'a> Resolver<'a> {
             names: UniqueNames::default(),
             outer: Vec::new(),
             keeps_order: true,
+            feeds_window: false,
         };
         let Resolved { plan, mut values } = resolver.node(plan)?;
         for (value, name) in values.iter_mut().zip(result_names.unwrap_or_default()) {
@@ -107,10 +112,18 @@ impl<'a> Resolver<'a> {
             return self.job_result(job);
         }
         let keeps_order = self.keeps_order;
-        self.keeps_order = needs_input_order(plan).unwrap_or(keeps_order);
-        let resolved = self.operator(plan);
+        let feeds_window = self.feeds_window;
+        if let Some(is_needed) = needs_input_order(plan) {
+            self.keeps_order = is_needed;
+            self.feeds_window = is_needed && matches!(plan, LogicalPlan::Window(_));
+        }
+        let mut resolved = self.operator(plan)?;
         self.keeps_order = keeps_order;
-        resolved
+        self.feeds_window = feeds_window;
+        if feeds_window && let LogicalPlan::Sort(sort) = &mut resolved.plan {
+            sort.fetch = Some(ALL_ROWS);
+        }
+        Ok(resolved)
     }
 
     fn operator(&mut self, plan: &LogicalPlan) -> Result<Resolved> {
