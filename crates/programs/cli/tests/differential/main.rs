@@ -33,6 +33,12 @@ fn windows_joins_unions_and_subqueries_agree_with_duckdb() {
 }
 
 #[test]
+fn every_aggregate_and_window_function_is_right_in_the_client() {
+    let cluster = common::Cluster::start(1);
+    common::Running::start(&mut cluster.python("differential", "import functions")).wait().succeeded();
+}
+
+#[test]
 fn division_and_our_other_own_scalars_agree_with_duckdb() {
     check_chosen_seeds("run.py", "60", &["DialectGenerator"]);
 }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
-use datafusion::functions_aggregate::{approx_distinct, bool_and_or, count, grouping, min_max, sum};
+use datafusion::functions_aggregate::{approx_distinct, count, grouping, min_max, sum};
 use datafusion_common::{Result, ScalarValue, not_impl_datafusion_err, not_impl_err, plan_err};
 use datafusion_expr::{AggregateUDF, Expr, WindowUDF, cast, lit, when};
 use tidewater_aggregate::{AggregateFunctionRef, DistinctEffect};
@@ -28,11 +28,10 @@ pub struct TypedCall {
 fn implementation_of(name: &str) -> Option<Arc<AggregateUDF>> {
     Some(match name {
         "approx_count_distinct" => approx_distinct::approx_distinct_udaf(),
-        "bool_and" => bool_and_or::bool_and_udaf(),
-        "bool_or" => bool_and_or::bool_or_udaf(),
         "count" => count::count_udaf(),
-        "max" => min_max::max_udaf(),
-        "min" => min_max::min_udaf(),
+        // DataFusion's own bool_and and bool_or cannot follow a moving frame.
+        "max" | "bool_or" => min_max::max_udaf(),
+        "min" | "bool_and" => min_max::min_udaf(),
         "sum" => sum::sum_udaf(),
         GROUPING => grouping::grouping_udaf(),
         _ => return exact::function(name),
