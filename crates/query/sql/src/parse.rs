@@ -87,17 +87,20 @@ fn classify(statement: ast::Statement) -> Result<(StatementKind, Option<ast::Que
         }
         ast::Statement::CreateTable(create) => create_table(create)?,
         ast::Statement::Insert(insert) => insert_into(insert)?,
-        ast::Statement::Drop { object_type: ast::ObjectType::Table, if_exists, ref names, .. }
-            if names.len() == 1 =>
-        {
-            (
-                StatementKind::DropTable {
-                    name: unqualified_name(&names[0])?.value.clone(),
-                    must_exist: !if_exists,
-                },
-                None,
-            )
-        }
+        ast::Statement::Drop {
+            object_type: ast::ObjectType::Table,
+            temporary: false,
+            table: None,
+            if_exists,
+            ref names,
+            ..
+        } if names.len() == 1 => (
+            StatementKind::DropTable {
+                name: unqualified_name(&names[0])?.value.clone(),
+                must_exist: !if_exists,
+            },
+            None,
+        ),
         other => {
             let text = other.to_string();
             let keywords = Vec::from_iter(text.split(' ').take(2)).join(" ");
