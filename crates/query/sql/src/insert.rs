@@ -2,15 +2,24 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, FieldRef, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, SchemaRef};
 use datafusion_common::{DFSchema, Result, ScalarValue, plan_err};
-use datafusion_expr::{Cast, Expr, LogicalPlan, Projection, lit};
+use datafusion_expr::{Cast, Expr, LogicalPlan, Operator, Projection, lit};
+use tidewater_expr::Operation;
 
-use crate::context::WITHOUT_ZONE;
+use crate::coerce::{self, OnFailure};
+use crate::time_zone;
+use crate::typed::TypedExpr;
+
+/// This field name marks a cast to the type of a table's column.
+pub const TO_COLUMN: &str = "to column";
+
+const AMBIGUOUS_OFFSET: &str = " has an offset from UTC, but its column has no zone: CAST it to TIMESTAMP to apply the \
+                                offset, or to TIMESTAMP_NTZ to drop it";
 
 /// Returns a plan that has exactly the table's columns. The query's columns go, by position, to the `named` ones,
 /// or else to all of them. Each is cast to its column's type, and a column that gets no value is NULL.
-pub fn conform(query: LogicalPlan, table: &SchemaRef, named: &[String]) -> Result<LogicalPlan> {
+pub fn conform(mut query: LogicalPlan, table: &SchemaRef, named: &[String]) -> Result<LogicalPlan> {
     let mut targets = named.iter().map(|name| position_of(table, name)).collect::<Result<Vec<_>>>()?;
     if named.is_empty() {
         targets.extend(0..table.fields().len());
@@ -19,6 +28,12 @@ pub fn conform(query: LogicalPlan, table: &SchemaRef, named: &[String]) -> Resul
     if sources.len() != targets.len() {
         return plan_err!("INSERT needs {} columns, but its query has {}", targets.len(), sources.len());
     }
+    // The rows of VALUES would otherwise be cast to a common type first, which may not hold all of them.
+    if let LogicalPlan::Values(list) = &mut query {
+        for (value, &target) in list.values.iter_mut().flat_map(|row| row.iter_mut().zip(&targets)) {
+            *value = cast_to_column(std::mem::take(value), table.field(target));
+        }
+    }
     let mut values = vec![None; table.fields().len()];
     for (target, source) in targets.into_iter().zip(sources) {
         if values[target].replace(Expr::Column(source)).is_some() {
@@ -26,12 +41,30 @@ pub fn conform(query: LogicalPlan, table: &SchemaRef, named: &[String]) -> Resul
         }
     }
     let cast = |(value, column): (Option<Expr>, &FieldRef)| {
-        let to = Field::new(WITHOUT_ZONE, column.data_type().clone(), true);
-        Expr::Cast(Cast::new_from_field(value.unwrap_or(lit(ScalarValue::Null)).into(), to.into()))
+        cast_to_column(value.unwrap_or(lit(ScalarValue::Null)), column)
     };
     let exprs = values.into_iter().zip(table.fields()).map(cast).collect();
     let schema = Arc::new(DFSchema::try_from(table.clone())?);
     Ok(LogicalPlan::Projection(Projection::try_new_with_schema(exprs, query.into(), schema)?))
+}
+
+fn cast_to_column(value: Expr, column: &Field) -> Expr {
+    let to = Field::new(TO_COLUMN, column.data_type().clone(), true);
+    Expr::Cast(Cast::new_from_field(value.into(), to.into()))
+}
+
+/// Lowers a cast to the type of a table's column.
+///
+/// A timestamp without a zone may have been declared as TIMESTAMP, which applies a string's offset from UTC, or as
+/// TIMESTAMP_NTZ, which drops it. The table does not say which, so a string for which the two differ fails.
+pub fn lower_cast(value: TypedExpr, to: &DataType) -> Result<TypedExpr> {
+    let local = coerce::cast_exactly(value.clone(), to, OnFailure::Error)?;
+    let (DataType::Utf8, DataType::Timestamp(unit, None)) = (&value.storage, to) else { return Ok(local) };
+    let in_utc = value.clone().cast(&time_zone::utc(*unit))?.cast(to)?;
+    let is_ambiguous = in_utc.binary(Operator::NotEq, local.clone())?;
+    // No operation only fails, but this cast always does, and its error quotes the text.
+    let failure = value.binary(Operator::StringConcat, TypedExpr::constant(AMBIGUOUS_OFFSET)?)?.cast(to)?;
+    TypedExpr::apply(Operation::Case, vec![is_ambiguous, failure, local])
 }
 
 fn position_of(table: &SchemaRef, name: &str) -> Result<usize> {

@@ -17,13 +17,13 @@ use datafusion_expr::{Expr, Operator, Volatility};
 
 use crate::coerce::{self, OnFailure};
 use crate::context::{Context, WITHOUT_ZONE};
-use crate::dialect;
 use crate::names::display_name;
 use crate::operators::{binary, negative};
 use crate::parse::MAX_EXPRESSION_DEPTH;
 use crate::rules::TIMESTAMP;
 use crate::time_zone::{self, instant};
 use crate::typed::{MAX_NODES, TypedExpr};
+use crate::{dialect, insert};
 use tidewater_expr::compile::root_cause;
 use tidewater_expr::types;
 use tidewater_expr::{ColumnDef, NamedExpr};
@@ -254,9 +254,10 @@ fn literal(value: &ScalarValue) -> Result<TypedExpr> {
 }
 
 fn cast(operand: TypedExpr, to: &FieldRef, on_failure: OnFailure) -> Result<TypedExpr> {
-    match to.name() == WITHOUT_ZONE {
-        true => coerce::cast_exactly(operand, to.data_type(), on_failure),
-        false => coerce::cast(operand, to.data_type(), on_failure),
+    match to.name().as_str() {
+        WITHOUT_ZONE => coerce::cast_exactly(operand, to.data_type(), on_failure),
+        insert::TO_COLUMN => insert::lower_cast(operand, to.data_type()),
+        _ => coerce::cast(operand, to.data_type(), on_failure),
     }
 }
 
