@@ -30,6 +30,8 @@ const MIN_SPLIT_SIZE: ByteCount = ByteCount::mib(1);
 pub struct TableSnapshot {
     pub(crate) client: Client,
     pub(crate) version: CatalogVersion,
+    /// The name under which the catalog had the table. A result has none.
+    pub(crate) name: Option<String>,
     manifest: TableManifest,
     schema: SchemaRef,
     pub(crate) lease: Lease,
@@ -47,6 +49,7 @@ impl TableSnapshot {
     }
 
     async fn try_open(client: &Client, what: ReadTarget) -> Result<Option<Self>> {
+        let name = if let ReadTarget::Table(name) = &what { Some(name.clone()) } else { None };
         let reader = ReaderId(rand::random());
         let (version, manifest) = match client.leader.call(&ClientRequest::Open { what, reader }).await? {
             ClientReply::Opened { version, manifest } => (version, manifest),
@@ -62,7 +65,7 @@ impl TableSnapshot {
         client.cluster().await?;
         // Release 0.2.0 stored the null type, and then inserted files that have an INT in its place.
         let schema = without_null_types(&*decode_schema(&manifest.schema)?);
-        Ok(Some(Self { client: client.clone(), version, manifest, schema, lease }))
+        Ok(Some(Self { client: client.clone(), version, name, manifest, schema, lease }))
     }
 
     /// Opens the cluster table with this exact name, or else the only one that has it in another case.

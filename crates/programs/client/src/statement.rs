@@ -7,6 +7,9 @@
 //!
 //! Each cluster table is opened once, so all of a statement's jobs see the same version of it.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{
@@ -46,8 +49,8 @@ pub struct CheckedQuery {
 
 enum QueryTable {
     Path(String),
-    /// It is `None` until the statement is bound.
-    Cluster(Option<Box<TableSnapshot>>),
+    /// It is `None` until the statement is bound. All spellings of a table's name share one snapshot.
+    Cluster(Option<Arc<TableSnapshot>>),
 }
 
 pub enum QueryStep {
@@ -190,10 +193,18 @@ impl CheckedQuery {
                 listing.extend(client.tables().await?.into_iter().map(|table| table.name));
             }
         }
+        let mut opened = HashMap::new();
         for (name, table) in self.summary.tables.iter().zip(&mut self.tables) {
             if let QueryTable::Cluster(snapshot) = table {
                 let client = client.ok_or_else(|| crate::no_table(name))?;
-                *snapshot = Some(TableSnapshot::open_for_sql(client, name).await?.into());
+                let latest = TableSnapshot::open_for_sql(client, name).await?;
+                let own_name = latest.name.clone();
+                if opened.contains_key(&own_name) {
+                    latest.close().await;
+                } else {
+                    opened.insert(own_name.clone(), Arc::new(latest));
+                }
+                *snapshot = opened.get(&own_name).cloned();
             }
         }
         // An insert goes only to the version whose columns it is planned for.
@@ -386,7 +397,7 @@ impl CheckedQuery {
 
     fn take_snapshots(&mut self) -> Vec<TableSnapshot> {
         let tables = self.tables.iter_mut().filter_map(|table| match table {
-            QueryTable::Cluster(snapshot) => snapshot.take().map(|snapshot| *snapshot),
+            QueryTable::Cluster(snapshot) => snapshot.take().and_then(Arc::into_inner),
             QueryTable::Path(_) => None,
         });
         tables.chain(self.results.drain(..)).collect()

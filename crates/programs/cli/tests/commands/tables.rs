@@ -112,3 +112,24 @@ fn a_column_of_the_null_type_takes_inserts() {
         json!([{"n": 7}])
     );
 }
+
+#[test]
+fn every_spelling_of_a_name_is_one_version_of_the_table() {
+    let cluster = Cluster::start(3);
+    let replace = |version: usize| format!("CREATE OR REPLACE TABLE events AS SELECT {version} AS version;");
+    cluster.run(&["run", &replace(0)]).succeeded();
+    let spelling = |capitals: usize| {
+        let letters = "events".char_indices();
+        String::from_iter(
+            letters.map(|(at, it)| if capitals >> at & 1 == 1 { it.to_ascii_uppercase() } else { it }),
+        )
+    };
+    let branches =
+        Vec::from_iter((0..32).map(|capitals| format!("SELECT version FROM {}", spelling(capitals))));
+    let mut writer = cluster.spawn(&["run", &String::from_iter((1..100).map(replace))]);
+    while !writer.has_ended() {
+        let rows = cluster.run(&["run", &branches.join(" UNION ALL "), "--format=json"]).json();
+        assert!(rows.as_array().unwrap().iter().all(|row| *row == rows[0]), "{rows}");
+    }
+    writer.wait().succeeded();
+}
