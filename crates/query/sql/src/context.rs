@@ -286,9 +286,13 @@ struct TypeNames;
 
 impl TypePlanner for TypeNames {
     fn plan_type_field(&self, name: &ast::DataType) -> Result<Option<FieldRef>> {
-        use ast::TimezoneInfo::{Tz, WithTimeZone};
+        use ast::TimezoneInfo::{Tz, WithTimeZone, WithoutTimeZone};
         let data_type = match name {
             ast::DataType::Timestamp(None, Tz | WithTimeZone) => instant(TimeUnit::Microsecond),
+            ast::DataType::Timestamp(None | Some(6), WithoutTimeZone) | ast::DataType::TimestampNtz(None) => {
+                return Ok(Some(Arc::new(Field::new(WITHOUT_ZONE, crate::rules::TIMESTAMP, true))));
+            }
+            ast::DataType::Timestamp(_, WithoutTimeZone) => return not_impl_err!("the type {name}"),
             ast::DataType::Timestamp(None, _) | ast::DataType::Datetime(None) => {
                 DataType::Timestamp(TimeUnit::Microsecond, None)
             }
@@ -298,8 +302,11 @@ impl TypePlanner for TypeNames {
             }
             ast::DataType::Decimal(ast::ExactNumberInfo::None)
             | ast::DataType::Numeric(ast::ExactNumberInfo::None) => DataType::Decimal128(10, 0),
-            ast::DataType::TimestampNtz(None) => {
-                return Ok(Some(Arc::new(Field::new(WITHOUT_ZONE, crate::rules::TIMESTAMP, true))));
+            // The precision of a float counts bits.
+            ast::DataType::Float(ast::ExactNumberInfo::Precision(1..=24)) => DataType::Float32,
+            ast::DataType::Float(ast::ExactNumberInfo::Precision(25..=53)) => DataType::Float64,
+            ast::DataType::Float(precision) if *precision != ast::ExactNumberInfo::None => {
+                return not_impl_err!("the type {name}");
             }
             ast::DataType::Custom(name, modifiers) if modifiers.is_empty() => {
                 match name.to_string().to_lowercase().as_str() {

@@ -30,6 +30,7 @@ mod sorts;
 mod statement;
 mod text;
 mod time_zone;
+mod tokens;
 mod typed;
 
 use std::panic::resume_unwind;

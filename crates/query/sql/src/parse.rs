@@ -8,8 +8,8 @@ use datafusion_sql::sqlparser::ast::{self, Visit, Visitor};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::parser::{Parser, ParserError};
 
-use crate::precedence;
 use crate::statement::{ExplainMode, IfExists, StatementKind, StatementSummary};
+use crate::{precedence, tokens};
 
 /// Tools expect every table to be in a schema, and that in a catalog. There is one of each.
 pub const CATALOG: &str = "tidewater";
@@ -50,7 +50,12 @@ fn parse_one(sql: &str) -> Result<ast::Statement> {
     if sql.len() > MAX_SQL_BYTES {
         return plan_err!("the query is longer than {MAX_SQL_BYTES} bytes");
     }
-    let mut statements = Parser::parse_sql(&GenericDialect, sql).map_err(|error| match error {
+    let parse_all = || {
+        let tokens = tokens::tokenize(sql)?;
+        tokens::check_literals(&tokens)?;
+        Parser::new(&GenericDialect).with_tokens_with_locations(tokens).parse_statements()
+    };
+    let mut statements = parse_all().map_err(|error| match error {
         ParserError::TokenizerError(why) | ParserError::ParserError(why) => {
             plan_datafusion_err!("syntax error: {why}")
         }
@@ -61,10 +66,33 @@ fn parse_one(sql: &str) -> Result<ast::Statement> {
         ControlFlow::<()>::Continue(())
     });
     count_nodes(&statements)?;
+    if let ControlFlow::Break(error) =
+        ast::visit_expressions(&statements, |it| control_flow(check_interval(it)))
+    {
+        return Err(error);
+    }
     match statements.len() {
         1 => Ok(statements.remove(0)),
         count => plan_err!("expected one statement, but found {count}"),
     }
+}
+
+/// In `INTERVAL 30 MINS`, the parser takes the unknown unit for an alias, and DataFusion the number for seconds.
+fn check_interval(expr: &ast::Expr) -> Result<()> {
+    let ast::Expr::Interval(interval) = expr else { return Ok(()) };
+    // A window frame would drop the second unit.
+    refuse(&[(
+        interval.last_field.is_some(),
+        "an interval with TO; write one such as INTERVAL '1 day 2 hours'",
+    )])?;
+    let text = match &*interval.value {
+        ast::Expr::Value(value) => value.value.clone().into_string(),
+        _ => None,
+    };
+    if interval.leading_field.is_none() && !text.is_some_and(|text| text.contains(char::is_alphabetic)) {
+        return plan_err!("{interval} needs a unit: YEAR, MONTH, WEEK, DAY, HOUR, MINUTE or SECOND");
+    }
+    Ok(())
 }
 
 fn classify(statement: ast::Statement) -> Result<(StatementKind, Option<ast::Query>)> {

@@ -8,8 +8,7 @@ use std::ops::Range;
 use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::DataType;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use datafusion_sql::sqlparser::dialect::GenericDialect;
-use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use tidewater_types::Failure;
 
 use crate::parse::MAX_SQL_BYTES;
@@ -34,7 +33,7 @@ pub fn split_script(sql: &str) -> Result<Vec<&str>, Failure> {
 
 /// Returns each token with its byte offset.
 fn tokenize(sql: &str) -> Result<Vec<(Token, usize)>, Failure> {
-    let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
+    let tokens = crate::tokens::tokenize(sql);
     let tokens = tokens.map_err(|error| Failure::invalid(format!("syntax error: {error}")))?;
     // The tokenizer gives a line and a column, in characters.
     let locations = sql.char_indices().scan((1, 1), |next, (offset, character)| {

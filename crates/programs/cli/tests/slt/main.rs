@@ -104,3 +104,8 @@ fn windows() {
 fn subqueries() {
     check("subqueries.slt");
 }
+
+#[test]
+fn literals() {
+    check("literals.slt");
+}

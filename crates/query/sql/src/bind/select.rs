@@ -1,5 +1,7 @@
 //! Binds the clauses of one SELECT, other than FROM.
 
+use std::cell::RefCell;
+
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::{
     self, GroupByExpr, OrderByExpr, OrderByKind, SelectItem, SelectItemQualifiedWildcardKind,
@@ -141,6 +143,31 @@ impl<'a> SelectBinder<'a> {
         })
     }
 
+    /// The position of the item that an entry refers to by its name or its number. `key` is the bound entry.
+    fn item_named_by(&self, entry: &ast::Expr, key: &ast::Expr) -> Option<usize> {
+        let position = match entry {
+            ast::Expr::Identifier(name) => self.with_aliases().alias(&name.value)?.0,
+            ast::Expr::Value(number) => number.to_string().parse::<usize>().ok()?.checked_sub(1)?,
+            _ => return None,
+        };
+        (self.items.get(position)?.expr == *key).then_some(position)
+    }
+
+    /// Keys are identified by their expressions, so a grouping set cannot have just one of two equal items.
+    fn refuse_equal_items(&self, positions: &[usize]) -> Result<()> {
+        let mut first_positions = std::collections::HashMap::new();
+        for &position in positions {
+            let first = *first_positions.entry(&self.items[position].expr).or_insert(position);
+            if first != position {
+                let [one, other] = [first, position].map(|at| &self.items[at].name);
+                return plan_err!(
+                    "the keys {one} and {other} of the grouping sets are the same expression: name them in a subquery"
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Replaces GROUP BY with a plain list of keys, or with one list of grouping sets.
     fn group_by(&mut self, select: &mut ast::Select) -> Result<()> {
         let finish = |key| refuse_aggregates(self.expressions.finish(key)?, "GROUP BY");
@@ -150,7 +177,16 @@ impl<'a> SelectBinder<'a> {
                 return Ok(());
             }
             GroupByExpr::Expressions(entries, modifiers) => {
-                grouping_sets::expand(entries, modifiers, &|entry| finish(self.entry(entry)?))?
+                let named = RefCell::new(Vec::new());
+                let sets = grouping_sets::expand(entries, modifiers, &|entry| {
+                    let key = self.entry(entry)?;
+                    named.borrow_mut().extend(self.item_named_by(entry, &key));
+                    finish(key)
+                })?;
+                if sets.len() > 1 {
+                    self.refuse_equal_items(&named.into_inner())?;
+                }
+                sets
             }
             GroupByExpr::All(modifiers) if modifiers.is_empty() => {
                 let items = self.items.iter().map(|item| &item.expr);

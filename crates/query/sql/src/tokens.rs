@@ -1,0 +1,75 @@
+//! Divides SQL text into tokens, and refuses the sequences that the parser would misread.
+
+use std::any::TypeId;
+
+use datafusion_sql::sqlparser::dialect::{Dialect, GenericDialect};
+use datafusion_sql::sqlparser::parser::ParserError;
+use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, TokenizerError};
+
+/// The tokens of [`GenericDialect`], except that a comment that starts with `/*!` is a comment, and not MySQL's code.
+#[derive(Debug)]
+struct TokenDialect;
+
+impl Dialect for TokenDialect {
+    fn dialect(&self) -> TypeId {
+        GenericDialect.dialect()
+    }
+
+    fn is_delimited_identifier_start(&self, character: char) -> bool {
+        GenericDialect.is_delimited_identifier_start(character)
+    }
+
+    fn is_identifier_start(&self, character: char) -> bool {
+        GenericDialect.is_identifier_start(character)
+    }
+
+    fn is_identifier_part(&self, character: char) -> bool {
+        GenericDialect.is_identifier_part(character)
+    }
+
+    fn supports_nested_comments(&self) -> bool {
+        true
+    }
+
+    fn supports_pipe_operator(&self) -> bool {
+        true
+    }
+
+    fn supports_quote_delimited_string(&self) -> bool {
+        true
+    }
+
+    fn supports_string_escape_constant(&self) -> bool {
+        true
+    }
+
+    fn supports_unicode_string_literal(&self) -> bool {
+        true
+    }
+}
+
+pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, TokenizerError> {
+    Tokenizer::new(&TokenDialect, sql).tokenize_with_location()
+}
+
+/// The parser would take the end of `1_000`, `1.5D` or `'a' 'b'` for an alias.
+pub fn check_literals(tokens: &[TokenWithSpan]) -> Result<(), ParserError> {
+    for (position, first) in tokens.iter().enumerate() {
+        let mut following = tokens[position + 1..].iter().map(|it| &it.token);
+        let problem = match &first.token {
+            Token::Number(..) => match following.next() {
+                Some(Token::Word(word)) if word.quote_style.is_none() => {
+                    format!("{first}{word} is not a number")
+                }
+                _ => continue,
+            },
+            Token::SingleQuotedString(_) => match following.find(|it| !matches!(it, Token::Whitespace(_))) {
+                Some(Token::SingleQuotedString(_)) => "two strings need || or a comma between them".into(),
+                _ => continue,
+            },
+            _ => continue,
+        };
+        return Err(ParserError::ParserError(format!("{problem}{}", first.span.start)));
+    }
+    Ok(())
+}
