@@ -192,7 +192,7 @@ fn first_constant_subquery(plan: &LogicalPlan) -> Result<Option<Subquery>> {
     Ok(first_constant_subquery(&outermost.subquery)?.or(Some(outermost)))
 }
 
-fn has_outer_reference(plan: &LogicalPlan) -> Result<bool> {
+pub(crate) fn has_outer_reference(plan: &LogicalPlan) -> Result<bool> {
     let search = plan.apply_with_subqueries(|node| {
         Ok(if node.contains_outer_reference() {
             TreeNodeRecursion::Stop

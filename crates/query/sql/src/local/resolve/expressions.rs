@@ -7,7 +7,7 @@ use datafusion_expr::expr::{Exists, InSubquery, SetComparison, Sort};
 use datafusion_expr::utils::{conjunction, split_conjunction};
 use datafusion_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Subquery, binary_expr};
 
-use super::{Columns, Resolved, Resolver};
+use super::{Columns, Resolved, Resolver, correlated};
 use crate::local::scalar::{Operands, Value};
 use crate::names::{display_name, without_id};
 use crate::pushdown::reads_other_plans;
@@ -110,6 +110,9 @@ impl Resolver<'_> {
     }
 
     fn operand(&mut self, node: &Expr, columns: &Columns) -> Result<Option<Value>> {
+        if let Some(rewritten) = correlated::rewrite(node, columns)? {
+            return self.value(&rewritten, columns).map(Some);
+        }
         let test = |expr, name: &str| Value {
             expr,
             name: name.into(),

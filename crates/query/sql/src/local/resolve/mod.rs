@@ -4,6 +4,7 @@
 //! result is a leaf. Every node above the leaves is built again with real types. Its columns correspond to those
 //! of the untyped node by position, and have names that are unique in the whole plan.
 
+mod correlated;
 mod expressions;
 
 use std::sync::Arc;

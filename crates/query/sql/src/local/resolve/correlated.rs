@@ -1,0 +1,106 @@
+//! Rewrites a correlated subquery that tests an aggregate without GROUP BY.
+//!
+//! Such an aggregate has one row even if no row matches. DataFusion turns it into a join, and makes up for the missing
+//! row correctly only if there is no condition on it. So each aggregate becomes a scalar subquery of its own, and the
+//! HAVING and the comparison are computed in the enclosing query.
+
+use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion_common::{Result, not_impl_err};
+use datafusion_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
+use datafusion_expr::{Expr, LogicalPlan, Projection, Subquery, binary_expr, lit, when};
+
+use super::Columns;
+use crate::lower::check_size;
+use crate::pushdown::GroupingKeys;
+use crate::query_plan::has_outer_reference;
+
+/// The row that a subquery has if it passes its conditions. All expressions are over the enclosing query's columns.
+struct OptionalRow {
+    columns: Vec<Expr>,
+    conditions: Vec<Expr>,
+}
+
+/// Returns an equivalent of `node` that DataFusion answers correctly, or `None` if it needs none.
+pub(super) fn rewrite(node: &Expr, enclosing: &Columns) -> Result<Option<Expr>> {
+    let (Expr::ScalarSubquery(subquery)
+    | Expr::Exists(Exists { subquery, .. })
+    | Expr::InSubquery(InSubquery { subquery, .. })
+    | Expr::SetComparison(SetComparison { subquery, .. })) = node
+    else {
+        return Ok(None);
+    };
+    if !has_tested_aggregate(&subquery.subquery, matches!(node, Expr::SetComparison(_)))? {
+        return Ok(None);
+    }
+    let OptionalRow { mut columns, conditions } = optional_row(&subquery.subquery, subquery, enclosing)?;
+    let exists = conditions.into_iter().reduce(Expr::and).unwrap_or(lit(true));
+    let value = columns.remove(0);
+    Ok(Some(match node {
+        Expr::Exists(Exists { negated, .. }) => when(exists, lit(!negated)).otherwise(lit(*negated))?,
+        Expr::InSubquery(InSubquery { expr, negated, .. }) => {
+            let left = *expr.clone();
+            when(exists, if *negated { left.not_eq(value) } else { left.eq(value) })
+                .otherwise(lit(*negated))?
+        }
+        Expr::SetComparison(SetComparison { expr, op, quantifier, .. }) => {
+            when(exists, binary_expr(*expr.clone(), *op, value))
+                .otherwise(lit(*quantifier == SetQuantifier::All))?
+        }
+        _ => when(exists, value).end()?,
+    }))
+}
+
+/// Whether a condition applies to a correlated aggregate without GROUP BY. `is_tested` says whether one lies above `plan`.
+fn has_tested_aggregate(plan: &LogicalPlan, is_tested: bool) -> Result<bool> {
+    if is_tested && has_no_keys(plan)? && has_outer_reference(plan)? {
+        return Ok(true);
+    }
+    for input in plan.inputs() {
+        if has_tested_aggregate(input, is_tested || matches!(plan, LogicalPlan::Filter(_)))? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn has_no_keys(plan: &LogicalPlan) -> Result<bool> {
+    let LogicalPlan::Aggregate(aggregate) = plan else { return Ok(false) };
+    Ok(GroupingKeys::of(aggregate)?.sets == [Vec::<usize>::new()])
+}
+
+fn optional_row(plan: &LogicalPlan, whole: &Subquery, enclosing: &Columns) -> Result<OptionalRow> {
+    let unsupported = || not_impl_err!("this form of condition on a correlated aggregate without GROUP BY");
+    let input = match plan {
+        LogicalPlan::SubqueryAlias(alias) => return optional_row(&alias.input, whole, enclosing),
+        LogicalPlan::Projection(Projection { input, .. }) => input,
+        LogicalPlan::Filter(filter) => &filter.input,
+        _ if has_no_keys(plan)? && !has_tested_aggregate(plan, false)? => {
+            let scalar = |column| {
+                let only = Projection::try_new(vec![Expr::Column(column)], plan.clone().into())?;
+                Ok(Expr::ScalarSubquery(whole.with_plan(LogicalPlan::Projection(only).into())))
+            };
+            let columns = plan.schema().columns().into_iter().map(scalar).collect::<Result<_>>()?;
+            return Ok(OptionalRow { columns, conditions: Vec::new() });
+        }
+        _ => return unsupported(),
+    };
+    let mut row = optional_row(input, whole, enclosing)?;
+    let inline = |expr: Expr| {
+        let inlined = expr.unalias().transform_up(|node| match &node {
+            Expr::Column(column) => {
+                Ok(Transformed::yes(row.columns[input.schema().index_of_column(column)?].clone()))
+            }
+            Expr::OuterReferenceColumn(_, column) if enclosing.get(column).is_some() => {
+                Ok(Transformed::yes(Expr::Column(column.clone())))
+            }
+            _ => Ok(Transformed::no(node)),
+        });
+        check_size(inlined.data()?)
+    };
+    let exprs = plan.expressions().into_iter().map(inline).collect::<Result<Vec<_>>>()?;
+    match plan {
+        LogicalPlan::Filter(_) => row.conditions.extend(exprs),
+        _ => row.columns = exprs,
+    }
+    Ok(row)
+}
