@@ -150,6 +150,19 @@ impl Groups {
         }
     }
 
+    /// Replaces the columns. Those break the ties of a limit, which must go on keeping the same rows.
+    pub fn project(&mut self, columns: Vec<Expr>) {
+        let old = std::mem::replace(&mut self.columns, columns);
+        if self.limit.is_none() || self.columns.starts_with(&old) {
+            return;
+        }
+        for column in old {
+            if column.any_column_refs() && self.order.iter().all(|key| key.expr != column) {
+                self.order.push(column.sort(true, false));
+            }
+        }
+    }
+
     /// Makes the groups the source of further rows, for another aggregation to read. `schema` is that of their plan.
     pub fn into_rows(mut self, context: &Context, schema: &DFSchema) -> Result<Option<Rows>> {
         if self.columns.is_empty() {

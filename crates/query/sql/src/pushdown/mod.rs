@@ -170,7 +170,7 @@ fn extend_groups(
     let inline = |expr: &Expr| substitute(expr, input, &groups.columns, &HashMap::new());
     match plan {
         LogicalPlan::Projection(projection) => {
-            groups.columns = projection.expr.iter().map(inline).collect::<Result<_>>()?
+            groups.project(projection.expr.iter().map(inline).collect::<Result<_>>()?)
         }
         _ if groups.limit.is_some() => return Ok(false),
         LogicalPlan::Filter(filter) => groups.having.push(inline(&filter.predicate)?),
