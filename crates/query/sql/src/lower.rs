@@ -229,6 +229,16 @@ pub fn typed_literal(value: ScalarValue, nominal: &DataType) -> Expr {
     Expr::Literal(value, Some(FieldMetadata::from(metadata)))
 }
 
+/// Returns what a column with this definition stands for. Unlike an integer literal, it has all the digits of its type.
+pub fn as_column(definition: &Expr) -> Result<Expr> {
+    match definition {
+        Expr::Literal(value @ ScalarValue::Int64(Some(_)), None) => {
+            Ok(typed_literal(value.clone(), &literal(value)?.nominal))
+        }
+        _ => Ok(definition.clone()),
+    }
+}
+
 fn count_nodes(count: &Cell<usize>, more: usize) -> Result<()> {
     count.set(count.get() + more);
     if count.get() > MAX_NODES { plan_err!("the query's expressions are too large") } else { Ok(()) }

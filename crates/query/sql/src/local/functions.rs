@@ -73,7 +73,11 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
     let given = Vec::from_iter(arguments.iter().map(|argument| argument.storage.clone()));
     let coerced = types::arguments_of(function, name, &given)?;
     let storage = function.result_type(&coerced);
-    let nominal_arguments = Vec::from_iter(arguments.iter().map(|argument| argument.nominal.clone()));
+    let nominal_of = |(argument, to): (&Value, &DataType)| match argument.storage == *to {
+        true => argument.nominal.clone(),
+        false => crate::rules::nominal_type(to),
+    };
+    let nominal_arguments = Vec::from_iter(arguments.iter().zip(&coerced).map(nominal_of));
     let nominal =
         function.nominal_type(&nominal_arguments).unwrap_or_else(|| crate::rules::nominal_type(&storage));
     let prepare = |(argument, to): (&Value, &DataType)| {

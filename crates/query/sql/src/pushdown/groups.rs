@@ -9,7 +9,7 @@ use tidewater_expr::{JobQuery, MAX_DIMENSIONS, MAX_OPERATORS, RankSelection, Sor
 use tidewater_types::ByteCount;
 
 use super::pipeline::{JobBuilder, Role, in_sequence};
-use super::rows::{Input, Rows, Source};
+use super::rows::{Input, Rows, Source, is_untyped_null};
 use crate::aggregation::AggregationBuilder;
 use crate::context::Context;
 use crate::lower::{ExprLowerer, constant_integer};
@@ -98,8 +98,9 @@ pub fn as_aggregate(call: Expr) -> Result<AggregateFunction> {
 
 impl Groups {
     pub(super) fn new(input: Rows, keys: Vec<Expr>, sets: Vec<Vec<usize>>) -> Self {
-        let aggregation = AggregationBuilder::new(keys, sets);
-        let columns = aggregation.key_columns();
+        let aggregation = AggregationBuilder::new(keys.clone(), sets);
+        let read = |(key, column)| if is_untyped_null(&key) { key } else { column };
+        let columns = keys.into_iter().zip(aggregation.key_columns()).map(read).collect();
         Self { input, aggregation, having: Vec::new(), columns, order: Vec::new(), limit: None, ranks: None }
     }
 

@@ -29,7 +29,7 @@ pub use self::percentiles::{check_interpolated, fraction_of};
 use self::rows::Rows;
 use self::subquery::{SubqueryTest, join_subquery};
 use crate::context::Context;
-use crate::lower::check_size;
+use crate::lower::{as_column, check_size};
 
 /// A subplan that the workers run as one job.
 #[derive(Clone, Debug, PartialEq)]
@@ -276,11 +276,11 @@ fn substitute(
 ) -> Result<Expr> {
     let inlined = expr.clone().unalias().transform_down(|node| {
         let replacement = match &node {
-            Expr::Column(column) => &definitions[schema.index_of_column(column)?],
-            test if has_subquery(test) => &outcomes[test],
+            Expr::Column(column) => as_column(&definitions[schema.index_of_column(column)?])?,
+            test if has_subquery(test) => outcomes[test].clone(),
             _ => return Ok(Transformed::no(node)),
         };
-        Ok(Transformed::new(replacement.clone(), true, TreeNodeRecursion::Jump))
+        Ok(Transformed::new(replacement, true, TreeNodeRecursion::Jump))
     });
     check_size(inlined.data()?)
 }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion_common::{JoinType, Result};
-use datafusion_expr::Expr;
+use datafusion_common::{JoinType, Result, ScalarValue};
 use datafusion_expr::utils::split_conjunction_owned;
+use datafusion_expr::{Expr, lit};
 use tidewater_expr::{ColumnDef, JobQuery, JoinKind, MAX_DIMENSIONS, SerializedType};
 use tidewater_types::ByteCount;
 
@@ -95,6 +95,11 @@ pub fn define(expr: Expr, definitions: &HashMap<&str, Expr>) -> Result<Expr> {
     check_size(defined.data()?)
 }
 
+/// A bare NULL is stored as an integer. So that it can still take any type, it is written out wherever it is read.
+pub fn is_untyped_null(expr: &Expr) -> bool {
+    matches!(expr, Expr::Literal(ScalarValue::Null, _))
+}
+
 /// Converts a value to a type in which it can pass from one operator to the next.
 pub fn storable(value: TypedExpr, name: &str) -> Result<TypedExpr> {
     if value.is_days() { Ok(value) } else { to_supported_type(coerce::as_duration(value)?, name) }
@@ -145,7 +150,11 @@ impl Rows {
             inputs.push(Input::of_value(name, &values[0]));
         }
         let size = branches.iter().map(|branch| branch.size).sum();
-        Ok(Self::new(Source::Union(branches), inputs, size))
+        let is_null = |position: &usize| branches.iter().all(|it| is_untyped_null(&it.columns[*position]));
+        let nulls = Vec::from_iter((0..inputs.len()).filter(is_null));
+        let mut rows = Self::new(Source::Union(branches), inputs, size);
+        nulls.into_iter().for_each(|position| rows.columns[position] = lit(ScalarValue::Null));
+        Ok(rows)
     }
 
     /// Joins two sides, or returns `None` if neither can be the dimension. `condition` rewrites the join's condition,
@@ -217,7 +226,11 @@ impl Rows {
                 None => Input::of_value(name.clone(), &storable(lowerer.typed(expr)?, &name)?),
             });
         }
-        let columns = inputs.iter().map(|input| column(&input.name)).collect();
+        let read = |(input, expr): (&Input, &Expr)| match kind {
+            JoinKind::Left if is_untyped_null(expr) => expr.clone(),
+            _ => column(&input.name),
+        };
+        let columns = inputs.iter().zip(&dimension.columns).map(read).collect();
         self.joins.push(JoinedRows { kind, dimension, inputs, conditions: Vec::new(), mark: None });
         Ok(columns)
     }
