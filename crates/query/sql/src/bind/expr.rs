@@ -1,6 +1,6 @@
 //! Binds expressions: resolves their names, rewrites their syntax, and [defers](crate::deferred) each operation.
 //!
-//! A column wins over an alias of the same name, and both win over a column of an enclosing query.
+//! A column wins over an alias of the same name. As in Spark, a column of an enclosing query does so only in WHERE.
 
 use std::ops::ControlFlow;
 
@@ -34,6 +34,8 @@ pub struct ExprBinder<'a> {
     /// After grouping, these are the keys. An alias then wins over a column that no key reads, as in
     /// `sum(charge) AS charge ... HAVING charge > 0`.
     pub keys: Option<&'a [ast::Expr]>,
+    /// Whether a column of an enclosing query wins over an alias.
+    pub prefers_outer: bool,
 }
 
 impl<'a> ExprBinder<'a> {
@@ -43,7 +45,7 @@ impl<'a> ExprBinder<'a> {
         outer: &'a [&'a Scope],
         subqueries: &'a dyn BindSubquery,
     ) -> Self {
-        Self { context, scope, outer, subqueries, aliases: &[], keys: None }
+        Self { context, scope, outer, subqueries, aliases: &[], keys: None, prefers_outer: false }
     }
 
     /// Binds an expression, but leaves a constant as it is, so that it can still become part of a template.
@@ -98,6 +100,11 @@ impl<'a> ExprBinder<'a> {
 
     pub fn alias(&self, name: &str) -> Option<(usize, &'a Item)> {
         self.aliases.iter().enumerate().find(|(_, item)| is_same_name(&item.name, name))
+    }
+
+    fn outer_column(&self, parts: &[Ident]) -> Result<Option<&'a ast::Expr>> {
+        let innermost = self.outer.iter().rev().find_map(|scope| scope.find(parts).transpose());
+        Ok(innermost.transpose()?.map(|column| &column.expr))
     }
 
     fn deferred_call(&self, template: ast::Expr, operands: Vec<ast::Expr>) -> Result<ast::Expr> {
@@ -296,6 +303,7 @@ impl BindingVisitor<'_> {
         if let [name] = parts
             && column.is_none_or(is_ungrouped)
             && let Some((_, item)) = binder.alias(&name.value)
+            && !(binder.prefers_outer && binder.outer_column(parts)?.is_some())
         {
             self.alias_nodes += count_nodes(&item.expr)?;
             if self.alias_nodes > MAX_NODES {
@@ -306,10 +314,8 @@ impl BindingVisitor<'_> {
         if let Some(column) = column {
             return Ok(column.clone());
         }
-        for scope in binder.outer.iter().rev() {
-            if let Some(column) = scope.find(parts)? {
-                return Ok(column.expr.clone());
-            }
+        if let Some(column) = binder.outer_column(parts)? {
+            return Ok(column.clone());
         }
         Err(binder
             .scope

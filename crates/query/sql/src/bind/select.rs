@@ -41,7 +41,9 @@ impl<'a> SelectBinder<'a> {
             return plan_err!("the select list is empty");
         }
         if let Some(condition) = &mut select.selection {
-            *condition = binder.with_aliases().row_condition(condition, "WHERE")?;
+            let mut expressions = binder.with_aliases();
+            expressions.prefers_outer = true;
+            *condition = expressions.row_condition(condition, "WHERE")?;
         }
         binder.group_by(select)?;
         for condition in select.having.iter_mut().chain(&mut select.qualify) {

@@ -154,9 +154,7 @@ impl<'a> Resolver<'a> {
             }
             LogicalPlan::Distinct(Distinct::All(input)) => {
                 let input = self.node(input)?;
-                let keys = input.values.iter().map(comparable).collect::<Result<_>>()?;
-                let Resolved { plan, values } = self.project(input.plan, keys)?;
-                Ok(Resolved { plan: LogicalPlan::Distinct(Distinct::All(plan.into())), values })
+                self.distinct(input)
             }
             LogicalPlan::Distinct(Distinct::On(distinct)) => self.distinct_on(distinct),
             LogicalPlan::Union(union) => self.union(union),
@@ -317,12 +315,13 @@ impl<'a> Resolver<'a> {
         let (right, right_columns) = self.input(&join.right)?;
         // Only INTERSECT and EXCEPT have keys at this point. The optimizer finds the others in the filter.
         let mut keys = Vec::new();
+        let mut common = Vec::new();
         for (left_key, right_key) in &join.on {
-            let pair = Value::compared(
-                self.value(left_key, &left_columns)?,
-                self.value(right_key, &right_columns)?,
-            )?;
-            keys.push(pair.map(|key| key.expr).into());
+            let pair = [self.value(left_key, &left_columns)?, self.value(right_key, &right_columns)?];
+            common
+                .push(unify_columns(pair.iter().map(|key| vec![key.clone()]).collect())?.remove(0).remove(0));
+            let [left_key, right_key] = pair;
+            keys.push(Value::compared(left_key, right_key)?.map(|key| key.expr).into());
         }
         let both = [left.values.clone(), right.values.clone()].concat();
         let mut filter = None;
@@ -346,7 +345,18 @@ impl<'a> Resolver<'a> {
             join.null_equality,
             false,
         )?;
-        Ok(Resolved { plan: LogicalPlan::Join(join), values })
+        let plan = LogicalPlan::Join(join);
+        if common.is_empty() || common == values {
+            return Ok(Resolved { plan, values });
+        }
+        // Rows of the left side that were distinct may be equal in the type that both sides have in common.
+        self.distinct(Resolved { plan, values: common })
+    }
+
+    fn distinct(&mut self, input: Resolved) -> Result<Resolved> {
+        let keys = input.values.iter().map(comparable).collect::<Result<_>>()?;
+        let Resolved { plan, values } = self.project(input.plan, keys)?;
+        Ok(Resolved { plan: LogicalPlan::Distinct(Distinct::All(plan.into())), values })
     }
 
     fn aggregate(&mut self, aggregate: &Aggregate) -> Result<Resolved> {
