@@ -19,7 +19,7 @@ use crate::like::Like;
 use crate::regex::RegexOperation;
 use crate::scalar::{Operation, ScalarExpr, as_literal};
 use crate::short_circuit::ShortCircuit;
-use crate::{branchless_case, casts, functions, guards};
+use crate::{branchless_case, casts, functions, guards, instants};
 
 /// Every function call holds the options, which take over a kilobyte, so all calls share one copy.
 static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
@@ -120,6 +120,11 @@ fn apply(operation: &Operation, operands: &[PhysicalExprRef], input: &Schema) ->
                         return internal_err!("{symbol} takes conditions");
                     }
                     ShortCircuit::compile(left.clone(), *operator, right.clone())
+                }
+                _ if let Some(sum) =
+                    instants::function(&left.data_type(input)?, *operator, &right.data_type(input)?) =>
+                {
+                    call(sum, operands, input)?
                 }
                 _ => Arc::new(
                     BinaryExpr::new(left.clone(), *operator, right.clone()).with_fail_on_overflow(true),

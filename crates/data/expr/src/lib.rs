@@ -23,6 +23,7 @@ mod fault_injection;
 mod footprint;
 pub mod functions;
 mod guards;
+mod instants;
 mod job_query;
 pub mod kernels;
 mod like;

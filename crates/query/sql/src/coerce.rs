@@ -6,11 +6,11 @@ use datafusion_expr::Operator;
 
 use crate::rules::{self, Digits, Parameter};
 use crate::time_zone::{self, instant};
-use crate::typed::{DURATION, TypedExpr};
+use crate::typed::{CALENDAR_DURATION, DURATION, TypedExpr};
 use tidewater_expr::kernels::{self, Kernel};
 use tidewater_expr::{Operation, SerializedType};
 
-const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
+pub const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
 /// What happens to a value that a cast cannot convert.
 #[derive(Clone, Copy, PartialEq)]
@@ -67,8 +67,27 @@ pub fn has_fixed_length(length: &TypedExpr) -> bool {
     }
 }
 
+/// Whether a length of time has days that the session's calendar may make longer or shorter than 24 hours.
+pub fn has_calendar_days(length: &TypedExpr) -> bool {
+    !time_zone::is_utc()
+        && match length.value() {
+            Some(ScalarValue::IntervalMonthDayNano(Some(interval))) => interval.days != 0,
+            _ => length.is_days() || length.nominal == CALENDAR_DURATION,
+        }
+}
+
+/// Gives a duration the nominal type [`CALENDAR_DURATION`] if it was made from such days.
+pub fn with_calendar_days(duration: TypedExpr, has_days: bool) -> TypedExpr {
+    if has_days { duration.with_nominal(CALENDAR_DURATION) } else { duration }
+}
+
 /// Turns days, or an interval of a fixed length, into a duration. All else is left as it is.
 pub fn as_duration(value: TypedExpr) -> Result<TypedExpr> {
+    let has_days = has_calendar_days(&value);
+    Ok(with_calendar_days(as_plain_duration(value)?, has_days))
+}
+
+fn as_plain_duration(value: TypedExpr) -> Result<TypedExpr> {
     match value.storage {
         DataType::Interval(_) if has_fixed_length(&value) => value.through(kernels::INTERVAL_LENGTH),
         _ if value.is_days() => {
@@ -195,6 +214,10 @@ fn storage_type(nominal: &DataType, values: &[TypedExpr]) -> Result<DataType> {
                 _ => None,
             });
             Ok(DataType::Timestamp(*unit, zone))
+        }
+        DataType::Interval(_) => {
+            let durations = known().filter(|value| matches!(value.storage, DataType::Duration(_)));
+            Ok(durations.map(|value| value.storage.clone()).max().unwrap_or(nominal.clone()))
         }
         _ => Ok(nominal.clone()),
     }

@@ -6,7 +6,8 @@ use datafusion_expr::Operator::{self, *};
 use datafusion_expr::type_coercion::binary::BinaryTypeCoercer;
 
 use crate::coerce::{
-    self, OnFailure, argument, has_fixed_length, is_length_of_time, narrow_literal, rewrite_text, unify_pair,
+    self, OnFailure, argument, has_calendar_days, has_fixed_length, is_length_of_time, narrow_literal,
+    rewrite_text, unify_pair, with_calendar_days,
 };
 use crate::rules::{self, Digits, Parameter, TIMESTAMP};
 use crate::typed::{DURATION, TypedExpr};
@@ -237,6 +238,9 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
         (Date32, Plus | Minus, _) if may_have_time_of_day(&right) => {
             time_arithmetic(coerce::cast(left, &TIMESTAMP, OnFailure::Error)?, operator, right)
         }
+        (Timestamp(_, Some(_)), Plus | Minus, Duration(_)) if has_calendar_days(&right) => {
+            add_by_calendar(left, operator, right)
+        }
         (Timestamp(..), Plus | Minus, length) if is_length_of_time(length) => {
             let nominal = left.nominal.clone();
             Ok(with_datafusion_coercion(left, operator, right)?.with_nominal(nominal))
@@ -244,17 +248,33 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
         (Duration(_), Plus | Minus, _) | (_, Plus | Minus, Duration(_))
             if has_fixed_length(&left) && has_fixed_length(&right) =>
         {
+            let is_elapsed = |it: &TypedExpr| matches!(it.nominal, Duration(_));
+            let has_days = [&left, &right].into_iter().any(has_calendar_days)
+                && !is_elapsed(&left)
+                && !is_elapsed(&right);
             let [left, right] = unify_pair(left, right)?;
-            left.binary(operator, right)
+            Ok(with_calendar_days(left.binary(operator, right)?, has_days))
         }
         (_, Multiply | Divide, _) if has_fixed_length(&left) && is_number(&right) => {
-            coerce::duration_of(binary(microseconds(left)?.cast(&Decimal128(19, 0))?, operator, right)?)
+            let has_days = has_calendar_days(&left);
+            let scaled = binary(microseconds(left)?.cast(&Decimal128(19, 0))?, operator, right)?;
+            Ok(with_calendar_days(coerce::duration_of(scaled)?, has_days))
         }
         (_, Divide, _) if has_fixed_length(&left) && has_fixed_length(&right) => {
             binary(microseconds(left)?, Divide, microseconds(right)?)
         }
         _ => with_datafusion_coercion(left, operator, right),
     }
+}
+
+/// Adds or subtracts the whole days of a duration as an interval, and then the rest.
+fn add_by_calendar(instant: TypedExpr, operator: Operator, duration: TypedExpr) -> Result<TypedExpr> {
+    let total = microseconds(duration)?;
+    let per_day = TypedExpr::constant(coerce::MICROSECONDS_PER_DAY)?;
+    let days = total.clone().binary(Divide, per_day.clone())?;
+    let days = TypedExpr::call(kernels::INTERVAL_OF.name(), vec![TypedExpr::constant("day")?, days])?;
+    let rest = total.binary(Modulo, per_day)?.cast(&DURATION)?;
+    time_arithmetic(time_arithmetic(instant, operator, days)?, operator, rest)
 }
 
 fn since_midnight(time: TypedExpr) -> Result<TypedExpr> {

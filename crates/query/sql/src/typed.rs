@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Field, IntervalUnit, Schema, TimeUnit};
 use datafusion_common::{Result, ScalarValue, plan_err};
 use datafusion_expr::Operator;
 
@@ -22,6 +22,9 @@ use tidewater_expr::{Literal, Operation, ScalarExpr, SerializedType};
 pub const MAX_NODES: usize = 50_000;
 
 pub const DURATION: DataType = DataType::Duration(TimeUnit::Microsecond);
+/// The nominal type of a duration that was made from days. Its whole days are added to an instant by the calendar, and
+/// not as 24 hours each. In UTC that is the same, so the type is not used there.
+pub const CALENDAR_DURATION: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
 #[derive(Clone)]
 pub struct TypedExpr {
