@@ -116,9 +116,13 @@ pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCa
         default.clone_from(&unified[1]);
     }
     if let Some(offset) = arguments.get_mut(usize::from(function.name() != "ntile")) {
+        let is_null = offset.storage.is_null();
         *offset = offset.map(|offset: TypedExpr| offset.cast(&DataType::Int64))?;
+        // A typed NULL may stand for a subquery that has yet to be evaluated.
         let least = if matches!(function.name(), "lag" | "lead") { i64::MIN } else { 1 };
-        if !matches!(offset.expr.as_literal(), Some(ScalarValue::Int64(Some(number))) if *number >= least) {
+        if is_null
+            || matches!(offset.expr.as_literal(), Some(ScalarValue::Int64(Some(number))) if *number < least)
+        {
             let kind = if least == 1 { "a positive" } else { "a" };
             return plan_err!("{} needs {kind} constant, unlike {}", function.name(), offset.name);
         }
