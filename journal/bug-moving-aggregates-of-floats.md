@@ -8,9 +8,10 @@ repeated prices gave a standard deviation of NaN.
 **Cause.** DataFusion's sliding accumulators subtract the value that leaves the frame from a rounded sum.
 
 **Fix.** The client keeps these sums as long integers, with counts of the values that are not finite, so a row can be removed exactly. The moments
-share their formulas with the workers. Grouped aggregates in the client use the same accumulator.
+share their formulas with the workers. Only windows and `corr` use them:
+for every grouped average in the client, they took ten times as long.
 
 **Test.** `windows` in `crates/programs/cli/tests/slt`.
 
-**Cost.** Sums of floats, averages and moments in the client take long-integer arithmetic for each row, and a few hundred bytes for each group. The
-slowdown was not measured. The workers' arithmetic is unchanged.
+**Cost.** These windows, and `corr` in the client, take long-integer arithmetic for each row. In one run on a busy machine, a moving average of 3
+million rows took 6.1 s in place of 1.7 s. The workers' arithmetic is unchanged.

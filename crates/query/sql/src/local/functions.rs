@@ -4,7 +4,9 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
-use datafusion::functions_aggregate::{approx_distinct, count, grouping, min_max, sum};
+use datafusion::functions_aggregate::{
+    approx_distinct, average, count, covariance, grouping, min_max, stddev, sum, variance,
+};
 use datafusion_common::{Result, ScalarValue, not_impl_datafusion_err, not_impl_err, plan_err};
 use datafusion_expr::{AggregateUDF, Expr, WindowUDF, cast, lit, when};
 use tidewater_aggregate::{AggregateFunctionRef, DistinctEffect};
@@ -28,13 +30,22 @@ pub struct TypedCall {
 fn implementation_of(name: &str) -> Option<Arc<AggregateUDF>> {
     Some(match name {
         "approx_count_distinct" => approx_distinct::approx_distinct_udaf(),
+        "avg" => average::avg_udaf(),
         "count" => count::count_udaf(),
+        "covar_pop" => covariance::covar_pop_udaf(),
+        "covar_samp" => covariance::covar_samp_udaf(),
         // DataFusion's own bool_and and bool_or cannot follow a moving frame.
         "max" | "bool_or" => min_max::max_udaf(),
         "min" | "bool_and" => min_max::min_udaf(),
+        "stddev_pop" => stddev::stddev_pop_udaf(),
+        "stddev_samp" => stddev::stddev_udaf(),
         "sum" => sum::sum_udaf(),
+        "var_pop" => variance::var_pop_udaf(),
+        "var_samp" => variance::var_samp_udaf(),
         GROUPING => grouping::grouping_udaf(),
-        _ => return exact::function(name),
+        // DataFusion's formula for grouped rows can cancel every digit.
+        "corr" => return exact::function(name),
+        _ => return None,
     })
 }
 
@@ -92,9 +103,14 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
         })
     };
     let arguments = arguments.iter().zip(&coerced).map(prepare).collect::<Result<_>>()?;
-    let implementation =
-        exact::function(name).filter(|_| storage == DataType::Float64).unwrap_or(implementation);
     Ok((implementation, TypedCall { arguments, storage, nominal }))
+}
+
+/// Like [`aggregate`], for a window. Rows can leave its frame, which a rounded sum of floats could not follow.
+pub fn aggregate_over_frames(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, TypedCall)> {
+    let (implementation, call) = aggregate(name, arguments)?;
+    let exact = exact::function(name).filter(|_| call.storage == DataType::Float64);
+    Ok((exact.unwrap_or(implementation), call))
 }
 
 /// Whether a call with DISTINCT must remove duplicates. It refuses the functions that the workers refuse.

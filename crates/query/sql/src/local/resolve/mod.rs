@@ -415,7 +415,7 @@ impl<'a> Resolver<'a> {
                     (fun.clone(), functions::window(function, arguments.clone())?)
                 }
                 WindowFunctionDefinition::AggregateUDF(function) => {
-                    let (function, typed) = functions::aggregate(function.name(), &arguments)?;
+                    let (function, typed) = functions::aggregate_over_frames(function.name(), &arguments)?;
                     (function.into(), typed)
                 }
             };
