@@ -26,9 +26,11 @@ mod precedence;
 mod pushdown;
 mod query_plan;
 mod rules;
+mod sorts;
 mod statement;
 mod text;
 mod time_zone;
+mod tokens;
 mod typed;
 
 use std::panic::resume_unwind;

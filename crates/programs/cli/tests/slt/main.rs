@@ -94,3 +94,18 @@ fn numbers() {
 fn dates() {
     check("dates.slt");
 }
+
+#[test]
+fn windows() {
+    check("windows.slt");
+}
+
+#[test]
+fn subqueries() {
+    check("subqueries.slt");
+}
+
+#[test]
+fn literals() {
+    check("literals.slt");
+}

@@ -1,18 +1,22 @@
-//! Aggregate and window functions in a local plan. DataFusion computes them, and they get the result types that
-//! they have on the workers.
+//! Aggregate and window functions in a local plan. DataFusion computes them, apart from those in
+//! [`exact`] and [`percentile`], and they get the result types that they have on the workers.
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
-use datafusion::functions_aggregate::all_default_aggregate_functions;
-use datafusion_common::{Result, not_impl_datafusion_err, not_impl_err};
+use datafusion::functions_aggregate::{
+    approx_distinct, average, count, covariance, grouping, min_max, stddev, sum, variance,
+};
+use datafusion_common::{Result, ScalarValue, not_impl_datafusion_err, not_impl_err, plan_err};
 use datafusion_expr::{AggregateUDF, Expr, WindowUDF, cast, lit, when};
-use tidewater_aggregate::AggregateFunctionRef;
+use tidewater_aggregate::{AggregateFunctionRef, DistinctEffect};
 use tidewater_expr::types;
 
-use super::scalar::Value;
+use super::scalar::{Operands, Value};
+use super::{exact, percentile};
 use crate::coerce;
-use crate::context::PERCENTILE_CONT;
+use crate::context::{GROUPING, PERCENTILE_CONT};
+use crate::pushdown::{check_interpolated, fraction_of};
 use crate::typed::TypedExpr;
 
 /// The arguments of a call, and the types to which its result must be cast.
@@ -20,6 +24,29 @@ pub struct TypedCall {
     pub arguments: Vec<Expr>,
     pub storage: DataType,
     pub nominal: DataType,
+}
+
+/// Pairs our functions with DataFusion's. Names cannot do that: our `any_value` is `min`, and DataFusion's is not.
+fn implementation_of(name: &str) -> Option<Arc<AggregateUDF>> {
+    Some(match name {
+        "approx_count_distinct" => approx_distinct::approx_distinct_udaf(),
+        "avg" => average::avg_udaf(),
+        "count" => count::count_udaf(),
+        "covar_pop" => covariance::covar_pop_udaf(),
+        "covar_samp" => covariance::covar_samp_udaf(),
+        // DataFusion's own bool_and and bool_or cannot follow a moving frame.
+        "max" | "bool_or" => min_max::max_udaf(),
+        "min" | "bool_and" => min_max::min_udaf(),
+        "stddev_pop" => stddev::stddev_pop_udaf(),
+        "stddev_samp" => stddev::stddev_udaf(),
+        "sum" => sum::sum_udaf(),
+        "var_pop" => variance::var_pop_udaf(),
+        "var_samp" => variance::var_samp_udaf(),
+        GROUPING => grouping::grouping_udaf(),
+        // DataFusion's formula for grouped rows can cancel every digit.
+        "corr" => return exact::function(name),
+        _ => return None,
+    })
 }
 
 /// Returns DataFusion's version of an aggregate function, or of GROUPING.
@@ -33,29 +60,35 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
         let expr = when(condition.expr.clone(), lit(true)).end()?;
         return aggregate("count", &[Value { expr, ..condition.clone() }]);
     }
-    let function = AggregateFunctionRef::named(name);
-    let is_named =
-        |it: &Arc<AggregateUDF>| function.map_or(it.name() == name, |ours| ours.names().contains(&it.name()));
-    let implementation = all_default_aggregate_functions().into_iter().find(is_named).ok_or_else(|| {
-        not_impl_datafusion_err!(
-            "{name} as a window function, or over rows that the workers cannot aggregate"
-        )
-    })?;
     if let (PERCENTILE_CONT, [value, fraction, is_descending]) = (name, arguments) {
         if is_descending.expr != lit(false) {
             return not_impl_err!("a descending percentile over rows that the workers cannot aggregate");
         }
-        let doubles = [value, fraction].map(|it| it.map(|it| it.cast(&DataType::Float64)));
-        let doubles = doubles.into_iter().collect::<Result<Vec<_>>>()?;
-        return Ok((implementation, as_they_are(&doubles, DataType::Float64)));
+        check_interpolated(&value.storage, &value.name)?;
+        let units = fraction_of(Operands::default().typed(fraction), &fraction.name)?;
+        let double = value.map(|value| value.cast(&DataType::Float64)?.comparable())?;
+        return Ok((
+            percentile::function(units),
+            as_they_are(&[double, fraction.clone()], DataType::Float64),
+        ));
     }
+    let function = AggregateFunctionRef::named(name);
+    let implementation = implementation_of(name).ok_or_else(|| {
+        not_impl_datafusion_err!(
+            "{name} as a window function, or over rows that the workers cannot aggregate"
+        )
+    })?;
     let Some(function) = function else {
         return Ok((implementation, as_they_are(arguments, DataType::Int64)));
     };
     let given = Vec::from_iter(arguments.iter().map(|argument| argument.storage.clone()));
     let coerced = types::arguments_of(function, name, &given)?;
     let storage = function.result_type(&coerced);
-    let nominal_arguments = Vec::from_iter(arguments.iter().map(|argument| argument.nominal.clone()));
+    let nominal_of = |(argument, to): (&Value, &DataType)| match argument.storage == *to {
+        true => argument.nominal.clone(),
+        false => crate::rules::nominal_type(to),
+    };
+    let nominal_arguments = Vec::from_iter(arguments.iter().zip(&coerced).map(nominal_of));
     let nominal =
         function.nominal_type(&nominal_arguments).unwrap_or_else(|| crate::rules::nominal_type(&storage));
     let prepare = |(argument, to): (&Value, &DataType)| {
@@ -73,6 +106,24 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
     Ok((implementation, TypedCall { arguments, storage, nominal }))
 }
 
+/// Like [`aggregate`], for a window. Rows can leave its frame, which a rounded sum of floats could not follow.
+pub fn aggregate_over_frames(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, TypedCall)> {
+    let (implementation, call) = aggregate(name, arguments)?;
+    let exact = exact::function(name).filter(|_| call.storage == DataType::Float64);
+    Ok((exact.unwrap_or(implementation), call))
+}
+
+/// Whether a call with DISTINCT must remove duplicates. It refuses the functions that the workers refuse.
+pub fn removes_duplicates(name: &str, arguments: &[Value]) -> Result<bool> {
+    let Some(function) = AggregateFunctionRef::named(name) else { return Ok(true) };
+    let given = Vec::from_iter(arguments.iter().map(|argument| argument.storage.clone()));
+    match function.distinct_effect(&types::arguments_of(function, name, &given)?) {
+        DistinctEffect::None => Ok(false),
+        DistinctEffect::Deduplicates => Ok(true),
+        DistinctEffect::Unsupported => not_impl_err!("{name} with DISTINCT"),
+    }
+}
+
 /// Types a call of a function that exists only over windows.
 pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCall> {
     if let ("lag" | "lead", [value, _, default]) = (function.name(), &mut arguments[..]) {
@@ -81,7 +132,16 @@ pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCa
         default.clone_from(&unified[1]);
     }
     if let Some(offset) = arguments.get_mut(usize::from(function.name() != "ntile")) {
+        let is_null = offset.storage.is_null();
         *offset = offset.map(|offset: TypedExpr| offset.cast(&DataType::Int64))?;
+        // A typed NULL may stand for a subquery that has yet to be evaluated.
+        let least = if matches!(function.name(), "lag" | "lead") { i64::MIN } else { 1 };
+        if is_null
+            || matches!(offset.expr.as_literal(), Some(ScalarValue::Int64(Some(number))) if *number < least)
+        {
+            let kind = if least == 1 { "a positive" } else { "a" };
+            return plan_err!("{} needs {kind} constant, unlike {}", function.name(), offset.name);
+        }
     }
     Ok(match (function.name(), arguments.first()) {
         ("percent_rank" | "cume_dist", _) => as_they_are(&arguments, DataType::Float64),

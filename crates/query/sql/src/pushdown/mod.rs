@@ -25,10 +25,11 @@ use tidewater_expr::JobQuery;
 
 pub use self::groups::{GroupingKeys, RowRange, as_aggregate};
 use self::groups::{Groups, is_within_limits};
+pub use self::percentiles::{check_interpolated, fraction_of};
 use self::rows::Rows;
 use self::subquery::{SubqueryTest, join_subquery};
 use crate::context::Context;
-use crate::lower::check_size;
+use crate::lower::{as_column, check_size};
 
 /// A subplan that the workers run as one job.
 #[derive(Clone, Debug, PartialEq)]
@@ -169,7 +170,7 @@ fn extend_groups(
     let inline = |expr: &Expr| substitute(expr, input, &groups.columns, &HashMap::new());
     match plan {
         LogicalPlan::Projection(projection) => {
-            groups.columns = projection.expr.iter().map(inline).collect::<Result<_>>()?
+            groups.project(projection.expr.iter().map(inline).collect::<Result<_>>()?)
         }
         _ if groups.limit.is_some() => return Ok(false),
         LogicalPlan::Filter(filter) => groups.having.push(inline(&filter.predicate)?),
@@ -275,11 +276,11 @@ fn substitute(
 ) -> Result<Expr> {
     let inlined = expr.clone().unalias().transform_down(|node| {
         let replacement = match &node {
-            Expr::Column(column) => &definitions[schema.index_of_column(column)?],
-            test if has_subquery(test) => &outcomes[test],
+            Expr::Column(column) => as_column(&definitions[schema.index_of_column(column)?])?,
+            test if has_subquery(test) => outcomes[test].clone(),
             _ => return Ok(Transformed::no(node)),
         };
-        Ok(Transformed::new(replacement.clone(), true, TreeNodeRecursion::Jump))
+        Ok(Transformed::new(replacement, true, TreeNodeRecursion::Jump))
     });
     check_size(inlined.data()?)
 }

@@ -4,6 +4,7 @@
 //! result is a leaf. Every node above the leaves is built again with real types. Its columns correspond to those
 //! of the untyped node by position, and have names that are unique in the whole plan.
 
+mod correlated;
 mod expressions;
 
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use tidewater_expr::ScalarExpr;
 
 use self::expressions::comparable;
 use super::LocalPlan;
+use super::frames;
 use super::functions::{self, TypedCall};
 use super::input::{InputId, InputProvider};
 use super::scalar::Value;
@@ -31,10 +33,13 @@ use crate::context::Context;
 use crate::lower::{self, ExprLowerer};
 use crate::names::{UniqueNames, column};
 use crate::pushdown::{GroupingKeys, RowRange, WorkerQuery, as_aggregate, push_down, reads_other_plans};
+use crate::sorts::needs_input_order;
 use crate::{coerce, rules};
 
 /// A query may run at most this many jobs. Each use of a CTE counts, unless it makes the same job.
 const MAX_JOBS: usize = 64;
+/// DataFusion drops a sort whose order no operator asks for, unless it has a limit. No sort reaches this one.
+const ALL_ROWS: usize = 1 << 48;
 
 pub struct Resolver<'a> {
     context: &'a Context,
@@ -45,6 +50,8 @@ pub struct Resolver<'a> {
     outer: Vec<Columns>,
     /// Whether the order of the current node's rows can show in the result.
     keeps_order: bool,
+    /// Whether a window function without an ORDER BY depends on that order.
+    feeds_window: bool,
 }
 
 /// A rebuilt node.
@@ -86,6 +93,7 @@ impl<'a> Resolver<'a> {
             names: UniqueNames::default(),
             outer: Vec::new(),
             keeps_order: true,
+            feeds_window: false,
         };
         let Resolved { plan, mut values } = resolver.node(plan)?;
         for (value, name) in values.iter_mut().zip(result_names.unwrap_or_default()) {
@@ -105,10 +113,18 @@ impl<'a> Resolver<'a> {
             return self.job_result(job);
         }
         let keeps_order = self.keeps_order;
-        self.keeps_order = needs_input_order(plan).unwrap_or(keeps_order);
-        let resolved = self.operator(plan);
+        let feeds_window = self.feeds_window;
+        if let Some(is_needed) = needs_input_order(plan) {
+            self.keeps_order = is_needed;
+            self.feeds_window = is_needed && matches!(plan, LogicalPlan::Window(_));
+        }
+        let mut resolved = self.operator(plan)?;
         self.keeps_order = keeps_order;
-        resolved
+        self.feeds_window = feeds_window;
+        if feeds_window && let LogicalPlan::Sort(sort) = &mut resolved.plan {
+            sort.fetch = Some(ALL_ROWS);
+        }
+        Ok(resolved)
     }
 
     fn operator(&mut self, plan: &LogicalPlan) -> Result<Resolved> {
@@ -138,9 +154,7 @@ impl<'a> Resolver<'a> {
             }
             LogicalPlan::Distinct(Distinct::All(input)) => {
                 let input = self.node(input)?;
-                let keys = input.values.iter().map(comparable).collect::<Result<_>>()?;
-                let Resolved { plan, values } = self.project(input.plan, keys)?;
-                Ok(Resolved { plan: LogicalPlan::Distinct(Distinct::All(plan.into())), values })
+                self.distinct(input)
             }
             LogicalPlan::Distinct(Distinct::On(distinct)) => self.distinct_on(distinct),
             LogicalPlan::Union(union) => self.union(union),
@@ -301,12 +315,13 @@ impl<'a> Resolver<'a> {
         let (right, right_columns) = self.input(&join.right)?;
         // Only INTERSECT and EXCEPT have keys at this point. The optimizer finds the others in the filter.
         let mut keys = Vec::new();
+        let mut common = Vec::new();
         for (left_key, right_key) in &join.on {
-            let pair = Value::compared(
-                self.value(left_key, &left_columns)?,
-                self.value(right_key, &right_columns)?,
-            )?;
-            keys.push(pair.map(|key| key.expr).into());
+            let pair = [self.value(left_key, &left_columns)?, self.value(right_key, &right_columns)?];
+            common
+                .push(unify_columns(pair.iter().map(|key| vec![key.clone()]).collect())?.remove(0).remove(0));
+            let [left_key, right_key] = pair;
+            keys.push(Value::compared(left_key, right_key)?.map(|key| key.expr).into());
         }
         let both = [left.values.clone(), right.values.clone()].concat();
         let mut filter = None;
@@ -330,7 +345,18 @@ impl<'a> Resolver<'a> {
             join.null_equality,
             false,
         )?;
-        Ok(Resolved { plan: LogicalPlan::Join(join), values })
+        let plan = LogicalPlan::Join(join);
+        if common.is_empty() || common == values {
+            return Ok(Resolved { plan, values });
+        }
+        // Rows of the left side that were distinct may be equal in the type that both sides have in common.
+        self.distinct(Resolved { plan, values: common })
+    }
+
+    fn distinct(&mut self, input: Resolved) -> Result<Resolved> {
+        let keys = input.values.iter().map(comparable).collect::<Result<_>>()?;
+        let Resolved { plan, values } = self.project(input.plan, keys)?;
+        Ok(Resolved { plan: LogicalPlan::Distinct(Distinct::All(plan.into())), values })
     }
 
     fn aggregate(&mut self, aggregate: &Aggregate) -> Result<Resolved> {
@@ -351,8 +377,9 @@ impl<'a> Resolver<'a> {
             let (function, typed) = functions::aggregate(call.func.name(), &arguments)?;
             let filter = self.call_filter(call.params.filter.as_deref(), &columns)?;
             let exprs = typed.arguments.clone();
-            let resolved =
-                AggregateFunction::new_udf(function, exprs, call.params.distinct, filter, Vec::new(), None);
+            let distinct =
+                call.params.distinct && functions::removes_duplicates(call.func.name(), &arguments)?;
+            let resolved = AggregateFunction::new_udf(function, exprs, distinct, filter, Vec::new(), None);
             calls.push(call_value(Expr::AggregateFunction(resolved), call.func.name(), &arguments, typed));
         }
         let passed_on = input.plan.schema().columns().into_iter().map(Expr::Column);
@@ -388,14 +415,21 @@ impl<'a> Resolver<'a> {
                     (fun.clone(), functions::window(function, arguments.clone())?)
                 }
                 WindowFunctionDefinition::AggregateUDF(function) => {
-                    let (function, typed) = functions::aggregate(function.name(), &arguments)?;
+                    let (function, typed) = functions::aggregate_over_frames(function.name(), &arguments)?;
                     (function.into(), typed)
                 }
             };
             params.args = typed.arguments.clone();
+            params.distinct = params.distinct && functions::removes_duplicates(fun.name(), &arguments)?;
             params.partition_by =
                 self.keys(&params.partition_by, &columns)?.into_iter().map(|key| key.expr).collect();
-            params.order_by = self.sort_keys(&params.order_by, &columns)?;
+            let mut order = self.keys(params.order_by.iter().map(|key| &key.expr), &columns)?;
+            if let Some(key) = order.first_mut() {
+                *key = frames::type_offsets(&mut params.window_frame, key)?;
+            }
+            for (key, value) in params.order_by.iter_mut().zip(order) {
+                key.expr = value.expr;
+            }
             params.filter = self.call_filter(params.filter.as_deref(), &columns)?;
             calls.push(call_value(
                 WindowFunction { fun: function, params }.into(),
@@ -408,20 +442,6 @@ impl<'a> Resolver<'a> {
         let plan = LogicalPlanBuilder::window_plan(input.plan, exprs)?;
         let results = cast_results(results, &plan)?;
         self.project(plan, [input.values, results].concat())
-    }
-}
-
-/// Returns `None` for a node that passes its input's order on.
-fn needs_input_order(plan: &LogicalPlan) -> Option<bool> {
-    let is_unordered = |call: &Expr| matches!(call.clone().unalias(), Expr::WindowFunction(it) if it.params.order_by.is_empty());
-    match plan {
-        LogicalPlan::Limit(_) => Some(true),
-        LogicalPlan::Window(window) => Some(window.window_expr.iter().any(is_unordered)),
-        LogicalPlan::Sort(_)
-        | LogicalPlan::Join(_)
-        | LogicalPlan::Aggregate(_)
-        | LogicalPlan::Distinct(_) => Some(false),
-        _ => None,
     }
 }
 
