@@ -14,7 +14,9 @@ impl FormatVersion {
     pub const FIRST: Self = Self(10);
     /// The oldest version of a cluster or a peer that this program works with.
     pub const OLDEST: Self = Self(10);
-    pub const NEWEST: Self = Self(10);
+    pub const NEWEST: Self = Self(11);
+    /// The version of release 0.2.1, for the checks that keep its features off until an upgrade is finalized.
+    pub const V11: Self = Self(11);
 }
 
 impl Default for FormatVersion {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_consensus::{ConsensusConfig, LogWrite, PersistentState};
 use tidewater_control::protocol::ClientReply;
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
-use tidewater_types::format::{Build, FormatVersion};
+use tidewater_types::format::{Build, FormatVersion, Release, VersionRange};
 use tidewater_types::{
     AttemptId, ByteCount, FileId, JobId, JobPlan, Member, StageKind, StoredFile, TaskDescription, TaskError,
     TaskOutput, TaskStats, WorkerId,
@@ -73,6 +73,8 @@ pub struct TestCluster {
     pub byte_time: Duration,
     pub longest_wait: Duration,
     founders: usize,
+    /// The program of a machine whose disk names none, if it is not this one.
+    default_build: Option<Build>,
     /// If set, each worker has its own host name, and this many share each failure domain.
     containers_per_machine: Option<usize>,
     serial: u64,
@@ -85,7 +87,27 @@ impl TestCluster {
     }
 
     pub fn with_containers(workers: usize, containers_per_machine: Option<usize>) -> Self {
-        let mut cluster = Self { founders: workers, containers_per_machine, ..Self::default() };
+        Self { founders: workers, containers_per_machine, ..Self::default() }.found()
+    }
+
+    /// Returns a cluster of release 0.2.0 whose workers have been upgraded to this build, and that is not finalized.
+    pub fn unfinalized(workers: usize) -> Self {
+        let formats = VersionRange { oldest: FormatVersion::FIRST, newest: FormatVersion::FIRST };
+        let default_build = Some(Build { release: Release([0, 2, 0]), formats });
+        let mut cluster = Self { founders: workers, default_build, ..Self::default() }.found();
+        cluster.default_build = None;
+        for index in 0..workers {
+            cluster.restart(index);
+            cluster.run_for(5 * SECOND);
+            cluster.wait_until_up(workers);
+        }
+        assert_eq!(cluster.cluster_status().cluster_version, FormatVersion::FIRST);
+        cluster
+    }
+
+    fn found(self) -> Self {
+        let workers = self.founders;
+        let mut cluster = self;
         (0..workers).for_each(|_| _ = cluster.add());
         cluster.run_until(10 * SECOND, |cluster| cluster.leader().is_some());
         cluster.wait_until_up(workers);
@@ -123,7 +145,7 @@ impl TestCluster {
             ConsensusConfig::new(me, (0..self.founders).map(address_of).collect(), self.next_id());
         config.snapshot_threshold = ByteCount::kib(2);
         let Disk { log, build, files } = self.machines[index].disk.clone();
-        config.build = build.unwrap_or(Build::CURRENT);
+        config.build = build.or(self.default_build).unwrap_or(Build::CURRENT);
         let mut control = ControlPlane::new(config, log, self.now);
         control.handle(
             self.now,

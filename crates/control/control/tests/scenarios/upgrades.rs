@@ -78,3 +78,15 @@ fn a_plan_that_is_newer_than_the_cluster_version_is_refused() {
     let reply = cluster.request(ClientRequest::Submit(submission));
     assert!(matches!(&reply, ClientReply::Refused(why) if why.message.contains("finalize")), "{reply:?}");
 }
+
+#[test]
+fn a_cluster_of_the_first_version_keeps_its_jobs_and_tables_when_it_is_finalized() {
+    let mut cluster = TestCluster::unfinalized(3);
+    let table = cluster.put("scans", 2);
+    let job = cluster.submit(plan(100, 100, Some("totals")));
+    assert_eq!(cluster.request(ClientRequest::Finalize(FormatVersion::NEWEST)), ClientReply::Done);
+    (0..3).for_each(|index| cluster.restart(index));
+    cluster.finish(job);
+    assert_eq!(cluster.open("scans").unwrap().1.rows(), table.rows());
+    assert_eq!(cluster.cluster_status().cluster_version, FormatVersion::NEWEST);
+}
