@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_memory::WorkerBudget;
-use tidewater_types::format::{Build, FormatVersion};
+use tidewater_types::format::{Build, FormatVersion, Since};
 use tidewater_types::{
     ByteCount, Failure, IoLimits, JobId, JobMetadata, JobPlan, JobReport, JobState, Member, QuorumRisk,
     SaveMode, Slowdown, TableManifest, WorkerId,
@@ -87,6 +87,10 @@ pub enum ClientRequest {
     /// Ends an upgrade by raising the cluster version, which cannot be undone. Returns [`ClientReply::Done`], or a
     /// refusal unless every member supports the version.
     Finalize(FormatVersion),
+    /// Returns [`ClientReply::Fingerprint`] with the fingerprint of the request that became this job. It returns
+    /// [`ClientReply::NotFound`] if the job is not known, or has no request id.
+    #[serde(serialize_with = "Since::<11>::variant")]
+    Fingerprint(JobId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -114,6 +118,8 @@ pub enum ClientReply {
     },
     Copysets(Vec<Vec<WorkerId>>),
     SaveConfirmed(Option<QuorumRisk>),
+    #[serde(serialize_with = "Since::<11>::variant")]
+    Fingerprint(RequestFingerprint),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

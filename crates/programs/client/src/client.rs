@@ -121,6 +121,16 @@ impl Client {
         }
     }
 
+    /// Returns the fingerprint of the request that became this job. It is `None` if the job is not known or has no
+    /// request id, and also if the leader runs release 0.2.0, which cannot tell.
+    pub async fn job_fingerprint(&self, id: JobId) -> Result<Option<RequestFingerprint>> {
+        match self.leader.call(&ClientRequest::Fingerprint(id)).await? {
+            ClientReply::Fingerprint(fingerprint) => Ok(Some(fingerprint)),
+            ClientReply::NotFound => Ok(None),
+            _ => Err(unexpected_reply()),
+        }
+    }
+
     /// Long-polls a job. It returns the report as soon as the job ends, or after a short wait if it is still
     /// running. `None` means the same as in [`Client::find_job`].
     pub async fn watch(&self, id: JobId) -> Result<Option<JobReport>> {

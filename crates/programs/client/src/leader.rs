@@ -22,6 +22,7 @@ use tidewater_control::protocol::{
     WorkerLiveness,
 };
 use tidewater_rpc::{Connection, Credentials, Dialer, NO_WORKER, NetError, NetErrorKind, PeerIdentity};
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, ClusterId, Failure, FailureKind};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -345,6 +346,9 @@ impl LeaderClient {
             Some(connection) => connection,
             None => self.connect(address).await?,
         };
+        if matches!(request, ClientRequest::Fingerprint(_)) && connection.version() < FormatVersion::V11 {
+            return Ok(ClientReply::NotFound);
+        }
         *was_sent = true;
         connection.send_message(request).await?;
         let reply = connection.receive_message(MAX_MESSAGE_BYTES).await?;

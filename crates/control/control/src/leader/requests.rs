@@ -92,6 +92,11 @@ impl RequestHandler<'_> {
                     false => RequestAction::IfCurrent(ClientReply::NotFound),
                 }
             }
+            &ClientRequest::Fingerprint(id) => match cx.catalog.jobs.fingerprint(id) {
+                Some(fingerprint) => RequestAction::Reply(ClientReply::Fingerprint(fingerprint)),
+                None if is_submitting(id) => RequestAction::Busy,
+                None => RequestAction::IfCurrent(ClientReply::NotFound),
+            },
             &(ClientRequest::Job(id) | ClientRequest::Watch(id) | ClientRequest::Cancel(id)) => {
                 self.job_request(cx, id, request, is_submitting(id))
             }

@@ -235,6 +235,7 @@ fn listed_items(reply: &ClientReply) -> usize {
         | ClientReply::Refused(_)
         | ClientReply::NotFound
         | ClientReply::Done
+        | ClientReply::Fingerprint(_)
         | ClientReply::SaveConfirmed(_) => 0,
     }
 }

@@ -117,3 +117,19 @@ fn a_job_that_replaced_its_own_input_is_recognized_until_another_replaces_it() {
     let replaced = current(&mut cluster);
     assert!(!is_taken_for_a_retry(&mut cluster, &first, replaced));
 }
+
+#[test]
+fn the_leader_tells_which_request_became_a_job() {
+    for mut cluster in [TestCluster::new(3), TestCluster::unfinalized(3)] {
+        let first = submission(&mut cluster, FIRST, "totals");
+        assert_eq!(cluster.request(ClientRequest::Fingerprint(first.id)), ClientReply::NotFound);
+        assert_eq!(cluster.request(ClientRequest::Submit(first.clone())), ClientReply::Done);
+        assert_eq!(cluster.request(ClientRequest::Fingerprint(first.id)), ClientReply::Fingerprint(FIRST));
+        cluster.finish(first.id);
+        cluster.restart(cluster.leader().unwrap());
+        assert_eq!(cluster.request(ClientRequest::Fingerprint(first.id)), ClientReply::Fingerprint(FIRST));
+
+        let anonymous = cluster.submit(plan(1, 1, None));
+        assert_eq!(cluster.request(ClientRequest::Fingerprint(anonymous)), ClientReply::NotFound);
+    }
+}
