@@ -42,7 +42,9 @@ pub use io_limits::IoLimits;
 pub use job_splits::JobSplits;
 pub use load::{LoadMetric, Resource, ResourceProbe, Slowdown, Utilization, WorkerLoad};
 pub use member::{MIN_WORKERS_FOR_DEDICATED_LEADER, Member};
-pub use plan::{Exchange, JobPlan, MergeLevel, OutputDestination, PlanEstimates, SaveMode, StageKind};
+pub use plan::{
+    Exchange, JobPlan, MergeLevel, OutputDestination, PlanEstimates, SaveMode, StageKind, TableState,
+};
 pub use quorum::QuorumRisk;
 pub use read_options::{ColumnMapping, CsvOptions, ReadOptions};
 pub use report::{

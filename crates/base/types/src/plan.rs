@@ -69,6 +69,33 @@ pub enum SaveMode {
     /// The files are added to the table. The save fails unless the table is still the one that was published at
     /// this catalog version, whose columns the files have.
     Append { version: u64 },
+    /// The table is replaced by rows that were computed from it. The save fails unless the table is still as it was
+    /// read, because it would otherwise undo a change that has been confirmed.
+    #[serde(serialize_with = "crate::format::Since::<11>::variant")]
+    ReplaceUnchanged(TableState),
+}
+
+/// Identifies the rows of a cluster table. An insert keeps the table's version, and adds files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TableState {
+    /// The catalog version at which the table was published.
+    pub version: u64,
+    pub files: u32,
+}
+
+impl TableState {
+    /// Fails unless the table `name`, which was read in this state, is still in it.
+    pub fn check_unchanged(self, name: &str, current: Option<Self>) -> Result<(), crate::Failure> {
+        let change = match current {
+            Some(current) if current == self => return Ok(()),
+            Some(current) if current.version == self.version => "had rows inserted",
+            _ => "was dropped or replaced",
+        };
+        Err(crate::Failure::invalid(format!(
+            "the table \"{name}\" {change} after this statement read it, and replacing it would undo that change. \
+             Nothing was saved: run the statement again"
+        )))
+    }
 }
 
 /// A repartitioning that brings each range of a hash space from all tasks of the previous stage to one reduce task.

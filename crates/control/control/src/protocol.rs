@@ -133,7 +133,8 @@ pub struct JobSubmission {
     /// one.
     pub as_of: CatalogVersion,
     /// For each of [`JobPlan::all_inputs`], the version of the cluster table that it reads, if it reads one. The job
-    /// pins these versions. If such an input lists no files, the catalog fills them in.
+    /// pins these versions. If such an input lists no files, the catalog fills them in. Further entries name
+    /// versions that earlier jobs of the statement read.
     pub reads: Vec<Option<CatalogVersion>>,
     pub plan: JobPlan,
     pub metadata: JobMetadata,

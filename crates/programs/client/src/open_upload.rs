@@ -10,6 +10,7 @@ use tidewater_types::{ByteCount, FileId, JobId, SaveMode, StoredFile, TableManif
 use tokio::time::sleep;
 
 use crate::lease::Lease;
+use crate::target::supported_mode;
 use crate::{Client, Result, unexpected_reply};
 
 /// The attempts together last longer than it takes to declare a worker dead, after which it is not offered
@@ -50,8 +51,12 @@ impl OpenUpload {
             ClientRequest::Upload(self.request.clone()),
             ClientRequest::Abandon(id),
         );
-        match lease.guard(store_all).await {
-            Ok(manifest) => {
+        let prepare = async {
+            let manifest = lease.guard(store_all).await?;
+            Ok((manifest, supported_mode(&self.client, name.as_deref(), mode).await?))
+        };
+        match prepare.await {
+            Ok((manifest, mode)) => {
                 let publish = ClientRequest::Publish { id, name, manifest: manifest.clone(), mode };
                 self.client.change(publish, unexpected_reply).await?;
                 Ok(manifest)

@@ -6,11 +6,12 @@ use tidewater_control::protocol::{
     CatalogVersion, ClientRequest, InputFingerprint, JobSubmission, RequestFingerprint,
 };
 use tidewater_planner::PlanOverrides;
-use tidewater_types::{JobId, JobMetadata, JobPlan};
+use tidewater_types::{JobId, JobMetadata, JobPlan, SaveMode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fingerprint::fingerprint;
 use crate::long_lists::store_long_lists;
+use crate::target::supported_mode;
 use crate::{Client, JobOptions, Result, TableSnapshot, unexpected_reply};
 
 /// A job's id, which the client chooses before it submits the job.
@@ -66,6 +67,21 @@ impl PreparedJob {
     pub async fn submit(self, client: &Client, name: JobIdentity) -> Result<()> {
         let Self { mut plan, mut reads, fingerprint, as_of, metadata, mut snapshots } = self;
         snapshots.extend(store_long_lists(client, &mut plan, &mut reads).await?);
+        let wanted = plan.destination.mode;
+        plan.destination.mode = match supported_mode(client, plan.destination.table.as_deref(), wanted).await
+        {
+            Ok(mode) => mode,
+            // Another try of this request may be what changed the table.
+            Err(_) if name.repeatable && client.recognize(name.id, fingerprint).await? => return Ok(()),
+            Err(error) => return Err(error),
+        };
+        // Without the condition, the leader watches a replaced table only if the job lists it as read.
+        if let SaveMode::ReplaceUnchanged(read) = wanted
+            && plan.destination.table.is_some()
+            && plan.destination.mode != wanted
+        {
+            reads.push(Some(CatalogVersion(read.version)));
+        }
         let fingerprint = name.repeatable.then(|| fingerprint.into());
         let metadata = JobMetadata { submitted_ms: unix_ms(SystemTime::now()), ..metadata };
         let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan, metadata };

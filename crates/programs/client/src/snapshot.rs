@@ -12,7 +12,8 @@ use tidewater_datasource::{
 use tidewater_expr::PruningPredicate;
 use tidewater_sql::Batches;
 use tidewater_types::{
-    ByteCount, Failure, FileLocation, InputFile, InputFormat, InputSplits, TableManifest, TaskError,
+    ByteCount, Failure, FileLocation, InputFile, InputFormat, InputSplits, TableManifest, TableState,
+    TaskError,
 };
 
 use crate::lease::Lease;
@@ -30,6 +31,8 @@ const MIN_SPLIT_SIZE: ByteCount = ByteCount::mib(1);
 pub struct TableSnapshot {
     pub(crate) client: Client,
     pub(crate) version: CatalogVersion,
+    /// The name under which the catalog had the table. A result has none.
+    pub(crate) name: Option<String>,
     manifest: TableManifest,
     schema: SchemaRef,
     pub(crate) lease: Lease,
@@ -47,6 +50,7 @@ impl TableSnapshot {
     }
 
     async fn try_open(client: &Client, what: ReadTarget) -> Result<Option<Self>> {
+        let name = if let ReadTarget::Table(name) = &what { Some(name.clone()) } else { None };
         let reader = ReaderId(rand::random());
         let (version, manifest) = match client.leader.call(&ClientRequest::Open { what, reader }).await? {
             ClientReply::Opened { version, manifest } => (version, manifest),
@@ -61,7 +65,7 @@ impl TableSnapshot {
         // The members are fetched after the manifest, so that the address of every replica is known.
         client.cluster().await?;
         let schema = decode_schema(&manifest.schema)?;
-        Ok(Some(Self { client: client.clone(), version, manifest, schema, lease }))
+        Ok(Some(Self { client: client.clone(), version, name, manifest, schema, lease }))
     }
 
     /// Opens the cluster table with this exact name, or else the only one that has it in another case.
@@ -80,6 +84,10 @@ impl TableSnapshot {
 
     pub fn manifest(&self) -> &TableManifest {
         &self.manifest
+    }
+
+    pub(crate) fn state(&self) -> TableState {
+        TableState { version: self.version.0, files: self.manifest.files.len() as u32 }
     }
 
     pub async fn close(self) {

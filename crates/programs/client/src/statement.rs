@@ -15,7 +15,7 @@ use tidewater_control::protocol::{
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, IoLimits, JobId, Member, OutputDestination, QuorumRisk,
+    ByteCount, Failure, FailureKind, IoLimits, JobId, Member, OutputDestination, QuorumRisk, SaveMode,
 };
 use tokio::runtime::Handle;
 
@@ -239,12 +239,18 @@ impl CheckedQuery {
 
     /// Where its rows go: to the table that it names, or else where the options say.
     pub fn destination(&self, options: &JobOptions) -> OutputDestination {
-        let Some(target) = &self.target else { return options.destination.clone() };
-        OutputDestination {
-            table: Some(target.name.clone()),
-            mode: target.save_mode(self.kind()),
-            ..options.destination
+        let mut destination = options.destination.clone();
+        if let Some(target) = &self.target {
+            destination.table = Some(target.name.clone());
+            destination.mode = target.save_mode(self.kind());
         }
+        // Two spellings of a name open the table twice, and the earlier state is the one that must still hold.
+        let snapshots = self.tables.iter().filter_map(QueryTable::snapshot);
+        let read = snapshots.filter(|it| it.name == destination.table).map(TableSnapshot::state).min();
+        if let (SaveMode::Replace, Some(read)) = (destination.mode, read) {
+            destination.mode = SaveMode::ReplaceUnchanged(read);
+        }
+        destination
     }
 
     pub fn has_jobs(&self) -> bool {

@@ -2,7 +2,8 @@
 
 use tidewater_control::protocol::CatalogVersion;
 use tidewater_sql::{IfExists, StatementKind};
-use tidewater_types::{Failure, SaveMode};
+use tidewater_types::format::FormatVersion;
+use tidewater_types::{Failure, SaveMode, TableState};
 
 use crate::table_names::{find, find_path};
 use crate::{Client, Result};
@@ -58,4 +59,20 @@ impl TargetTable {
             _ => return Ok(None),
         }))
     }
+}
+
+/// Returns the mode to send with a save of `table`. Call it just before the save is sent.
+///
+/// The log of a cluster that is not finalized cannot hold [`SaveMode::ReplaceUnchanged`]. The client then checks the
+/// table itself, which misses a change that commits between this call and the save.
+pub(crate) async fn supported_mode(client: &Client, table: Option<&str>, mode: SaveMode) -> Result<SaveMode> {
+    let (Some(name), SaveMode::ReplaceUnchanged(read)) = (table, mode) else {
+        return Ok(if table.is_some() { mode } else { SaveMode::Replace });
+    };
+    if client.cluster().await?.cluster_version >= FormatVersion::V11 {
+        return Ok(mode);
+    }
+    let current = client.tables().await?.into_iter().find(|table| table.name == name);
+    read.check_unchanged(name, current.map(|it| TableState { version: it.version.0, files: it.files }))?;
+    Ok(SaveMode::Replace)
 }

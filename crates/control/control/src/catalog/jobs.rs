@@ -12,8 +12,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_types::format::OptionalSince;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, JobId, JobMetadata, JobPlan, OutputReport, RedoneReport, WorkerId,
+    ByteCount, Failure, FailureKind, JobId, JobMetadata, JobPlan, OutputReport, RedoneReport, TableState,
+    WorkerId,
 };
 
 use super::{CommandChunk, JobCompletion, NewJob, refusal};
@@ -52,6 +54,10 @@ pub(crate) struct OpenJob {
     pub crashes: CrashHistory,
     /// The job's age as last recorded in the log.
     pub age: Duration,
+    /// The state in which the job found a table that it both reads and replaces, if its mode has no condition. A
+    /// snapshot of version 10 loses this, so no command's effect may depend on it.
+    #[serde(with = "OptionalSince::<11>")]
+    pub replaced_input: Option<TableState>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -203,7 +209,12 @@ impl Jobs {
         Ok(())
     }
 
-    pub(super) fn accept(&mut self, job: NewJob, at: CatalogVersion) -> Result<(), Failure> {
+    pub(super) fn accept(
+        &mut self,
+        job: NewJob,
+        replaced_input: Option<TableState>,
+        at: CatalogVersion,
+    ) -> Result<(), Failure> {
         self.check_not_forgotten(job.id, job.as_of)?;
         self.check_queue(job.id, job.plan.len(), job.room_for_plans)?;
         self.open.insert(
@@ -214,6 +225,7 @@ impl Jobs {
                 redone: RedoneReport::default(),
                 crashes: CrashHistory::default(),
                 age: Duration::ZERO,
+                replaced_input,
             },
         );
         Ok(())

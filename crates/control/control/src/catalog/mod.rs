@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_consensus::Membership;
 use tidewater_memory::WorkerBudget;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, SaveMode, WorkerId,
+    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, SaveMode, TableState,
+    WorkerId,
 };
 
 pub(crate) use self::command::{CatalogCommand, CommandChunk, JobCompletion, NewJob};
@@ -220,9 +221,26 @@ impl Catalog {
         self.check_plan(&job.plan)?;
         self.tables.check_save(job.destination.table.as_deref(), job.destination.mode)?;
         let id = job.id;
-        self.jobs.accept(job, self.version)?;
+        let replaced_input = self.replaced_input(&job);
+        self.jobs.accept(job, replaced_input, self.version)?;
         changes.push(CatalogChange::JobAccepted(id));
         Ok(())
+    }
+
+    fn replaced_input(&self, job: &NewJob) -> Option<TableState> {
+        let name = job.destination.table.as_deref().filter(|_| job.destination.mode == SaveMode::Replace)?;
+        self.tables.state_of(name).filter(|state| job.reads.contains(&Some(CatalogVersion(state.version))))
+    }
+
+    /// The leader's stand-in for [`SaveMode::ReplaceUnchanged`], which a client or a log of version 10 cannot state.
+    /// It misses a change that has been proposed and is not applied yet.
+    pub fn check_replaced_input(&self, id: JobId) -> Result<(), Failure> {
+        let Some(open) = self.jobs.open(id) else { return Ok(()) };
+        let Some((name, read)) = open.job.destination.table.as_deref().zip(open.replaced_input) else {
+            return Ok(());
+        };
+        let unchanged = read.check_unchanged(name, self.tables.state_of(name));
+        unchanged.map_err(|conflict| Failure::data(conflict.message))
     }
 
     /// Only the first end of a job has any effect, so a result is never published twice or after a

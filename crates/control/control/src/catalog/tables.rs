@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_types::{ByteCount, Failure, FileId, JobId, SaveMode, StoredFile, TableManifest, WorkerId};
+use tidewater_types::{
+    ByteCount, Failure, FileId, JobId, SaveMode, StoredFile, TableManifest, TableState, WorkerId,
+};
 
 use super::Members;
 use super::listing::{self, MAX_REPLICAS};
@@ -126,6 +128,11 @@ impl Tables {
         self.names.get(name).copied()
     }
 
+    pub fn state_of(&self, name: &str) -> Option<TableState> {
+        let version = self.named(name)?;
+        Some(TableState { version: version.0, files: self.get(version)?.files.len() as u32 })
+    }
+
     pub fn name_of(&self, version: CatalogVersion) -> Option<&str> {
         self.names().find(|&(_, named)| named == version).map(|(name, _)| name)
     }
@@ -180,6 +187,7 @@ impl Tables {
             (SaveMode::Append { version }, current) if current != Some(CatalogVersion(version)) => Err(
                 Failure::invalid(format!("the table \"{name}\" was dropped or replaced during the insert")),
             ),
+            (SaveMode::ReplaceUnchanged(read), _) => read.check_unchanged(name, self.state_of(name)),
             _ => Ok(()),
         }
     }

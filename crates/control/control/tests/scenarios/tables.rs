@@ -6,7 +6,7 @@ use tidewater_control::ControlEvent;
 use tidewater_control::protocol::{
     ClientReply, ClientRequest, LEASE_DURATION, UploadRequest, WorkerLiveness,
 };
-use tidewater_types::{ByteCount, JobId, SaveMode, TableManifest};
+use tidewater_types::{ByteCount, JobId, SaveMode, TableManifest, TableState};
 
 use crate::client::{READER, plan};
 use crate::cluster::{MS, SECOND, TestCluster};
@@ -341,6 +341,60 @@ fn a_save_whose_table_has_changed_since_it_was_accepted_fails_and_leaves_nothing
     }
     cluster.run_until(3 * LEASE_DURATION, |cluster| cluster.files() == 6);
     assert_eq!(cluster.open("totals").unwrap().1, latest);
+}
+
+fn state_of_totals(cluster: &mut TestCluster) -> TableState {
+    let (version, table) = cluster.open("totals").unwrap();
+    TableState { version: version.0, files: table.files.len() as u32 }
+}
+
+fn upload_in_mode(cluster: &mut TestCluster, mode: SaveMode) -> ClientReply {
+    let (id, manifest) = cluster.upload(1);
+    cluster.request(ClientRequest::Publish { id, name: Some("totals".into()), manifest, mode })
+}
+
+#[track_caller]
+fn check_fails_with(cluster: &mut TestCluster, job: JobId, words: &str) {
+    let mut reports = std::iter::repeat_with(|| cluster.report(ClientRequest::Watch(job))).take(1000);
+    let error = reports.find(|report| report.state.has_ended()).unwrap().error;
+    assert!(error.as_ref().is_some_and(|error| error.message.contains(words)), "{error:?}");
+}
+
+#[test]
+fn a_table_is_not_replaced_by_what_was_computed_before_an_insert() {
+    let mut cluster = TestCluster::new(3);
+    cluster.put("totals", 2);
+    let read = state_of_totals(&mut cluster);
+    let job = submit_in_mode(&mut cluster, 10_000, SaveMode::ReplaceUnchanged(read));
+    assert_eq!(upload_in_mode(&mut cluster, SaveMode::Append { version: read.version }), ClientReply::Done);
+    cluster.restart(cluster.leader().unwrap());
+    check_fails_with(&mut cluster, job, "had rows inserted");
+    assert!(matches!(
+        upload_in_mode(&mut cluster, SaveMode::ReplaceUnchanged(read)),
+        ClientReply::Refused(_)
+    ));
+    let inserted = state_of_totals(&mut cluster);
+    assert_eq!(inserted, TableState { files: 3, ..read });
+
+    // Of two saves that read the same state, only the first is published.
+    let job = submit_in_mode(&mut cluster, 10_000, SaveMode::ReplaceUnchanged(inserted));
+    assert_eq!(upload_in_mode(&mut cluster, SaveMode::ReplaceUnchanged(inserted)), ClientReply::Done);
+    check_fails_with(&mut cluster, job, "dropped or replaced");
+    assert_eq!(state_of_totals(&mut cluster).files, 1);
+}
+
+#[test]
+fn a_job_without_a_condition_does_not_replace_its_input_after_an_insert() {
+    for mut cluster in [TestCluster::new(3), TestCluster::unfinalized(3)] {
+        cluster.put("totals", 2);
+        let (version, _) = cluster.open("totals").unwrap();
+        let mut submission = cluster.submission(plan(2, 10_000, Some("totals")));
+        submission.reads = vec![None, Some(version)];
+        assert_eq!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
+        assert_eq!(upload_in_mode(&mut cluster, SaveMode::Append { version: version.0 }), ClientReply::Done);
+        check_fails_with(&mut cluster, submission.id, "had rows inserted");
+        assert_eq!(state_of_totals(&mut cluster), TableState { version: version.0, files: 3 });
+    }
 }
 
 #[test]
