@@ -36,7 +36,7 @@ use self::recovery::Recovery;
 use crate::epoch::{CrashVector, RecoveryEpoch};
 use crate::log::{self, Log};
 use crate::membership::MembershipChange;
-use crate::message::{ConsensusMessage, MessageBody, PeerMessage, RaftMessage, RecoveryQuery};
+use crate::message::{ConsensusMessage, MessageBody, PeerMessage, RaftMessage};
 use crate::state::{Entry, LogPosition, PersistentState, Snapshot};
 use crate::{ConsensusConfig, ConsensusError, ConsensusEvent, LogWrite, Output, ReadId};
 
@@ -234,12 +234,8 @@ impl RaftNode {
             MessageBody::Peer { from, to, payload, .. } if to == self.cx.id() && from != to => {
                 self.handle_peer_message(from, reply_to, payload)
             }
-            MessageBody::Peer {
-                to,
-                payload: PeerMessage::RecoveryQuery(RecoveryQuery { round, .. }),
-                ..
-            } => {
-                self.cx.send_to(reply_to, MessageBody::NotAMember { round, id: to });
+            MessageBody::Peer { to, payload: PeerMessage::RecoveryQuery(query), .. } => {
+                recovery::handle_query_for_other(&mut self.cx, reply_to, to, &query)
             }
             MessageBody::Peer { .. } => {}
         }

@@ -10,7 +10,8 @@
 //! have a member among the responders that remembers it, and no such majority may still be forming. That
 //! takes either:
 //!
-//! - a response from every worker, where an address that now has an empty disk counts as a response; or
+//! - a response from every worker, where an address that now has an empty disk counts as a response, as long as a
+//!   majority of the voters still have theirs; or
 //! - responses from [`TOLERATED_STALE_DISKS`] more voters than it takes to intersect every majority, all sent
 //!   after the worker's earlier votes and acknowledgements have expired (see [`QUORUM_TIMEOUT`]).
 //!
@@ -38,7 +39,7 @@ use crate::ClaimCheck;
 use crate::epoch::{CrashVector, RecoveryEpoch};
 use crate::membership::{IncarnationId, Membership};
 use crate::message::{
-    PeerMessage, RecoveryQuery, RecoveryResponse, RecoveryResult, RecoveryStatus, Requester,
+    MessageBody, PeerMessage, RecoveryQuery, RecoveryResponse, RecoveryResult, RecoveryStatus, Requester,
 };
 use crate::state::{ContinuityClaim, LogPosition};
 
@@ -277,6 +278,9 @@ impl Recovery {
             cx.send(id, PeerMessage::Campaign);
             return true;
         }
+        // If most voters are gone, either nobody can be elected, or the cluster has moved on to a membership that no
+        // responder knows. In the second case, the responses bound nothing.
+        let is_complete = is_complete && round.has_majority(&cx.membership);
         let has_recovery_quorum = is_complete || round.has_recovery_quorum(&cx.membership);
         let findings = RoundFindings {
             is_complete,
@@ -359,6 +363,10 @@ impl RecoveryRound {
         Some(RecoveryResult::Bounds { term, min_position, fallback_position, epoch })
     }
 
+    fn has_majority(&self, membership: &Membership) -> bool {
+        membership.voter_sets().all(|voters| 2 * self.responses_of(voters).count() > voters.len())
+    }
+
     fn has_recovery_quorum(&self, membership: &Membership) -> bool {
         holds_for_every_voter_set(membership, |voters| {
             self.responses_of(voters).count() >= recovery_quorum(voters)
@@ -398,6 +406,24 @@ impl RecoveryRound {
     /// their logs.
     fn voter_responses(&self, membership: &Membership) -> impl Iterator<Item = (WorkerId, RecoveryResponse)> {
         self.responses().filter(|(id, _)| membership.voter_sets().any(|voters| voters.contains(id)))
+    }
+}
+
+/// Answers a query that was meant for another member, which had this worker's address.
+///
+/// The answer counts as that member's, and says that its log is gone. It is withheld if the member may have moved
+/// elsewhere with its log. It is also withheld from a coordinator that lacks this worker's membership, because
+/// majorities may have formed among voters that the coordinator does not know, such as this worker. That coordinator
+/// recovers through a leader, or through a round of a better informed worker.
+pub(super) fn handle_query_for_other(
+    cx: &mut RaftContext,
+    coordinator: String,
+    id: WorkerId,
+    query: &RecoveryQuery,
+) {
+    let has_same_membership = query.commit.index >= cx.membership.version();
+    if has_same_membership && cx.membership.member(id).is_none() {
+        cx.send_to(coordinator, MessageBody::NotAMember { round: query.round, id });
     }
 }
 

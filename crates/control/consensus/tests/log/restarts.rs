@@ -116,6 +116,67 @@ fn an_old_disk_learns_of_its_removal_from_workers_that_it_never_knew() {
     cluster.run_until("told", ms(2000), |cluster| cluster.machines[0].removed);
 }
 
+/// Worker 0 has a backup from before the `replaced` workers got new disks. It commits a command with the `holders`,
+/// which are then cut off, and comes back with the backup. The other workers are a majority only with its vote.
+fn old_disk_after_replacements(size: usize, replaced: &[usize], holders: &[usize]) {
+    let mut cluster = RaftCluster::bootstrap(size, 1);
+    let old = cluster.machines[0].disk.clone();
+    for &index in replaced {
+        cluster.restart_with(index, None);
+        cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
+    }
+    let others: Vec<_> = (1..size).filter(|index| !holders.contains(index)).collect();
+    others.iter().for_each(|&index| cluster.isolate(index));
+    cluster.commit(ms(5000));
+    cluster.kill(0);
+    cluster.run(ms(10_000));
+
+    // The old disk's own rounds reach everyone, and nobody else's do.
+    cluster.cuts.clear();
+    for from in 1..size {
+        cluster.cuts.extend((1..size).map(|to| (from, to)));
+    }
+    cluster.restart_with(0, old);
+    cluster.run(ms(3000));
+    assert!(cluster.process(0).is_recovering());
+    cluster.cuts.clear();
+    holders.iter().for_each(|&index| cluster.isolate(index));
+    assert_eq!(cluster.try_commit(ms(60_000)), None);
+    cluster.cuts.clear();
+    cluster.commit(ms(15_000));
+    cluster.run_until("healthy", ms(15_000), RaftCluster::is_healthy);
+}
+
+#[test]
+fn an_old_disk_does_not_take_the_successors_of_its_peers_for_empty_disks() {
+    old_disk_after_replacements(3, &[1, 2], &[1]);
+    old_disk_after_replacements(5, &[1, 2, 3, 4], &[1, 2]);
+}
+
+#[test]
+fn an_old_disk_does_not_recover_among_empty_disks() {
+    let mut cluster = RaftCluster::bootstrap(3, 1);
+    cut_power(&mut cluster);
+    (1..3).for_each(|index| cluster.restart_with(index, None));
+    cluster.start(0);
+    cluster.run(ms(30_000));
+    assert!(cluster.process(0).is_recovering());
+}
+
+#[test]
+fn every_worker_may_restart_at_any_point_of_the_replacement_of_a_disk() {
+    for delay in 0..40 {
+        let mut cluster = RaftCluster::bootstrap(3, delay);
+        cluster.commit(ms(100));
+        cluster.restart_with(2, None);
+        cluster.run(ms(10 * delay));
+        cut_power(&mut cluster);
+        (0..3).for_each(|index| cluster.start(index));
+        cluster.commit(ms(15_000));
+        cluster.run_until("healthy", ms(15_000), RaftCluster::is_healthy);
+    }
+}
+
 #[test]
 fn a_joiner_with_the_longest_log_does_not_hold_up_an_election() {
     let mut cluster = RaftCluster::bootstrap(3, 1);
