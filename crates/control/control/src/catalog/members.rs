@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Membership;
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, Failure, FailureKind, Member, StoredFile, WorkerId};
 
 use super::refusal;
@@ -30,6 +31,11 @@ impl Members {
 
     pub fn count(&self) -> usize {
         self.membership.as_ref().map_or(0, |membership| membership.len())
+    }
+
+    /// The cluster version at the position in the log that the catalog has reached.
+    pub fn cluster_version(&self) -> FormatVersion {
+        self.membership.as_ref().map(|membership| membership.cluster_version()).unwrap_or_default()
     }
 
     pub fn smallest_cap(&self) -> ByteCount {

@@ -17,9 +17,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Membership;
 use tidewater_memory::WorkerBudget;
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, SaveMode, TableState,
-    WorkerId,
+    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, OutputDestination,
+    SaveMode, TableState, WorkerId,
 };
 
 pub(crate) use self::command::{CatalogCommand, CommandChunk, JobCompletion, NewJob};
@@ -246,13 +247,16 @@ impl Catalog {
     /// Only the first end of a job has any effect, so a result is never published twice or after a
     /// cancellation.
     fn end(&mut self, id: JobId, mut ending: JobCompletion, changes: &mut Vec<CatalogChange>) {
-        if let Some(OpenJob { job, .. }) = self.jobs.open(id).filter(|_| ending.result.is_ok())
+        let mut result =
+            ending.result.clone().ok().map(|(schema, last)| (schema, self.jobs.complete(id, last)));
+        if let (Some(OpenJob { job, .. }), Some((schema, files))) = (self.jobs.open(id), &result)
+            && let OutputDestination { table, mode, .. } = &job.destination
             && let Err(conflict) =
-                self.tables.check_save(job.destination.table.as_deref(), job.destination.mode)
+                self.check_commit(table.as_deref(), *mode, schema, files.as_deref().unwrap_or_default())
         {
             ending.fail(Failure::data(conflict.message));
+            result = None;
         }
-        let result = ending.result.clone().ok().map(|(schema, last)| (schema, self.jobs.complete(id, last)));
         let Some(job) = self.jobs.end(id, &ending) else { return };
         if let Some((schema, files)) = result {
             let files = files.expect("the staged chunks of an open job are never abandoned");
@@ -276,7 +280,7 @@ impl Catalog {
         if name.is_some() {
             self.members.check_replicas(listing::unpack(&files))?;
         }
-        self.tables.check_save(name.as_deref(), mode)?;
+        self.check_commit(name.as_deref(), mode, &schema, &files)?;
         self.jobs.end_upload(id, Ok(()));
         self.tables.publish(
             self.version,
@@ -284,6 +288,21 @@ impl Catalog {
             mode,
             TableVersion::new(id, replicas, schema, &files, &self.members),
         );
+        Ok(())
+    }
+
+    /// Fails if these packed files cannot be published now. In version 10, only the leader limits a table's length.
+    fn check_commit(
+        &self,
+        name: Option<&str>,
+        mode: SaveMode,
+        schema: &[u8],
+        files: &[u8],
+    ) -> Result<(), Failure> {
+        self.tables.check_save(name, mode)?;
+        if self.members.cluster_version() >= FormatVersion::V11 {
+            self.tables.check_length(name, mode, schema, listing::unpack(files))?;
+        }
         Ok(())
     }
 

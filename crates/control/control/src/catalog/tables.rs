@@ -5,6 +5,7 @@
 //! that is replaced, dropped or released is *retired*. New readers cannot find it by name, but its files stay
 //! until the leader, which tracks the readers' leases, purges it.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -13,9 +14,14 @@ use tidewater_types::{
     ByteCount, Failure, FileId, JobId, SaveMode, StoredFile, TableManifest, TableState, WorkerId,
 };
 
-use super::Members;
 use super::listing::{self, MAX_REPLICAS};
+use super::{Members, refusal};
 use crate::protocol::CatalogVersion;
+
+/// The limit on a table's encoded schema and list of files, which must fit in the reply that opens it. The rest of a
+/// message is left for the plan of a job that reads it. This is part of format version 11.
+const MAX_MANIFEST_BYTES: usize = (4 << 20) - (128 << 10);
+const _: () = assert!(MAX_MANIFEST_BYTES < crate::protocol::MAX_MESSAGE_BYTES);
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Tables {
@@ -192,6 +198,33 @@ impl Tables {
         }
     }
 
+    /// Fails if the table could no longer be opened after a save of these files.
+    pub fn check_length(
+        &self,
+        name: Option<&str>,
+        mode: SaveMode,
+        schema: &[u8],
+        files: impl Iterator<Item = impl Borrow<StoredFile>>,
+    ) -> Result<(), Failure> {
+        let Some(name) = name else { return Ok(()) };
+        let appended_to = match mode {
+            SaveMode::Append { version } => self.get(CatalogVersion(version)),
+            _ => None,
+        };
+        let kept = appended_to.into_iter().flat_map(|table| &table.files);
+        let kept_bytes: usize = kept.map(|file| listed_bytes(file.size, file.rows)).sum();
+        let added_bytes: usize = files.map(|file| listed_bytes(file.borrow().size, file.borrow().rows)).sum();
+        let schema_bytes = appended_to.map_or(schema.len(), |table| table.schema.len());
+        if schema_bytes + kept_bytes + added_bytes <= MAX_MANIFEST_BYTES {
+            return Ok(());
+        }
+        let advice = match appended_to {
+            Some(_) => "compact it with CREATE OR REPLACE TABLE, or insert into another table",
+            None => "divide it into several tables",
+        };
+        Err(refusal(format!("the table \"{name}\" would have too many files to be opened: {advice}")))
+    }
+
     /// [`Self::check_save`] must have passed.
     pub(super) fn publish(
         &mut self,
@@ -257,4 +290,13 @@ impl Tables {
         }
         self.moves.retain(|_, planned| is_member(planned.to));
     }
+}
+
+/// Returns the most that a file takes in an encoded manifest, wherever its replicas move.
+fn listed_bytes(size: ByteCount, rows: u64) -> usize {
+    const ID_BYTES: usize = 10;
+    // Three bytes hold the ids of the first two million workers that a cluster admits.
+    const HOLDERS_BYTES: usize = 1 + 3 * MAX_REPLICAS;
+    let varint_bytes = |number: u64| number.max(1).ilog2() as usize / 7 + 1;
+    ID_BYTES + varint_bytes(size.0) + varint_bytes(rows) + HOLDERS_BYTES
 }

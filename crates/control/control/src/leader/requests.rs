@@ -7,6 +7,7 @@
 
 use bytes::Bytes;
 use tidewater_consensus::ReadId;
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, MAX_FILE_SIZE, StoredFile, TableManifest,
     WorkerId, ensure_valid,
@@ -122,9 +123,18 @@ impl RequestHandler<'_> {
                 propose(cx, &CatalogCommand::Drop { id: *id, name: name.clone(), as_of: *as_of }, None, None)
             }
             ClientRequest::Upload(upload) => self.upload(cx, upload)?,
-            ClientRequest::Publish { id, name, manifest, .. } => {
+            ClientRequest::Publish { id, name, manifest, mode } => {
                 name.as_deref().map(check_name).transpose()?;
                 check_files(&manifest.files)?;
+                // The catalog has no limit of its own yet. A retry of a published upload must not be refused.
+                if cx.consensus.cluster_version() < FormatVersion::V11 && cx.catalog.jobs.is_open(*id) {
+                    cx.catalog.tables.check_length(
+                        name.as_deref(),
+                        *mode,
+                        &manifest.schema,
+                        manifest.files.iter(),
+                    )?;
+                }
                 self.publish(cx, *id, manifest, request)?
             }
             ClientRequest::ConfirmSave => match cx.consensus.propose_barrier(cx.now) {

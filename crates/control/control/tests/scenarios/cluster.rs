@@ -21,6 +21,8 @@ pub struct Disk {
     pub log: Option<PersistentState>,
     /// The installed program, if it is not this one.
     pub build: Option<Build>,
+    /// The worker's memory cap, if it is not 64 MiB.
+    pub memory: Option<ByteCount>,
     /// The stored files, each with its owner and whether it is intact.
     pub files: BTreeMap<FileId, (JobId, bool)>,
 }
@@ -140,11 +142,12 @@ impl TestCluster {
             |index| if in_containers { format!("host{index}:{index}") } else { format!("host:{index}") };
         let address = address_of(index);
         let failure_domain = format!("machine {}", index / self.containers_per_machine.unwrap_or(1));
-        let me = Member { id: WorkerId(0), address, failure_domain, memory: ByteCount::mib(64), cores: 1 };
+        let memory = self.machines[index].disk.memory.unwrap_or(ByteCount::mib(64));
+        let me = Member { id: WorkerId(0), address, failure_domain, memory, cores: 1 };
         let mut config =
             ConsensusConfig::new(me, (0..self.founders).map(address_of).collect(), self.next_id());
         config.snapshot_threshold = ByteCount::kib(2);
-        let Disk { log, build, files } = self.machines[index].disk.clone();
+        let Disk { log, build, files, .. } = self.machines[index].disk.clone();
         config.build = build.or(self.default_build).unwrap_or(Build::CURRENT);
         let mut control = ControlPlane::new(config, log, self.now);
         control.handle(

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use tidewater_control::protocol::{ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, ReadTarget};
+use tidewater_control::protocol::{
+    ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, MAX_MESSAGE_BYTES, ReadTarget,
+};
+use tidewater_types::format::encode_oldest;
 use tidewater_types::{ByteCount, FileLocation, InputFile, SaveMode};
 
 use crate::client::{READER, plan};
@@ -131,4 +134,48 @@ fn plans_are_refused_before_they_take_the_memory_that_an_open_job_needs() {
     assert_eq!(cluster.request(ClientRequest::Submit(long)), ClientReply::Done);
     let again = cluster.submission(tight.plan);
     assert!(is_full(cluster.request(ClientRequest::Submit(again))));
+}
+
+/// A nightly insert on 800 workers adds thousands of files, and the catalog's budget allows 1.5 million. Long before
+/// that, the reply that opens the table would be larger than any client accepts.
+#[test]
+fn inserts_never_make_a_table_too_long_to_open() {
+    insert_until_refused(TestCluster::new(3));
+}
+
+#[test]
+fn inserts_never_make_a_table_too_long_to_open_before_finalization() {
+    insert_until_refused(TestCluster::unfinalized(3));
+}
+
+fn insert_until_refused(mut cluster: TestCluster) {
+    for index in 0..3 {
+        cluster.machines[index].disk.memory = Some(ByteCount::mib(16 << 10));
+        cluster.restart(index);
+        cluster.run_for(5 * SECOND);
+        cluster.wait_until_up(3);
+    }
+    cluster.put("totals", 1);
+    let mode = SaveMode::Append { version: cluster.open("totals").unwrap().0.0 };
+    for night in 1..=70 {
+        let (id, manifest) = cluster.upload(4096);
+        let insert = ClientRequest::Publish { id, name: Some("totals".into()), manifest, mode };
+        if cluster.request(insert) != ClientReply::Done {
+            break;
+        }
+        let open = ClientRequest::Open { what: ReadTarget::Table("totals".into()), reader: READER };
+        let bytes = encode_oldest(&cluster.request(open)).len();
+        assert!(bytes <= MAX_MESSAGE_BYTES, "after {night} inserts, opening the table takes {bytes} bytes");
+    }
+
+    // A job's insert is refused too, and the table can still be replaced.
+    let files = cluster.open("totals").unwrap().1.files.len();
+    let mut insert = plan(4096, 1, Some("totals"));
+    insert.exchanges[0].ranges = 4096;
+    insert.destination.mode = mode;
+    let job = cluster.submit(insert);
+    cluster.run_until(200 * SECOND, |cluster| cluster.report(ClientRequest::Watch(job)).state.has_ended());
+    assert!(cluster.report(ClientRequest::Job(job)).error.unwrap().message.contains("too many files"));
+    assert_eq!(cluster.open("totals").unwrap().1.files.len(), files);
+    cluster.put("totals", 1);
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewater_consensus::MAX_COMMAND_BYTES;
 use tidewater_scheduler::CompletedJob;
 use tidewater_types::format::{self, FormatVersion};
-use tidewater_types::{Failure, JobId, JobReport, JobState};
+use tidewater_types::{Failure, JobId, JobReport, JobState, OutputDestination, TableManifest};
 
 use crate::catalog::{JobCompletion, listing};
 use crate::context::ControlContext;
@@ -80,6 +80,24 @@ pub(super) fn build(
     let output = report.output.clone();
     let report = crate::encode_for_log(cx.consensus.cluster_version(), &report);
     JobCompletion { result, progress, seconds, output, report }
+}
+
+/// Makes the checks of a save that a log or a client of format version 10 cannot leave to the catalog.
+pub(super) fn check_save(
+    cx: &ControlContext,
+    id: JobId,
+    finished: CompletedJob,
+) -> Result<CompletedJob, Failure> {
+    cx.catalog.check_replaced_input(id)?;
+    if let Some(open) =
+        cx.catalog.jobs.open(id).filter(|_| cx.consensus.cluster_version() < FormatVersion::V11)
+    {
+        let OutputDestination { table, mode, .. } = &open.job.destination;
+        let TableManifest { schema, files } = &finished.manifest;
+        let length = cx.catalog.tables.check_length(table.as_deref(), *mode, schema, files.iter());
+        length.map_err(|refusal| Failure::data(refusal.message))?;
+    }
+    Ok(finished)
 }
 
 /// The file list may take half of a log entry. The other half is for the report.

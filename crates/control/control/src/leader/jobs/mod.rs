@@ -258,7 +258,7 @@ impl JobManager {
         // The members may have changed since the job was accepted.
         let domains = if saves(cx, id) { cx.catalog.members.check_failure_domains() } else { Ok(()) };
         let outcome = outcome.and_then(|finished| domains.and_then(|()| completion::fits_in_log(finished)));
-        let outcome = outcome.and_then(|finished| cx.catalog.check_replaced_input(id).map(|()| finished));
+        let outcome = outcome.and_then(|finished| completion::check_save(cx, id, finished));
         self.running.get(&id).inspect(|job| self.exclusions.sync(id, &job.schedule, cx.uptime));
         let mut report = self.report(cx, sessions, id);
         self.worker_lists.take_from(id, &mut report);
