@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_types::format;
+use tidewater_types::format::{self, Since};
 use tidewater_types::{
     ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobMetadata, JobPlan, JobReport,
     JobState, OutputDestination, OutputReport, RedoneReport, SaveMode, WorkerId,
@@ -69,6 +69,9 @@ pub(crate) enum CatalogCommand {
     },
     /// Records how long each open job has taken so far, so that its time limit survives restarts.
     RecordAges(Vec<(JobId, Duration)>),
+    /// Records that these open jobs have left the queue, each with the age at which it fails.
+    #[serde(serialize_with = "Since::<11>::variant")]
+    RecordStarts(Vec<(JobId, Duration)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -157,6 +160,7 @@ impl CatalogCommand {
                 | Self::StageChunk { .. }
                 | Self::RecordCrash { .. }
                 | Self::RecordAges(_)
+                | Self::RecordStarts(_)
         )
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_types::format::OptionalSince;
+use tidewater_types::format::{OptionalSince, Since};
 use tidewater_types::{
     ByteCount, Failure, FailureKind, JobId, JobMetadata, JobPlan, OutputReport, RedoneReport, TableState,
     WorkerId,
@@ -58,6 +58,9 @@ pub(crate) struct OpenJob {
     /// snapshot of version 10 loses this, so no command's effect may depend on it.
     #[serde(with = "OptionalSince::<11>")]
     pub replaced_input: Option<TableState>,
+    /// The age at which the job fails, once the log has recorded that it started.
+    #[serde(with = "Since::<11>")]
+    pub max_age: Option<Duration>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -226,6 +229,7 @@ impl Jobs {
                 crashes: CrashHistory::default(),
                 age: Duration::ZERO,
                 replaced_input,
+                max_age: None,
             },
         );
         Ok(())
@@ -248,6 +252,10 @@ impl Jobs {
 
     pub(super) fn record_age(&mut self, id: JobId, age: Duration) {
         self.open.entry(id).and_modify(|open| open.age = open.age.max(age));
+    }
+
+    pub(super) fn record_start(&mut self, id: JobId, max_age: Duration) {
+        self.open.entry(id).and_modify(|open| open.max_age = Some(max_age));
     }
 
     /// Returns the open jobs that the report concerns.

@@ -96,6 +96,10 @@ impl Catalog {
                 changes.push(CatalogChange::JobsAged);
                 Ok(())
             }
+            CatalogCommand::RecordStarts(starts) => {
+                starts.into_iter().for_each(|(id, max_age)| self.jobs.record_start(id, max_age));
+                Ok(())
+            }
             CatalogCommand::BeginUpload { id, as_of, replicas } => {
                 self.jobs.begin_upload(id, as_of, replicas, at)
             }

@@ -89,7 +89,7 @@ impl Leader {
                 .filter(|id| !down.contains(id))
                 .collect(),
             sessions: Sessions::new(cx, sync_deadline, down),
-            jobs: JobManager::default(),
+            jobs: JobManager::new(cx),
             leases: Leases::new(cx),
             repair: Repair::new(),
             waiting: PendingRequests::default(),

@@ -1,6 +1,7 @@
 //! Tests of clusters whose workers run different builds. The `upgrade` suite of the command has real ones.
 
 use tidewater_control::protocol::{ClientReply, ClientRequest};
+use tidewater_types::JobState;
 use tidewater_types::format::{Build, FormatVersion, Release, VersionRange};
 
 use crate::client::plan;
@@ -38,6 +39,20 @@ fn a_job_is_computed_wholly_by_the_build_that_most_workers_run() {
                 assert!(holders.into_iter().any(|holder| is_upgraded(&cluster, holder) == (upgraded > 2)));
             }
         }
+    }
+}
+
+/// `docs/upgrading.md` says that running jobs start again when the leadership moves, and do not fail. The new
+/// build's leader has no output to adopt, which would show that the job had started.
+#[test]
+fn a_job_of_over_an_hour_survives_a_rolling_upgrade() {
+    for minutes in [55, 63] {
+        let mut cluster = TestCluster::new(3);
+        let job = cluster.submit(plan(20_000, 1000, None));
+        cluster.run_for(minutes * 60 * SECOND);
+        (0..3).for_each(|index| upgrade(&mut cluster, index));
+        let report = cluster.report(ClientRequest::Job(job));
+        assert_eq!(report.state, JobState::Running, "after {minutes} minutes: {:?}", report.error);
     }
 }
 

@@ -7,17 +7,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, Failure, FailureKind, JobId};
 
-use super::running::RunningJobs;
+use super::running::{RunningJob, RunningJobs};
 use crate::catalog::{CatalogCommand, OpenJob, refusal};
 use crate::context::ControlContext;
 use crate::leader::sessions::Sessions;
 use crate::protocol::CatalogVersion;
 
 const MAX_RUNNING: usize = 32;
-/// A job that has been queued this long fails.
+/// A job that has been queued this long, and has never started, fails.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The start of a job is logged only once it is this old, so that a short job costs no further entry.
+const MIN_AGE_TO_LOG_START: Duration = Duration::from_secs(60);
 /// For this long after a job ends, workers may still be deleting its runs, or may not have reported the space
 /// yet.
 const CLEANUP_PERIOD: Duration = Duration::from_secs(15);
@@ -38,9 +41,19 @@ pub(super) struct Admission {
     last_cleanup: Option<(Duration, ByteCount)>,
     /// The position of the latest [`CatalogCommand::RecordAges`].
     ages_logged_at: CatalogVersion,
+    /// The position of the latest [`CatalogCommand::RecordStarts`].
+    starts_logged_at: CatalogVersion,
+    /// When this leader took over, if earlier leaders may have been unable to log starts. Time in the queue then
+    /// counts from here, because an older job may have been running until then.
+    queue_timed_from: Option<Duration>,
 }
 
 impl Admission {
+    pub fn new(cx: &ControlContext) -> Self {
+        let queue_timed_from = (cx.consensus.cluster_version() < FormatVersion::V11).then_some(cx.now);
+        Self { queue_timed_from, ..Self::default() }
+    }
+
     /// Disk space may have been freed since the workers last measured it. So a request that does not fit is
     /// refused only when every measurement is newer than its first try. Until then this returns false, and
     /// the client retries.
@@ -96,6 +109,36 @@ impl Admission {
         }
     }
 
+    /// Logs which jobs have started, so that a later leader does not take their age for time in the queue.
+    pub fn log_starts(&mut self, cx: &mut ControlContext, running: &RunningJobs) {
+        if cx.consensus.cluster_version() < FormatVersion::V11 || cx.catalog.version < self.starts_logged_at {
+            return;
+        }
+        let is_due = |id: JobId| {
+            cx.age(id) >= MIN_AGE_TO_LOG_START
+                && cx.catalog.jobs.open(id).is_some_and(|open| open.max_age.is_none())
+        };
+        let due = running.iter().filter(|&(&id, _)| is_due(id));
+        let starts: Vec<_> = due.map(|(&id, job)| (id, max_age(job))).collect();
+        if !starts.is_empty() {
+            self.starts_logged_at = cx.propose(&CatalogCommand::RecordStarts(starts)).unwrap_or_default();
+        }
+    }
+
+    /// Returns a failure if the job has been open for too long. The scheduler's own limit restarts with each
+    /// leader, and this one does not.
+    pub fn overdue(&self, cx: &ControlContext, running: &RunningJobs, open: &OpenJob) -> Option<Failure> {
+        let age = cx.age(open.job.id);
+        let Some(bound) = running.get(&open.job.id).map(max_age).or(open.max_age) else {
+            let queued = self.queue_timed_from.map_or(age, |since| age.min(cx.now - since));
+            let message =
+                || format!("the job waited {} s for {} of free disk", queued.as_secs(), open.job.disk);
+            return (queued > QUEUE_TIMEOUT).then(|| refusal(message()));
+        };
+        let message = || format!("the job had not ended after {} s, under several leaders", bound.as_secs());
+        (age > bound).then(|| Failure::new(FailureKind::Faults, message()))
+    }
+
     fn recent_reclaimable_disk(&self, cx: &ControlContext) -> ByteCount {
         self.last_cleanup
             .filter(|(ended, _)| cx.uptime < *ended + CLEANUP_PERIOD)
@@ -128,17 +171,8 @@ pub(super) fn startable<'a>(
     admitted
 }
 
-/// Returns a failure if the job has been open for too long. The scheduler's own limit restarts with each
-/// leader, and this one does not.
-pub(super) fn overdue(cx: &ControlContext, running: &RunningJobs, open: &OpenJob) -> Option<Failure> {
-    let age = cx.age(open.job.id);
-    let Some(job) = running.get(&open.job.id) else {
-        let message = || format!("the job waited {} s for {} of free disk", age.as_secs(), open.job.disk);
-        return (age > QUEUE_TIMEOUT).then(|| refusal(message()));
-    };
-    let bound = job.schedule.time_bound().saturating_mul(2).saturating_add(QUEUE_TIMEOUT);
-    let message = || format!("the job had not ended after {} s, under several leaders", bound.as_secs());
-    (age > bound).then(|| Failure::new(FailureKind::Faults, message()))
+fn max_age(job: &RunningJob) -> Duration {
+    job.schedule.time_bound().saturating_mul(2).saturating_add(QUEUE_TIMEOUT)
 }
 
 /// Estimates the disk space that will be free once the running jobs have released theirs.

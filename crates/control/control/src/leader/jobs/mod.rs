@@ -57,6 +57,10 @@ pub(super) struct JobManager {
 }
 
 impl JobManager {
+    pub fn new(cx: &ControlContext) -> Self {
+        Self { admission: Admission::new(cx), ..Self::default() }
+    }
+
     pub fn mark_queue_dirty(&mut self) {
         self.queue_has_changed = true;
     }
@@ -268,7 +272,10 @@ impl JobManager {
 
     pub fn tick(&mut self, cx: &mut ControlContext, sessions: &Sessions) {
         self.crash_reports.propose(cx);
+        // A job that can start now is not overdue in the queue.
+        self.admit(cx, sessions);
         self.admission.log_ages(cx);
+        self.admission.log_starts(cx, &self.running);
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.uptime));
         self.preempt_for_starved_jobs(cx);
         self.record_redone(cx);
@@ -277,11 +284,10 @@ impl JobManager {
             .catalog
             .jobs
             .all_open()
-            .filter_map(|open| Some((open.job.id, admission::overdue(cx, &self.running, open)?)));
+            .filter_map(|open| Some((open.job.id, self.admission.overdue(cx, &self.running, open)?)));
         for (id, failure) in overdue.collect::<Vec<_>>() {
             self.end(cx, sessions, id, Err(failure));
         }
-        self.queue_has_changed = true;
     }
 
     fn preempt_for_starved_jobs(&mut self, cx: &ControlContext) {
@@ -306,9 +312,7 @@ impl JobManager {
     /// Admits jobs, assigns tasks to free slots, and ends the jobs that are done.
     pub fn advance(&mut self, cx: &mut ControlContext, sessions: &mut Sessions) {
         if mem::take(&mut self.queue_has_changed) {
-            for open in admission::startable(cx, sessions, &self.running) {
-                self.start(cx, sessions, open);
-            }
+            self.admit(cx, sessions);
         }
         self.apply_scheduler_actions(sessions);
         while sessions.has_room_for_tasks()
@@ -322,6 +326,12 @@ impl JobManager {
             undecided.filter_map(|(&id, job)| Some((id, job.outcome(cx, sessions, id)?))).collect();
         for (id, outcome) in done {
             self.end(cx, sessions, id, outcome);
+        }
+    }
+
+    fn admit(&mut self, cx: &ControlContext, sessions: &Sessions) {
+        for open in admission::startable(cx, sessions, &self.running) {
+            self.start(cx, sessions, open);
         }
     }
 
