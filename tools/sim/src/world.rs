@@ -463,6 +463,7 @@ impl World {
                     self.recorder.violate(Invariant::AtMostOnce, format!("{id} was given to two machines"));
                 }
             }
+            ControlAction::Diverged => unreachable!("no backup is of a cluster of one that has grown since"),
             ControlAction::Unsupported(_) => unreachable!("every build supports the cluster version"),
             ControlAction::Membership(_) | ControlAction::Stop | ControlAction::Removed { .. } => {}
         }

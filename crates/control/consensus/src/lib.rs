@@ -118,6 +118,9 @@ pub enum ConsensusEvent {
     ReadConfirmed(ReadId),
     /// This id has been removed permanently. The worker can rejoin only with an empty log.
     Removed,
+    /// This worker has led alone from an old copy of its log, and the cluster has a different history. The process must
+    /// stop at once. The worker can rejoin only with an empty log.
+    Diverged,
     /// The cluster has this format version, which this build does not support. The process must stop. No entry from
     /// that point of the log on is delivered.
     Unsupported(FormatVersion),

@@ -132,6 +132,10 @@ impl Membership {
         self.version
     }
 
+    pub(crate) fn removed_count(&self) -> usize {
+        (self.last_id as usize).saturating_sub(self.records.len())
+    }
+
     pub(crate) fn has_removed(&self, id: WorkerId) -> bool {
         id <= self.last_id() && !self.records.contains_key(&id)
     }

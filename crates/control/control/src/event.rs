@@ -149,4 +149,6 @@ pub enum ControlAction {
     },
     /// The cluster has this format version, which this build does not support. The process must exit.
     Unsupported(FormatVersion),
+    /// This worker has led alone from an old copy of its data folder. Its process must quarantine the log and exit.
+    Diverged,
 }

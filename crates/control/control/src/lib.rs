@@ -251,6 +251,10 @@ impl ControlPlane {
                 self.set_leader(self.cx.term, None);
                 self.cx.act(ControlAction::Removed { drained: self.draining });
             }
+            ConsensusEvent::Diverged => {
+                self.set_leader(self.cx.term, None);
+                self.cx.act(ControlAction::Diverged);
+            }
             ConsensusEvent::Unsupported(version) => cx.act(ControlAction::Unsupported(version)),
         }
     }

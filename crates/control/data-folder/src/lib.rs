@@ -15,4 +15,4 @@ pub use folder::{DataFolder, DataFolderError, DataFolderLayout, departure_marker
 pub use log_file::LogContents;
 pub use restart_marker::{DEFAULT_RUNTIME_DIR, remove_restart_markers};
 pub use salvage::LogImage;
-pub use startup::{MarkedLog, open_log};
+pub use startup::{MarkedLog, open_log, quarantine_log};

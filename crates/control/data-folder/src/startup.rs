@@ -78,7 +78,13 @@ pub fn open_log(
         config.former_cluster = Some(cluster);
     }
     if is_lost {
-        quarantine(layout, &contents, &replicas)?;
+        quarantine(layout, contents.is_damaged, &replicas)?;
+        tracing::error!(
+            files = replicas.len(),
+            "the log was damaged or missing. What was left of it, and the table files, are kept in {}: remove \
+             that folder once `tidewater table list` shows every table with all its copies",
+            layout.quarantine().display()
+        );
     }
     let file = LogFile::resume(layout, &contents)?;
     let log = MarkedLog { file, runtime_dir: runtime_dir.into(), marker: OnceCell::new() };
@@ -124,11 +130,18 @@ fn cannot_rejoin(cluster: ClusterId, contents: &LogContents) -> io::Error {
     ))
 }
 
+/// Keeps the replicas and a copy of an intact log that must be discarded, for `tidewater recover`.
+pub fn quarantine_log(layout: &DataFolderLayout) -> io::Result<()> {
+    quarantine(layout, true, &list_replicas(&layout.files())?)?;
+    tracing::error!("the log and the table files are kept in {}", layout.quarantine().display());
+    Ok(())
+}
+
 /// This is idempotent, so it can be repeated after a crash. The links take no space until the originals are
 /// deleted.
 fn quarantine(
     layout: &DataFolderLayout,
-    contents: &LogContents,
+    has_log: bool,
     replicas: &[(ReplicaName, PathBuf)],
 ) -> io::Result<()> {
     let folder = layout.quarantine();
@@ -140,14 +153,8 @@ fn quarantine(
         }
     }
     File::open(layout.quarantined_files())?.sync_all()?;
-    if contents.is_damaged {
+    if has_log {
         LogImage::read(&layout.log())?.copy_to(&folder, QUARANTINED_LOG_PREFIX)?;
     }
-    tracing::error!(
-        files = replicas.len(),
-        "the log was damaged or missing. What was left of it, and the table files, are kept in {}: remove \
-         that folder once `tidewater table list` shows every table with all its copies",
-        folder.display()
-    );
     Ok(())
 }

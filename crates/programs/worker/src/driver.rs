@@ -36,6 +36,8 @@ pub(crate) enum ExitReason {
     Drained,
     /// The cluster removed or replaced the worker's id while the worker was away.
     Removed,
+    /// The worker has led alone from an old copy of its data folder, and has now heard from the real cluster.
+    Diverged,
     /// The cluster has a format version that this build does not support.
     Unsupported(FormatVersion),
 }
@@ -168,6 +170,7 @@ impl Driver {
             ControlAction::UpdateFileLocations(holders) => self.store.relocate(holders),
             ControlAction::Membership(membership) => self.update_members(membership),
             ControlAction::Liveness { worker, alive } => self.dialer.set_dead(worker, !alive),
+            ControlAction::Diverged => return Some(ExitReason::Diverged),
             ControlAction::Unsupported(version) => return Some(ExitReason::Unsupported(version)),
             ControlAction::Stop => return Some(ExitReason::Stopped),
             ControlAction::Removed { drained } => {

@@ -40,7 +40,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_control::{ControlEvent, ControlPlane};
-use tidewater_data_folder::{DataFolder, DataFolderError, open_log};
+use tidewater_data_folder::{DataFolder, DataFolderError, open_log, quarantine_log};
 use tidewater_executor::{ExecutorPool, ExecutorPoolConfig};
 use tidewater_memory::WorkerBudget;
 use tidewater_rpc::{Dialer, MAX_STANDARD_SESSION_BYTES, PeerIdentity, RpcListener};
@@ -287,8 +287,22 @@ fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: &DataFolder
         ExitReason::Removed => {
             tracing::warn!("this worker was removed in its absence, and will join again as a new one");
             folder.forget_identity()?;
-            QueuedStderr.flush()?;
-            Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into())
+            start_again()
+        }
+        ExitReason::Diverged => {
+            tracing::error!(
+                "this data folder is a copy from when the cluster had one worker, and the cluster has others now. \
+                 What this worker has saved since it started is not in that cluster, and is being quarantined"
+            );
+            quarantine_log(&folder.layout).map_err(|source| folder.unusable(source))?;
+            folder.forget_identity()?;
+            start_again()
         }
     }
+}
+
+/// Replaces this process with a new one that has the same arguments. It returns only if that fails.
+fn start_again() -> Result<(), WorkerError> {
+    QueuedStderr.flush()?;
+    Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into())
 }

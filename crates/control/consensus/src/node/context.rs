@@ -131,6 +131,10 @@ impl RaftContext {
         self.role() == StateRole::Leader && self.applied.term == self.term()
     }
 
+    pub fn is_sole_member(&self) -> bool {
+        self.membership.records().map(|record| record.member.id).eq([self.id()])
+    }
+
     pub fn members_holding(&self, index: u64) -> impl Iterator<Item = &Member> {
         let is_applied = self.is_leading() && index <= self.applied.index;
         let progress = self.raw_node.raft.prs();
@@ -224,7 +228,7 @@ impl RaftContext {
         }
     }
 
-    fn body(&self, to: WorkerId, payload: PeerMessage) -> MessageBody {
+    pub fn body(&self, to: WorkerId, payload: PeerMessage) -> MessageBody {
         MessageBody::Peer { cluster: self.identity.cluster, from: self.id(), to, payload }
     }
 

@@ -231,13 +231,37 @@ impl RaftNode {
             {
                 self.cx.notify_removed(from, reply_to);
             }
+            MessageBody::Peer { from, .. }
+                if from > self.cx.membership.last_id() && self.may_lead_alone() =>
+            {
+                self.handle_unknown_member()
+            }
             MessageBody::Peer { from, to, payload, .. } if to == self.cx.id() && from != to => {
                 self.handle_peer_message(from, reply_to, payload)
             }
-            MessageBody::Peer { to, payload: PeerMessage::RecoveryQuery(query), .. } => {
-                recovery::handle_query_for_other(&mut self.cx, reply_to, to, &query)
+            MessageBody::Peer { from, to, payload: PeerMessage::RecoveryQuery(query), .. } => {
+                recovery::handle_query_for_other(&mut self.cx, from, reply_to, to, &query)
             }
             MessageBody::Peer { .. } => {}
+        }
+    }
+
+    /// Whether this worker is its own log's only member, and leads or is about to elect itself.
+    fn may_lead_alone(&self) -> bool {
+        self.cx.is_sole_member()
+            && self.recovery.eligibility.allows_voting_for(self.cx.last())
+            && (self.cx.role() == StateRole::Leader || !self.cx.has_leader())
+    }
+
+    /// A sole leader has applied every admission of its history, so a member that it does not know is from another
+    /// history, and this log is an old copy. It cannot simply follow that member's leader: the entries that it has
+    /// committed alone may have the terms and indexes of other entries, and Raft would keep them.
+    ///
+    /// Until it leads, the admission may be among the entries that it has not applied, so it ignores the member.
+    fn handle_unknown_member(&mut self) {
+        if self.cx.is_leading() && !self.is_removed {
+            self.is_removed = true;
+            self.cx.events.push(ConsensusEvent::Diverged);
         }
     }
 

@@ -19,6 +19,9 @@
 //! in a cluster of three, a worker that reboots while another is down cannot vote until that one returns (an
 //! empty disk will do), or until the operator passes `--trust-disk`.
 //!
+//! A log with one member may be a copy from before the cluster grew. Without a claim, that worker also asks its
+//! `--peers`, and waits for those that were never members to answer that they have empty disks.
+//!
 //! One coordinator serves all requesters. It is the leader if there is one, and otherwise the worker whose
 //! election timer fires first. So recovery from a power cut costs a few messages per worker, not per pair of
 //! workers.
@@ -76,6 +79,8 @@ struct RecoveryRound {
     answers: BTreeMap<WorkerId, Option<RecoveryResponse>>,
     /// Whether any responder may have been the leader since the round began.
     may_have_leader: bool,
+    /// The placeholder ids of the seeds that a sole member has asked, and that have not answered.
+    silent_seeds: BTreeSet<WorkerId>,
 }
 
 /// What a round's responses show, which is the same for all its requesters.
@@ -154,7 +159,7 @@ impl Recovery {
         if !self.eligibility.allows_voting_for(cx.last()) {
             requesters.insert(cx.id(), self.eligibility.requester(cx));
         }
-        let new_epochs = requesters
+        let new_epochs: BTreeMap<_, _> = requesters
             .iter()
             .filter(|(_, requester)| requester.status == RecoveryStatus::Unknown)
             .map(|(&id, requester)| {
@@ -170,7 +175,12 @@ impl Recovery {
             new_epochs: encoded,
             crash_vector_checksum: self.crash_vector.checksum(),
         };
+        let silent_seeds = match new_epochs.contains_key(&cx.id()) && cx.is_sole_member() {
+            true => query_seeds(cx, &query),
+            false => BTreeSet::new(),
+        };
         self.round = Some(RecoveryRound {
+            silent_seeds,
             id: query.round,
             began: cx.now,
             decide_at: cx.now + ROUND_TIMEOUT,
@@ -230,6 +240,9 @@ impl Recovery {
         response: Option<RecoveryResponse>,
         crash_vector: &[u8],
     ) {
+        if self.round.as_mut().is_some_and(|round| round.id == id && round.silent_seeds.remove(&from)) {
+            return self.advance(cx, election);
+        }
         if let Some(round) = self.round.as_mut().filter(|round| round.id == id)
             && cx.membership.record(from).is_some()
         {
@@ -245,8 +258,9 @@ impl Recovery {
         // it recorded.
         if let Some(mut round) = self.round.take().filter(|round| cx.now < round.began + QUORUM_TIMEOUT) {
             let records = || cx.membership.records().map(|record| record.member.id);
-            let is_complete =
-                round.answers.len() >= records().len() && records().all(|id| round.answers.contains_key(&id));
+            let is_complete = round.answers.len() >= records().len()
+                && records().all(|id| round.answers.contains_key(&id))
+                && round.silent_seeds.len() <= cx.membership.removed_count();
             if !is_complete && cx.now < round.decide_at {
                 self.round = Some(round);
             } else if !self.decide_round(cx, election, &mut round, is_complete)
@@ -409,6 +423,21 @@ impl RecoveryRound {
     }
 }
 
+/// Sends a query to each of this worker's other seeds, under an id that no member has, and returns those ids.
+///
+/// The log does not keep the addresses of removed members, so any seed may be one, and may never answer. A round
+/// therefore tolerates as many silent seeds as members have been removed.
+fn query_seeds(cx: &mut RaftContext, query: &RecoveryQuery) -> BTreeSet<WorkerId> {
+    let mut seeds = BTreeSet::from_iter(cx.config.peers.iter().cloned());
+    seeds.remove(&cx.config.me.address);
+    let mut ids = BTreeSet::new();
+    for (seed, id) in seeds.into_iter().zip((0..=u64::MAX).rev().map(WorkerId)) {
+        cx.send_to(seed, cx.body(id, PeerMessage::RecoveryQuery(query.clone())));
+        ids.insert(id);
+    }
+    ids
+}
+
 /// Answers a query that was meant for another member, which had this worker's address.
 ///
 /// The answer counts as that member's, and says that its log is gone. It is withheld if the member may have moved
@@ -417,13 +446,17 @@ impl RecoveryRound {
 /// recovers through a leader, or through a round of a better informed worker.
 pub(super) fn handle_query_for_other(
     cx: &mut RaftContext,
-    coordinator: String,
+    coordinator: WorkerId,
+    reply_to: String,
     id: WorkerId,
     query: &RecoveryQuery,
 ) {
     let has_same_membership = query.commit.index >= cx.membership.version();
-    if has_same_membership && cx.membership.member(id).is_none() {
-        cx.send_to(coordinator, MessageBody::NotAMember { round: query.round, id });
+    let is_displaced = id <= cx.membership.last_id() && cx.membership.member(id).is_none();
+    // A seed may be another name for the coordinator's own address.
+    let is_own_seed = coordinator == cx.id() && cx.is_sole_member();
+    if cx.membership.is_empty() || is_own_seed || (has_same_membership && is_displaced) {
+        cx.send_to(reply_to, MessageBody::NotAMember { round: query.round, id });
     }
 }
 

@@ -28,6 +28,7 @@ pub struct RaftMachine {
     /// The applied commands. Each is a number.
     pub state: Vec<u64>,
     pub removed: bool,
+    pub has_diverged: bool,
     writing: Option<(Duration, LogWrite)>,
     /// The pending reads, each with the number of commands that had been committed when it began.
     reads: Vec<(ReadId, usize)>,
@@ -347,6 +348,7 @@ impl RaftCluster {
             }
             ConsensusEvent::Unsupported(_) => unreachable!("every worker runs the same build"),
             ConsensusEvent::Removed => machine.removed = true,
+            ConsensusEvent::Diverged => machine.has_diverged = true,
             ConsensusEvent::Joined(_) | ConsensusEvent::Membership(_) => {}
         }
     }

@@ -177,6 +177,53 @@ fn every_worker_may_restart_at_any_point_of_the_replacement_of_a_disk() {
     }
 }
 
+/// Grows a cluster from one worker to three, and gives the first its disk from before. It is stopped and cut off.
+fn first_worker_with_its_first_disk() -> RaftCluster {
+    let mut cluster = RaftCluster::bootstrap(1, 1);
+    cluster.commit(ms(100));
+    let old = cluster.machines[0].disk.clone();
+    (0..2).for_each(|_| _ = cluster.add());
+    cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
+    cluster.kill(0);
+    cluster.machines[0].disk = old;
+    cluster.isolate(0);
+    cluster
+}
+
+#[test]
+fn a_copy_of_a_sole_member_waits_for_its_seeds() {
+    let mut cluster = first_worker_with_its_first_disk();
+    cluster.commit(ms(5000));
+    cluster.founders = 3;
+    cluster.start(0);
+    cluster.run(ms(30_000));
+    assert!(cluster.process(0).is_recovering());
+    cluster.cuts.clear();
+    cluster.run_until("healthy", ms(15_000), RaftCluster::is_healthy);
+    assert!(!cluster.machines[0].has_diverged);
+}
+
+#[test]
+fn a_sole_member_goes_on_once_its_seeds_show_empty_disks() {
+    let mut cluster = RaftCluster::bootstrap(1, 1);
+    cluster.commit(ms(100));
+    cluster.kill(0);
+    cluster.founders = 3;
+    (0..2).for_each(|_| _ = cluster.add());
+    cluster.start(0);
+    cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
+}
+
+#[test]
+fn a_copy_of_a_sole_member_that_has_no_seeds_stops_when_it_hears_from_the_cluster() {
+    let mut cluster = first_worker_with_its_first_disk();
+    // The others have not elected a leader yet, so the copy leads a term that nobody else does.
+    cluster.start(0);
+    cluster.run_until("elected", ms(100), |cluster| cluster.process(0).leader().is_some());
+    cluster.cuts.clear();
+    cluster.run_until("stopped", ms(5000), |cluster| cluster.machines[0].has_diverged);
+}
+
 #[test]
 fn a_joiner_with_the_longest_log_does_not_hold_up_an_election() {
     let mut cluster = RaftCluster::bootstrap(3, 1);

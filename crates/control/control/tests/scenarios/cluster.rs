@@ -370,6 +370,7 @@ impl TestCluster {
                 machine.known_dead.insert(worker);
                 self.deaths.push((index, worker));
             }
+            ControlAction::Diverged => unreachable!("no scenario restores the log of a sole member"),
             ControlAction::Unsupported(version) => {
                 (machine.unsupported, machine.control) = (Some(version), None)
             }
