@@ -5,8 +5,10 @@
 //! them for as long as it remembers the id. The digests guard against mistakes, not against attacks.
 
 use serde::{Deserialize, Serialize};
+use tidewater_types::format::OptionalSince;
 use tidewater_types::{Failure, JobId};
 
+use crate::catalog::Outcome;
 use crate::version::CatalogVersion;
 
 /// Digests of everything in a request that decides what its job computes and saves.
@@ -19,7 +21,21 @@ pub struct RequestFingerprint {
     pub options: u32,
     /// The path or URL of the input, if it is not a cluster table.
     pub path: u32,
+    /// All the inputs together, as release 0.2.0 compared them.
     pub input: InputFingerprint,
+    /// Two fingerprints that both have this are compared by it. The digests in the markers of exports leave it out,
+    /// so they are the same in every release.
+    #[serde(with = "OptionalSince::<11>")]
+    pub details: Option<InputDetails>,
+}
+
+/// A request's inputs, with the table that it saves to set apart, because its own job changes that table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputDetails {
+    /// The version of the table that the request saves to, if it also reads it.
+    pub destination: Option<CatalogVersion>,
+    /// The other inputs together.
+    pub others: InputFingerprint,
 }
 
 /// What the client found when it looked at the request's input.
@@ -42,12 +58,13 @@ pub enum InputFingerprint {
 
 impl RequestFingerprint {
     /// Refuses `retry` unless it asks for the same as this request, which became `job`. `result` is the
-    /// version of the table that the job published, if that still exists.
+    /// version of the table that the job published, if that still exists. `outcome` is `None` while the job is open.
     pub(crate) fn check_retry(
         &self,
         retry: &Self,
         job: JobId,
         result: Option<CatalogVersion>,
+        outcome: Option<Outcome>,
     ) -> Result<(), Failure> {
         let difference = if self.sql != retry.sql {
             "had different SQL"
@@ -57,15 +74,45 @@ impl RequestFingerprint {
             "had different planner options"
         } else if self.path != retry.path {
             "had a different --table"
-        } else if let Some(change) = self.input.change_to(retry.input, result) {
+        } else if let Some(change) = self.input_change_to(retry, result) {
             change
         } else {
             return Ok(());
         };
+        let advice = match outcome {
+            Some(Ok(())) => {
+                "That job has succeeded, and whatever it saves has been published. Use a new request id only if this \
+                 request should run in addition to it"
+            }
+            None => {
+                "That job has not ended, and may still publish. Use a new request id only if this request should run \
+                 in addition to it"
+            }
+            Some(Err(_)) => {
+                "That job failed, and published nothing. Use a new request id to run this request"
+            }
+        };
         Err(Failure::invalid(format!(
-            "the request id already belongs to job {job}, which {difference}. Use a new request id to run \
-             this request, or `tidewater job wait {job}` for the outcome of that job"
+            "the request id already belongs to job {job}, which {difference}. {advice}, or `tidewater job wait {job}` \
+             for the outcome of that job"
         )))
+    }
+
+    fn input_change_to(&self, retry: &Self, result: Option<CatalogVersion>) -> Option<&'static str> {
+        let was_read = !matches!(retry.input, InputFingerprint::Absent | InputFingerprint::Unreadable);
+        match self.details.zip(retry.details).filter(|_| was_read) {
+            Some((first, now)) => first.change_to(now, result),
+            None => self.input.change_to(retry.input, result),
+        }
+    }
+}
+
+impl InputDetails {
+    fn change_to(self, now: Self, result: Option<CatalogVersion>) -> Option<&'static str> {
+        let destination =
+            |details: Self| details.destination.map_or(InputFingerprint::Absent, InputFingerprint::Table);
+        let change = destination(self).change_to(destination(now), result);
+        change.or(self.others.change_to(now.others, None))
     }
 }
 

@@ -11,10 +11,10 @@ use tidewater_memory::WorkerBudget;
 use tidewater_types::format::{Build, FormatVersion, Since};
 use tidewater_types::{
     ByteCount, Failure, IoLimits, JobId, JobMetadata, JobPlan, JobReport, JobState, Member, QuorumRisk,
-    SaveMode, Slowdown, TableManifest, WorkerId,
+    SaveMode, Slowdown, TableManifest, TableState, WorkerId,
 };
 
-pub use crate::fingerprint::{InputFingerprint, RequestFingerprint};
+pub use crate::fingerprint::{InputDetails, InputFingerprint, RequestFingerprint};
 pub use crate::version::CatalogVersion;
 
 /// How long an open version or an upload survives after its latest [`ClientRequest::Renew`] or
@@ -247,4 +247,10 @@ pub struct TableSummary {
     pub files: u32,
     /// The fewest replicas that any file of the table has on workers that are not down.
     pub copies: u32,
+}
+
+impl TableSummary {
+    pub fn state(&self) -> TableState {
+        TableState { version: self.version.0, files: self.files }
+    }
 }

@@ -6,12 +6,12 @@
 use std::io::ErrorKind;
 use std::path::{self, PathBuf};
 
-use tidewater_control::protocol::{InputFingerprint, RequestFingerprint};
+use tidewater_control::protocol::{CatalogVersion, InputDetails, InputFingerprint, RequestFingerprint};
 use tidewater_datasource::TableSpec;
 use tidewater_planner::PlanOverrides;
 use tidewater_s3::S3Url;
-use tidewater_types::InputFile;
 use tidewater_types::format::encode_oldest;
+use tidewater_types::{InputFile, TableState};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::JobOptions;
@@ -36,11 +36,53 @@ pub(crate) fn fingerprint(
             all.rotate_left(1) ^ digest(normalized(path).as_os_str().as_encoded_bytes())
         }),
         input,
+        details: None,
     }
 }
 
+/// One table of a statement, as the client found it.
+pub(crate) enum FoundInput {
+    Cluster { name: String, state: TableState },
+    Other(InputFingerprint),
+}
+
+impl FoundInput {
+    fn fingerprint(&self) -> InputFingerprint {
+        match *self {
+            Self::Cluster { state, .. } => InputFingerprint::Table(CatalogVersion(state.version)),
+            Self::Other(fingerprint) => fingerprint,
+        }
+    }
+}
+
+/// Fingerprints a statement that reads these tables, and saves to the table `destination`.
+pub(crate) fn fingerprint_statement(
+    sql: &str,
+    paths: &[&str],
+    inputs: &[FoundInput],
+    destination: Option<&str>,
+    options: &JobOptions,
+) -> RequestFingerprint {
+    let mut destination_version = None;
+    let mut others = Vec::new();
+    for input in inputs {
+        match input {
+            FoundInput::Cluster { name, state } if Some(name.as_str()) == destination => {
+                destination_version = Some(CatalogVersion(state.version))
+            }
+            other => others.push(other),
+        }
+    }
+    let details = InputDetails {
+        destination: destination_version,
+        others: combine_inputs(others.iter().map(|input| input.fingerprint())),
+    };
+    let input = combine_inputs(inputs.iter().map(FoundInput::fingerprint));
+    RequestFingerprint { details: Some(details), ..fingerprint(sql, paths, input, options) }
+}
+
 /// Combines the fingerprints of a statement's tables. One that is absent or unreadable decides for all.
-pub(crate) fn combine_inputs(inputs: impl Iterator<Item = InputFingerprint>) -> InputFingerprint {
+fn combine_inputs(inputs: impl Iterator<Item = InputFingerprint>) -> InputFingerprint {
     use InputFingerprint::*;
     let digests = |input| match input {
         Files { listed, read } => [listed, read],
@@ -129,4 +171,17 @@ fn the_formats_match_the_golden_files() {
         let request = fingerprint("SELECT 1", &["/scans"], input, &options);
         formats.add_value("request", &(request, request_digests(request)));
     });
+}
+
+#[test]
+fn the_digests_for_markers_are_those_of_the_first_format_version() {
+    let options = JobOptions {
+        destination: tidewater_types::OutputDestination::new(None, 1),
+        overrides: PlanOverrides::default(),
+    };
+    let table = FoundInput::Cluster { name: "t".into(), state: TableState { version: 7, files: 2 } };
+    let old = fingerprint("SELECT 1", &[], table.fingerprint(), &options);
+    let new = fingerprint_statement("SELECT 1", &[], &[table], None, &options);
+    assert_ne!(new, old);
+    assert_eq!(request_digests(new), request_digests(old));
 }

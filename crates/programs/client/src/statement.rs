@@ -19,7 +19,7 @@ use tidewater_types::{
 };
 use tokio::runtime::Handle;
 
-use crate::fingerprint::{combine_inputs, fingerprint, is_known_empty};
+use crate::fingerprint::{FoundInput, fingerprint, fingerprint_statement, is_known_empty};
 use crate::options::JobOptions;
 use crate::planner::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
@@ -267,15 +267,22 @@ impl CheckedQuery {
         self.bound().local_scan_size
     }
 
-    fn input_fingerprint(&self) -> InputFingerprint {
-        combine_inputs(self.tables.iter().zip(&self.bound().fingerprints).map(|(table, &files)| {
-            table.snapshot().map_or(files, |snapshot| InputFingerprint::Table(snapshot.version))
-        }))
+    pub fn fingerprint(&self, options: &JobOptions) -> RequestFingerprint {
+        let found = |(table, &files): (&QueryTable, _)| match table.snapshot() {
+            Some(table) => {
+                FoundInput::Cluster { name: table.name.clone().unwrap_or_default(), state: table.state() }
+            }
+            None => FoundInput::Other(files),
+        };
+        let inputs = Vec::from_iter(self.tables.iter().zip(&self.bound().fingerprints).map(found));
+        self.fingerprint_with(&inputs, options)
     }
 
-    pub fn fingerprint(&self, options: &JobOptions) -> RequestFingerprint {
+    fn fingerprint_with(&self, inputs: &[FoundInput], options: &JobOptions) -> RequestFingerprint {
         let paths = Vec::from_iter(self.sources().filter_map(|(_, path)| path));
-        fingerprint(&self.environment.request_text(&self.sql), &paths, self.input_fingerprint(), options)
+        let destination = self.destination(options).table;
+        let text = self.environment.request_text(&self.sql);
+        fingerprint_statement(&text, &paths, inputs, destination.as_deref(), options)
     }
 
     /// Plans every job for workers that need not exist, and says what runs where.
@@ -373,16 +380,17 @@ impl CheckedQuery {
         let mut inputs = Vec::new();
         for (name, path) in query.sources() {
             inputs.push(match path.map(String::from) {
-                None => find(&client.tables().await?, name, |summary| &summary.name)?
-                    .map_or(InputFingerprint::Absent, |summary| InputFingerprint::Table(summary.version)),
+                None => match find(&client.tables().await?, name, |summary| &summary.name)? {
+                    Some(table) => FoundInput::Cluster { name: table.name.clone(), state: table.state() },
+                    None => FoundInput::Other(InputFingerprint::Absent),
+                },
                 Some(path) => match run_blocking(move || Ok(is_known_empty(&path))).await? {
-                    true => InputFingerprint::Absent,
-                    false => InputFingerprint::Unreadable,
+                    true => FoundInput::Other(InputFingerprint::Absent),
+                    false => FoundInput::Other(InputFingerprint::Unreadable),
                 },
             });
         }
-        let paths = Vec::from_iter(query.sources().filter_map(|(_, path)| path));
-        Ok(fingerprint(&text, &paths, combine_inputs(inputs.into_iter()), options))
+        Ok(query.fingerprint_with(&inputs, options))
     }
 
     /// Releases the tables and the intermediate results. Otherwise they stay until their leases expire.

@@ -3,7 +3,7 @@
 use tidewater_control::protocol::CatalogVersion;
 use tidewater_sql::{IfExists, StatementKind};
 use tidewater_types::format::FormatVersion;
-use tidewater_types::{Failure, SaveMode, TableState};
+use tidewater_types::{Failure, SaveMode};
 
 use crate::table_names::{find, find_path};
 use crate::{Client, Result};
@@ -73,6 +73,6 @@ pub(crate) async fn supported_mode(client: &Client, table: Option<&str>, mode: S
         return Ok(mode);
     }
     let current = client.tables().await?.into_iter().find(|table| table.name == name);
-    read.check_unchanged(name, current.map(|it| TableState { version: it.version.0, files: it.files }))?;
+    read.check_unchanged(name, current.map(|table| table.state()))?;
     Ok(SaveMode::Replace)
 }

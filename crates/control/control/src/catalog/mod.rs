@@ -24,7 +24,7 @@ use tidewater_types::{
 };
 
 pub(crate) use self::command::{CatalogCommand, CommandChunk, JobCompletion, NewJob};
-pub(crate) use self::jobs::{Jobs, OpenJob};
+pub(crate) use self::jobs::{Jobs, OpenJob, Outcome};
 pub(crate) use self::listing::MAX_REPLICAS;
 pub(crate) use self::members::Members;
 pub(crate) use self::tables::{FileRef, ReplicaMove, TableFile, TableStatus, TableVersion, Tables};
@@ -194,7 +194,7 @@ impl Catalog {
     pub fn check_retry(&self, id: JobId, fingerprint: Option<&RequestFingerprint>) -> Result<bool, Failure> {
         match (self.jobs.fingerprint(id), fingerprint) {
             (Some(first), Some(retry)) => {
-                first.check_retry(retry, id, self.tables.made_by(id)).map(|()| true)
+                first.check_retry(retry, id, self.tables.made_by(id), self.jobs.outcome(id)).map(|()| true)
             }
             (None, None) => Ok(self.jobs.knows(id)),
             _ if self.jobs.knows(id) => {

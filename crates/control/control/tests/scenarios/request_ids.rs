@@ -1,9 +1,10 @@
 //! Tests of a request id that is used again, for the same request or for a different one.
 
 use tidewater_control::protocol::{
-    ClientReply, ClientRequest, InputFingerprint, JobSubmission, RequestFingerprint,
+    ClientReply, ClientRequest, InputDetails, InputFingerprint, JobSubmission, RequestFingerprint,
 };
 use tidewater_types::FailureKind;
+use tidewater_types::format::FormatVersion;
 
 use crate::client::plan;
 use crate::cluster::{MS, TestCluster};
@@ -14,6 +15,7 @@ const FIRST: RequestFingerprint = RequestFingerprint {
     options: 3,
     path: 4,
     input: InputFingerprint::Files { listed: 5, read: 6 },
+    details: None,
 };
 
 fn with_input(input: InputFingerprint) -> RequestFingerprint {
@@ -132,4 +134,53 @@ fn the_leader_tells_which_request_became_a_job() {
         let anonymous = cluster.submit(plan(1, 1, None));
         assert_eq!(cluster.request(ClientRequest::Fingerprint(anonymous)), ClientReply::NotFound);
     }
+}
+
+/// The fingerprint of a request that reads the table `t`, to which it saves, and files with the digest `day`.
+fn rollup(cluster: &mut TestCluster, day: u64) -> RequestFingerprint {
+    let version = cluster.open("t").unwrap().0;
+    let details = InputDetails {
+        destination: Some(version),
+        others: InputFingerprint::Files { listed: day, read: day },
+    };
+    let combined = version.0 << 8 | day;
+    RequestFingerprint {
+        details: Some(details),
+        ..with_input(InputFingerprint::Files { listed: combined, read: combined })
+    }
+}
+
+#[test]
+fn a_job_that_replaced_one_of_two_inputs_is_recognized_until_either_changes() {
+    let mut cluster = TestCluster::new(3);
+    cluster.put("t", 2);
+    let before = rollup(&mut cluster, 1);
+    let first = submission(&mut cluster, before, "t");
+    assert_eq!(cluster.request(ClientRequest::Submit(first.clone())), ClientReply::Done);
+    cluster.finish(first.id);
+
+    let [same_day, next_day] = [1, 2].map(|day| rollup(&mut cluster, day));
+    assert!(is_taken_for_a_retry(&mut cluster, &first, same_day));
+    assert!(!is_taken_for_a_retry(&mut cluster, &first, next_day));
+    cluster.put("t", 2);
+    let fingerprint = rollup(&mut cluster, 1);
+    let reply = cluster.request(ClientRequest::CheckRetry { id: first.id, fingerprint });
+    assert!(
+        matches!(&reply, ClientReply::Refused(why) if why.message.contains("has succeeded")),
+        "{reply:?}"
+    );
+}
+
+#[test]
+fn a_request_from_before_finalization_is_recognized_after_it() {
+    let mut cluster = TestCluster::unfinalized(3);
+    cluster.put("t", 2);
+    let fingerprint = rollup(&mut cluster, 1);
+    let first = submission(&mut cluster, fingerprint, "other");
+    assert_eq!(cluster.request(ClientRequest::Submit(first.clone())), ClientReply::Done);
+    assert_eq!(cluster.request(ClientRequest::Finalize(FormatVersion::V11)), ClientReply::Done);
+    assert!(is_taken_for_a_retry(&mut cluster, &first, fingerprint));
+    assert!(is_taken_for_a_retry(&mut cluster, &first, RequestFingerprint { details: None, ..fingerprint }));
+    let next_day = rollup(&mut cluster, 2);
+    assert!(!is_taken_for_a_retry(&mut cluster, &first, next_day));
 }
