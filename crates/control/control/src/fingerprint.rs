@@ -36,6 +36,9 @@ pub struct InputDetails {
     pub destination: Option<CatalogVersion>,
     /// The other inputs together.
     pub others: InputFingerprint,
+    /// The number of files in the other cluster tables, which every insert raises. Inserts into the destination are
+    /// left out. The job may have made them, and its retry saves nothing whoever did.
+    pub other_files: u32,
 }
 
 /// What the client found when it looked at the request's input.
@@ -112,7 +115,9 @@ impl InputDetails {
         let destination =
             |details: Self| details.destination.map_or(InputFingerprint::Absent, InputFingerprint::Table);
         let change = destination(self).change_to(destination(now), result);
-        change.or(self.others.change_to(now.others, None))
+        let insert =
+            (self.other_files != now.other_files).then_some("read a table that has had rows inserted since");
+        change.or(self.others.change_to(now.others, None)).or(insert)
     }
 }
 

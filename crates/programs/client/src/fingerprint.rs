@@ -47,6 +47,10 @@ pub(crate) enum FoundInput {
 }
 
 impl FoundInput {
+    fn stored_files(&self) -> u32 {
+        if let Self::Cluster { state, .. } = self { state.files } else { 0 }
+    }
+
     fn fingerprint(&self) -> InputFingerprint {
         match *self {
             Self::Cluster { state, .. } => InputFingerprint::Table(CatalogVersion(state.version)),
@@ -76,6 +80,7 @@ pub(crate) fn fingerprint_statement(
     let details = InputDetails {
         destination: destination_version,
         others: combine_inputs(others.iter().map(|input| input.fingerprint())),
+        other_files: others.iter().map(|input| input.stored_files()).sum(),
     };
     let input = combine_inputs(inputs.iter().map(FoundInput::fingerprint));
     RequestFingerprint { details: Some(details), ..fingerprint(sql, paths, input, options) }

@@ -142,6 +142,7 @@ fn rollup(cluster: &mut TestCluster, day: u64) -> RequestFingerprint {
     let details = InputDetails {
         destination: Some(version),
         others: InputFingerprint::Files { listed: day, read: day },
+        other_files: 0,
     };
     let combined = version.0 << 8 | day;
     RequestFingerprint {
@@ -183,4 +184,20 @@ fn a_request_from_before_finalization_is_recognized_after_it() {
     assert!(is_taken_for_a_retry(&mut cluster, &first, RequestFingerprint { details: None, ..fingerprint }));
     let next_day = rollup(&mut cluster, 2);
     assert!(!is_taken_for_a_retry(&mut cluster, &first, next_day));
+}
+
+#[test]
+fn a_request_is_not_a_retry_after_an_insert_into_its_input() {
+    let mut cluster = TestCluster::new(3);
+    let table = InputFingerprint::Table(Default::default());
+    let with_files = |other_files| RequestFingerprint {
+        details: Some(InputDetails { destination: None, others: table, other_files }),
+        ..with_input(table)
+    };
+    let first = submission(&mut cluster, with_files(2), "totals");
+    assert_eq!(cluster.request(ClientRequest::Submit(first.clone())), ClientReply::Done);
+    cluster.finish(first.id);
+    cluster.restart(cluster.leader().unwrap());
+    assert!(is_taken_for_a_retry(&mut cluster, &first, with_files(2)));
+    assert!(!is_taken_for_a_retry(&mut cluster, &first, with_files(3)));
 }
