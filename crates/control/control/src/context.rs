@@ -26,6 +26,7 @@ pub(crate) struct ControlContext {
     /// This worker's id. It is 0 until the worker has joined.
     pub me: WorkerId,
     pub build: Build,
+    pub source_hash: u64,
     pub cluster: ClusterId,
     pub term: u64,
     pub leader: Option<WorkerId>,
@@ -52,6 +53,7 @@ impl ControlContext {
             uptime: Duration::ZERO,
             me: WorkerId(0),
             build,
+            source_hash: 0,
             cluster: ClusterId::default(),
             term: 0,
             leader: None,

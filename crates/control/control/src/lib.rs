@@ -75,6 +75,12 @@ impl ControlPlane {
         }
     }
 
+    /// Tells this program apart from others of the same release. Only workers with equal hashes share a job's tasks.
+    pub fn with_source_hash(mut self, source_hash: u64) -> Self {
+        self.cx.source_hash = source_hash;
+        self
+    }
+
     /// Deliver all the waiting events before polling, so that their effects are batched into fewer messages.
     pub fn handle(&mut self, now: Duration, event: ControlEvent) {
         self.cx.advance(now);

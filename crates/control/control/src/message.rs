@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_types::format::{self, Build, FormatError, FormatVersion};
+use tidewater_types::format::{self, Build, FormatError, FormatVersion, OptionalSince};
 use tidewater_types::{
     AttemptId, ByteCount, ClusterId, FileId, IoLimits, JobId, ResourceProbe, RunRedirect, Slowdown,
     TaskDescription, TaskError, TaskOutput, WorkerId, WorkerLoad,
@@ -99,6 +99,9 @@ pub(crate) struct Heartbeat {
     /// A random number that the worker's process draws when it starts.
     pub incarnation: u64,
     pub build: Build,
+    /// Tells builds of one release apart. Two such builds always have a format version that holds it.
+    #[serde(with = "OptionalSince::<11>")]
+    pub source_hash: u64,
     /// Whether the worker has applied its own promotion, and so could vote if the leader died now.
     pub votes: bool,
     pub stopping: Option<ShutdownUrgency>,

@@ -43,6 +43,8 @@ pub struct WorkerConfig {
     pub credentials: Option<Credentials>,
     /// The paths that jobs may read here.
     pub allowed_paths: AllowedPaths,
+    /// A hash of the sources from which this program was built.
+    pub source_hash: u64,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -197,7 +197,7 @@ async fn serve(
     let scrubbed = store.clone();
     data.spawn(async move { scrubbed.scrub().await });
     let driver = Driver::new(
-        ControlPlane::new(raft_config, saved, Duration::ZERO),
+        ControlPlane::new(raft_config, saved, Duration::ZERO).with_source_hash(config.source_hash),
         dialer.clone(),
         store,
         blocking,

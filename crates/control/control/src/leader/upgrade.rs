@@ -21,15 +21,20 @@ const MAX_NAMED_WORKERS: usize = 8;
 pub(super) fn follow_most_workers(cx: &mut ControlContext, sessions: &Sessions) {
     let membership = cx.consensus.membership().clone();
     let members = &cx.catalog.members;
-    let mut counts = BTreeMap::<Build, usize>::new();
+    let build_of = |id| {
+        let build = membership.build(id).unwrap_or(cx.build);
+        let presumed_hash = if build == cx.build { cx.source_hash } else { 0 };
+        (build, sessions.get(id).and_then(|session| session.source_hash).unwrap_or(presumed_hash))
+    };
+    let mut counts = BTreeMap::<(Build, u64), usize>::new();
     for member in members.active().filter(|member| !sessions.liveness.is_reported_dead(member.id)) {
-        *counts.entry(membership.build(member.id).unwrap_or(cx.build)).or_default() += 1;
+        *counts.entry(build_of(member.id)).or_default() += 1;
     }
-    let own = counts.get(&cx.build).copied().unwrap_or(0);
+    let own = counts.get(&(cx.build, cx.source_hash)).copied().unwrap_or(0);
     let larger = counts.into_iter().filter(|&(_, count)| count > own).max_by_key(|&(_, count)| count);
     let Some((build, _)) = larger else { return };
     let is_eligible = |id| {
-        membership.build(id) == Some(build)
+        build_of(id) == build
             && sessions.is_active_voter(id)
             && sessions.slow.get(id).is_none()
             && !members.is_draining(id)

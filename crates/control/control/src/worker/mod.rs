@@ -224,6 +224,7 @@ impl Worker {
                 session_id: self.session_id,
                 incarnation: self.incarnation,
                 build: cx.build,
+                source_hash: cx.source_hash,
                 votes: self.votes,
                 stopping: self.stop.as_mut().map(|stop| stop.report(cx.now)),
                 resources: self.resources,

@@ -21,6 +21,7 @@ pub struct Disk {
     pub log: Option<PersistentState>,
     /// The installed program, if it is not this one.
     pub build: Option<Build>,
+    pub source_hash: u64,
     /// The worker's memory cap, if it is not 64 MiB.
     pub memory: Option<ByteCount>,
     /// The stored files, each with its owner and whether it is intact.
@@ -147,9 +148,9 @@ impl TestCluster {
         let mut config =
             ConsensusConfig::new(me, (0..self.founders).map(address_of).collect(), self.next_id());
         config.snapshot_threshold = ByteCount::kib(2);
-        let Disk { log, build, files, .. } = self.machines[index].disk.clone();
+        let Disk { log, build, source_hash, files, .. } = self.machines[index].disk.clone();
         config.build = build.or(self.default_build).unwrap_or(Build::CURRENT);
-        let mut control = ControlPlane::new(config, log, self.now);
+        let mut control = ControlPlane::new(config, log, self.now).with_source_hash(source_hash);
         control.handle(
             self.now,
             ControlEvent::Resources(WorkerResources {
@@ -300,7 +301,12 @@ impl TestCluster {
             if let Some(run) = source.runs.iter().find(|&run| !runs.contains(&(task.job, run))) {
                 return Err(TaskError::RunLost { holder: source.holder, run, detail: "gone".into() });
             }
-            assert_eq!(disk.build, self.machines[index].disk.build, "a task has read a run of another build");
+            let own = &self.machines[index].disk;
+            assert_eq!(
+                (disk.build, disk.source_hash),
+                (own.build, own.source_hash),
+                "a task has read a run of another build"
+            );
         }
         let kept_rows = u64::from(stage == StageKind::Map);
         let mut stats = TaskStats { kept_rows, routed_rows: kept_rows, ..TaskStats::default() };

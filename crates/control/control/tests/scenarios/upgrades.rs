@@ -57,6 +57,23 @@ fn a_job_of_over_an_hour_survives_a_rolling_upgrade() {
 }
 
 #[test]
+fn a_job_does_not_mix_two_builds_of_one_release() {
+    for rebuilt in 1..=4 {
+        for mut cluster in [TestCluster::new(5), TestCluster::unfinalized(5)] {
+            let job = cluster.submit(plan(1000, 100, Some("totals")));
+            for index in 0..rebuilt {
+                cluster.machines[index].disk.source_hash = 1;
+                cluster.restart(index);
+                cluster.run_for(2 * SECOND);
+                cluster.wait_until_up(5);
+            }
+            cluster.finish(job);
+            assert_eq!(cluster.leader().unwrap() < rebuilt, rebuilt > 2);
+        }
+    }
+}
+
+#[test]
 fn a_worker_of_another_build_takes_the_second_replica() {
     let mut cluster = TestCluster::new(2);
     upgrade(&mut cluster, 0);

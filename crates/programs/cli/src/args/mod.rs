@@ -23,9 +23,12 @@ use crate::terminal::rows::Format;
 /// The most workers that a local cluster may have.
 const MAX_WORKERS: u32 = 4096;
 
+const LONG_VERSION: &str =
+    concat!(env!("CARGO_PKG_VERSION"), " (sources ", env!("TIDEWATER_SOURCE_HASH"), ")");
+
 /// Exact GROUP BY over files and lake tables, on a cluster of machines that may fail
 #[derive(Debug, Parser)]
-#[command(name = "tidewater", version, max_term_width = 110, after_help = examples::TIDEWATER)]
+#[command(name = "tidewater", version, long_version = LONG_VERSION, max_term_width = 110, after_help = examples::TIDEWATER)]
 #[command(arg = settings::flag())]
 pub enum Command {
     /// Generate sample scans, aggregate them on a local cluster, and show the totals

@@ -22,6 +22,8 @@ pub fn serve(node: NodeArgs) -> Result<()> {
         node.listener.check_plaintext(node.listen, NODE_FILE)?;
     }
     let config = WorkerConfig {
+        source_hash: u64::from_str_radix(env!("TIDEWATER_SOURCE_HASH"), 16)
+            .expect("the build script wrote it"),
         credentials,
         allowed_paths: node.listener.access.allowed(is_loopback(node.listen))?,
         data: node.data,

@@ -62,6 +62,8 @@ pub(super) struct Session {
     pub votes: bool,
     /// Whether the worker runs another build than the leader, and so takes no part in computing its jobs.
     has_other_build: bool,
+    /// It is `None` until a heartbeat of this session has arrived.
+    pub source_hash: Option<u64>,
     stop: Option<ShutdownUrgency>,
     pub resources: WorkerResources,
     /// The attempts that were started in this session and have not ended.
@@ -262,7 +264,10 @@ impl Sessions {
         }
         session.last_heartbeat_at = cx.uptime;
         session.votes = heartbeat.votes;
-        session.has_other_build = heartbeat.build != cx.build;
+        session.has_other_build = (heartbeat.build, heartbeat.source_hash) != (cx.build, cx.source_hash);
+        if session.source_hash.replace(heartbeat.source_hash).is_none() && session.has_other_build {
+            tracing::warn!(%worker, "runs another build than the leader, and gets no tasks");
+        }
         session.resources = heartbeat.resources;
         session.stop = session.stop.max(heartbeat.stopping);
         if heartbeat.session_id != session.session_id {
@@ -404,6 +409,7 @@ impl Sessions {
             last_replica_check: self.replica_checks,
             votes: false,
             has_other_build: true,
+            source_hash: None,
             stop: None,
             resources: WorkerResources::default(),
             attempts: BTreeSet::new(),
