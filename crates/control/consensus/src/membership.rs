@@ -36,7 +36,8 @@ pub struct Membership {
     /// The members that will be removed when joint consensus ends.
     leaving: BTreeSet<WorkerId>,
     last_id: u64,
-    /// The index of the log entry that last changed the membership.
+    /// The index of the log entry that last changed the membership. From cluster version 11 on, that leaves out an
+    /// entry which only updates the details of members, because restart markers stay valid across it.
     version: u64,
     cluster_version: FormatVersion,
 }
@@ -150,10 +151,28 @@ impl Membership {
             && self.records.iter().all(|(&id, record)| id.0 != 0 && id == record.member.id)
     }
 
+    /// Whether a change leaves the workers, their addresses, their votes and the cluster version as they are.
+    fn only_updates_details(&self, change: &MembershipChange) -> bool {
+        let is_listed = |MemberRecord { member, .. }: &MemberRecord| {
+            self.record(member.id).is_some_and(|listed| listed.member.address == member.address)
+        };
+        match change {
+            MembershipChange::EnterJoint { records, promote, remove, cluster_version } => {
+                promote.is_empty()
+                    && remove.is_empty()
+                    && records.iter().all(is_listed)
+                    && *cluster_version == self.cluster_version
+            }
+            MembershipChange::LeaveJoint => self.outgoing == self.voters && self.leaving.is_empty(),
+        }
+    }
+
     /// Applies the change, and returns the same change in the form that `raft-rs` takes.
     pub(crate) fn apply(&mut self, index: u64, change: MembershipChange) -> ConfChangeV2 {
         let conf_change = change.to_raft(self);
-        self.version = index;
+        if self.cluster_version < FormatVersion::V11 || !self.only_updates_details(&change) {
+            self.version = index;
+        }
         match change {
             MembershipChange::EnterJoint { records, promote, remove, cluster_version } => {
                 self.cluster_version = cluster_version;

@@ -51,6 +51,10 @@ impl VotingEligibility {
         matches!(self, Self::Recovering { .. })
     }
 
+    pub fn has_unconfirmed_claim(&self) -> bool {
+        matches!(self, Self::Recovering { claim: Some(_), .. })
+    }
+
     pub fn has_resumed(&self) -> bool {
         matches!(self, Self::Recovered(RecoveredState { is_resumed: true, .. }))
     }

@@ -100,8 +100,8 @@ impl RaftNode {
         let mut node = Self {
             election: ElectionTimer::new(state.hard_state.term),
             leadership: None,
+            record_updater: RecordUpdater::new(now, eligibility.has_unconfirmed_claim()),
             recovery: Recovery::new(eligibility, crash_vector, now),
-            record_updater: RecordUpdater::new(now),
             cx: RaftContext::new(config, state, membership, now),
             applied_bytes_since_snapshot: 0,
             acknowledged: LogPosition::default(),
@@ -418,6 +418,9 @@ impl RaftNode {
         let released =
             self.leadership.as_mut().map(|leadership| leadership.flow_control.release(self.cx.now));
         released.into_iter().flatten().for_each(|transmit| self.cx.enqueue(transmit, false));
+        if !self.recovery.eligibility.has_unconfirmed_claim() {
+            self.record_updater.stop_deferring(&mut self.cx);
+        }
         let claim = self.recovery.eligibility.claim(&self.cx);
         self.cx.write_queue.record_claim(self.cx.now, claim);
         self.report_applied();
@@ -534,7 +537,7 @@ impl RaftNode {
         if self.announced != (self.cx.term(), leader) {
             self.announced = (self.cx.term(), leader);
             self.cx.events.push(ConsensusEvent::Leader { term: self.cx.term(), leader });
-            leader.into_iter().for_each(|leader| reconfiguration::update_own_record_at(&mut self.cx, leader));
+            leader.into_iter().for_each(|leader| self.record_updater.request_at(&mut self.cx, leader));
         }
     }
 

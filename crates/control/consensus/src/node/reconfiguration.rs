@@ -14,6 +14,7 @@ use tidewater_types::format::{self, FormatVersion};
 use tidewater_types::{Member, WorkerId};
 
 use super::context::{ELECTION_TIMEOUT, RaftContext};
+use super::recovery::MAX_ROUND_DURATION;
 use crate::membership::{MemberRecord, MembershipChange};
 use crate::message::{JoinRequest, JoinToken, MessageBody};
 use crate::state::NodeIdentity;
@@ -34,6 +35,9 @@ pub(super) struct PendingChanges {
 /// Asks the leader to correct this worker's own member record.
 pub(super) struct RecordUpdater {
     next_request_at: Duration,
+    /// Before cluster version 11, the new record would void this worker's own claim. So the first request waits for
+    /// the claim to be confirmed, but not beyond this time.
+    deferred_until: Duration,
 }
 
 /// Handles a join request. `pending` is `None` unless this worker leads.
@@ -131,8 +135,23 @@ impl PendingChanges {
 }
 
 impl RecordUpdater {
-    pub fn new(now: Duration) -> Self {
-        Self { next_request_at: now }
+    pub fn new(now: Duration, has_claim: bool) -> Self {
+        let deferred_until = if has_claim { now + MAX_ROUND_DURATION } else { now };
+        Self { next_request_at: now, deferred_until }
+    }
+
+    pub fn stop_deferring(&mut self, cx: &mut RaftContext) {
+        if std::mem::take(&mut self.deferred_until) > cx.now {
+            self.request_at(cx, WorkerId(cx.raw_node.raft.leader_id));
+        }
+    }
+
+    /// Sends the request straight to a new leader, so that the worker need not wait for its next random attempt.
+    pub fn request_at(&self, cx: &mut RaftContext, leader: WorkerId) {
+        let is_due = cx.now >= self.deferred_until && cx.has_outdated_resources();
+        if let Some(leader) = cx.membership.member(leader).filter(|_| is_due) {
+            send_join_request(cx, leader.address.clone(), None);
+        }
     }
 
     /// A worker sends join requests while its member record is wrong, as after a restart with another memory
@@ -140,7 +159,7 @@ impl RecordUpdater {
     /// been removed before any leader contacted it.
     pub fn poll_timeout(&self, cx: &RaftContext) -> Option<Duration> {
         (cx.membership.member(cx.id()) != Some(&cx.config.me) || cx.has_outdated_resources())
-            .then_some(self.next_request_at)
+            .then_some(self.next_request_at.max(self.deferred_until))
     }
 
     pub fn handle_timeout(&mut self, cx: &mut RaftContext) {
@@ -257,14 +276,6 @@ fn propose_change(cx: &mut RaftContext, change: &MembershipChange) {
         .expect("a change uses only what the cluster version has");
     // If the log is busy, workers repeat their join requests and the next tick computes the change again.
     let _ = cx.raw_node.propose_conf_change(encoded, change.to_raft(&cx.membership));
-}
-
-/// Sends the request straight to a new leader, so that the worker need not wait for its next random
-/// attempt.
-pub(super) fn update_own_record_at(cx: &mut RaftContext, leader: WorkerId) {
-    if let Some(leader) = cx.membership.member(leader).filter(|_| cx.has_outdated_resources()) {
-        send_join_request(cx, leader.address.clone(), None);
-    }
 }
 
 pub(super) fn send_join_request(cx: &mut RaftContext, seed_address: String, token: Option<JoinToken>) {

@@ -51,7 +51,7 @@ const TOLERATED_STALE_DISKS: usize = 1;
 /// How long a round waits for all responses before it decides with those that it has.
 const ROUND_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a round stays open if it has too few responses.
-const MAX_ROUND_DURATION: Duration = Duration::from_secs(2);
+pub(super) const MAX_ROUND_DURATION: Duration = Duration::from_secs(2);
 const MAX_REQUESTERS: usize = 4096;
 
 /// A worker's three roles in recovery: requester, responder and coordinator.

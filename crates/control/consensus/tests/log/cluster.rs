@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use tidewater_consensus::{
     Consensus, ConsensusConfig, ConsensusEvent, ConsensusMessage, LogWrite, PersistentState, ReadId, WriteId,
 };
-use tidewater_types::format::FormatVersion;
+use tidewater_types::format::{Build, FormatVersion};
 use tidewater_types::{ByteCount, Member, WorkerId};
 
 pub const fn ms(count: u64) -> Duration {
@@ -25,6 +25,8 @@ pub struct RaftMachine {
     pub write_time: Duration,
     pub paused_until: Duration,
     pub cores: u32,
+    /// The installed program, if it is not this one.
+    pub build: Option<Build>,
     /// The applied commands. Each is a number.
     pub state: Vec<u64>,
     pub removed: bool,
@@ -106,6 +108,7 @@ impl RaftCluster {
         let peers = (0..self.founders).map(|index| index.to_string()).collect();
         let mut config = ConsensusConfig::new(me, peers, self.random.random());
         (config.trust_disk, config.snapshot_threshold) = (self.trust_disks, ByteCount::kib(2));
+        config.build = machine.build.unwrap_or(config.build);
         config.is_log_current =
             self.keeps_markers && machine.marker == machine.disk.as_ref().map(PersistentState::last_write);
         machine.process = Some(Consensus::new(config, machine.disk.clone(), self.now));

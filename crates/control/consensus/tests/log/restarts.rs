@@ -1,5 +1,7 @@
 //! Tests of workers that restart with their own disk, an old copy of it, or an empty one.
 
+use tidewater_types::format::{Build, FormatVersion, VersionRange};
+
 use crate::cluster::{RaftCluster, ms};
 
 fn cut_power(cluster: &mut RaftCluster) {
@@ -284,6 +286,39 @@ fn a_worker_that_has_rebooted_before_can_restart_in_a_bare_majority() {
     cluster.kill(2);
     cluster.start(1);
     cluster.commit(ms(6000));
+}
+
+#[test]
+fn a_marker_stays_valid_when_another_worker_changes_its_details() {
+    let mut cluster = with_markers(3);
+    cluster.kill(0);
+    cluster.machines[1].cores = 16;
+    cluster.start(1);
+    cluster.commit(ms(6000));
+    cluster.run(ms(5000));
+    assert!(!cluster.process(1).has_outdated_resources());
+    cluster.kill(2);
+    cluster.start(0);
+    cluster.commit(ms(6000));
+}
+
+#[test]
+fn a_worker_that_is_upgraded_while_another_is_down_keeps_its_marker() {
+    let formats = VersionRange { oldest: FormatVersion::FIRST, newest: FormatVersion::FIRST };
+    let mut cluster = RaftCluster::switched_off(5, 1);
+    cluster.keeps_markers = true;
+    for index in 0..5 {
+        cluster.machines[index].build = Some(Build { formats, ..Build::CURRENT });
+        cluster.start(index);
+    }
+    cluster.run_until("founded", ms(5000), RaftCluster::is_healthy);
+    cluster.commit(ms(100));
+    cluster.kill(4);
+    cluster.machines[1].build = None;
+    cluster.start(1);
+    cluster.run_until("upgraded", ms(3000), |cluster| {
+        cluster.process(1).has_resumed() && !cluster.process(1).has_outdated_resources()
+    });
 }
 
 #[test]
