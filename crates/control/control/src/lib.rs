@@ -298,7 +298,7 @@ impl ControlPlane {
         }
         if leader == Some(cx.me) {
             tracing::info!(term, "leading");
-            self.leader = Some(Leader::new(cx, &self.worker.down));
+            self.leader = Some(Leader::new(cx, &self.worker.down, &self.worker.silent));
         }
         self.worker.leader_changed();
     }

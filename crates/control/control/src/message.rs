@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_types::format::{self, Build, FormatError, FormatVersion, OptionalSince};
+use tidewater_types::format::{self, Build, FormatError, FormatVersion, OptionalSince, Since};
 use tidewater_types::{
     AttemptId, ByteCount, ClusterId, FileId, IoLimits, JobId, ResourceProbe, RunRedirect, Slowdown,
     TaskDescription, TaskError, TaskOutput, WorkerId, WorkerLoad,
@@ -155,6 +155,9 @@ pub(crate) enum WorkerCommand {
     /// The worker has been found slow. `None` means that it has recovered.
     Slow(Option<Slowdown>),
     Probe(ResourceProbe),
+    /// Lists all the workers that have fallen silent and are not declared dead yet. Workers keep it for the next leader.
+    #[serde(serialize_with = "Since::<11>::variant")]
+    Silent(Arc<[WorkerId]>),
 }
 
 impl WorkerCommand {

@@ -75,8 +75,8 @@ struct VersionQuery {
 }
 
 impl Leader {
-    /// `down` holds the workers that the previous leader had declared dead.
-    pub fn new(cx: &ControlContext, down: &BTreeSet<WorkerId>) -> Self {
+    /// `down` holds the workers that the previous leader had declared dead, and `silent` those that it was about to.
+    pub fn new(cx: &ControlContext, down: &BTreeSet<WorkerId>, silent: &BTreeSet<WorkerId>) -> Self {
         let sync_deadline =
             cx.uptime + SYNC_TIMEOUT + SYNC_TIMEOUT_PER_MEMBER * cx.catalog.members.count() as u32;
         Self {
@@ -88,7 +88,7 @@ impl Leader {
                 .map(|member| member.id)
                 .filter(|id| !down.contains(id))
                 .collect(),
-            sessions: Sessions::new(cx, sync_deadline, down),
+            sessions: Sessions::new(cx, sync_deadline, down, silent),
             jobs: JobManager::new(cx),
             leases: Leases::new(cx),
             repair: Repair::new(),
@@ -230,6 +230,7 @@ impl Leader {
         if cx.uptime >= self.next_maintenance {
             self.next_maintenance = cx.uptime + MAINTENANCE_INTERVAL;
             upgrade::follow_most_workers(cx, &self.sessions);
+            self.sessions.announce_silences(cx);
             self.leases.expire(cx);
             let placement = self.placement.get(cx);
             self.repair.run_pass(cx, &self.sessions, placement);

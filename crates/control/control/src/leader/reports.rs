@@ -90,7 +90,9 @@ pub(super) fn cluster(cx: &ControlContext, sessions: &Sessions, jobs: &JobManage
     let members = &cx.catalog.members;
     let workers = members.iter().map(|member| {
         let session = sessions.get(member.id);
-        let state = if sessions.liveness.is_reported_dead(member.id) {
+        let state = if sessions.liveness.is_reported_dead(member.id)
+            || sessions.liveness.is_still_silent(member.id)
+        {
             WorkerLiveness::Down
         } else if session.is_some_and(|session| session.is_ready() && session.votes) {
             WorkerLiveness::Up

@@ -42,6 +42,8 @@ pub(crate) struct Worker {
     stop: Option<Stop>,
     /// The workers that the latest leader has declared dead.
     pub down: BTreeSet<WorkerId>,
+    /// The workers that had fallen silent under the latest leader.
+    pub silent: BTreeSet<WorkerId>,
     attempts: LocalAttempts,
     crashes: CrashReporter,
     pub reconciler: ReplicaReconciler,
@@ -59,6 +61,7 @@ impl Worker {
             votes: false,
             stop: None,
             down: BTreeSet::new(),
+            silent: BTreeSet::new(),
             attempts: LocalAttempts::new(slots),
             crashes: CrashReporter::new(incarnation),
             reconciler: ReplicaReconciler::default(),
@@ -80,6 +83,7 @@ impl Worker {
         for command in self.channel.receive(commands.batch) {
             match command {
                 WorkerCommand::Open { down } => {
+                    self.silent.clear();
                     let revived: Vec<_> = self.down.iter().filter(|id| !down.contains(id)).copied().collect();
                     revived.into_iter().for_each(|worker| self.set_alive(cx, worker, true));
                     down.iter().for_each(|&worker| self.set_alive(cx, worker, false));
@@ -100,6 +104,7 @@ impl Worker {
                 WorkerCommand::ReplicaCheck(number) => {
                     self.channel.push(WorkerEvent::ReplicaCheckAck(number))
                 }
+                WorkerCommand::Silent(workers) => self.silent = workers.iter().copied().collect(),
                 WorkerCommand::Slow(slowness) => self.health.slowness = slowness,
                 WorkerCommand::Probe(probe) => cx.act(ControlAction::Probe(probe)),
                 WorkerCommand::CurrentVersion { query_id, version } => {

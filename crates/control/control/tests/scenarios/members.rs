@@ -45,6 +45,34 @@ fn a_leader_that_was_paused_declares_nobody_dead() {
 }
 
 #[test]
+fn a_new_leader_shows_a_worker_as_down_that_was_silent_under_the_last() {
+    for delay in (15..30).map(|tenths| tenths * 100 * MS) {
+        let mut cluster = TestCluster::new(5);
+        let leader = cluster.leader().unwrap();
+        let victim = cluster.follower();
+        let id = cluster.id(victim);
+        cluster.crash(victim);
+        cluster.run_for(delay);
+        cluster.crash(leader);
+        assert_eq!(cluster.state_of(id), Some(WorkerLiveness::Down), "{delay:?}");
+    }
+}
+
+#[test]
+fn a_worker_that_was_only_late_for_the_last_leader_is_not_declared_dead() {
+    let mut cluster = TestCluster::new(5);
+    let leader = cluster.leader().unwrap();
+    let late = cluster.follower();
+    let id = cluster.id(late);
+    cluster.machines[late].is_paused = true;
+    cluster.run_for(2 * SECOND);
+    cluster.crash(leader);
+    cluster.machines[late].is_paused = false;
+    cluster.wait_until_up(4);
+    assert!(cluster.deaths.iter().all(|&(_, dead)| dead != id));
+}
+
+#[test]
 fn losing_the_leader_too_does_not_double_the_wait() {
     let mut cluster = TestCluster::new(7);
     for index in [cluster.leader().unwrap(), cluster.follower()] {

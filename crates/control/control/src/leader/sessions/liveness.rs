@@ -21,6 +21,9 @@ pub(in crate::leader) struct Liveness {
     /// The awaited members that the previous leader had declared dead. Others see them as dead until they
     /// report.
     presumed_dead: BTreeSet<WorkerId>,
+    /// The members that had fallen silent under the previous leader. Clients see them as dead until they
+    /// report. Workers and jobs do not, so one that was only late keeps its runs.
+    silent: BTreeSet<WorkerId>,
     /// The previous leader, if its silence caused the election.
     predecessor: Option<WorkerId>,
     /// The dead members, each with the time at which it was declared dead.
@@ -33,7 +36,12 @@ pub(in crate::leader) struct Liveness {
 
 impl Liveness {
     /// `down` holds the workers that the previous leader had declared dead.
-    pub(super) fn new(cx: &ControlContext, sync_deadline: Duration, down: &BTreeSet<WorkerId>) -> Self {
+    pub(super) fn new(
+        cx: &ControlContext,
+        sync_deadline: Duration,
+        down: &BTreeSet<WorkerId>,
+        silent: &BTreeSet<WorkerId>,
+    ) -> Self {
         let members = &cx.catalog.members;
         Self {
             awaited: members
@@ -41,6 +49,7 @@ impl Liveness {
                 .map(|member| (member.id, sync_deadline + DEATH_TIMEOUT_AFTER_SYNC))
                 .collect(),
             presumed_dead: down.iter().copied().filter(|&id| members.get(id).is_some()).collect(),
+            silent: silent.clone(),
             predecessor: cx.consensus.silent_predecessor(),
             ..Self::default()
         }
@@ -49,6 +58,15 @@ impl Liveness {
     /// Whether workers and clients are told that this worker is dead.
     pub fn is_reported_dead(&self, worker: WorkerId) -> bool {
         self.down.contains_key(&worker) || self.presumed_dead.contains(&worker)
+    }
+
+    /// Whether a worker fell silent under the previous leader, and has not reported to this one.
+    pub fn is_still_silent(&self, worker: WorkerId) -> bool {
+        self.silent.contains(&worker) && self.awaited.contains_key(&worker)
+    }
+
+    pub(super) fn still_silent(&self) -> impl Iterator<Item = WorkerId> {
+        self.silent.iter().copied().filter(|&worker| self.is_still_silent(worker))
     }
 
     pub fn down_since(&self, worker: WorkerId) -> Option<Duration> {

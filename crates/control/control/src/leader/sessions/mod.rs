@@ -11,10 +11,11 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{AttemptId, ByteCount, FileId, JobId, WorkerId};
 
 use self::liveness::{DEATH_TIMEOUT, Liveness};
-use self::suspicion::Suspects;
+use self::suspicion::{SUSPICION_TIMEOUT, Suspects};
 use super::slow::SlowWorkerDetector;
 use crate::channel::Channel;
 use crate::context::ControlContext;
@@ -38,6 +39,8 @@ pub(super) struct Sessions {
     pub liveness: Liveness,
     pub suspects: Suspects,
     pub slow: SlowWorkerDetector,
+    /// The latest [`WorkerCommand::Silent`].
+    silent: Arc<[WorkerId]>,
     /// The workers to which a batch must be sent.
     due: BTreeSet<WorkerId>,
     sessions_opened: u64,
@@ -113,8 +116,13 @@ impl Session {
 }
 
 impl Sessions {
-    pub fn new(cx: &ControlContext, sync_deadline: Duration, down: &BTreeSet<WorkerId>) -> Self {
-        Self { liveness: Liveness::new(cx, sync_deadline, down), ..Self::default() }
+    pub fn new(
+        cx: &ControlContext,
+        sync_deadline: Duration,
+        down: &BTreeSet<WorkerId>,
+        silent: &BTreeSet<WorkerId>,
+    ) -> Self {
+        Self { liveness: Liveness::new(cx, sync_deadline, down, silent), ..Self::default() }
     }
 
     pub fn get(&self, worker: WorkerId) -> Option<&Session> {
@@ -332,6 +340,23 @@ impl Sessions {
         self.suspects.review(silences, self.sessions.len(), cx.uptime)
     }
 
+    /// Tells every worker who has fallen silent, so that a change of leader does not start the timing again.
+    pub fn announce_silences(&mut self, cx: &ControlContext) {
+        let is_silent = |session: &Session| cx.uptime - session.last_heartbeat_at >= SUSPICION_TIMEOUT;
+        let silent =
+            self.sessions.iter().filter(|(_, session)| is_silent(session)).map(|(&worker, _)| worker);
+        let silent: Arc<[_]> = silent.chain(self.liveness.still_silent()).collect();
+        // A death has been announced already, and needs no second broadcast.
+        let announced = self.silent.iter().filter(|&&worker| self.liveness.down_since(worker).is_none());
+        if !announced.eq(silent.iter()) && cx.consensus.cluster_version() >= FormatVersion::V11 {
+            self.silent = silent;
+            for (&worker, session) in &mut self.sessions {
+                session.channel.push(WorkerCommand::Silent(self.silent.clone()));
+                self.due.insert(worker);
+            }
+        }
+    }
+
     /// Passes a worker's measurements to the slow-worker detector. `is_first` says whether they came with the first
     /// heartbeat of its session.
     pub fn record_health(
@@ -418,6 +443,9 @@ impl Sessions {
         };
         self.sessions.insert(worker, session);
         self.send(worker, WorkerCommand::Open { down: self.liveness.reported_dead().collect() });
+        if !self.silent.is_empty() {
+            self.send(worker, WorkerCommand::Silent(self.silent.clone()));
+        }
     }
 
     fn close(&mut self, worker: WorkerId) -> Option<Session> {

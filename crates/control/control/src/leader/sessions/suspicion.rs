@@ -8,7 +8,7 @@ use tidewater_types::WorkerId;
 
 /// After this much silence, jobs start to redo a worker's tasks. Unlike a declared death, that is cheap to
 /// undo.
-const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
 /// If more than one worker in this many is late at once, the leader or the network is the more likely cause.
 const WORKERS_PER_LATE_WORKER: usize = 16;
 const LATE_HEARTBEAT: Duration = Duration::from_millis(700);
