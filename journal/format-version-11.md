@@ -1,0 +1,34 @@
+# Format version 11
+
+The audit of `bdc434ae` found several bugs whose fixes seemed to need a change to the log or to a message. They were designed together, so that release 0.2.1
+has one new version. [Upgrading a cluster](../docs/upgrading.md#from-020-to-021) says what each does before `cluster finalize`.
+
+## What changed
+
+| Where | What | Is used | For |
+|---|---|---|---|
+| Requests, plans and the log | `SaveMode::ReplaceUnchanged`, with the version and the number of files that were read | After finalization | [Compaction](bug-replacing-a-table-erased-inserts.md) |
+| Snapshots | `OpenJob::replaced_input`, which only the leader reads | Always. A snapshot of version 10 drops it | The same, for a client or a log that has no such mode |
+| The effect of `End` and `Publish` | They fail if the table would be too long to open | After finalization | [Long tables](bug-table-too-long-to-open.md) |
+| The log and snapshots | `RecordStarts`, and `OpenJob::max_age` | After finalization | [Old jobs](bug-old-job-failed-at-a-new-leader.md) |
+| Requests and replies | `Fingerprint` | With a leader of this release | `job wait --output` |
+| Requests, the log and snapshots | `RequestFingerprint::details` | After finalization. The log of version 10 drops it | [Rollups](bug-retry-of-an-incremental-rollup-refused.md) and [inserts](bug-request-id-ignored-inserts.md) |
+| Heartbeats | `source_hash` | Between workers of this release | [Builds](bug-builds-of-one-release-mixed.md) |
+| The effect of a membership change | One that only updates details keeps the membership's version | After finalization | [Restart markers](bug-new-details-voided-restart-markers.md) |
+| Commands to workers | `Silent` | After finalization | [Deaths](bug-silence-forgotten-with-the-leader.md) |
+
+Two existing entries have a new effect. Both depend on the cluster version at the entry's position in the log, which is the same on every worker, and no
+build of version 10 applies an entry beyond the finalization.
+
+The digests in `_STARTED` and in Delta commits are unchanged. They are computed in the oldest version that can hold a fingerprint, which leaves out its details.
+
+## What needed no format
+
+A fix without a format also protects a cluster that has not been finalized, so that was preferred.
+
+- **[An old disk among replaced workers](bug-old-disk-among-replaced-workers.md).** A new answer with the responder's membership version was considered. But the query already
+  has the coordinator's commit index, so the responder can make the comparison itself.
+- **[A copy of a sole member](bug-copy-of-a-sole-member-led-alone.md).** The log could keep the addresses of removed members. It already has their number, which does nearly as well,
+  and a cluster that shrank under 0.2.0 would have had no addresses.
+- **A lower limit on the catalog, or on held replicas.** The leader can refuse a save before it proposes it, and the limit that the catalog applies stays as it is.
+- **A reader whose replicas have moved.** A file's id never changes, so the reader can take its holders from the table's current list, or ask the other members for it.
