@@ -147,6 +147,9 @@ impl Client {
                 .trace(format_args!("submitting {id} as {change:?} to {save_as:?}: {:?}", plan.exchanges));
             let is_lost = world.has_bug(InjectedBug::RequestIdLost) && world.history.jobs.contains_key(&id);
             let id = JobId(id.0 ^ u64::from(is_lost));
+            if let Some(manifest) = manifest.filter(|_| save_as == Some(TABLES[0])) {
+                world.history.jobs.entry(id).or_default().replaced_inputs.push(ChangeId::of(manifest));
+            }
             let reads = input.as_ref().map(|it| it.version);
             if reads.is_some() {
                 plan.inputs[0].files = Default::default();

@@ -42,6 +42,8 @@ pub struct JobRecord {
     pub crashes: usize,
     /// Whether faults made every replica of an input file unreachable for some attempt.
     pub lacked_input: bool,
+    /// What its submissions have read of the table that they replace.
+    pub replaced_inputs: Vec<ChangeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
