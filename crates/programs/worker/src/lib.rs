@@ -194,16 +194,17 @@ async fn serve(
         let listener = retry_while_in_use(|| std::net::TcpListener::bind(address).map_err(bind_error))?;
         health::serve(listener, server.inbound())?;
     }
+    let mut control =
+        ControlPlane::new(raft_config, saved, Duration::ZERO).with_source_hash(config.source_hash);
+    // These bypass the queue of events, in which each would take several hundred bytes.
+    for held in store.inventory() {
+        control
+            .handle(Duration::ZERO, ControlEvent::FileStored { file: held.meta.id, owner: held.meta.owner });
+    }
+    process::release_free_memory();
     let scrubbed = store.clone();
     data.spawn(async move { scrubbed.scrub().await });
-    let driver = Driver::new(
-        ControlPlane::new(raft_config, saved, Duration::ZERO).with_source_hash(config.source_hash),
-        dialer.clone(),
-        store,
-        blocking,
-        prober,
-        crash_notes,
-    );
+    let driver = Driver::new(control, dialer.clone(), store, blocking, prober, crash_notes);
 
     if memory.must_unmap_code {
         // Starting up runs several MiB of code that a worker never needs again.
@@ -240,7 +241,7 @@ async fn handle_signals(events: &EventSender, grace: Duration) -> io::Result<()>
     Ok(())
 }
 
-/// Opens the store, and reports its current replicas and every later change to the control plane.
+/// Opens the store, and reports every later change to the control plane.
 fn open_store(
     folder: &DataFolder,
     memory: WorkerBudget,
@@ -256,15 +257,13 @@ fn open_store(
         ReplicaEvent::Damaged(file) => send_event(&events, ControlEvent::FileCorrupted(file)),
         ReplicaEvent::Deleted(file) => send_event(&events, ControlEvent::FileDeleted(file)),
     };
-    let store = ReplicaStore::new(ReplicaStoreConfig {
+    ReplicaStore::new(ReplicaStoreConfig {
         folder: folder.files(),
         memory: memory.store,
         dialer: dialer.clone(),
         runtime: data.clone(),
-        on_change: Box::new(on_change.clone()),
-    })?;
-    store.inventory().into_iter().for_each(|held| on_change(ReplicaEvent::Stored(held.meta)));
-    Ok(store)
+        on_change: Box::new(on_change),
+    })
 }
 
 fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: &DataFolder) -> Result<(), WorkerError> {
