@@ -11,4 +11,5 @@ kept that memory afterwards.
 
 **Test.** `a_worker_stays_within_its_cap_with_as_many_table_files_as_are_allowed` in `tools/reproductions/saved.py`.
 
-**Cost.** None. The limit on files is unchanged, and so is the format.
+**Cost.** None. The limit on files is unchanged, and so is the format. The rollup now takes that worker to 55 MiB, and to 41 MiB without the table. So a held
+replica still takes about 200 bytes, of which the budget counts 40, and a job that fills every budget could still exceed the cap with that many.

@@ -22,9 +22,9 @@ pub struct WorkerConfig {
     pub health: Option<SocketAddr>,
     /// Where others reach this worker, as `host:port`, if not at `listen`.
     pub advertise: Option<String>,
-    /// The seeds of the cluster to join, which are used only while the data folder is empty. Workers that appear in
+    /// The seeds of the cluster to join, which are used while the data folder is empty. Workers that appear in
     /// their own list found a cluster together if all their folders are empty. Without seeds, a worker founds a
-    /// cluster alone.
+    /// cluster alone. After a reboot, a sole member also asks them whether its cluster has grown.
     pub peers: Vec<String>,
     /// The memory cap, which covers the worker and its executors.
     pub memory: ByteCount,
