@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_memory::WorkerBudget;
-use tidewater_types::format::{Build, FormatVersion};
+use tidewater_types::format::{Build, FormatVersion, Since};
 use tidewater_types::{
     ByteCount, Failure, IoLimits, JobId, JobMetadata, JobPlan, JobReport, JobState, Member, QuorumRisk,
-    SaveMode, Slowdown, TableManifest, WorkerId,
+    SaveMode, Slowdown, TableManifest, TableState, WorkerId,
 };
 
-pub use crate::fingerprint::{InputFingerprint, RequestFingerprint};
+pub use crate::fingerprint::{InputDetails, InputFingerprint, RequestFingerprint};
 pub use crate::version::CatalogVersion;
 
 /// How long an open version or an upload survives after its latest [`ClientRequest::Renew`] or
@@ -87,6 +87,10 @@ pub enum ClientRequest {
     /// Ends an upgrade by raising the cluster version, which cannot be undone. Returns [`ClientReply::Done`], or a
     /// refusal unless every member supports the version.
     Finalize(FormatVersion),
+    /// Returns [`ClientReply::Fingerprint`] with the fingerprint of the request that became this job. It returns
+    /// [`ClientReply::NotFound`] if the job is not known, or has no request id.
+    #[serde(serialize_with = "Since::<11>::variant")]
+    Fingerprint(JobId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -114,6 +118,8 @@ pub enum ClientReply {
     },
     Copysets(Vec<Vec<WorkerId>>),
     SaveConfirmed(Option<QuorumRisk>),
+    #[serde(serialize_with = "Since::<11>::variant")]
+    Fingerprint(RequestFingerprint),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -127,7 +133,8 @@ pub struct JobSubmission {
     /// one.
     pub as_of: CatalogVersion,
     /// For each of [`JobPlan::all_inputs`], the version of the cluster table that it reads, if it reads one. The job
-    /// pins these versions. If such an input lists no files, the catalog fills them in.
+    /// pins these versions. If such an input lists no files, the catalog fills them in. Further entries name
+    /// versions that earlier jobs of the statement read.
     pub reads: Vec<Option<CatalogVersion>>,
     pub plan: JobPlan,
     pub metadata: JobMetadata,
@@ -240,4 +247,10 @@ pub struct TableSummary {
     pub files: u32,
     /// The fewest replicas that any file of the table has on workers that are not down.
     pub copies: u32,
+}
+
+impl TableSummary {
+    pub fn state(&self) -> TableState {
+        TableState { version: self.version.0, files: self.files }
+    }
 }

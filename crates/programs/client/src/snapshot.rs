@@ -12,7 +12,8 @@ use tidewater_datasource::{
 use tidewater_expr::PruningPredicate;
 use tidewater_sql::Batches;
 use tidewater_types::{
-    ByteCount, Failure, FileLocation, InputFile, InputFormat, InputSplits, TableManifest, TaskError,
+    ByteCount, Failure, FileLocation, InputFile, InputFormat, InputSplits, TableManifest, TableState,
+    TaskError,
 };
 
 use crate::lease::Lease;
@@ -84,6 +85,10 @@ impl TableSnapshot {
 
     pub fn manifest(&self) -> &TableManifest {
         &self.manifest
+    }
+
+    pub(crate) fn state(&self) -> TableState {
+        TableState { version: self.version.0, files: self.manifest.files.len() as u32 }
     }
 
     pub async fn close(self) {

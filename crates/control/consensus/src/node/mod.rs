@@ -36,7 +36,7 @@ use self::recovery::Recovery;
 use crate::epoch::{CrashVector, RecoveryEpoch};
 use crate::log::{self, Log};
 use crate::membership::MembershipChange;
-use crate::message::{ConsensusMessage, MessageBody, PeerMessage, RaftMessage, RecoveryQuery};
+use crate::message::{ConsensusMessage, MessageBody, PeerMessage, RaftMessage};
 use crate::state::{Entry, LogPosition, PersistentState, Snapshot};
 use crate::{ConsensusConfig, ConsensusError, ConsensusEvent, LogWrite, Output, ReadId};
 
@@ -100,8 +100,8 @@ impl RaftNode {
         let mut node = Self {
             election: ElectionTimer::new(state.hard_state.term),
             leadership: None,
+            record_updater: RecordUpdater::new(now, eligibility.has_unconfirmed_claim()),
             recovery: Recovery::new(eligibility, crash_vector, now),
-            record_updater: RecordUpdater::new(now),
             cx: RaftContext::new(config, state, membership, now),
             applied_bytes_since_snapshot: 0,
             acknowledged: LogPosition::default(),
@@ -231,17 +231,37 @@ impl RaftNode {
             {
                 self.cx.notify_removed(from, reply_to);
             }
+            MessageBody::Peer { from, .. }
+                if from > self.cx.membership.last_id() && self.may_lead_alone() =>
+            {
+                self.handle_unknown_member()
+            }
             MessageBody::Peer { from, to, payload, .. } if to == self.cx.id() && from != to => {
                 self.handle_peer_message(from, reply_to, payload)
             }
-            MessageBody::Peer {
-                to,
-                payload: PeerMessage::RecoveryQuery(RecoveryQuery { round, .. }),
-                ..
-            } => {
-                self.cx.send_to(reply_to, MessageBody::NotAMember { round, id: to });
+            MessageBody::Peer { from, to, payload: PeerMessage::RecoveryQuery(query), .. } => {
+                recovery::handle_query_for_other(&mut self.cx, from, reply_to, to, &query)
             }
             MessageBody::Peer { .. } => {}
+        }
+    }
+
+    /// Whether this worker is its own log's only member, and leads or is about to elect itself.
+    fn may_lead_alone(&self) -> bool {
+        self.cx.is_sole_member()
+            && self.recovery.eligibility.allows_voting_for(self.cx.last())
+            && (self.cx.role() == StateRole::Leader || !self.cx.has_leader())
+    }
+
+    /// A sole leader has applied every admission of its history, so a member that it does not know is from another
+    /// history, and this log is an old copy. It cannot simply follow that member's leader: the entries that it has
+    /// committed alone may have the terms and indexes of other entries, and Raft would keep them.
+    ///
+    /// Until it leads, the admission may be among the entries that it has not applied, so it ignores the member.
+    fn handle_unknown_member(&mut self) {
+        if self.cx.is_leading() && !self.is_removed {
+            self.is_removed = true;
+            self.cx.events.push(ConsensusEvent::Diverged);
         }
     }
 
@@ -398,6 +418,9 @@ impl RaftNode {
         let released =
             self.leadership.as_mut().map(|leadership| leadership.flow_control.release(self.cx.now));
         released.into_iter().flatten().for_each(|transmit| self.cx.enqueue(transmit, false));
+        if !self.recovery.eligibility.has_unconfirmed_claim() {
+            self.record_updater.stop_deferring(&mut self.cx);
+        }
         let claim = self.recovery.eligibility.claim(&self.cx);
         self.cx.write_queue.record_claim(self.cx.now, claim);
         self.report_applied();
@@ -514,7 +537,7 @@ impl RaftNode {
         if self.announced != (self.cx.term(), leader) {
             self.announced = (self.cx.term(), leader);
             self.cx.events.push(ConsensusEvent::Leader { term: self.cx.term(), leader });
-            leader.into_iter().for_each(|leader| reconfiguration::update_own_record_at(&mut self.cx, leader));
+            leader.into_iter().for_each(|leader| self.record_updater.request_at(&mut self.cx, leader));
         }
     }
 

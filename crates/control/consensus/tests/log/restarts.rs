@@ -1,5 +1,7 @@
 //! Tests of workers that restart with their own disk, an old copy of it, or an empty one.
 
+use tidewater_types::format::{Build, FormatVersion, VersionRange};
+
 use crate::cluster::{RaftCluster, ms};
 
 fn cut_power(cluster: &mut RaftCluster) {
@@ -116,6 +118,114 @@ fn an_old_disk_learns_of_its_removal_from_workers_that_it_never_knew() {
     cluster.run_until("told", ms(2000), |cluster| cluster.machines[0].removed);
 }
 
+/// Worker 0 has a backup from before the `replaced` workers got new disks. It commits a command with the `holders`,
+/// which are then cut off, and comes back with the backup. The other workers are a majority only with its vote.
+fn old_disk_after_replacements(size: usize, replaced: &[usize], holders: &[usize]) {
+    let mut cluster = RaftCluster::bootstrap(size, 1);
+    let old = cluster.machines[0].disk.clone();
+    for &index in replaced {
+        cluster.restart_with(index, None);
+        cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
+    }
+    let others: Vec<_> = (1..size).filter(|index| !holders.contains(index)).collect();
+    others.iter().for_each(|&index| cluster.isolate(index));
+    cluster.commit(ms(5000));
+    cluster.kill(0);
+    cluster.run(ms(10_000));
+
+    // The old disk's own rounds reach everyone, and nobody else's do.
+    cluster.cuts.clear();
+    for from in 1..size {
+        cluster.cuts.extend((1..size).map(|to| (from, to)));
+    }
+    cluster.restart_with(0, old);
+    cluster.run(ms(3000));
+    assert!(cluster.process(0).is_recovering());
+    cluster.cuts.clear();
+    holders.iter().for_each(|&index| cluster.isolate(index));
+    assert_eq!(cluster.try_commit(ms(60_000)), None);
+    cluster.cuts.clear();
+    cluster.commit(ms(15_000));
+    cluster.run_until("healthy", ms(15_000), RaftCluster::is_healthy);
+}
+
+#[test]
+fn an_old_disk_does_not_take_the_successors_of_its_peers_for_empty_disks() {
+    old_disk_after_replacements(3, &[1, 2], &[1]);
+    old_disk_after_replacements(5, &[1, 2, 3, 4], &[1, 2]);
+}
+
+#[test]
+fn an_old_disk_does_not_recover_among_empty_disks() {
+    let mut cluster = RaftCluster::bootstrap(3, 1);
+    cut_power(&mut cluster);
+    (1..3).for_each(|index| cluster.restart_with(index, None));
+    cluster.start(0);
+    cluster.run(ms(30_000));
+    assert!(cluster.process(0).is_recovering());
+}
+
+#[test]
+fn every_worker_may_restart_at_any_point_of_the_replacement_of_a_disk() {
+    for delay in 0..40 {
+        let mut cluster = RaftCluster::bootstrap(3, delay);
+        cluster.commit(ms(100));
+        cluster.restart_with(2, None);
+        cluster.run(ms(10 * delay));
+        cut_power(&mut cluster);
+        (0..3).for_each(|index| cluster.start(index));
+        cluster.commit(ms(15_000));
+        cluster.run_until("healthy", ms(15_000), RaftCluster::is_healthy);
+    }
+}
+
+/// Grows a cluster from one worker to three, and gives the first its disk from before. It is stopped and cut off.
+fn first_worker_with_its_first_disk() -> RaftCluster {
+    let mut cluster = RaftCluster::bootstrap(1, 1);
+    cluster.commit(ms(100));
+    let old = cluster.machines[0].disk.clone();
+    (0..2).for_each(|_| _ = cluster.add());
+    cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
+    cluster.kill(0);
+    cluster.machines[0].disk = old;
+    cluster.isolate(0);
+    cluster
+}
+
+#[test]
+fn a_copy_of_a_sole_member_waits_for_its_seeds() {
+    let mut cluster = first_worker_with_its_first_disk();
+    cluster.commit(ms(5000));
+    cluster.founders = 3;
+    cluster.start(0);
+    cluster.run(ms(30_000));
+    assert!(cluster.process(0).is_recovering());
+    cluster.cuts.clear();
+    cluster.run_until("healthy", ms(15_000), RaftCluster::is_healthy);
+    assert!(!cluster.machines[0].has_diverged);
+}
+
+#[test]
+fn a_sole_member_goes_on_once_its_seeds_show_empty_disks() {
+    let mut cluster = RaftCluster::bootstrap(1, 1);
+    cluster.commit(ms(100));
+    cluster.kill(0);
+    cluster.founders = 3;
+    (0..2).for_each(|_| _ = cluster.add());
+    cluster.start(0);
+    cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
+}
+
+#[test]
+fn a_copy_of_a_sole_member_that_has_no_seeds_stops_when_it_hears_from_the_cluster() {
+    let mut cluster = first_worker_with_its_first_disk();
+    // The others have not elected a leader yet, so the copy leads a term that nobody else does.
+    cluster.start(0);
+    cluster.run_until("elected", ms(100), |cluster| cluster.process(0).leader().is_some());
+    cluster.cuts.clear();
+    cluster.run_until("stopped", ms(5000), |cluster| cluster.machines[0].has_diverged);
+}
+
 #[test]
 fn a_joiner_with_the_longest_log_does_not_hold_up_an_election() {
     let mut cluster = RaftCluster::bootstrap(3, 1);
@@ -176,6 +286,39 @@ fn a_worker_that_has_rebooted_before_can_restart_in_a_bare_majority() {
     cluster.kill(2);
     cluster.start(1);
     cluster.commit(ms(6000));
+}
+
+#[test]
+fn a_marker_stays_valid_when_another_worker_changes_its_details() {
+    let mut cluster = with_markers(3);
+    cluster.kill(0);
+    cluster.machines[1].cores = 16;
+    cluster.start(1);
+    cluster.commit(ms(6000));
+    cluster.run(ms(5000));
+    assert!(!cluster.process(1).has_outdated_resources());
+    cluster.kill(2);
+    cluster.start(0);
+    cluster.commit(ms(6000));
+}
+
+#[test]
+fn a_worker_that_is_upgraded_while_another_is_down_keeps_its_marker() {
+    let formats = VersionRange { oldest: FormatVersion::FIRST, newest: FormatVersion::FIRST };
+    let mut cluster = RaftCluster::switched_off(5, 1);
+    cluster.keeps_markers = true;
+    for index in 0..5 {
+        cluster.machines[index].build = Some(Build { formats, ..Build::CURRENT });
+        cluster.start(index);
+    }
+    cluster.run_until("founded", ms(5000), RaftCluster::is_healthy);
+    cluster.commit(ms(100));
+    cluster.kill(4);
+    cluster.machines[1].build = None;
+    cluster.start(1);
+    cluster.run_until("upgraded", ms(3000), |cluster| {
+        cluster.process(1).has_resumed() && !cluster.process(1).has_outdated_resources()
+    });
 }
 
 #[test]

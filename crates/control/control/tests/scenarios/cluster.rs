@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_consensus::{ConsensusConfig, LogWrite, PersistentState};
 use tidewater_control::protocol::ClientReply;
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
-use tidewater_types::format::{Build, FormatVersion};
+use tidewater_types::format::{Build, FormatVersion, Release, VersionRange};
 use tidewater_types::{
     AttemptId, ByteCount, FileId, JobId, JobPlan, Member, StageKind, StoredFile, TaskDescription, TaskError,
     TaskOutput, TaskStats, WorkerId,
@@ -21,6 +21,9 @@ pub struct Disk {
     pub log: Option<PersistentState>,
     /// The installed program, if it is not this one.
     pub build: Option<Build>,
+    pub source_hash: u64,
+    /// The worker's memory cap, if it is not 64 MiB.
+    pub memory: Option<ByteCount>,
     /// The stored files, each with its owner and whether it is intact.
     pub files: BTreeMap<FileId, (JobId, bool)>,
 }
@@ -73,6 +76,8 @@ pub struct TestCluster {
     pub byte_time: Duration,
     pub longest_wait: Duration,
     founders: usize,
+    /// The program of a machine whose disk names none, if it is not this one.
+    default_build: Option<Build>,
     /// If set, each worker has its own host name, and this many share each failure domain.
     containers_per_machine: Option<usize>,
     serial: u64,
@@ -85,7 +90,27 @@ impl TestCluster {
     }
 
     pub fn with_containers(workers: usize, containers_per_machine: Option<usize>) -> Self {
-        let mut cluster = Self { founders: workers, containers_per_machine, ..Self::default() };
+        Self { founders: workers, containers_per_machine, ..Self::default() }.found()
+    }
+
+    /// Returns a cluster of release 0.2.0 whose workers have been upgraded to this build, and that is not finalized.
+    pub fn unfinalized(workers: usize) -> Self {
+        let formats = VersionRange { oldest: FormatVersion::FIRST, newest: FormatVersion::FIRST };
+        let default_build = Some(Build { release: Release([0, 2, 0]), formats });
+        let mut cluster = Self { founders: workers, default_build, ..Self::default() }.found();
+        cluster.default_build = None;
+        for index in 0..workers {
+            cluster.restart(index);
+            cluster.run_for(5 * SECOND);
+            cluster.wait_until_up(workers);
+        }
+        assert_eq!(cluster.cluster_status().cluster_version, FormatVersion::FIRST);
+        cluster
+    }
+
+    fn found(self) -> Self {
+        let workers = self.founders;
+        let mut cluster = self;
         (0..workers).for_each(|_| _ = cluster.add());
         cluster.run_until(10 * SECOND, |cluster| cluster.leader().is_some());
         cluster.wait_until_up(workers);
@@ -118,13 +143,14 @@ impl TestCluster {
             |index| if in_containers { format!("host{index}:{index}") } else { format!("host:{index}") };
         let address = address_of(index);
         let failure_domain = format!("machine {}", index / self.containers_per_machine.unwrap_or(1));
-        let me = Member { id: WorkerId(0), address, failure_domain, memory: ByteCount::mib(64), cores: 1 };
+        let memory = self.machines[index].disk.memory.unwrap_or(ByteCount::mib(64));
+        let me = Member { id: WorkerId(0), address, failure_domain, memory, cores: 1 };
         let mut config =
             ConsensusConfig::new(me, (0..self.founders).map(address_of).collect(), self.next_id());
         config.snapshot_threshold = ByteCount::kib(2);
-        let Disk { log, build, files } = self.machines[index].disk.clone();
-        config.build = build.unwrap_or(Build::CURRENT);
-        let mut control = ControlPlane::new(config, log, self.now);
+        let Disk { log, build, source_hash, files, .. } = self.machines[index].disk.clone();
+        config.build = build.or(self.default_build).unwrap_or(Build::CURRENT);
+        let mut control = ControlPlane::new(config, log, self.now).with_source_hash(source_hash);
         control.handle(
             self.now,
             ControlEvent::Resources(WorkerResources {
@@ -275,7 +301,12 @@ impl TestCluster {
             if let Some(run) = source.runs.iter().find(|&run| !runs.contains(&(task.job, run))) {
                 return Err(TaskError::RunLost { holder: source.holder, run, detail: "gone".into() });
             }
-            assert_eq!(disk.build, self.machines[index].disk.build, "a task has read a run of another build");
+            let own = &self.machines[index].disk;
+            assert_eq!(
+                (disk.build, disk.source_hash),
+                (own.build, own.source_hash),
+                "a task has read a run of another build"
+            );
         }
         let kept_rows = u64::from(stage == StageKind::Map);
         let mut stats = TaskStats { kept_rows, routed_rows: kept_rows, ..TaskStats::default() };
@@ -345,6 +376,7 @@ impl TestCluster {
                 machine.known_dead.insert(worker);
                 self.deaths.push((index, worker));
             }
+            ControlAction::Diverged => unreachable!("no scenario restores the log of a sole member"),
             ControlAction::Unsupported(version) => {
                 (machine.unsupported, machine.control) = (Some(version), None)
             }

@@ -1,6 +1,7 @@
 //! Tests of clusters whose workers run different builds. The `upgrade` suite of the command has real ones.
 
 use tidewater_control::protocol::{ClientReply, ClientRequest};
+use tidewater_types::JobState;
 use tidewater_types::format::{Build, FormatVersion, Release, VersionRange};
 
 use crate::client::plan;
@@ -41,6 +42,37 @@ fn a_job_is_computed_wholly_by_the_build_that_most_workers_run() {
     }
 }
 
+/// `docs/upgrading.md` says that running jobs start again when the leadership moves, and do not fail. The new
+/// build's leader has no output to adopt, which would show that the job had started.
+#[test]
+fn a_job_of_over_an_hour_survives_a_rolling_upgrade() {
+    for minutes in [55, 63] {
+        let mut cluster = TestCluster::new(3);
+        let job = cluster.submit(plan(20_000, 1000, None));
+        cluster.run_for(minutes * 60 * SECOND);
+        (0..3).for_each(|index| upgrade(&mut cluster, index));
+        let report = cluster.report(ClientRequest::Job(job));
+        assert_eq!(report.state, JobState::Running, "after {minutes} minutes: {:?}", report.error);
+    }
+}
+
+#[test]
+fn a_job_does_not_mix_two_builds_of_one_release() {
+    for rebuilt in 1..=4 {
+        for mut cluster in [TestCluster::new(5), TestCluster::unfinalized(5)] {
+            let job = cluster.submit(plan(1000, 100, Some("totals")));
+            for index in 0..rebuilt {
+                cluster.machines[index].disk.source_hash = 1;
+                cluster.restart(index);
+                cluster.run_for(2 * SECOND);
+                cluster.wait_until_up(5);
+            }
+            cluster.finish(job);
+            assert_eq!(cluster.leader().unwrap() < rebuilt, rebuilt > 2);
+        }
+    }
+}
+
 #[test]
 fn a_worker_of_another_build_takes_the_second_replica() {
     let mut cluster = TestCluster::new(2);
@@ -77,4 +109,16 @@ fn a_plan_that_is_newer_than_the_cluster_version_is_refused() {
     submission.plan.physical_plan = vec![NEXT_VERSION.0].into();
     let reply = cluster.request(ClientRequest::Submit(submission));
     assert!(matches!(&reply, ClientReply::Refused(why) if why.message.contains("finalize")), "{reply:?}");
+}
+
+#[test]
+fn a_cluster_of_the_first_version_keeps_its_jobs_and_tables_when_it_is_finalized() {
+    let mut cluster = TestCluster::unfinalized(3);
+    let table = cluster.put("scans", 2);
+    let job = cluster.submit(plan(100, 100, Some("totals")));
+    assert_eq!(cluster.request(ClientRequest::Finalize(FormatVersion::NEWEST)), ClientReply::Done);
+    (0..3).for_each(|index| cluster.restart(index));
+    cluster.finish(job);
+    assert_eq!(cluster.open("scans").unwrap().1.rows(), table.rows());
+    assert_eq!(cluster.cluster_status().cluster_version, FormatVersion::NEWEST);
 }

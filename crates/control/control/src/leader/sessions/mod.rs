@@ -11,10 +11,11 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{AttemptId, ByteCount, FileId, JobId, WorkerId};
 
 use self::liveness::{DEATH_TIMEOUT, Liveness};
-use self::suspicion::Suspects;
+use self::suspicion::{SUSPICION_TIMEOUT, Suspects};
 use super::slow::SlowWorkerDetector;
 use crate::channel::Channel;
 use crate::context::ControlContext;
@@ -38,6 +39,8 @@ pub(super) struct Sessions {
     pub liveness: Liveness,
     pub suspects: Suspects,
     pub slow: SlowWorkerDetector,
+    /// The latest [`WorkerCommand::Silent`].
+    silent: Arc<[WorkerId]>,
     /// The workers to which a batch must be sent.
     due: BTreeSet<WorkerId>,
     sessions_opened: u64,
@@ -62,6 +65,8 @@ pub(super) struct Session {
     pub votes: bool,
     /// Whether the worker runs another build than the leader, and so takes no part in computing its jobs.
     has_other_build: bool,
+    /// It is `None` until a heartbeat of this session has arrived.
+    pub source_hash: Option<u64>,
     stop: Option<ShutdownUrgency>,
     pub resources: WorkerResources,
     /// The attempts that were started in this session and have not ended.
@@ -111,8 +116,13 @@ impl Session {
 }
 
 impl Sessions {
-    pub fn new(cx: &ControlContext, sync_deadline: Duration, down: &BTreeSet<WorkerId>) -> Self {
-        Self { liveness: Liveness::new(cx, sync_deadline, down), ..Self::default() }
+    pub fn new(
+        cx: &ControlContext,
+        sync_deadline: Duration,
+        down: &BTreeSet<WorkerId>,
+        silent: &BTreeSet<WorkerId>,
+    ) -> Self {
+        Self { liveness: Liveness::new(cx, sync_deadline, down, silent), ..Self::default() }
     }
 
     pub fn get(&self, worker: WorkerId) -> Option<&Session> {
@@ -262,7 +272,10 @@ impl Sessions {
         }
         session.last_heartbeat_at = cx.uptime;
         session.votes = heartbeat.votes;
-        session.has_other_build = heartbeat.build != cx.build;
+        session.has_other_build = (heartbeat.build, heartbeat.source_hash) != (cx.build, cx.source_hash);
+        if session.source_hash.replace(heartbeat.source_hash).is_none() && session.has_other_build {
+            tracing::warn!(%worker, "runs another build than the leader, and gets no tasks");
+        }
         session.resources = heartbeat.resources;
         session.stop = session.stop.max(heartbeat.stopping);
         if heartbeat.session_id != session.session_id {
@@ -325,6 +338,23 @@ impl Sessions {
         let ready = self.sessions.iter().filter(|(_, session)| session.is_ready());
         let silences = ready.map(|(&worker, session)| (worker, cx.uptime - session.last_heartbeat_at));
         self.suspects.review(silences, self.sessions.len(), cx.uptime)
+    }
+
+    /// Tells every worker who has fallen silent, so that a change of leader does not start the timing again.
+    pub fn announce_silences(&mut self, cx: &ControlContext) {
+        let is_silent = |session: &Session| cx.uptime - session.last_heartbeat_at >= SUSPICION_TIMEOUT;
+        let silent =
+            self.sessions.iter().filter(|(_, session)| is_silent(session)).map(|(&worker, _)| worker);
+        let silent: Arc<[_]> = silent.chain(self.liveness.still_silent()).collect();
+        // A death has been announced already, and needs no second broadcast.
+        let announced = self.silent.iter().filter(|&&worker| self.liveness.down_since(worker).is_none());
+        if !announced.eq(silent.iter()) && cx.consensus.cluster_version() >= FormatVersion::V11 {
+            self.silent = silent;
+            for (&worker, session) in &mut self.sessions {
+                session.channel.push(WorkerCommand::Silent(self.silent.clone()));
+                self.due.insert(worker);
+            }
+        }
     }
 
     /// Passes a worker's measurements to the slow-worker detector. `is_first` says whether they came with the first
@@ -404,6 +434,7 @@ impl Sessions {
             last_replica_check: self.replica_checks,
             votes: false,
             has_other_build: true,
+            source_hash: None,
             stop: None,
             resources: WorkerResources::default(),
             attempts: BTreeSet::new(),
@@ -412,6 +443,9 @@ impl Sessions {
         };
         self.sessions.insert(worker, session);
         self.send(worker, WorkerCommand::Open { down: self.liveness.reported_dead().collect() });
+        if !self.silent.is_empty() {
+            self.send(worker, WorkerCommand::Silent(self.silent.clone()));
+        }
     }
 
     fn close(&mut self, worker: WorkerId) -> Option<Session> {
