@@ -166,7 +166,7 @@ pub fn unify_pair(left: TypedExpr, right: TypedExpr) -> Result<[TypedExpr; 2]> {
 
 /// Casts values that are compared with each other to their common type.
 pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
-    check_no_uuid_as_text(&values)?;
+    let values = reject_uuids_beside_text(values)?;
     let prepare = |value: TypedExpr| match value.storage {
         DataType::Interval(_) => value.through(kernels::INTERVAL_LENGTH),
         DataType::Null => TypedExpr::constant(ScalarValue::Boolean(None)),
@@ -175,24 +175,27 @@ pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     unify(values)?.into_iter().map(prepare).collect()
 }
 
-/// A UUID column is 16 bytes of BINARY, which would never equal the 36 bytes of its text.
-fn check_no_uuid_as_text(compared: &[TypedExpr]) -> Result<()> {
+/// A UUID column is 16 bytes of BINARY, which would never equal the 36 bytes of its text. So if one of these values may
+/// be such a text, the binary ones are checked as they are read.
+pub fn reject_uuids_beside_text(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     const UUID_DIGITS: usize = 32;
-    if !compared.iter().any(|value| value.storage == DataType::Binary) {
-        return Ok(());
-    }
-    for value in compared {
-        let Some(ScalarValue::Utf8(Some(text))) = value.value() else { continue };
-        let digits = text.replace('-', "");
-        let is_hexadecimal = digits.bytes().all(|digit| digit.is_ascii_hexdigit());
-        if digits.len() == UUID_DIGITS && is_hexadecimal && text.contains('-') {
-            return plan_err!(
-                "a binary value is compared with the text '{text}'. If it is a UUID, write X'{digits}', and if it holds \
-                 text, write CAST('{text}' AS BINARY)"
-            );
+    let may_be_uuid_text = |value: &TypedExpr| match value.value() {
+        Some(ScalarValue::Utf8(Some(text))) => {
+            let digits = text.replace(['-', '{', '}'], "");
+            digits.len() == UUID_DIGITS && digits.bytes().all(|digit| digit.is_ascii_hexdigit())
         }
+        Some(_) => false,
+        None => value.storage.is_string(),
+    };
+    let is_binary = |value: &TypedExpr| value.storage == DataType::Binary;
+    if !values.iter().any(is_binary) || !values.iter().any(may_be_uuid_text) {
+        return Ok(values);
     }
-    Ok(())
+    let check = |value: TypedExpr| match is_binary(&value) && value.value().is_none() {
+        true => value.through(kernels::REJECT_UUID),
+        false => Ok(value),
+    };
+    values.into_iter().map(check).collect()
 }
 
 fn widest(mut types: impl Iterator<Item = DataType>) -> Result<DataType> {

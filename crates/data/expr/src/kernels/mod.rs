@@ -47,6 +47,7 @@ pub const INTERVAL_LENGTH: Kernel = Kernel::of_arrays(
 pub const IN_CALENDAR: Kernel =
     Kernel::of_arrays("in_calendar", 1, |operands| operands[0].clone(), numbers::in_calendar);
 pub const PAIR: Kernel = Kernel::of_arrays("pair", 2, |_| DataType::Binary, tuple::encode);
+pub const REJECT_UUID: Kernel = Kernel::of_arrays("reject_uuid", 1, |_| DataType::Binary, text::reject_uuid);
 pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
 pub const FORMAT_PATTERN: Kernel = Kernel::of_text("format_pattern", patterns::for_formatting);
 pub const PARSE_DATE_PATTERN: Kernel = Kernel::of_text("parse_date_pattern", patterns::for_parsing_dates);
@@ -67,8 +68,9 @@ const WHOLE_UNITS_BETWEEN: Kernel =
 const BOUNDARIES_BETWEEN: Kernel =
     Kernel::of_arrays("boundaries_between", 3, |_| DataType::Int64, dates::boundaries_between);
 
-const PRIVATE: [Kernel; 21] = [
+const PRIVATE: [Kernel; 22] = [
     PAIR,
+    REJECT_UUID,
     DECIMAL_ADD,
     DECIMAL_SUBTRACT,
     DECIMAL_MULTIPLY,

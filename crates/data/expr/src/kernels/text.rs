@@ -9,6 +9,24 @@ use regex::{CaptureLocations, Regex};
 
 use super::convert;
 
+/// Passes on binary values that will be compared with text, and fails on one that seems to be a UUID: 16 bytes that are
+/// not text themselves. A UUID column is BINARY, so only its values tell it from one that holds text.
+pub fn reject_uuid(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let values = convert(&operands[0], &DataType::Binary)?;
+    let is_printable = |text: &str| text.chars().all(|it| !it.is_control() || it.is_ascii_whitespace());
+    let as_uuid = |bytes: &[u8]| {
+        let number = u128::from_be_bytes(bytes.try_into().ok()?);
+        (!str::from_utf8(bytes).is_ok_and(is_printable)).then_some(number)
+    };
+    match values.as_binary::<i32>().iter().flatten().find_map(as_uuid) {
+        Some(uuid) => exec_err!(
+            "a binary value that may be a UUID is compared with text. For that UUID, write X'{uuid:032x}'. Convert a \
+             text column with decode(replace(x, '-', ''), 'hex'), or use CAST(x AS BINARY) to compare its bytes"
+        ),
+        None => Ok(values),
+    }
+}
+
 /// Takes the text, the pattern and the number of a group. As in Spark, no match gives an empty string.
 pub fn regexp_extract(operands: &[ArrayRef]) -> Result<ArrayRef> {
     let texts = convert(&operands[0], &DataType::Utf8)?;

@@ -109,9 +109,7 @@ fn a_uuid_column_is_not_compared_with_the_bytes_of_its_text() {
     check_case("a_uuid_column_is_not_compared_with_the_bytes_of_its_text");
 }
 
-/// This is a known issue, and is expected to fail.
 #[test]
-#[should_panic(expected = "AssertionError: a UUID differs from its text")]
 fn a_uuid_column_equals_a_column_of_its_text_or_is_refused() {
     check_case("a_uuid_column_equals_a_column_of_its_text_or_is_refused");
 }

@@ -4,12 +4,10 @@ import datetime
 import decimal
 import json
 import os
-import subprocess
 import uuid
 from pathlib import Path
 
 import deltalake
-import harness
 import pyarrow as pa
 import pyarrow.parquet as pq
 from lake_checks import refused, run
@@ -300,13 +298,24 @@ def a_uuid_column_is_not_compared_with_the_bytes_of_its_text():
     create("t", rows.schema).append(rows)
     for path in ["a.parquet", "db/t"]:
         for condition in [f"id = '{id}'", f"'{id}' <> id", f"id IN ('{id}', NULL)", f"id BETWEEN '{id}' AND '{id}'"]:
-            refused(f"{COUNT} WHERE {condition}", path, f"write X'{id.hex}'")
+            refused(f"{COUNT} WHERE {condition}", path, f"write X'{id.hex}'", code=1)
         check(f"{COUNT} WHERE id = X'{id.hex}' AND label = CAST('{id}' AS BINARY)", path, [(1,)])
+        check(f"{COUNT} WHERE label = '{id}' AND id <> 'none'", path, [(1,)])
 
 
 def a_uuid_column_equals_a_column_of_its_text_or_is_refused():
     id = uuid.UUID("1571effb-facd-42a3-90e9-0af522e9b6c2")
-    pq.write_table(pa.table({"id": pa.array([id.bytes], pa.uuid()), "label": [str(id)]}), "a.parquet")
-    command = [harness.BINARY, "run", f"{COUNT} WHERE id = label", "--table", "t=a.parquet", "--format", "csv"]
-    done = subprocess.run(command, capture_output=True, text=True)
-    assert done.returncode == 2 or done.stdout.split()[-1] == "1", "a UUID differs from its text"
+    rows = pa.table({"id": pa.array([id.bytes], pa.uuid()), "label": [str(id)], "bytes": [str(id).encode()]})
+    pq.write_table(rows, "a.parquet")
+    queries = [
+        "SELECT count(*) FROM t WHERE {0} = label",
+        "SELECT count(*) FROM t WHERE {0} IN (SELECT label FROM t)",
+        "SELECT count(*) FROM t a JOIN t b ON a.{0} = b.label",
+        "SELECT count(*) FROM t a JOIN t b ON a.label = b.{0}",
+        "SELECT count(*) FROM (SELECT {0} FROM t INTERSECT SELECT label FROM t)",
+    ]
+    for sql in queries:
+        refused(sql.format("id"), "a.parquet", "may be a UUID", code=1)
+        check(sql.format("bytes"), "a.parquet", [(1,)])
+    check(f"{COUNT} WHERE id = decode(replace(label, '-', ''), 'hex')", "a.parquet", [(1,)])
+    check(f"{COUNT} WHERE id = CAST(label AS BINARY)", "a.parquet", [(0,)])

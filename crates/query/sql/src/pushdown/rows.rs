@@ -109,7 +109,7 @@ pub fn storable(value: TypedExpr, name: &str) -> Result<TypedExpr> {
 pub fn unify_branches(values: Vec<TypedExpr>, name: &str) -> Result<Vec<TypedExpr>> {
     let are_alike =
         values.iter().all(|it| it.storage == values[0].storage && it.nominal == values[0].nominal);
-    let values = if are_alike { values } else { coerce::unify(values)? };
+    let values = if are_alike { values } else { coerce::unify(coerce::reject_uuids_beside_text(values)?)? };
     values.into_iter().map(|value| storable(value, name)).collect()
 }
 
