@@ -7,7 +7,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::Schema;
 use iceberg::spec::{
     DataFileFormat, FormatVersion, ManifestContentType, ManifestFile, ManifestList, PartitionSpec,
-    PartitionSpecRef, SnapshotRef, TableMetadata,
+    PartitionSpecRef, Snapshot, SnapshotRef, TableMetadata,
 };
 use tidewater_datasource::{FileStatistics, parallel_map_with};
 use tidewater_types::{Failure, InputFile};
@@ -42,13 +42,8 @@ impl Manifests {
     ) -> Result<Self, Failure> {
         let specs = metadata.partition_specs_iter().map(|spec| (spec.spec_id(), spec.clone())).collect();
         let Some(snapshot) = snapshot else { return Ok(Self { files: Vec::new(), specs, columns }) };
-        let location = snapshot.manifest_list();
-        if snapshot.encryption_key_id().is_some() {
-            return Err(encrypted(location));
-        }
-        let list = parse_list(&storage::read(location, None)?, metadata.format_version());
-        let files =
-            list.map_err(|error| unreadable(location, error))?.consume_entries().into_iter().collect();
+        let files = read_list(snapshot, metadata)?;
+        check_complete(snapshot, &files, metadata)?;
         Ok(Self { files, specs, columns })
     }
 
@@ -103,6 +98,55 @@ impl Manifests {
         });
         files.filter_map(|file| map(file).transpose()).collect()
     }
+}
+
+fn read_list(snapshot: &Snapshot, metadata: &TableMetadata) -> Result<Vec<ManifestFile>, Failure> {
+    let location = snapshot.manifest_list();
+    if snapshot.encryption_key_id().is_some() {
+        return Err(encrypted(location));
+    }
+    let list = parse_list(&storage::read(location, None)?, metadata.format_version());
+    Ok(list.map_err(|error| unreadable(location, error))?.consume_entries().into_iter().collect())
+}
+
+/// Refuses a manifest list that has fewer files than its snapshot's summary, as one has that is cut after an Avro block.
+///
+/// A writer computes the summary from the parent's, so one that was miscounted once stays wrong by the same number.
+fn check_complete(
+    snapshot: &Snapshot,
+    list: &[ManifestFile],
+    metadata: &TableMetadata,
+) -> Result<(), Failure> {
+    for content in [ManifestContentType::Data, ManifestContentType::Deletes] {
+        let Some(missing) = missing_files(snapshot, list, content).filter(|&missing| missing > 0) else {
+            continue;
+        };
+        let parent = snapshot.parent_snapshot_id().and_then(|id| metadata.snapshot_by_id(id));
+        let inherited = match parent {
+            Some(parent) => missing_files(parent, &read_list(parent, metadata)?, content),
+            None => None,
+        };
+        if inherited.is_none_or(|inherited| inherited < missing) {
+            return Err(Failure::data(format!(
+                "the Iceberg manifest list {} lacks {missing} of the files that its snapshot counts, so it may be \
+                 truncated",
+                snapshot.manifest_list()
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Returns how many more files of one kind the summary counts than the list does. Both counts are optional.
+fn missing_files(snapshot: &Snapshot, list: &[ManifestFile], content: ManifestContentType) -> Option<u64> {
+    let total = match content {
+        ManifestContentType::Data => "total-data-files",
+        ManifestContentType::Deletes => "total-delete-files",
+    };
+    let total: u64 = snapshot.summary().additional_properties.get(total)?.parse().ok()?;
+    let manifests = list.iter().filter(|manifest| manifest.content == content);
+    let counts = manifests.flat_map(|manifest| [manifest.added_files_count, manifest.existing_files_count]);
+    Some(total.saturating_sub(counts.map(|count| count.map(u64::from)).sum::<Option<u64>>()?))
 }
 
 /// The library's reader of version 1 loses the counts of files. That of version 2 reads such a list if it has them.

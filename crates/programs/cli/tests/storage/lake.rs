@@ -113,3 +113,8 @@ fn a_uuid_column_is_not_compared_with_the_bytes_of_its_text() {
 fn a_uuid_column_equals_a_column_of_its_text_or_is_refused() {
     check_case("a_uuid_column_equals_a_column_of_its_text_or_is_refused");
 }
+
+#[test]
+fn an_iceberg_manifest_list_that_is_cut_short_is_refused() {
+    check_case("an_iceberg_manifest_list_that_is_cut_short_is_refused");
+}

@@ -319,3 +319,27 @@ def a_uuid_column_equals_a_column_of_its_text_or_is_refused():
         check(sql.format("bytes"), "a.parquet", [(1,)])
     check(f"{COUNT} WHERE id = decode(replace(label, '-', ''), 'hex')", "a.parquet", [(1,)])
     check(f"{COUNT} WHERE id = CAST(label AS BINARY)", "a.parquet", [(0,)])
+
+
+def an_iceberg_manifest_list_that_is_cut_short_is_refused():
+    row = pa.table({"n": [1]})
+    for version in "12":
+        table = create(f"v{version}", row.schema, **{"format-version": version})
+        table.append(row)
+        table.append(row)
+        # Totals that an earlier commit miscounted are no sign of damage.
+        metadata = json.loads(Path(table.metadata_location.removeprefix("file://")).read_text())
+        for snapshot in metadata["snapshots"]:
+            snapshot["summary"]["total-data-files"] = str(int(snapshot["summary"]["total-data-files"]) + 5)
+        Path("miscounted.metadata.json").write_text(json.dumps(metadata))
+        check(COUNT, "miscounted.metadata.json", [(2,)])
+
+        metadata["snapshots"][-1]["summary"]["total-delete-files"] = "1"
+        Path("no-deletes.metadata.json").write_text(json.dumps(metadata))
+        refused(COUNT, "no-deletes.metadata.json", "may be truncated", code=1)
+
+        path = Path(table.current_snapshot().manifest_list.removeprefix("file://"))
+        content = path.read_bytes()
+        marker = content[-16:]
+        path.write_bytes(content[: content.rindex(marker, 0, -16)] + marker)
+        refused(COUNT, f"db/v{version}", "may be truncated", code=1)
