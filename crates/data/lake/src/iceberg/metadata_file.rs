@@ -55,19 +55,18 @@ pub(super) fn find(path: &str) -> Result<String, Failure> {
     }
 }
 
-/// Returns a metadata file which shows that the last of the sorted `versions` may not be the current one: it is named by
-/// another kind of catalog, belongs to another table, or was written later.
+/// Returns a metadata file which shows that the last of the sorted `versions` may not be the current one: it was written
+/// later and is no ancestor, or belongs to another table that was still written after this one was created.
 ///
 /// A table may have thousands of files. A second history either holds the first of them, or has one that shares its
-/// number or has no successor, so only those are read.
+/// number, has no successor or is followed by another kind of name, so only those are read.
 fn find_other_history<'a>(root: &str, versions: &[(u64, &'a String)]) -> Result<Option<&'a String>, Failure> {
     let [(_, first), .., (_, latest)] = *versions else { return Ok(None) };
-    let mut names = versions.iter().map(|&(_, name)| name);
-    if let Some(other) = names.find(|name| name.starts_with('v') != latest.starts_with('v')) {
-        return Ok(Some(other));
-    }
+    let is_break = |pair: &&[(u64, &String)]| {
+        pair[1].0 - pair[0].0 != 1 || pair[0].1.starts_with('v') != pair[1].1.starts_with('v')
+    };
     let mut suspects = vec![first];
-    for pair in versions.windows(2).filter(|pair| pair[1].0 - pair[0].0 != 1) {
+    for pair in versions.windows(2).filter(is_break) {
         suspects.extend([pair[0].1, pair[1].1]);
     }
     suspects.dedup();
@@ -82,14 +81,19 @@ fn find_other_history<'a>(root: &str, versions: &[(u64, &'a String)]) -> Result<
             outcome => Ok(outcome.ok()),
         },
     )?;
-    let is_rival = |stamp: &Stamp| {
-        let is_other_table = stamp.table_uuid.is_some() && stamp.table_uuid != current.table_uuid;
-        is_other_table || stamp.last_updated_ms > current.last_updated_ms
+    let created = stamps[0].as_ref().filter(|first| first.table_uuid == current.table_uuid);
+    let created_ms = created.and_then(|first| first.last_updated_ms);
+    let is_rival = |name: &str, stamp: &Stamp| {
+        if stamp.table_uuid.is_some() && stamp.table_uuid != current.table_uuid {
+            return stamp.last_updated_ms >= created_ms;
+        }
+        // The writers' clocks may differ.
+        let is_ancestor = current.ancestors.iter().any(|it| it.rsplit('/').next() == Some(name));
+        stamp.last_updated_ms > current.last_updated_ms && !is_ancestor
     };
-    Ok(suspects
-        .into_iter()
-        .zip(stamps)
-        .find(|(_, stamp)| stamp.as_ref().is_some_and(is_rival))
+    let mut stamped = suspects.into_iter().zip(&stamps);
+    Ok(stamped
+        .find(|(name, stamp)| stamp.as_ref().is_some_and(|it| is_rival(name, it)))
         .map(|(name, _)| name))
 }
 
@@ -97,6 +101,8 @@ fn find_other_history<'a>(root: &str, versions: &[(u64, &'a String)]) -> Result<
 struct Stamp {
     table_uuid: Option<String>,
     last_updated_ms: Option<i64>,
+    /// The locations of the latest files that it descends from.
+    ancestors: Vec<String>,
 }
 
 impl Stamp {
@@ -104,7 +110,11 @@ impl Stamp {
         let json = read_json(location)?;
         let fields: HashMap<String, &RawValue> =
             serde_json::from_slice(&json).map_err(|error| invalid(location, error))?;
+        let log =
+            fields.get("metadata-log").and_then(|log| serde_json::from_str::<Vec<Value>>(log.get()).ok());
+        let ancestors = log.iter().flatten().filter_map(|entry| entry["metadata-file"].as_str());
         Ok(Self {
+            ancestors: ancestors.map(String::from).collect(),
             table_uuid: fields.get("table-uuid").map(|uuid| uuid.get().into()),
             last_updated_ms: fields.get("last-updated-ms").and_then(|time| time.get().parse().ok()),
         })

@@ -118,3 +118,8 @@ fn a_uuid_column_equals_a_column_of_its_text_or_is_refused() {
 fn an_iceberg_manifest_list_that_is_cut_short_is_refused() {
     check_case("an_iceberg_manifest_list_that_is_cut_short_is_refused");
 }
+
+#[test]
+fn an_iceberg_folder_whose_last_version_is_certain_is_read() {
+    check_case("an_iceberg_folder_whose_last_version_is_certain_is_read");
+}

@@ -343,3 +343,33 @@ def an_iceberg_manifest_list_that_is_cut_short_is_refused():
         marker = content[-16:]
         path.write_bytes(content[: content.rindex(marker, 0, -16)] + marker)
         refused(COUNT, f"db/v{version}", "may be truncated", code=1)
+
+
+def an_iceberg_folder_whose_last_version_is_certain_is_read():
+    row = pa.table({"n": [1]})
+
+    def grow(table, commits):
+        for _ in range(commits):
+            table.append(row)
+        return Path(table.metadata_location.removeprefix("file://"))
+
+    grow(create("skewed", row.schema), 1)
+    first = min(Path("db/skewed/metadata").glob("*.metadata.json"))
+    metadata = json.loads(first.read_text())
+    first.write_text(json.dumps({**metadata, "last-updated-ms": metadata["last-updated-ms"] + 3_600_000}))
+    check(COUNT, "db/skewed", [(1,)])
+
+    grow(create("moved", row.schema), 1)
+    catalog.drop_table("db.moved")
+    for path in list(Path("db/moved/metadata").glob("*.metadata.json")):
+        path.rename(path.with_name(f"v{int(path.name[:5]) + 1}.metadata.json"))
+    grow(catalog.register_table("db.moved", os.path.abspath("db/moved/metadata/v2.metadata.json")), 4)
+    check(COUNT, "db/moved", [(5,)])
+
+    keeps_two = {"write.metadata.delete-after-commit.enabled": "true", "write.metadata.previous-versions-max": "1"}
+    grow(create("again", row.schema, **keeps_two), 3)
+    catalog.rename_table("db.again", "db.renamed")
+    grow(create("again", row.schema), 7)
+    check(COUNT, "db/again", [(7,)])
+    grow(catalog.load_table("db.renamed"), 1)
+    refused(COUNT, "db/again", "current version is not certain")
