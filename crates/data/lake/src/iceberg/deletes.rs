@@ -98,9 +98,9 @@ impl DeleteIndex {
                     "{name} has equality deletes on a dropped column, which are not supported"
                 ))
             })?;
-            if let Some(column) =
-                columns.iter().find(|it| it.has_initial_default && field_ids.contains(&it.id))
-            {
+            let mut defaulted =
+                columns.iter().filter(|it| it.has_initial_default && field_ids.contains(&it.id));
+            if let Some(column) = defaulted.find(|column| !column.has_statistics_in(&data.file)) {
                 return Err(Failure::invalid(format!(
                     "{} has equality deletes on column \"{}\", whose initial default value is not supported",
                     files[0].name(),

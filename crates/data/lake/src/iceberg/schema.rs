@@ -131,9 +131,14 @@ impl IcebergColumn {
         exact_text(&value)
     }
 
-    /// Only a table with a name mapping has imported files, and a file has statistics only of its own columns.
+    /// Only a table with a name mapping has imported files.
     fn may_be_missing_from(&self, file: &ContentFile) -> bool {
-        self.physical_names.is_some() && !file.null_counts.contains_key(&self.id.into())
+        self.physical_names.is_some() && !self.has_statistics_in(file)
+    }
+
+    /// A file has statistics only of columns that it holds.
+    pub fn has_statistics_in(&self, file: &ContentFile) -> bool {
+        file.null_counts.contains_key(&self.id.into())
     }
 
     /// Returns a file's bounds of this column, in the form that a filter is pruned with.

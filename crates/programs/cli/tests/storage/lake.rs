@@ -123,3 +123,8 @@ fn an_iceberg_manifest_list_that_is_cut_short_is_refused() {
 fn an_iceberg_folder_whose_last_version_is_certain_is_read() {
     check_case("an_iceberg_folder_whose_last_version_is_certain_is_read");
 }
+
+#[test]
+fn equality_deletes_apply_to_a_key_with_a_default_that_the_files_hold() {
+    check_case("equality_deletes_apply_to_a_key_with_a_default_that_the_files_hold");
+}

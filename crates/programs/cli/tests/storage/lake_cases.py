@@ -373,3 +373,14 @@ def an_iceberg_folder_whose_last_version_is_certain_is_read():
     check(COUNT, "db/again", [(7,)])
     grow(catalog.load_table("db.renamed"), 1)
     refused(COUNT, "db/again", "current version is not certain")
+
+
+def equality_deletes_apply_to_a_key_with_a_default_that_the_files_hold():
+    rows = pa.table({"id": [1, 2], "n": [10, 20]})
+    table = create("t", rows.schema)
+    table.append(rows)
+    delete_by_equality(table, pa.table({"id": [1]}))
+    metadata = json.loads(Path(table.metadata_location.removeprefix("file://")).read_text())
+    metadata["schemas"][0]["fields"][0]["initial-default"] = 1
+    Path("default.metadata.json").write_text(json.dumps({**metadata, "format-version": 3, "next-row-id": 0}))
+    check("SELECT sum(n) FROM t", "default.metadata.json", [(20,)])
