@@ -13,5 +13,6 @@ is refused if that file may be an imported one.
 
 **Cost.** A table is refused if it has a name mapping, and a file has both a partition value with no exact text, such as bytes that are not
 UTF-8, and no statistics of that column.
-A request id that 0.2.0 used for a table that this bug affected no longer matches it, because
-the files' partition values are part of the input's identity.
+A request id that 0.2.0 used no longer matches a table with such a partition column if the table has a name mapping or no statistics of the
+column, because partition values are part of the input's identity. In other tables these values are still read from the files, which
+`iceberg_partitions_of_floats_are_read_from_the_files_that_hold_them` tests.

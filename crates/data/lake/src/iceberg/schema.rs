@@ -97,6 +97,9 @@ impl IcebergColumns {
         for (field, value) in identities.filter(|(field, _)| field.transform == Transform::Identity) {
             let Some(column) = self.by_id(field.source_id) else { continue };
             let name = column.field.name().as_str();
+            if value.as_ref().is_some_and(|value| column.is_read_from(file, value)) {
+                continue;
+            }
             match value.as_ref().map(|value| column.partition_text(value)) {
                 Some(None) if column.may_be_missing_from(file) => {
                     return Err(Failure::invalid(format!(
@@ -129,6 +132,15 @@ impl IcebergColumn {
             other => arrow_value(other, data_type)?,
         };
         exact_text(&value)
+    }
+
+    /// Partition values are part of a request's fingerprint, and release 0.2.0 passed on no floats or bytes. So those
+    /// are still read from a file that certainly holds them.
+    fn is_read_from(&self, file: &ContentFile, value: &PrimitiveLiteral) -> bool {
+        use PrimitiveLiteral::{Binary, Double, Float};
+        matches!(value, Float(_) | Double(_) | Binary(_))
+            && self.physical_names.is_none()
+            && self.has_statistics_in(file)
     }
 
     /// Only a table with a name mapping has imported files.

@@ -128,3 +128,8 @@ fn an_iceberg_folder_whose_last_version_is_certain_is_read() {
 fn equality_deletes_apply_to_a_key_with_a_default_that_the_files_hold() {
     check_case("equality_deletes_apply_to_a_key_with_a_default_that_the_files_hold");
 }
+
+#[test]
+fn iceberg_partitions_of_floats_are_read_from_the_files_that_hold_them() {
+    check_case("iceberg_partitions_of_floats_are_read_from_the_files_that_hold_them");
+}

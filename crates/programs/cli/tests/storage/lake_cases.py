@@ -384,3 +384,13 @@ def equality_deletes_apply_to_a_key_with_a_default_that_the_files_hold():
     metadata["schemas"][0]["fields"][0]["initial-default"] = 1
     Path("default.metadata.json").write_text(json.dumps({**metadata, "format-version": 3, "next-row-id": 0}))
     check("SELECT sum(n) FROM t", "default.metadata.json", [(20,)])
+
+
+def iceberg_partitions_of_floats_are_read_from_the_files_that_hold_them():
+    """Otherwise the table would have another fingerprint than in 0.2.0. A wrong value in the manifest shows which is used."""
+    rows = pa.table({"p": [0.5]})
+    table = create("t", rows.schema, "p")
+    pq.write_table(rows.cast(pa.schema([rows.field(0).with_metadata({"PARQUET:field_id": "1"})])), "a.parquet")
+    with table.transaction() as change, change.update_snapshot().fast_append() as append:
+        append.append_data_file(listed_file(table, "a.parquet", [1.5], null_value_counts={1: 0}))
+    check("SELECT max(p) FROM t", "db/t", [(0.5,)])
