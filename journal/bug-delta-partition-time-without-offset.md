@@ -9,6 +9,10 @@ Bug 83 of the audit of `bdc434ae`.
 **Fix.** A query that uses the column is refused unless the statement's zone is UTC. Taking the statement's zone instead would be a guess,
 and would shift the rows of a writer that ran in UTC.
 
-**Test.** `a_delta_partition_time_with_no_offset_is_read_only_in_utc` in `crates/programs/cli/tests/storage/lake.rs`.
+Older versions of `deltalake`, such as 0.25, write UTC with no offset, and 0.2.0 read them correctly. Their values are accepted if the table's
+first or last commit names that writer, and they have six decimals with a trailing zero, which Spark never writes.
 
-**Cost.** Those queries are refused even if the writer did run in UTC, as `deltalake` does.
+**Test.** `a_delta_partition_time_with_no_offset_is_read_only_in_utc` and `a_delta_partition_time_from_an_old_deltalake_is_in_utc` in
+`crates/programs/cli/tests/storage/lake.rs`.
+
+**Cost.** For any other writer, those queries are refused even if it did run in UTC.

@@ -3,6 +3,7 @@
 //! The kernel replays the log, and refuses a table that needs a reader feature that it lacks. The features that are
 //! left to an engine are handled here or by the scan: column mapping, deletion vectors and type widening.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use delta_kernel::scan::state::{DvInfo, ScanFile};
 use delta_kernel::schema::{self, PrimitiveType, StructType};
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
+use serde_json::Value;
 use tidewater_datasource::{
     DeferredChecks, InputTable, RowDeletes, TableSpec, encode_partition_values, parallel_map_with,
 };
@@ -140,7 +142,7 @@ fn arrow_type(data_type: &schema::DataType) -> Result<DataType, KernelError> {
     })
 }
 
-/// Adds to `local_times` the partition columns of instants that have a value with no offset.
+/// Adds to `local_times` the partition columns of instants that have a value in an unknown time zone.
 fn list_files(
     table: &DeltaEngine,
     snapshot: &SnapshotRef,
@@ -150,6 +152,7 @@ fn list_files(
     let failed = |error| table.failure(error);
     let scan = snapshot.clone().scan_builder().with_stats(StatsOptions::none()).without_row_transforms();
     let scan = scan.build().map_err(failed)?;
+    let is_from_delta_rs = LazyCell::new(|| is_from_delta_rs(table, snapshot));
     let mut files = Vec::new();
     for batch in scan.scan_metadata(&*table.engine).map_err(failed)? {
         let collect = |listed: &mut Vec<ScanFile>, file| listed.push(file);
@@ -159,7 +162,9 @@ fn list_files(
         {
             let mut values =
                 listed.iter().filter_map(|file| file.partition_values.get(&column.physical_path[0]));
-            if values.any(|value| !value.is_empty() && !has_offset(value)) {
+            let is_utc =
+                |value: &str| has_offset(value) || (has_padded_microseconds(value) && *is_from_delta_rs);
+            if values.any(|value| !value.is_empty() && !is_utc(value)) {
                 local_times.insert(column.field.name().clone());
             }
         }
@@ -189,6 +194,23 @@ fn has_offset(timestamp: &str) -> bool {
     timestamp
         .split_once([' ', 'T'])
         .is_some_and(|(_, time)| time.contains(['Z', '+', '-']) || time.ends_with("UTC"))
+}
+
+/// Older versions of delta-rs write UTC with no offset, and always with six decimals. Spark writes no trailing zeros.
+fn has_padded_microseconds(timestamp: &str) -> bool {
+    timestamp.split_once('.').is_some_and(|(_, decimals)| decimals.len() == 6 && decimals.ends_with('0'))
+}
+
+/// Whether delta-rs made the snapshot's last commit or its first, where those can still be read.
+fn is_from_delta_rs(table: &DeltaEngine, snapshot: &SnapshotRef) -> bool {
+    [snapshot.version(), 0].into_iter().any(|version| {
+        let location = table.locate(&format!("{}/{version:020}.json", super::LOG_FOLDER));
+        let commit = location.and_then(|location| storage::read(&location, None)).unwrap_or_default();
+        let mut actions =
+            serde_json::Deserializer::from_slice(&commit).into_iter::<Value>().map_while(Result::ok);
+        actions
+            .any(|it| it["commitInfo"]["clientVersion"].as_str().is_some_and(|it| it.starts_with("delta-rs")))
+    })
 }
 
 fn read_deletion_vector(table: &DeltaEngine, vector: &DvInfo) -> Result<bytes::Bytes, Failure> {

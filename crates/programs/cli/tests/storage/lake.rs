@@ -133,3 +133,8 @@ fn equality_deletes_apply_to_a_key_with_a_default_that_the_files_hold() {
 fn iceberg_partitions_of_floats_are_read_from_the_files_that_hold_them() {
     check_case("iceberg_partitions_of_floats_are_read_from_the_files_that_hold_them");
 }
+
+#[test]
+fn a_delta_partition_time_from_an_old_deltalake_is_in_utc() {
+    check_case("a_delta_partition_time_from_an_old_deltalake_is_in_utc");
+}

@@ -394,3 +394,20 @@ def iceberg_partitions_of_floats_are_read_from_the_files_that_hold_them():
     with table.transaction() as change, change.update_snapshot().fast_append() as append:
         append.append_data_file(listed_file(table, "a.parquet", [1.5], null_value_counts={1: 0}))
     check("SELECT max(p) FROM t", "db/t", [(0.5,)])
+
+
+def a_delta_partition_time_from_an_old_deltalake_is_in_utc():
+    os.mkdir("t")
+    pq.write_table(pa.table({"n": [1]}), "t/a.parquet")
+    by_hour = "SET TIME ZONE 'Europe/Oslo'; SELECT hour(seen), sum(n) FROM t GROUP BY 1"
+
+    def write(time, writer):
+        write_delta_log([("n", "long", {}), ("seen", "timestamp", {})], {"a.parquet": {"seen": time}}, ["seen"])
+        with open(f"t/_delta_log/{0:020}.json", "a") as commit:
+            commit.write(json.dumps({"commitInfo": {"clientVersion": writer}}))
+
+    write("2027-01-15 22:00:00.000000", "delta-rs.py-0.25.5")
+    check(by_hour, "t", [(23, 1)])
+    for time, writer in [("2027-01-15 22:00:00", "delta-rs.py-0.25.5"), ("2027-01-15 22:00:00.000000", "another")]:
+        write(time, writer)
+        refused(by_hour, "t", "timestamps with no offset")
