@@ -14,3 +14,6 @@ for the column. The others keep their own values, so no file is pruned by its fo
 
 **Cost.** In such a table the start of each Parquet footer is read twice, and a folder's value that is not of the files' type fails the
 query. The fix is in the workers, so it holds once a job runs on this release.
+
+If the files have only NULLs in the column, it has the type of its folders. At first it stayed text in CSV and JSON, so that 9 sorted after 10.
+`a_column_with_no_values_in_text_files_has_the_type_of_its_folders` tests that.

@@ -71,7 +71,9 @@ pub fn open_files(mut spec: TableSpec, open: &dyn FileOpener) -> Result<InputTab
     if are_values_listed {
         inferred.fields.retain(|field| !has(&partition_fields, field));
     } else {
-        for field in inferred.fields.iter_mut().filter(|field| field.data_type().is_null()) {
+        let untyped = &inferred.checks.untyped_columns;
+        let has_no_type = |field: &Field| field.data_type().is_null() || untyped.contains(field.name());
+        for field in inferred.fields.iter_mut().filter(|field| has_no_type(field)) {
             let folder = partition_fields.iter().find(|it| it.name().eq_ignore_ascii_case(field.name()));
             if let Some(folder) = folder {
                 field.set_data_type(folder.data_type().clone());

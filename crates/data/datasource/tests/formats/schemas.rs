@@ -246,3 +246,18 @@ fn a_field_cannot_be_read_if_its_struct_is_something_else_in_another_file() {
     write(&at("a.parquet"), &[("s", numbers(0..1)), ("s.x", numbers(0..1))]);
     assert_eq!([read_field(""), read_field("#schema_files=1")], [Ok(()), Ok(())]);
 }
+
+#[test]
+fn a_column_with_no_values_in_text_files_has_the_type_of_its_folders() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    for name in ["day=10", "day=9"] {
+        fs::create_dir(at(name)).unwrap();
+    }
+    fs::write(at("day=10/a.csv"), "n,m\n0,0\n").unwrap();
+    fs::write(at("day=9/a.csv"), "n,day\n1,\n").unwrap();
+    check_table(&at("*/*.csv"), &["n Int64: 0|1", "m Int64: 0|NULL", "day Int64: 10|NULL"]);
+    fs::write(at("day=10/a.json"), r#"{"n": 0}"#).unwrap();
+    fs::write(at("day=9/a.json"), r#"{"n": 1, "day": null}"#).unwrap();
+    check_table(&at("*/*.json"), &["n Int64: 0|1", "day Int64: 10|NULL"]);
+}
