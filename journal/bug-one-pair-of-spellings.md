@@ -14,3 +14,5 @@ of such a table in its existing column mapping, and those match in any case. In 
 
 **Cost.** The plan of such a table names all its columns. No format changes. Workers of 0.2.0 follow that mapping in Parquet, and ignore it
 in text.
+
+The same holds for the `columns` of an explicit list, which `two_spellings_in_an_explicit_list_affect_no_other_column` tests.

@@ -125,8 +125,10 @@ struct InferredSchema {
 
 impl InferredSchema {
     fn declared(fields: Vec<Field>) -> Self {
-        let names: HashSet<String> = fields.iter().map(|field| field.name().to_lowercase()).collect();
-        let options = ReadOptions { ignores_case: names.len() == fields.len(), ..ReadOptions::default() };
+        let mut merger = SchemaMerger::new();
+        merger.add("", &Vec::from_iter(fields.iter().map(|it| (it.name().clone(), it.data_type().clone()))));
+        let (columns, ignores_case) = merger.finish();
+        let options = name_matching(&columns, ignores_case);
         Self { fields, options, ..Self::default() }
     }
 

@@ -261,3 +261,15 @@ fn a_column_with_no_values_in_text_files_has_the_type_of_its_folders() {
     fs::write(at("day=9/a.json"), r#"{"n": 1, "day": null}"#).unwrap();
     check_table(&at("*/*.json"), &["n Int64: 0|1", "day Int64: 10|NULL"]);
 }
+
+#[test]
+fn two_spellings_in_an_explicit_list_affect_no_other_column() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    write(&at("a.parquet"), &[("N", numbers(1..2)), ("X", numbers(7..8))]);
+    let columns = ["n", "x", "X"].map(|name| json!({"name": name, "type": "BIGINT"}));
+    let list = json!({"columns": columns, "files": [{"path": at("a.parquet")}]});
+    fs::write(at("list.json"), list.to_string()).unwrap();
+    let path = format!("@{}", at("list.json").display());
+    check_table(Path::new(&path), &["n Int64: 1", "x Int64: NULL", "X Int64: 7"]);
+}
