@@ -137,6 +137,13 @@ impl InferredSchema {
         self.checks.conflicts.extend(column.conflict.map(|failure| (column.name, failure)));
     }
 
+    fn is_in_conflicting_struct(&self, name: &str) -> bool {
+        let conflicts = &self.checks.conflicts;
+        let Some((_, own)) = conflicts.iter().find(|(column, _)| column == name) else { return false };
+        // A field has a copy of its struct's failure.
+        conflicts.iter().any(|(column, failure)| column != name && failure.message == own.message)
+    }
+
     fn apply_stated_types(
         &mut self,
         stated: Vec<Field>,
@@ -156,7 +163,10 @@ impl InferredSchema {
                     return Err(spec.invalid(format!("it has no column \"{}\" to give a type", field.name())));
                 }
             };
-            self.checks.conflicts.retain(|(conflicting, _)| *conflicting != name);
+            // No type of a field helps where its struct is something else.
+            if !self.is_in_conflicting_struct(&name) {
+                self.checks.conflicts.retain(|(conflicting, _)| *conflicting != name);
+            }
             self.checks.untyped_columns.retain(|untyped| *untyped != name);
             self.options.has_declared_types = true;
             if format != InputFormat::Parquet {

@@ -238,7 +238,7 @@ fn a_field_cannot_be_read_if_its_struct_is_something_else_in_another_file() {
     write(&at("a.parquet"), &[("s", Arc::new(with_field))]);
     for other in [Arc::new(list), value("{}", &DataType::Utf8)] {
         write(&at("b.parquet"), &[("s", other)]);
-        for path in ["", "#schema_files=1"] {
+        for path in ["", "#schema_files=1", "#types=s.x:BIGINT"] {
             let message = read_field(path).unwrap_err();
             assert!(message.contains("disagree") && message.contains("b.parquet"), "{message}");
         }
