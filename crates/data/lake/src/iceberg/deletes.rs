@@ -19,8 +19,8 @@ use super::manifests::{LiveFile, Manifests, parquet_file};
 use super::schema::IcebergColumns;
 use crate::storage;
 
-/// The memory of each scan of a position delete file.
-const SCAN_BYTES: usize = 8 << 20;
+/// The memory of each scan that the client makes while it opens a table.
+pub(super) const SCAN_BYTES: usize = 8 << 20;
 const DELETION_VECTOR_MAGIC: [u8; 4] = [0xD1, 0xD3, 0x39, 0x64];
 
 #[derive(Default)]

@@ -96,9 +96,11 @@ fn list_files(manifests: &Manifests, open: &Arc<dyn FileOpener>) -> Result<Vec<I
             return Err(Failure::data(format!("{} is listed as data, but holds deletes", entry.file.path)));
         }
         Ok(Some(InputFile {
-            partition_values: encode_partition_values(
-                &manifests.columns.partition_values(entry.spec, &entry.file)?,
-            ),
+            partition_values: encode_partition_values(&manifests.columns.partition_values(
+                entry.spec,
+                &entry.file,
+                open,
+            )?),
             deletes: deletes.for_file(&entry, &manifests.columns)?,
             ..parquet_file(&entry.file)?
         }))

@@ -13,10 +13,12 @@ use iceberg::spec::{
     Datum, MappedField, NameMapping, NestedField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema,
     StructType, TableMetadata, Transform, Type,
 };
-use tidewater_datasource::parse_value;
-use tidewater_types::{ColumnMapping, Failure};
+use tidewater_datasource::{FileOpener, InputTable, parse_value, scan_file};
+use tidewater_types::{ColumnMapping, Failure, InputFormat, TaskError};
 
+use super::deletes::SCAN_BYTES;
 use super::manifest_file::ContentFile;
+use super::manifests::parquet_file;
 
 /// The table property that says which columns a file without field ids has.
 const NAME_MAPPING: &str = "schema.name-mapping.default";
@@ -85,12 +87,13 @@ impl IcebergColumns {
     }
 
     /// Returns a file's values of the columns that partition it unchanged. A file that was imported from a Hive table
-    /// does not have these columns itself. A value that has no exact text is left to be read from the file, unless the
-    /// file may be such a one.
+    /// does not have these columns itself. A value that has no exact text is left to be read from the file, and is
+    /// refused if the file is such a one.
     pub fn partition_values(
         &self,
         spec: &PartitionSpec,
         file: &ContentFile,
+        open: &Arc<dyn FileOpener>,
     ) -> Result<Vec<(&str, Option<String>)>, Failure> {
         let identities = spec.fields().iter().zip(&file.partition);
         let mut values = Vec::new();
@@ -101,7 +104,7 @@ impl IcebergColumns {
                 continue;
             }
             match value.as_ref().map(|value| column.partition_text(value)) {
-                Some(None) if column.may_be_missing_from(file) => {
+                Some(None) if column.is_missing_from(file, open)? => {
                     return Err(Failure::invalid(format!(
                         "{} may be an imported file, and its value of the partition column \"{name}\" is not \
                          supported: rewrite the file",
@@ -143,9 +146,19 @@ impl IcebergColumn {
             && self.has_statistics_in(file)
     }
 
-    /// Only a table with a name mapping has imported files.
-    fn may_be_missing_from(&self, file: &ContentFile) -> bool {
-        self.physical_names.is_some() && !self.has_statistics_in(file)
+    /// Returns whether a file lacks this partition column, whose value in it is not NULL.
+    fn is_missing_from(&self, file: &ContentFile, open: &Arc<dyn FileOpener>) -> Result<bool, Failure> {
+        // Only a table with a name mapping has imported files.
+        if self.physical_names.is_none() || self.has_statistics_in(file) {
+            return Ok(false);
+        }
+        let schema = arrow::datatypes::Schema::new(vec![self.field.clone()]);
+        let mut table = InputTable::new(InputFormat::Parquet, Vec::new(), schema.into());
+        table.options.has_declared_types = true;
+        table.options.column_mapping = vec![self.mapping()];
+        let first = scan_file(&table, parquet_file(file)?, SCAN_BYTES, open.clone()).next().transpose();
+        let first = first.map_err(TaskError::into_client_failure)?;
+        Ok(first.is_some_and(|batch| batch.column(0).logical_null_count() > 0))
     }
 
     /// A file has statistics only of columns that it holds.

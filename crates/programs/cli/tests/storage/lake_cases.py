@@ -250,6 +250,8 @@ def imported_iceberg_partitions_of_floats_and_bytes_have_their_values():
         for value in values:
             import_file(table, pa.table({"id": [1]}), value)
         check("SELECT p, count(*) FROM t GROUP BY 1", f"db/t{number}", [(value, 1) for value in values])
+    import_file(table, pa.table({"id": [1], "p": [b"\xfe"]}), b"\xfe")
+    check("SELECT max(p) FROM t", "db/t2", [(b"\xfe",)])
     import_file(table, pa.table({"id": [1]}), b"\xff")
     refused("SELECT count(p) FROM t", "db/t2", "may be an imported file")
 
