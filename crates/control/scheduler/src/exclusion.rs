@@ -6,6 +6,7 @@
 //! - A failure to reach a peer counts against the link. Once it is confirmed, the end with more broken links is
 //!   excluded, so that the workers that remain can all reach each other. Runs are given up only if they are what
 //!   could not be reached.
+//! - A worker that keeps being lost gets no tasks until it has stayed up for a while. The leader decides that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -44,10 +45,19 @@ pub enum Evidence {
     /// Attempts or connections failed repeatedly. Overload can cause that too, so this evidence never
     /// excludes more than half of the workers.
     RepeatedFailures,
+    /// The worker has died or restarted repeatedly. The cause may be the leader's link, so the same limit applies.
+    RepeatedLosses { until: Duration },
     /// A peer answered no ping.
     LinkTimeout,
     /// Another worker ran a task that this one said it could not.
     Unsuitable,
+}
+
+impl Evidence {
+    /// Whether the cause is certainly in the worker or its links.
+    pub fn is_conclusive(self) -> bool {
+        matches!(self, Self::LinkTimeout | Self::Unsuitable)
+    }
 }
 
 #[derive(Debug)]
@@ -172,10 +182,13 @@ impl ExclusionTracker {
     /// Puts an exclusion into force. `age` is the time since the scheduler was created, for the report.
     pub fn start(&mut self, workers: &Workers, exclusion: Exclusion, age: Duration, now: Duration) {
         let Exclusion { worker, state, mut reason, evidence } = exclusion;
-        let base =
-            if evidence == Evidence::LinkTimeout { MIN_EXCLUSION_AFTER_LINK_TIMEOUT } else { MIN_EXCLUSION };
-        let count = self.counts.entry(worker).or_default();
-        let until = now + base * (1 << (*count).min(16));
+        let until = match evidence {
+            Evidence::RepeatedLosses { until } => until,
+            Evidence::LinkTimeout => now + MIN_EXCLUSION_AFTER_LINK_TIMEOUT * self.next_factor(worker),
+            Evidence::RepeatedFailures | Evidence::Unsuitable => {
+                now + MIN_EXCLUSION * self.next_factor(worker)
+            }
+        };
         reason.truncate(reason.floor_char_boundary(MAX_REASON_BYTES));
         let id = workers[worker].id.to_string();
         let report = ExcludedWorkerReport {
@@ -184,20 +197,29 @@ impl ExclusionTracker {
             are_runs_recomputed: !state.serves_runs(),
             at_s: age.as_secs_f64(),
         };
-        if self.history.len() < MAX_REPORTED_EXCLUSIONS {
+        // A worker that keeps restarting is excluded at each return, and would fill the report.
+        let is_repetition = matches!(evidence, Evidence::RepeatedLosses { .. })
+            && self.history.iter().any(|known| known.id == report.id && known.reason == report.reason);
+        if !is_repetition && self.history.len() < MAX_REPORTED_EXCLUSIONS {
             self.history.push(report.clone());
         }
-        *count += 1;
         self.current.insert(worker, ExclusionInForce { until, evidence, report });
     }
 
-    /// Lets every exclusion for repeated failures expire now, and returns whether there were any. It does so only once
+    /// Counts an exclusion, and returns how many times as long it is as a first one.
+    fn next_factor(&mut self, worker: WorkerIdx) -> u32 {
+        let count = self.counts.entry(worker).or_default();
+        *count += 1;
+        1 << (*count - 1).min(16)
+    }
+
+    /// Lets every exclusion for repeated failures or losses expire now, and returns whether there were any. It does so only once
     /// in a job, which could otherwise exclude and readmit the same workers for ever.
     pub fn pardon_once(&mut self, now: Duration) -> bool {
         if self.has_pardoned {
             return false;
         }
-        for exclusion in self.current.values_mut().filter(|it| it.evidence == Evidence::RepeatedFailures) {
+        for exclusion in self.current.values_mut().filter(|it| !it.evidence.is_conclusive()) {
             exclusion.until = now;
             self.has_pardoned = true;
         }

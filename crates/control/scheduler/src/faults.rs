@@ -193,6 +193,24 @@ impl FaultTracker {
         self.holders_of_lost_inputs.values_mut().for_each(|holders| _ = holders.remove(&worker));
     }
 
+    pub fn worker_keeps_being_lost(
+        &mut self,
+        execution: &mut Execution,
+        worker: WorkerIdx,
+        until: Duration,
+        now: Duration,
+    ) {
+        if execution.workers[worker].is_usable() {
+            let reason = "it has died or restarted repeatedly, and has not stayed up for long since".into();
+            let evidence = Evidence::RepeatedLosses { until };
+            self.exclude(
+                execution,
+                Exclusion { worker, state: WorkerState::Excluded, reason, evidence },
+                now,
+            );
+        }
+    }
+
     /// Pins the retries that are due to workers. Tasks beyond the first `open_stages` stages wait.
     pub fn assign_retries(&self, execution: &mut Execution, open_stages: usize, now: Duration) {
         self.crashes.retry_first(execution, now);
@@ -422,7 +440,7 @@ impl FaultTracker {
     fn exclude(&mut self, execution: &mut Execution, exclusion: Exclusion, now: Duration) {
         let Exclusion { worker, state, evidence, .. } = exclusion;
         let workers = &execution.workers;
-        let has_room = evidence != Evidence::RepeatedFailures || has_room_for_exclusion(workers);
+        let has_room = evidence.is_conclusive() || has_room_for_exclusion(workers);
         if has_room
             && workers.any_usable_besides(worker)
             && transitions::restrict(execution, worker, state, now)

@@ -178,6 +178,13 @@ impl JobScheduler {
         }
     }
 
+    /// Excludes a worker that has returned after repeated losses, if it gets tasks and enough others do. It is safe to
+    /// repeat the call.
+    pub fn worker_keeps_being_lost(&mut self, worker: WorkerId, until: Duration, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        self.faults.worker_keeps_being_lost(&mut self.execution, worker, until, now);
+    }
+
     /// Records that a worker is draining. It gets no new tasks or replicas, but still serves its runs.
     pub fn worker_draining(&mut self, worker: WorkerId, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };

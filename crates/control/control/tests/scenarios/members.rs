@@ -1,6 +1,7 @@
 //! Tests of workers that die, pause, join and leave.
 
 use tidewater_control::protocol::{ClientReply, ClientRequest, WorkerLiveness};
+use tidewater_types::TaskDescription;
 
 use crate::client::plan;
 use crate::cluster::{Disk, MS, SECOND, TestCluster};
@@ -196,4 +197,30 @@ fn a_leader_with_a_backlog_declares_deaths_late() {
         !cluster.deaths.is_empty()
     });
     assert!(waited > 15 * SECOND, "{waited:?}");
+}
+
+#[test]
+fn a_worker_that_keeps_restarting_gets_no_tasks_until_it_has_stayed_up() {
+    let mut cluster = TestCluster::new(5);
+    cluster.cancels_at_once = true;
+    let index = cluster.follower();
+    let id = cluster.id(index);
+    let first = cluster.submit(plan(100, 500, Some("first")));
+    for _ in 0..8 {
+        cluster.run_for(2 * SECOND);
+        cluster.restart(index);
+    }
+    cluster.finish(first);
+    let is_used_by_next_job = |cluster: &mut TestCluster| {
+        cluster.started.clear();
+        let job = cluster.submit(plan(20, 100, Some("next")));
+        cluster.finish(job);
+        let uses = |task: &TaskDescription| {
+            task.replica_targets.contains(&id) || task.sources.iter().any(|source| source.holder == id)
+        };
+        cluster.started.iter().any(uses)
+    };
+    assert!(!is_used_by_next_job(&mut cluster));
+    cluster.run_for(60 * SECOND);
+    assert!(is_used_by_next_job(&mut cluster));
 }

@@ -9,6 +9,7 @@ mod admission;
 mod completion;
 mod crashes;
 mod exclusions;
+mod losses;
 mod running;
 
 use std::cmp::Reverse;
@@ -27,6 +28,7 @@ use self::admission::Admission;
 use self::completion::WorkerLists;
 use self::crashes::CrashReports;
 use self::exclusions::Exclusions;
+use self::losses::LossHistory;
 use self::running::{RunningJob, RunningJobs, saves};
 use super::sessions::{Session, Sessions};
 
@@ -54,6 +56,7 @@ pub(super) struct JobManager {
     pub exclusions: Exclusions,
     pub crash_reports: CrashReports,
     admission: Admission,
+    losses: LossHistory,
 }
 
 impl JobManager {
@@ -68,11 +71,13 @@ impl JobManager {
     pub fn worker_up(&mut self, cx: &ControlContext, sessions: &Sessions, worker: WorkerId) {
         let Some(member) = cx.catalog.members.get(worker) else { return };
         let is_draining = takes_no_tasks(cx, sessions, worker);
+        self.losses.worker_returned(worker, cx.uptime);
         for job in self.running.values_mut() {
             job.update_schedule(|schedule| schedule.worker_up(member, cx.uptime));
             if is_draining {
                 job.update_schedule(|schedule| schedule.worker_draining(worker, cx.uptime));
             }
+            job.update_schedule(|schedule| self.losses.apply(schedule, cx.uptime));
         }
     }
 
@@ -82,6 +87,8 @@ impl JobManager {
 
     pub fn worker_lost(&mut self, cx: &ControlContext, worker: WorkerId, session: &Session) {
         self.exclusions.forget(worker);
+        let was_needed = self.running.values().any(|job| job.schedule.needs_worker(worker));
+        self.losses.worker_lost(worker, was_needed, cx.uptime);
         for (id, job) in &mut self.running {
             job.attempts =
                 job.attempts.saturating_sub(session.attempts.iter().filter(|(of, _)| of == id).count());
@@ -347,6 +354,7 @@ impl JobManager {
                     self.offers.insert(worker);
                 }
             }
+            self.losses.apply(&mut schedule, cx.uptime);
             crashes::replay(cx, open, &mut schedule);
 RunningJob::new(cx, sessions, open, schedule, awaited)
         })

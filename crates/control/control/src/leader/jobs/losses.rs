@@ -1,0 +1,68 @@
+//! The workers that keep being lost and returning, such as one that crashes under its supervisor.
+//!
+//! A worker that returns has the only free slots, so it would be given its own lost work, and would lose it again before
+//! its readers had finished. Jobs therefore exclude such a worker until it has stayed up for a while. The leader keeps the
+//! record, so that each job need not find the worker anew.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_scheduler::JobScheduler;
+use tidewater_types::WorkerId;
+
+const MIN_LOSSES_FOR_EXCLUSION: u32 = 2;
+/// How long a worker must stay up to be used again. It doubles each time that the worker is used again and then lost.
+const MIN_EXCLUSION: Duration = Duration::from_secs(60);
+const MAX_DOUBLINGS: u32 = 5;
+/// A worker has a clean record once its last loss is this old.
+const LOSS_RETENTION: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub(super) struct LossHistory(BTreeMap<WorkerId, LossRecord>);
+
+#[derive(Default)]
+struct LossRecord {
+    /// The losses that cost a job some work.
+    losses: u32,
+    lost_at: Duration,
+    returned_at: Option<Duration>,
+}
+
+impl LossRecord {
+    /// Returns when the worker may be used again, unless it may be now.
+    fn excluded_until(&self, now: Duration) -> Option<Duration> {
+        let doublings = self.losses.checked_sub(MIN_LOSSES_FOR_EXCLUSION)?.min(MAX_DOUBLINGS);
+        let until = self.returned_at.unwrap_or(now) + MIN_EXCLUSION * (1 << doublings);
+        (now < until.min(self.lost_at + LOSS_RETENTION)).then_some(until)
+    }
+}
+
+impl LossHistory {
+    /// Records a loss. One during an exclusion only makes that start again, so a worker that is repaired after many
+    /// restarts is soon used. Any other counts only if a job `was_needed` there.
+    pub fn worker_lost(&mut self, worker: WorkerId, was_needed: bool, now: Duration) {
+        self.0.retain(|_, record| now < record.lost_at + LOSS_RETENTION);
+        let is_excluded = self.0.get(&worker).is_some_and(|record| record.excluded_until(now).is_some());
+        if is_excluded || was_needed {
+            let record = self.0.entry(worker).or_default();
+            record.losses += u32::from(!is_excluded);
+            record.lost_at = now;
+            record.returned_at = None;
+        }
+    }
+
+    pub fn worker_returned(&mut self, worker: WorkerId, now: Duration) {
+        if let Some(record) = self.0.get_mut(&worker) {
+            record.returned_at.get_or_insert(now);
+        }
+    }
+
+    /// Makes a job exclude every worker that has not yet stayed up for long enough.
+    pub fn apply(&self, schedule: &mut JobScheduler, now: Duration) {
+        for (&worker, record) in &self.0 {
+            if let Some(until) = record.excluded_until(now) {
+                schedule.worker_keeps_being_lost(worker, until, now);
+            }
+        }
+    }
+}
