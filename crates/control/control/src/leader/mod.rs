@@ -271,7 +271,7 @@ impl Leader {
         }
         self.jobs.sync_slow_workers(cx, &self.sessions);
         let sessions = &self.sessions;
-        if sessions.slow.get(cx.me).is_some() {
+        if sessions.slow.get(cx.me).is_some() || sessions.is_own_link_unreliable(cx) {
             let is_eligible = |id| {
                 sessions.is_active_voter(id)
                     && sessions.slow.get(id).is_none()

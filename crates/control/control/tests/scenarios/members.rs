@@ -224,3 +224,33 @@ fn a_worker_that_keeps_restarting_gets_no_tasks_until_it_has_stayed_up() {
     cluster.run_for(60 * SECOND);
     assert!(is_used_by_next_job(&mut cluster));
 }
+
+/// Cuts the leader's link to each of these workers in turn, until it has declared that worker dead.
+fn stall_links_of_leader(cluster: &mut TestCluster, workers: impl Iterator<Item = usize>) {
+    for index in workers {
+        cluster.machines[index].drops_inbound = true;
+        let id = cluster.id(index);
+        cluster
+            .run_until(10 * SECOND, |cluster| cluster.machines.iter().any(|it| it.known_dead.contains(&id)));
+        cluster.machines[index].drops_inbound = false;
+        cluster.run_for(4 * SECOND);
+    }
+}
+
+#[test]
+fn a_leader_that_has_wrongly_declared_most_workers_dead_is_replaced() {
+    let mut cluster = TestCluster::new(7);
+    let leader = cluster.leader().unwrap();
+    let followers = (1..7).map(|step| (leader + step) % 7);
+    // A minority must not unseat a leader, however often it falls silent. Nor must workers that really died.
+    stall_links_of_leader(&mut cluster, followers.clone().take(3).cycle().take(9));
+    for index in followers.clone().skip(3) {
+        cluster.crash(index);
+        cluster.run_for(4 * SECOND);
+        cluster.restart(index);
+        cluster.wait_until_up(7);
+    }
+    assert_eq!(cluster.leader(), Some(leader));
+    stall_links_of_leader(&mut cluster, followers.skip(3).take(1));
+    assert!(cluster.leader().is_some_and(|successor| successor != leader));
+}

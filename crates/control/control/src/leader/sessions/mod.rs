@@ -3,6 +3,7 @@
 //! Every member either has a session, is still awaited, or is down. Only this module moves a worker between
 //! those states. It broadcasts the changes of one tick in one command.
 
+mod false_deaths;
 mod liveness;
 mod suspicion;
 
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use tidewater_types::{AttemptId, ByteCount, FileId, JobId, WorkerId};
 
+use self::false_deaths::FalseDeaths;
 use self::liveness::{DEATH_TIMEOUT, Liveness};
 use self::suspicion::Suspects;
 use super::slow::SlowWorkerDetector;
@@ -38,6 +40,7 @@ pub(super) struct Sessions {
     pub liveness: Liveness,
     pub suspects: Suspects,
     pub slow: SlowWorkerDetector,
+    false_deaths: FalseDeaths,
     /// The workers to which a batch must be sent.
     due: BTreeSet<WorkerId>,
     sessions_opened: u64,
@@ -155,6 +158,12 @@ impl Sessions {
     pub fn incomplete_holders(&self) -> BTreeSet<WorkerId> {
         let with_missing = self.sessions.iter().filter(|(_, session)| !session.missing.is_empty());
         with_missing.map(|(&worker, _)| worker).chain(self.liveness.all_down()).collect()
+    }
+
+    /// Whether so many live workers have been declared dead that the cause is probably this leader's link.
+    pub fn is_own_link_unreliable(&self, cx: &ControlContext) -> bool {
+        let members = cx.catalog.members.iter().map(|member| member.id);
+        self.false_deaths.affect_most(members.filter(|&id| !self.liveness.is_reported_dead(id)), cx.uptime)
     }
 
     pub fn has_room_for_tasks(&self) -> bool {
@@ -284,6 +293,7 @@ impl Sessions {
     pub fn sync_membership(&mut self, cx: &ControlContext) -> Vec<(WorkerId, Session)> {
         let members = &cx.catalog.members;
         self.liveness.sync_membership(cx, |worker| self.sessions.contains_key(&worker));
+        self.false_deaths.retain_workers(|worker| members.get(worker).is_some());
         let left: Vec<_> = self.sessions.keys().copied().filter(|&id| members.get(id).is_none()).collect();
         left.into_iter().filter_map(|worker| Some((worker, self.close(worker)?))).collect()
     }
@@ -299,6 +309,7 @@ impl Sessions {
             }
             if (cx.uptime - session.last_heartbeat_at).max(session.channel.stalled()) >= DEATH_TIMEOUT {
                 dead.push(worker);
+                self.false_deaths.record_death(worker, session.incarnation);
             }
         }
         let ended = dead.iter().filter_map(|&worker| Some((worker, self.close(worker)?))).collect();
@@ -306,6 +317,7 @@ impl Sessions {
         let deaths = dead.into_iter().map(|worker| (worker, false));
         self.declare(cx, deaths.chain(returning.keys().map(|&worker| (worker, true))).collect());
         for (worker, incarnation) in returning {
+            self.false_deaths.record_return(worker, incarnation, cx.uptime);
             self.open(cx, worker, incarnation, None);
         }
         ended
