@@ -3,6 +3,12 @@
 //! A frozen worker looks like a slow one until the leader declares it dead, which takes seconds. So reads use
 //! *hedged requests* (Dean and Barroso, "The Tail at Scale"): after a short delay the next holder is asked too, and
 //! the first response wins. A holder that was slow is asked last for a while.
+//!
+//! A read that every holder has failed is not over yet:
+//!
+//! - A worker at its limit of connections closes some, even during a request. Such a holder is asked again after a backoff.
+//! - A holder refuses a range, or closes the connection, at its first bad page. The range is then read in smaller pieces,
+//!   so a read succeeds if each page is intact on some holder.
 
 use std::collections::HashMap;
 use std::io;
@@ -15,12 +21,13 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT, Service};
-use tidewater_sys::DirectFile;
+use tidewater_sys::{ALIGN, DirectFile, align_down};
 use tidewater_types::{FileId, TaskError, WorkerId};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
 use crate::buffers::TransferBuffers;
+use crate::candidates::Candidates;
 use crate::folder::ReplicaMeta;
 use crate::transfer::{BodySource, Digest, StoreRequest, TransferError, receive_response};
 use crate::upload::Upload;
@@ -31,6 +38,10 @@ const HEDGE_DELAY: Duration = Duration::from_millis(100);
 const FIRST_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time for which a holder that failed or was slow is asked last.
 const DEPRIORITIZE_TIME: Duration = Duration::from_secs(30);
+/// The time for which a read that makes no progress goes back to holders that close its connections.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 
 const UPLOAD_BUFFER_BYTES: usize = 3 << 20;
 
@@ -40,29 +51,6 @@ pub struct ReplicaClient {
     pub(crate) dialer: Dialer,
     pub(crate) runtime: Handle,
     deprioritized: Arc<Mutex<HashMap<WorkerId, Instant>>>,
-}
-
-/// The holders that one read can still try, and the errors of those that it has given up on.
-pub(crate) struct Candidates {
-    file: FileId,
-    holders: Vec<WorkerId>,
-    errors: Vec<String>,
-}
-
-impl Candidates {
-    pub fn new(file: FileId, holders: &[WorkerId]) -> Self {
-        Self { file, holders: holders.to_vec(), errors: Vec::new() }
-    }
-
-    pub fn remove(&mut self, holder: WorkerId, error: &TransferError) {
-        self.holders.retain(|&other| other != holder);
-        self.errors.push(format!("{holder}: {error}"));
-    }
-
-    fn exhausted(&self) -> TaskError {
-        let detail = if self.errors.is_empty() { "it has no holder".into() } else { self.errors.join("; ") };
-        TaskError::FileUnreadable { file: self.file, detail }
-    }
 }
 
 impl ReplicaClient {
@@ -93,25 +81,54 @@ impl ReplicaClient {
     }
 
     /// Fills the buffer with the file's bytes from `offset` on.
-    async fn read(
+    pub(crate) async fn read(
         &self,
-        mut candidates: Candidates,
+        candidates: &mut Candidates,
+        mut offset: u64,
+        mut buffer: &mut [u8],
+    ) -> Result<ReplicaMeta, TaskError> {
+        let mut pages = DirectFile::buffer_len_for(&(offset..offset + buffer.len() as u64)) / ALIGN;
+        let mut backoff = ReconnectBackoff::default();
+        loop {
+            let end = align_down(offset) + (pages.max(1) * ALIGN) as u64;
+            let count = buffer.len().min((end - offset) as usize);
+            match self.read_from_one_holder(candidates, offset, &mut buffer[..count]).await {
+                Ok(meta) if count == buffer.len() => return Ok(meta),
+                Ok(_) => {
+                    buffer = &mut buffer[count..];
+                    offset = end;
+                    pages *= 2;
+                    backoff = ReconnectBackoff::default();
+                }
+                Err(_) if pages > 1 && candidates.may_have_met_bad_page() => pages /= 2,
+                Err(_) if candidates.was_disconnected() && !backoff.has_expired() => backoff.wait().await,
+                Err(error) => return Err(error),
+            }
+            candidates.restore();
+        }
+    }
+
+    async fn read_from_one_holder(
+        &self,
+        candidates: &mut Candidates,
         offset: u64,
         buffer: &mut [u8],
-    ) -> Result<(), TaskError> {
+    ) -> Result<ReplicaMeta, TaskError> {
         let mut quick_tries = candidates.holders.len().saturating_sub(1);
         loop {
-            let (mut connection, _) =
-                self.first_to_answer(&mut candidates, offset..offset + buffer.len() as u64).await?;
+            let (mut connection, meta) =
+                self.first_to_answer(candidates, offset..offset + buffer.len() as u64).await?;
             let stall = if quick_tries > 0 { FIRST_STALL_TIMEOUT } else { IO_TIMEOUT };
             match receive_body(&mut connection, buffer, stall).await {
                 Ok(true) => {
                     self.dialer.release(connection);
-                    return Ok(());
+                    return Ok(meta);
                 }
                 Ok(false) if quick_tries > 0 => quick_tries -= 1,
-                Ok(false) => candidates.remove(connection.peer(), &TransferError::Peer("it stalled".into())),
-                Err(error) => candidates.remove(connection.peer(), &error),
+                Ok(false) => {
+                    candidates.body_failed(connection.peer(), &TransferError::Peer("it stalled".into()))
+                }
+                Err(error) => candidates.body_failed(connection.peer(), &error),
             }
             self.deprioritize(connection.peer());
         }
@@ -136,7 +153,7 @@ impl ReplicaClient {
             tokio::select! {
                 answer = asked.next() => match answer {
                     Some((_, Ok(answer))) => return Ok(answer),
-                    Some((holder, Err(error))) => candidates.remove(holder, &error),
+                    Some((holder, Err(error))) => candidates.request_failed(holder, &error),
                     None => return Err(candidates.exhausted()),
                 },
                 () = sleep(HEDGE_DELAY), if waiting.len() > 0 => {}
@@ -179,9 +196,28 @@ impl ReplicaClient {
         buffer: &mut [u8],
     ) -> Result<Range<usize>, TaskError> {
         let position = DirectFile::position_in_buffer(&bytes);
-        let candidates = Candidates::new(file, holders);
-        self.runtime.block_on(self.read(candidates, bytes.start, &mut buffer[position.clone()]))?;
+        let mut candidates = Candidates::new(file, holders);
+        self.runtime.block_on(self.read(&mut candidates, bytes.start, &mut buffer[position.clone()]))?;
         Ok(position)
+    }
+}
+
+/// Exponential backoff with jitter, so that readers who were disconnected together do not return together.
+#[derive(Default)]
+struct ReconnectBackoff {
+    since: Option<Instant>,
+    delay: Duration,
+}
+
+impl ReconnectBackoff {
+    fn has_expired(&self) -> bool {
+        self.since.is_some_and(|since| since.elapsed() >= RECONNECT_TIMEOUT)
+    }
+
+    async fn wait(&mut self) {
+        self.since.get_or_insert_with(Instant::now);
+        self.delay = (2 * self.delay).clamp(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
+        sleep(self.delay.mul_f64(rand::random_range(0.5..1.5))).await;
     }
 }
 

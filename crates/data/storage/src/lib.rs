@@ -11,6 +11,7 @@
 //! that a client needs.
 
 mod buffers;
+mod candidates;
 mod checksum;
 mod client;
 mod folder;

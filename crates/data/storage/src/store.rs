@@ -20,8 +20,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::buffers::{TransferBuffers, run_blocking};
+use crate::candidates::Candidates;
 use crate::checksum::ChecksumWriter;
-use crate::client::{Candidates, ReplicaClient};
+use crate::client::ReplicaClient;
 use crate::folder::{ReplicaEvent, ReplicaFolder, ReplicaMeta, ReplicaStatus, TempReplica};
 use crate::local::LocalReplica;
 use crate::transfer::{
@@ -178,7 +179,7 @@ impl ReplicaStore {
                         file.id
                     )));
                 }
-                Err(error) => candidates.remove(connection.peer(), &error),
+                Err(error) => candidates.body_failed(connection.peer(), &error),
             }
         }
     }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewater_rpc::{Connection, NetError};
+use tidewater_rpc::{Connection, NetError, NetErrorKind};
 use tidewater_sys::{ALIGN, align_down};
 use tidewater_types::FileId;
 
@@ -62,6 +62,20 @@ pub(crate) enum TransferError {
     Peer(String),
     #[error(transparent)]
     Disk(#[from] io::Error),
+}
+
+impl TransferError {
+    /// Whether the peer closed the connection, as a healthy worker does at its limit of connections.
+    pub fn is_disconnection(&self) -> bool {
+        use io::ErrorKind::{BrokenPipe, ConnectionAborted, ConnectionReset, NotConnected};
+        match self {
+            Self::Net(NetError { kind: NetErrorKind::Closed, .. }) => true,
+            Self::Net(NetError { kind: NetErrorKind::Io(error), .. }) => {
+                matches!(error.kind(), BrokenPipe | ConnectionAborted | ConnectionReset | NotConnected)
+            }
+            _ => false,
+        }
+    }
 }
 
 /// Reads as [`tidewater_sys::DirectFile::read`] does, and may block.

@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tidewater_rpc::{Dialer, PeerIdentity, RpcListener, Service};
+use tidewater_rpc::{ConnectionLimiter, Dialer, PeerIdentity, RpcListener, Service};
 use tidewater_storage::{
     ReplicaClient, ReplicaEvent, ReplicaMeta, ReplicaStore, ReplicaStoreConfig, ReplicatedWriter,
 };
@@ -315,4 +315,30 @@ fn everyone_sends_to_everyone_beside_paused_peers() {
         paused[11].receive_some(&mut resumed, tidewater_rpc::IO_TIMEOUT).await.unwrap();
     });
     assert!(resumed == bytes);
+}
+
+/// A worker at its limit of connections closes one for each that arrives, also in the middle of a request.
+#[test]
+fn readers_outlast_a_holder_that_is_at_its_limit_of_connections() {
+    let cluster = Cluster::new(1);
+    let bytes = content(300_000);
+    let file = save(&cluster.stores[0], &bytes, &[]).unwrap();
+    let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    cluster.client.set_address(WorkerId(1), &listener.address().unwrap().to_string());
+    let dialer = Dialer::new(PeerIdentity { cluster: ClusterId(1), worker: WorkerId(1) }, None);
+    let limiter = ConnectionLimiter::new(2);
+    let store = cluster.stores[0].clone();
+    cluster.runtime.spawn(listener.serve(dialer, move |arrival| {
+        let store = store.clone();
+        limiter.admit(arrival, &tokio::runtime::Handle::current(), async move |connection| {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            store.serve(connection).await
+        });
+    }));
+    let client = cluster.replica_client();
+    std::thread::scope(|scope| {
+        for _ in 0..32 {
+            scope.spawn(|| assert!(read_whole(&client, &file).unwrap() == bytes));
+        }
+    });
 }
