@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_memory::StoreBudget;
 use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT};
-use tidewater_sys::{ALIGN, CancellationToken};
+use tidewater_sys::{ALIGN, CancellationToken, PageBuffer};
 use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TaskError, WorkerId};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -32,6 +32,8 @@ use crate::writer::ReplicatedWriter;
 
 /// What a transfer holds between blocks: a page of checksums, and less than a page of data.
 const TRANSFER_BYTES: usize = 2 * ALIGN;
+/// The buffer for assembling a file from several replicas. It is held while waiting for peers, so it is not pooled.
+const ASSEMBLY_BYTES: usize = 64 << 10;
 
 const SCRUB_BYTES_PER_S: f64 = (4 << 20) as f64;
 /// Damage tends to come in clusters, so a disk that has shown any is scrubbed at this rate until a pass finds none.
@@ -146,7 +148,7 @@ impl ReplicaStore {
         )
     }
 
-    /// Copies a file from one of its holders and fsyncs it, unless this worker already has an undamaged replica.
+    /// Copies a file from its holders and fsyncs it, unless this worker already has an undamaged replica.
     pub async fn fetch(&self, file: &StoredFile) -> Result<(), TaskError> {
         if self.replicas.find(file.id).is_some_and(|status| !status.is_damaged) {
             return Ok(());
@@ -154,9 +156,48 @@ impl ReplicaStore {
         let me = self.replica_client.dialer.worker_id();
         let others: Vec<_> = file.holders.iter().copied().filter(|&holder| holder != me).collect();
         let mut candidates = Candidates::new(file.id, &others);
+        match self.copy_from_one_holder(file, &mut candidates).await {
+            Err(TaskError::FileUnreadable { .. }) if candidates.may_have_met_bad_page() => {
+                candidates.restore();
+                // This worker serves its own damaged replica as it does to any reader.
+                candidates.holders.extend(self.replicas.find(file.id).map(|_| me));
+                self.assemble(file, &mut candidates).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Makes a replica of pages that are each intact on some holder.
+    async fn assemble(&self, file: &StoredFile, candidates: &mut Candidates) -> Result<(), TaskError> {
+        let id = file.id;
+        let not_stored = |error| not_stored(id, &error);
+        let replicas = self.replicas.clone();
+        let (temp, mut writer) = run_blocking(move || replicas.create_temp(id)).await.map_err(not_stored)?;
+        let mut buffer = PageBuffer::new(ASSEMBLY_BYTES);
+        let mut offset = 0;
+        let meta = loop {
+            let count = (file.size.0 - offset).min(ASSEMBLY_BYTES as u64) as usize;
+            let meta = self.replica_client.read(candidates, offset, &mut buffer[..count]).await?;
+            candidates.restore();
+            ChecksumWriter::pad(&mut buffer, count);
+            let appending = run_blocking(move || writer.append(&buffer, count).map(|()| (writer, buffer)));
+            (writer, buffer) = appending.await.map_err(not_stored)?;
+            offset += count as u64;
+            if offset == file.size.0 {
+                break ReplicaMeta { id, size: file.size, ..meta };
+            }
+        };
+        run_blocking(move || writer.finish().and_then(|_| temp.commit(meta))).await.map_err(not_stored)
+    }
+
+    async fn copy_from_one_holder(
+        &self,
+        file: &StoredFile,
+        candidates: &mut Candidates,
+    ) -> Result<(), TaskError> {
         loop {
             let (mut connection, meta) =
-                self.replica_client.first_to_answer(&mut candidates, 0..file.size.0).await?;
+                self.replica_client.first_to_answer(candidates, 0..file.size.0).await?;
             let replicas = self.replicas.clone();
             let meta = ReplicaMeta { id: file.id, size: file.size, ..meta };
             let receiving = async {
@@ -173,12 +214,7 @@ impl ReplicaStore {
                     self.replica_client.dialer.release(connection);
                     return Ok(());
                 }
-                Err(TransferError::Disk(error)) => {
-                    break Err(TaskError::Local(format!(
-                        "could not store a replica of file {}: {error}",
-                        file.id
-                    )));
-                }
+                Err(TransferError::Disk(error)) => return Err(not_stored(file.id, &error)),
                 Err(error) => candidates.body_failed(connection.peer(), &error),
             }
         }
@@ -305,6 +341,10 @@ impl ReplicaStore {
         }
         Ok(())
     }
+}
+
+fn not_stored(file: FileId, error: &io::Error) -> TaskError {
+    TaskError::Local(format!("could not store a replica of file {file}: {error}"))
 }
 
 fn check_free_space(replicas: &ReplicaFolder, bytes: u64) -> io::Result<()> {

@@ -342,3 +342,38 @@ fn readers_outlast_a_holder_that_is_at_its_limit_of_connections() {
         }
     });
 }
+
+#[test]
+fn replicas_with_different_bad_pages_are_read_and_repaired() {
+    // In the first block, in neighbouring pages, far apart, and in the last page.
+    for (first, second) in [(5000, 9000), (400_000, 404_096), (900_000, 20_000), (1_004_000, 1_000_000)] {
+        let cluster = Cluster::new(3);
+        let bytes = content(1_000_000);
+        let file = save(&cluster.stores[0], &bytes, &[2]).unwrap();
+        cluster.flip_a_bit(1, first);
+        cluster.flip_a_bit(2, second);
+        assert!(cluster.download(&file, &[1, 2]).unwrap() == bytes);
+        cluster.stores.iter().for_each(|store| check_ranges(store, &file, &bytes));
+        // The third worker has no replica, and the first needs its own good pages.
+        for worker in [3, 1] {
+            let store = &cluster.stores[worker as usize - 1];
+            cluster.runtime.block_on(store.scrub_once());
+            cluster.runtime.block_on(store.fetch(&file)).unwrap();
+            assert!(cluster.download(&file, &[worker]).unwrap() == bytes);
+        }
+        assert_eq!(cluster.stores[0].inventory(), cluster.stores[2].inventory());
+    }
+}
+
+#[test]
+fn a_page_that_is_bad_everywhere_is_not_repaired_and_replaces_nothing() {
+    let cluster = Cluster::new(2);
+    let file = save(&cluster.stores[0], &content(1_000_000), &[2]).unwrap();
+    [1, 2].into_iter().for_each(|worker| cluster.flip_a_bit(worker, 700_000));
+    let before = fs::read(&cluster.on_disk(1)[0]).unwrap();
+    let error = cluster.download(&file, &[1, 2]).unwrap_err();
+    assert!(error.to_string().contains("fails its checksum"), "{error}");
+    cluster.runtime.block_on(cluster.stores[0].fetch(&file)).unwrap_err();
+    assert_eq!(cluster.on_disk(1).len(), 1);
+    assert!(fs::read(&cluster.on_disk(1)[0]).unwrap() == before);
+}
