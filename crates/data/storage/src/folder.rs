@@ -143,10 +143,7 @@ impl ReplicaFolder {
     }
 
     fn record_error(&self, id: FileId, error: &io::Error) {
-        const EIO: i32 = 5;
-        let lasting =
-            matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData | ErrorKind::UnexpectedEof);
-        if !lasting && error.raw_os_error() != Some(EIO) {
+        if !is_damage(error) {
             return;
         }
         let mut inventory = self.inventory.lock();
@@ -156,6 +153,19 @@ impl ReplicaFolder {
             tracing::warn!(file = %id, %error, "a replica is damaged");
             (self.on_change)(ReplicaEvent::Damaged(id));
         }
+    }
+}
+
+/// File systems report corruption in many ways, such as EUCLEAN and EBADMSG. So every error is damage, except a shortage
+/// that passes and a request for bytes that the file does not have.
+fn is_damage(error: &io::Error) -> bool {
+    const ENFILE: i32 = 23;
+    const EMFILE: i32 = 24;
+    const ENOBUFS: i32 = 105;
+    match (error.kind(), error.raw_os_error()) {
+        (ErrorKind::OutOfMemory | ErrorKind::Interrupted | ErrorKind::WouldBlock, _) => false,
+        (ErrorKind::InvalidInput, None) | (_, Some(ENFILE | EMFILE | ENOBUFS)) => false,
+        _ => true,
     }
 }
 

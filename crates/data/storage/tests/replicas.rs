@@ -377,3 +377,20 @@ fn a_page_that_is_bad_everywhere_is_not_repaired_and_replaces_nothing() {
     assert_eq!(cluster.on_disk(1).len(), 1);
     assert!(fs::read(&cluster.on_disk(1)[0]).unwrap() == before);
 }
+
+#[test]
+fn any_lasting_error_is_damage_and_a_request_out_of_range_is_not() {
+    let cluster = Cluster::new(2);
+    let bytes = content(100_000);
+    let file = save(&cluster.stores[0], &bytes, &[2]).unwrap();
+    cluster.download(&StoredFile { size: ByteCount(200_000), ..file.clone() }, &[1, 2]).unwrap_err();
+    assert!(cluster.damage.try_recv().is_err());
+    // A link to itself gives ELOOP. It stands for errors such as EUCLEAN, which need a corrupt file system.
+    let path = &cluster.on_disk(1)[0];
+    fs::remove_file(path).unwrap();
+    std::os::unix::fs::symlink(path, path).unwrap();
+    cluster.runtime.block_on(cluster.stores[0].scrub_once());
+    assert_eq!(cluster.damage.try_iter().collect::<Vec<_>>(), [(WorkerId(1), file.id)]);
+    cluster.runtime.block_on(cluster.stores[0].fetch(&file)).unwrap();
+    assert!(cluster.download(&file, &[1]).unwrap() == bytes);
+}
