@@ -14,7 +14,7 @@ use tidewater_rpc::{
     Credentials, Dialer, IncomingConnection, PeerIdentity, RpcListener, Service, credentials,
 };
 use tidewater_shuffle::{RunStore, StoredRun};
-use tidewater_storage::{ReplicaStore, ReplicaStoreConfig};
+use tidewater_storage::{DiskReserve, ReplicaStore, ReplicaStoreConfig};
 use tidewater_types::{ByteCount, Coverage, FileId, StageId};
 use tokio::runtime::Runtime;
 
@@ -46,6 +46,7 @@ static WORKER: LazyLock<Worker> = LazyLock::new(|| {
     let store = ReplicaStore::new(ReplicaStoreConfig {
         folder: folder.path().join("files"),
         memory: ByteCount::mib(1),
+        disk_reserve: DiskReserve(ByteCount(0)),
         dialer: dialer.clone(),
         runtime: runtime.handle().clone(),
         on_change: Box::new(drop),

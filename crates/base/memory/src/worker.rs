@@ -48,6 +48,23 @@ impl StoreBudget {
     }
 }
 
+/// The free disk space that replicas leave for the log, whose size depends on the memory cap.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskReserve(pub ByteCount);
+
+impl DiskReserve {
+    /// The log holds a snapshot and up to as many bytes of entries, and the next snapshot is written beside it. Each
+    /// snapshot may also hold the plans of open jobs.
+    pub fn for_cap(cap: ByteCount) -> Self {
+        Self(ByteCount(3 * WorkerBudget::max_catalog_size(cap).0 + 2 * WorkerBudget::CLIENT_FRAMES.0))
+    }
+
+    /// A small disk under a large cap must still take some tables, so at most half of it is reserved.
+    pub fn on_disk_of(self, size: ByteCount) -> ByteCount {
+        self.0.min(ByteCount(size.0 / 2))
+    }
+}
+
 /// The limit on inbound connections of each kind. [`WorkerBudget::process`] includes their memory.
 #[derive(Clone, Copy, Debug)]
 pub struct ConnectionLimits {

@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 use tidewater_sys::{ALIGN, DirectFile, align_down, align_up};
 use tidewater_types::FileId;
 
+use crate::reserve::SpaceGuard;
+
 const PAGE: u64 = ALIGN as u64;
 const CHECKSUMS_PER_PAGE: usize = ALIGN / 4;
 /// The data that one page of checksums covers.
@@ -52,13 +54,14 @@ fn within_segment(offset: u64, bytes: usize) -> usize {
 pub(crate) struct ChecksumWriter {
     file: Arc<DirectFile>,
     id: FileId,
+    space: Arc<SpaceGuard>,
     size: u64,
     checksums: Box<ChecksumPage>,
 }
 
 impl ChecksumWriter {
-    pub fn new(file: Arc<DirectFile>, id: FileId) -> Self {
-        Self { file, id, size: 0, checksums: ChecksumPage::new() }
+    pub fn new(file: Arc<DirectFile>, id: FileId, space: Arc<SpaceGuard>) -> Self {
+        Self { file, id, space, size: 0, checksums: ChecksumPage::new() }
     }
 
     /// Zeroes the rest of the page in which the first `bytes` end, so that no stale memory is written to disk.
@@ -73,7 +76,7 @@ impl ChecksumWriter {
         let mut offset = self.size;
         while !pages.is_empty() {
             let (piece, rest) = pages.split_at(within_segment(offset, pages.len()));
-            self.file.write(physical_offset(offset), piece)?;
+            self.space.write(piece.len() as u64, || self.file.write(physical_offset(offset), piece))?;
             for page in piece.chunks(ALIGN) {
                 self.checksums.of_page(offset).copy_from_slice(&checksum(self.id, offset, page));
                 offset += PAGE;

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidewater_memory::DiskReserve;
 use tidewater_rpc::Dialer;
 use tidewater_sys::{DirectFile, sync_folder};
 use tidewater_types::{ByteCount, ClusterId, FileId, JobId};
@@ -20,6 +21,7 @@ use tidewater_types::{ByteCount, ClusterId, FileId, JobId};
 use crate::checksum::ChecksumWriter;
 use crate::local::{LocalReplica, ReplicaReader};
 use crate::offline::ReplicaName;
+use crate::reserve::SpaceGuard;
 
 /// The metadata of a replica, which is encoded in its file name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,7 @@ const TEMP_EXTENSION: &str = "draft";
 
 pub(crate) struct ReplicaFolder {
     pub folder: PathBuf,
+    pub space: Arc<SpaceGuard>,
     /// The cluster of the replicas that were found at startup. The worker cannot join any other.
     found_cluster: Option<ClusterId>,
     /// Supplies the cluster id once the worker has joined, which happens before any replica is written.
@@ -65,6 +68,7 @@ pub(crate) struct ReplicaFolder {
 impl ReplicaFolder {
     pub fn open(
         folder: PathBuf,
+        reserve: DiskReserve,
         dialer: Dialer,
         on_change: Box<dyn Fn(ReplicaEvent) + Send + Sync>,
     ) -> io::Result<Arc<Self>> {
@@ -89,6 +93,7 @@ impl ReplicaFolder {
             sync_folder(&folder)?;
         }
         Ok(Arc::new(Self {
+            space: Arc::new(SpaceGuard::new(folder.clone(), reserve)),
             folder,
             found_cluster,
             dialer,
@@ -128,7 +133,8 @@ impl ReplicaFolder {
     pub fn create_temp(self: &Arc<Self>, id: FileId) -> io::Result<(TempReplica, ChecksumWriter)> {
         let path = self.folder.join(format!("{:016x}.{TEMP_EXTENSION}", rand::random::<u64>()));
         let file = Arc::new(DirectFile::create(&path)?);
-        Ok((TempReplica { replicas: self.clone(), path, file: file.clone() }, ChecksumWriter::new(file, id)))
+        let writer = ChecksumWriter::new(file.clone(), id, self.space.clone());
+        Ok((TempReplica { replicas: self.clone(), path, file }, writer))
     }
 
     /// Opens a replica. The reader caches up to `cached` pages of checksums.

@@ -17,6 +17,7 @@ mod client;
 mod folder;
 mod local;
 mod offline;
+mod reserve;
 mod store;
 mod transfer;
 mod upload;
@@ -27,6 +28,7 @@ pub use folder::{ReplicaEvent, ReplicaMeta, ReplicaStatus};
 pub use local::{LocalReplica, ReplicaReader};
 pub use offline::{ReplicaName, list_replicas};
 pub use store::{ReplicaStore, ReplicaStoreConfig};
+pub use tidewater_memory::DiskReserve;
 pub use writer::ReplicatedWriter;
 
 #[test]

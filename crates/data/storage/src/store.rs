@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_memory::StoreBudget;
+use tidewater_memory::{DiskReserve, StoreBudget};
 use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT};
 use tidewater_sys::{ALIGN, CancellationToken, PageBuffer};
 use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TaskError, WorkerId};
@@ -45,6 +45,7 @@ pub struct ReplicaStoreConfig {
     pub folder: PathBuf,
     /// The memory budget of all transfers together.
     pub memory: ByteCount,
+    pub disk_reserve: DiskReserve,
     pub dialer: Dialer,
     /// The data runtime.
     pub runtime: Handle,
@@ -70,7 +71,12 @@ impl ReplicaStore {
     pub fn new(config: ReplicaStoreConfig) -> io::Result<Arc<Self>> {
         let budget = StoreBudget::new(config.memory);
         Ok(Arc::new(Self {
-            replicas: ReplicaFolder::open(config.folder, config.dialer.clone(), config.on_change)?,
+            replicas: ReplicaFolder::open(
+                config.folder,
+                config.disk_reserve,
+                config.dialer.clone(),
+                config.on_change,
+            )?,
             replica_client: ReplicaClient::new(config.dialer, config.runtime),
             outgoing: TransferBuffers::with_memory(budget.buffers_each_way),
             incoming: TransferBuffers::with_memory(budget.buffers_each_way),
@@ -268,7 +274,7 @@ impl ReplicaStore {
     ) -> Result<(), TransferError> {
         let replicas = self.replicas.clone();
         let created = run_blocking(move || {
-            check_free_space(&replicas, meta.size.0).and_then(|()| replicas.create_temp(meta.id))
+            replicas.space.check(meta.size.0).and_then(|()| replicas.create_temp(meta.id))
         });
         let (temp, writer) =
             report_disk_error(connection, created.await.map_err(TransferError::Disk)).await?;
@@ -291,8 +297,8 @@ impl ReplicaStore {
                 return Err(TransferError::Peer("a section ends inside a page".into()));
             }
             let _permit = self.permit().await?;
-            let replicas = self.replicas.clone();
-            run_blocking(move || check_free_space(&replicas, bytes)).await?;
+            let space = self.replicas.space.clone();
+            run_blocking(move || space.check(bytes)).await?;
             writer = receive_into_replica(connection, &self.incoming, writer, bytes).await?;
             if is_last {
                 return Ok(writer);
@@ -345,13 +351,6 @@ impl ReplicaStore {
 
 fn not_stored(file: FileId, error: &io::Error) -> TaskError {
     TaskError::Local(format!("could not store a replica of file {file}: {error}"))
-}
-
-fn check_free_space(replicas: &ReplicaFolder, bytes: u64) -> io::Result<()> {
-    match tidewater_sys::disk_space(&replicas.folder)?.free_bytes {
-        free if free < bytes => Err(io::Error::new(io::ErrorKind::StorageFull, "its disk is full")),
-        _ => Ok(()),
-    }
 }
 
 /// Commits a replica that arrived completely, and removes any other. Both run on the blocking pool.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tidewater_rpc::{ConnectionLimiter, Dialer, PeerIdentity, RpcListener, Service};
 use tidewater_storage::{
-    ReplicaClient, ReplicaEvent, ReplicaMeta, ReplicaStore, ReplicaStoreConfig, ReplicatedWriter,
+    DiskReserve, ReplicaClient, ReplicaEvent, ReplicaMeta, ReplicaStore, ReplicaStoreConfig, ReplicatedWriter,
 };
 use tidewater_sys::{CancellationToken, DirectFile, PageBuffer};
 use tidewater_types::{ByteCount, ClusterId, FileId, JobId, StoredFile, TaskError, WorkerId};
@@ -53,6 +53,7 @@ impl Cluster {
             let store = ReplicaStore::new(ReplicaStoreConfig {
                 folder: folder.path().join(worker.to_string()),
                 memory: ByteCount::mib(1),
+                disk_reserve: DiskReserve(ByteCount(0)),
                 dialer: dialer.clone(),
                 runtime: runtime.handle().clone(),
                 on_change: Box::new(move |change| {
@@ -157,6 +158,7 @@ fn an_upload_survives_a_restart_and_a_temporary_file_does_not() {
     let restarted = ReplicaStore::new(ReplicaStoreConfig {
         folder: cluster.folder.path().join("w2"),
         memory: ByteCount::mib(1),
+        disk_reserve: DiskReserve(ByteCount(0)),
         dialer: Dialer::new(PeerIdentity::UNKNOWN, None),
         runtime: cluster.runtime.handle().clone(),
         on_change: Box::new(|change| assert!(!matches!(change, ReplicaEvent::Damaged(_)))),

@@ -42,7 +42,7 @@ use std::time::{Duration, Instant};
 use tidewater_control::{ControlEvent, ControlPlane};
 use tidewater_data_folder::{DataFolder, DataFolderError, open_log};
 use tidewater_executor::{ExecutorPool, ExecutorPoolConfig};
-use tidewater_memory::WorkerBudget;
+use tidewater_memory::{DiskReserve, WorkerBudget};
 use tidewater_rpc::{Dialer, MAX_STANDARD_SESSION_BYTES, PeerIdentity, RpcListener};
 use tidewater_storage::{ReplicaEvent, ReplicaStore, ReplicaStoreConfig};
 use tidewater_sys::process;
@@ -152,7 +152,8 @@ async fn serve(
 
     // The store and the executor pool start first. They delete what a crash left, and on a full disk the log needs
     // that space.
-    let store = open_store(folder, memory, &dialer, data, &events).map_err(unusable)?;
+    let store = open_store(folder, memory, DiskReserve::for_cap(config.memory), &dialer, data, &events)
+        .map_err(unusable)?;
     let runs = folder.runs();
     let runtime = data.clone();
     let allowed = config.allowed_paths.clone();
@@ -244,6 +245,7 @@ async fn handle_signals(events: &EventSender, grace: Duration) -> io::Result<()>
 fn open_store(
     folder: &DataFolder,
     memory: WorkerBudget,
+    disk_reserve: DiskReserve,
     dialer: &Dialer,
     data: &Handle,
     events: &EventSender,
@@ -259,6 +261,7 @@ fn open_store(
     let store = ReplicaStore::new(ReplicaStoreConfig {
         folder: folder.files(),
         memory: memory.store,
+        disk_reserve,
         dialer: dialer.clone(),
         runtime: data.clone(),
         on_change: Box::new(on_change.clone()),

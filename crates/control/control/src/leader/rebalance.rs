@@ -142,7 +142,7 @@ impl<'a> TableLoad<'a> {
         });
 
         // Half of the free disk is left for runs.
-        let mut room = session.resources.free_disk.0 / 2;
+        let mut room = (session.resources.free_disk.0 / 2).min(session.room_for_replicas().0);
         let mut moves: Vec<ReplicaMove> = Vec::new();
         let suited = candidates.iter().filter(|(_, file, partners)| shared(file, partners) > 0);
         let suited = suited.map(|&(at, file, partners)| (at, file, partners, 100));

@@ -35,7 +35,7 @@ const MAX_MOVES_IN_ENTRY: usize = 1024;
 const MAX_MOVES_TO_WORKER: usize = 32;
 /// A failed search for a target visits every worker, so a pass stops after this many failures.
 const MAX_FAILED_SEARCHES: usize = 64;
-/// Replicas leave this much of a disk free for the log and for runs.
+/// Replicas leave at least this much of a disk free for the log and for runs.
 pub(super) const DISK_RESERVE: ByteCount = ByteCount::mib(16);
 
 pub(super) struct Repair {
@@ -256,9 +256,7 @@ impl ReplicaHealth {
     ) -> Option<WorkerId> {
         let usable = |worker| {
             let has_room = sessions.get(worker).is_some_and(|session| {
-                session.is_active()
-                    && !session.is_missing(file.id)
-                    && session.resources.free_disk > file.size + DISK_RESERVE
+                session.is_active() && !session.is_missing(file.id) && session.room_for_replicas() > file.size
             });
             has_room && !file.is_held_by(worker) && has_time(worker)
         };

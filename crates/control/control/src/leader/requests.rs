@@ -15,7 +15,6 @@ use tidewater_types::{
 use super::jobs::JobManager;
 use super::leases::Leases;
 use super::placement::PlacementCache;
-use super::repair::DISK_RESERVE;
 use super::replica_check::ReplicaCheck;
 use super::sessions::Sessions;
 use super::{chunked_proposal, reports, upgrade};
@@ -291,7 +290,7 @@ impl RequestHandler<'_> {
         let usable = |worker| {
             self.sessions
                 .get(worker)
-                .is_some_and(|session| session.is_active() && session.resources.free_disk > DISK_RESERVE)
+                .is_some_and(|session| session.is_active() && session.room_for_replicas().0 > 0)
         };
         // Each upload starts at its own offset, so that small tables do not all land on the same workers.
         let serials = (0..u64::from(files.min(MAX_COPYSETS)))

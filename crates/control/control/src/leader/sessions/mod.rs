@@ -12,11 +12,13 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_memory::DiskReserve;
 use tidewater_types::{AttemptId, ByteCount, FileId, JobId, WorkerId};
 
 use self::false_deaths::FalseDeaths;
 use self::liveness::{DEATH_TIMEOUT, Liveness};
 use self::suspicion::Suspects;
+use super::repair::DISK_RESERVE;
 use super::slow::SlowWorkerDetector;
 use crate::channel::Channel;
 use crate::context::ControlContext;
@@ -67,6 +69,7 @@ pub(super) struct Session {
     has_other_build: bool,
     stop: Option<ShutdownUrgency>,
     pub resources: WorkerResources,
+    disk_reserve: DiskReserve,
     /// The attempts that were started in this session and have not ended.
     pub attempts: BTreeSet<(JobId, AttemptId)>,
     /// The cancelled attempts from an earlier session that still occupy slots.
@@ -106,6 +109,12 @@ impl Session {
     /// Whether the worker is ready and not stopping, so that it may be given new replicas.
     pub fn is_active(&self) -> bool {
         self.is_ready() && self.stop.is_none()
+    }
+
+    /// Returns the free space that the worker's store lets replicas take.
+    pub fn room_for_replicas(&self) -> ByteCount {
+        let reserve = self.disk_reserve.on_disk_of(self.resources.disk_size).max(DISK_RESERVE);
+        ByteCount(self.resources.free_disk.0.saturating_sub(reserve.0))
     }
 
     pub fn is_missing(&self, file: FileId) -> bool {
@@ -405,6 +414,7 @@ impl Sessions {
         previous_incarnation: Option<u64>,
     ) {
         self.sessions_opened += 1;
+        let cap = cx.catalog.members.get(worker).map(|member| member.memory).unwrap_or_default();
         let session = Session {
             session_id: SessionId { term: cx.term, serial: self.sessions_opened },
             incarnation,
@@ -418,6 +428,7 @@ impl Sessions {
             has_other_build: true,
             stop: None,
             resources: WorkerResources::default(),
+            disk_reserve: DiskReserve::for_cap(cap),
             attempts: BTreeSet::new(),
             stopping: BTreeSet::new(),
             missing: Vec::new(),
