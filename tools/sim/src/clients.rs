@@ -128,6 +128,9 @@ impl Client {
             let manifest = input.as_ref().map(|it| &it.manifest);
             let table = save_as.map(String::from);
             let mut plan = workload::plan(&mut world.random, world.scenario.workers, manifest, table.clone());
+            if manifest.is_none() {
+                workload::lengthen(&mut plan, world.scenario.input_factor.into());
+            }
             if world.scenario.merges_on_reducers {
                 let workers = world.scenario.workers as u32;
                 plan.exchanges.fill_with(|| workload::reduce_side_merge(&mut world.random, workers));
