@@ -101,6 +101,12 @@ impl Dialer {
         self.0.directory.borrow().addresses.get(&worker).map(|address| address.to_string())
     }
 
+    /// Returns the workers in the directory that are not marked dead, in no particular order.
+    pub fn live_workers(&self) -> Vec<WorkerId> {
+        let directory = self.0.directory.borrow();
+        directory.addresses.keys().copied().filter(|worker| !directory.dead.contains(worker)).collect()
+    }
+
     pub fn set_address(&self, worker: WorkerId, address: &str) {
         // No task waits for an address, so there is no need to notify the watchers.
         self.0.directory.send_if_modified(|directory| {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidewater_datasource::{FileOpener, PathOpener, ReadAt};
 use tidewater_storage::ReplicaClient;
 use tidewater_types::{FileId, FileLocation, InputFile, TaskError, WorkerId};
@@ -13,18 +14,28 @@ pub(crate) struct ClusterFileOpener(pub ReplicaClient);
 impl FileOpener for ClusterFileOpener {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
         let FileLocation::Stored { id, holders } = &file.location else { return PathOpener.open(file) };
-        Ok(Arc::new(ReplicaFile { replicas: self.0.clone(), id: *id, holders: holders.clone() }))
+        Ok(Arc::new(ReplicaFile { replicas: self.0.clone(), id: *id, holders: Mutex::new(holders.clone()) }))
     }
 }
 
 struct ReplicaFile {
     replicas: ReplicaClient,
     id: FileId,
-    holders: Vec<WorkerId>,
+    /// The holders that have been found since the table was opened, and then those that it had.
+    holders: Mutex<Vec<WorkerId>>,
 }
 
 impl ReadAt for ReplicaFile {
+    /// A lease keeps a file, but not where it is. So when no known holder serves it, the other workers are asked.
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
-        self.replicas.read_at(self.id, &self.holders, bytes, buffer)
+        let mut holders = self.holders.lock().clone();
+        loop {
+            let error = match self.replicas.read_at(self.id, &holders, bytes.clone(), buffer) {
+                Err(error @ TaskError::FileUnreadable { .. }) => error,
+                outcome => return outcome,
+            };
+            holders.insert(0, self.replicas.find_holder(self.id, &holders).ok_or(error)?);
+            self.holders.lock().clone_from(&holders);
+        }
     }
 }

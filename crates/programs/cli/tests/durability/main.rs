@@ -7,6 +7,7 @@ mod logs;
 mod ownership;
 mod recovery;
 mod restarts;
+mod transfers;
 
 use std::collections::BTreeMap;
 use std::fs;
