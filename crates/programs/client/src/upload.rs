@@ -5,6 +5,7 @@
 //! stored byte for byte. Any other split (CSV, part of a huge file, many tiny files) is rewritten. So is a
 //! file whose columns are not exactly the table's, and a file in S3, to download it only once.
 
+use std::collections::BTreeSet;
 use std::env::temp_dir;
 use std::fs::File;
 use std::io;
@@ -14,7 +15,8 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use tidewater_control::protocol::WorkerLiveness;
 use tidewater_datasource::{FileOpener, PathOpener, ResultWriter, build_input, encode_schema, scan};
 use tidewater_sys::{CancellationToken, ScratchFile};
 use tidewater_types::{
@@ -32,6 +34,8 @@ const MAX_CONCURRENT_SPLITS: usize = 6;
 const READER_OR_WRITER_MEMORY: usize = 12 << 20;
 /// An upload reads every column, and each needs buffers of its own.
 pub(crate) const READER_MEMORY_PER_COLUMN: usize = 128 << 10;
+/// An upload starts again if a file loses its holders before the commit, up to this many times in all.
+const MAX_ATTEMPTS: u32 = 3;
 
 struct Uploader {
     upload: OpenUpload,
@@ -97,11 +101,42 @@ pub async fn upload_files(
         Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, table.has_self_contained_files()))
     })
     .await?;
-    let upload = OpenUpload::begin(client, input.size(), replicas).await?;
     let stop = CancelOnDrop(CancellationToken::default());
-    let uploader = Arc::new(Uploader { upload, input, schema, copies_files, cancel: stop.0.clone() });
-    let manifest = uploader.upload.publish(table, mode, uploader.store_all(progress)).await?;
-    Ok((manifest, client.confirm_save().await?))
+    let mut attempts = 1;
+    loop {
+        let uploader = Arc::new(Uploader {
+            upload: OpenUpload::begin(client, input.size(), replicas).await?,
+            input: input.clone(),
+            schema: schema.clone(),
+            copies_files,
+            cancel: stop.0.clone(),
+        });
+        let mut stored = Vec::new();
+        let storing = uploader
+            .store_all(|size, total| progress(if attempts == 1 { size } else { ByteCount(0) }, total))
+            .inspect_ok(|manifest| stored.clone_from(&manifest.files));
+        match uploader.upload.publish(table.clone(), mode, storing).await {
+            Ok(manifest) => return Ok((manifest, client.confirm_save().await?)),
+            // Only this error says that nothing has been published, nor can be.
+            Err(Error::Failed(_)) if attempts < MAX_ATTEMPTS && has_lost_holders(client, &stored).await => {
+                attempts += 1
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// Whether too few holders of some file are left for the leader to publish it.
+async fn has_lost_holders(client: &Client, files: &[StoredFile]) -> bool {
+    if files.is_empty() {
+        return false;
+    }
+    let Ok(cluster) = client.cluster().await else { return false };
+    let up = cluster.workers.iter().filter(|worker| worker.state == WorkerLiveness::Up);
+    let up = BTreeSet::from_iter(up.map(|worker| worker.member.id));
+    files
+        .iter()
+        .any(|file| file.holders.iter().filter(|it| up.contains(it)).count() < file.holders.len().min(2))
 }
 
 /// Stores rows as a table, as [`upload_files`] stores files. They pass through the temporary folder.

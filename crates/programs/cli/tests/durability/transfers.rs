@@ -1,11 +1,14 @@
 //! Reads and uploads whose replicas move or die while they are in progress.
 
+use std::cell::RefCell;
+use std::sync::Once;
 use std::time::Duration;
 
-use tidewater_client::{Client, ReadTarget, TableSnapshot};
+use tidewater_client::{Client, ReadTarget, TableSnapshot, upload_files};
+use tidewater_types::OutputDestination;
 use tokio::runtime::Runtime;
 
-use crate::common::{Machines, eventually};
+use crate::common::{Machines, eventually, names_in};
 
 fn connect(machines: &Machines, runtime: &Runtime) -> Client {
     let _inside = runtime.enter();
@@ -32,4 +35,28 @@ fn a_reader_follows_the_replicas_of_a_replaced_table_to_other_workers() {
     }
     machines.put("t", 10);
     assert_eq!(snapshot.batches().map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 1000);
+}
+
+#[test]
+fn an_upload_outlasts_two_holders_that_die_before_its_commit() {
+    let machines = Machines::start(&["a", "b", "c", "d", "e"]);
+    let path = machines.numbers(1000);
+    let runtime = Runtime::new().unwrap();
+    let client = connect(&machines, &runtime);
+    let status = runtime.block_on(client.cluster()).unwrap();
+    let leader = &status.workers.iter().find(|worker| worker.member.id == status.leader).unwrap().member;
+    let machines = RefCell::new(machines);
+    let killed = Once::new();
+    let kill_two_holders = |_, _| {
+        killed.call_once(|| {
+            let mut machines = machines.borrow_mut();
+            let holds = |&worker: &usize| !names_in(machines.data(worker).join("files")).is_empty();
+            let followers = (0..5).filter(|&worker| machines.addresses[worker] != leader.address);
+            let holders = Vec::from_iter(followers.filter(holds));
+            holders[..2].iter().for_each(|&worker| machines.kill(worker));
+        })
+    };
+    let destination = OutputDestination::new(Some("t".into()), 3);
+    runtime.block_on(upload_files(&client, destination, &path, kill_two_holders)).unwrap();
+    machines.borrow().check_rows("t", 1000);
 }

@@ -1,0 +1,15 @@
+# An upload failed if two holders of one file died before its commit
+
+Found while checking the fixes for 0.2.1.
+
+**How it showed.** `table put` on five workers, of which two were lost, ended with "has ended unpublished ... start it again".
+
+**Cause.** The leader publishes a file only while two of its holders answer, and otherwise abandons the upload. The client passed that refusal on.
+
+**Fix.** If the commit is refused for certain, and some file has fewer than two holders that are up, the client uploads the table again under a new
+id, up to three times in all. An outcome that is in doubt is never repeated, because an insert could then be applied twice.
+
+**Test.** `an_upload_outlasts_two_holders_that_die_before_its_commit` in `crates/programs/cli/tests/durability/transfers.rs`.
+
+**Cost.** Such an upload waits 10 s for the refusal, and then sends all its files again. If the leader dies as the commit is sent to it, the upload
+can still end with an unknown outcome.
