@@ -168,11 +168,11 @@ fn is_damage(error: &io::Error) -> bool {
     const ENFILE: i32 = 23;
     const EMFILE: i32 = 24;
     const ENOBUFS: i32 = 105;
-    match (error.kind(), error.raw_os_error()) {
-        (ErrorKind::OutOfMemory | ErrorKind::Interrupted | ErrorKind::WouldBlock, _) => false,
-        (ErrorKind::InvalidInput, None) | (_, Some(ENFILE | EMFILE | ENOBUFS)) => false,
-        _ => true,
-    }
+    let passes =
+        matches!(error.kind(), ErrorKind::OutOfMemory | ErrorKind::Interrupted | ErrorKind::WouldBlock)
+            || matches!(error.raw_os_error(), Some(ENFILE | EMFILE | ENOBUFS));
+    let is_bad_request = error.kind() == ErrorKind::InvalidInput && error.raw_os_error().is_none();
+    !passes && !is_bad_request
 }
 
 /// A replica that is being written. Its file is removed if this is dropped before it is committed.
