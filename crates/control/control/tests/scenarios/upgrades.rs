@@ -1,6 +1,6 @@
 //! Tests of clusters whose workers run different builds. The `upgrade` suite of the command has real ones.
 
-use tidewater_control::protocol::{ClientReply, ClientRequest};
+use tidewater_control::protocol::{ClientReply, ClientRequest, WorkerLiveness};
 use tidewater_types::format::{Build, FormatVersion, Release, VersionRange};
 
 use crate::client::plan;
@@ -39,6 +39,20 @@ fn a_job_is_computed_wholly_by_the_build_that_most_workers_run() {
             }
         }
     }
+}
+
+#[test]
+fn a_leader_does_not_declare_itself_dead_while_its_new_build_is_recorded() {
+    let mut cluster = TestCluster::new(1);
+    let id = cluster.id(0);
+    cluster.machines[0].disk.build = Some(next_build(FormatVersion::NEWEST));
+    cluster.restart(0);
+    // Its requests to change its record are lost, as those to an address that it no longer has are.
+    cluster.machines[0].drops_inbound = true;
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.state_of(id), Some(WorkerLiveness::Joining));
+    cluster.machines[0].drops_inbound = false;
+    cluster.wait_until_up(1);
 }
 
 #[test]

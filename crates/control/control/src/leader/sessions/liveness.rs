@@ -84,6 +84,11 @@ impl Liveness {
         self.awaited.remove(&worker).is_some()
     }
 
+    /// Gives a member that is still awaited the whole timeout again.
+    pub(super) fn extend_wait(&mut self, worker: WorkerId, now: Duration) {
+        self.awaited.entry(worker).and_modify(|deadline| *deadline = now + DEATH_TIMEOUT);
+    }
+
     /// Returns the awaited members whose time has run out.
     pub(super) fn take_overdue(&mut self, now: Duration) -> Vec<WorkerId> {
         self.awaited.extract_if(.., |_, deadline| now >= *deadline).map(|(worker, _)| worker).collect()

@@ -309,6 +309,10 @@ impl Sessions {
 
     /// Declares silent workers dead, and returning workers alive. Returns the sessions that have ended.
     pub fn tick(&mut self, cx: &ControlContext, elapsed: Duration) -> Vec<(WorkerId, Session)> {
+        // This worker sends no heartbeats until its record has its present build and resources, but it is not dead.
+        if cx.consensus.has_outdated_resources() {
+            self.liveness.extend_wait(cx.me, cx.uptime);
+        }
         let mut dead = self.liveness.take_overdue(cx.uptime);
         let counted = if mem::take(&mut self.has_backlog) { elapsed / BACKLOG_SLOWDOWN } else { elapsed };
         for (&worker, session) in &mut self.sessions {
