@@ -8,9 +8,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tidewater_rpc::{Dialer, PeerIdentity, RpcListener, Service};
+use tidewater_rpc::{ConnectionLimiter, Dialer, PeerIdentity, RpcListener, Service};
 use tidewater_storage::{
-    ReplicaClient, ReplicaEvent, ReplicaMeta, ReplicaStore, ReplicaStoreConfig, ReplicatedWriter,
+    DiskReserve, ReplicaClient, ReplicaEvent, ReplicaMeta, ReplicaStore, ReplicaStoreConfig, ReplicatedWriter,
 };
 use tidewater_sys::{CancellationToken, DirectFile, PageBuffer};
 use tidewater_types::{ByteCount, ClusterId, FileId, JobId, StoredFile, TaskError, WorkerId};
@@ -53,6 +53,7 @@ impl Cluster {
             let store = ReplicaStore::new(ReplicaStoreConfig {
                 folder: folder.path().join(worker.to_string()),
                 memory: ByteCount::mib(1),
+                disk_reserve: DiskReserve(ByteCount(0)),
                 dialer: dialer.clone(),
                 runtime: runtime.handle().clone(),
                 on_change: Box::new(move |change| {
@@ -157,6 +158,7 @@ fn an_upload_survives_a_restart_and_a_temporary_file_does_not() {
     let restarted = ReplicaStore::new(ReplicaStoreConfig {
         folder: cluster.folder.path().join("w2"),
         memory: ByteCount::mib(1),
+        disk_reserve: DiskReserve(ByteCount(0)),
         dialer: Dialer::new(PeerIdentity::UNKNOWN, None),
         runtime: cluster.runtime.handle().clone(),
         on_change: Box::new(|change| assert!(!matches!(change, ReplicaEvent::Damaged(_)))),
@@ -315,4 +317,82 @@ fn everyone_sends_to_everyone_beside_paused_peers() {
         paused[11].receive_some(&mut resumed, tidewater_rpc::IO_TIMEOUT).await.unwrap();
     });
     assert!(resumed == bytes);
+}
+
+/// A worker at its limit of connections closes one for each that arrives, also in the middle of a request.
+#[test]
+fn readers_outlast_a_holder_that_is_at_its_limit_of_connections() {
+    let cluster = Cluster::new(1);
+    let bytes = content(300_000);
+    let file = save(&cluster.stores[0], &bytes, &[]).unwrap();
+    let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    cluster.client.set_address(WorkerId(1), &listener.address().unwrap().to_string());
+    let dialer = Dialer::new(PeerIdentity { cluster: ClusterId(1), worker: WorkerId(1) }, None);
+    let limiter = ConnectionLimiter::new(2);
+    let store = cluster.stores[0].clone();
+    cluster.runtime.spawn(listener.serve(dialer, move |arrival| {
+        let store = store.clone();
+        limiter.admit(arrival, &tokio::runtime::Handle::current(), async move |connection| {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            store.serve(connection).await
+        });
+    }));
+    let client = cluster.replica_client();
+    std::thread::scope(|scope| {
+        for _ in 0..32 {
+            scope.spawn(|| assert!(read_whole(&client, &file).unwrap() == bytes));
+        }
+    });
+}
+
+#[test]
+fn replicas_with_different_bad_pages_are_read_and_repaired() {
+    // In the first block, in neighbouring pages, far apart, and in the last page.
+    for (first, second) in [(5000, 9000), (400_000, 404_096), (900_000, 20_000), (1_004_000, 1_000_000)] {
+        let cluster = Cluster::new(3);
+        let bytes = content(1_000_000);
+        let file = save(&cluster.stores[0], &bytes, &[2]).unwrap();
+        cluster.flip_a_bit(1, first);
+        cluster.flip_a_bit(2, second);
+        assert!(cluster.download(&file, &[1, 2]).unwrap() == bytes);
+        cluster.stores.iter().for_each(|store| check_ranges(store, &file, &bytes));
+        // The third worker has no replica, and the first needs its own good pages.
+        for worker in [3, 1] {
+            let store = &cluster.stores[worker as usize - 1];
+            cluster.runtime.block_on(store.scrub_once());
+            cluster.runtime.block_on(store.fetch(&file)).unwrap();
+            assert!(cluster.download(&file, &[worker]).unwrap() == bytes);
+        }
+        assert_eq!(cluster.stores[0].inventory(), cluster.stores[2].inventory());
+    }
+}
+
+#[test]
+fn a_page_that_is_bad_everywhere_is_not_repaired_and_replaces_nothing() {
+    let cluster = Cluster::new(2);
+    let file = save(&cluster.stores[0], &content(1_000_000), &[2]).unwrap();
+    [1, 2].into_iter().for_each(|worker| cluster.flip_a_bit(worker, 700_000));
+    let before = fs::read(&cluster.on_disk(1)[0]).unwrap();
+    let error = cluster.download(&file, &[1, 2]).unwrap_err();
+    assert!(error.to_string().contains("fails its checksum"), "{error}");
+    cluster.runtime.block_on(cluster.stores[0].fetch(&file)).unwrap_err();
+    assert_eq!(cluster.on_disk(1).len(), 1);
+    assert!(fs::read(&cluster.on_disk(1)[0]).unwrap() == before);
+}
+
+#[test]
+fn any_lasting_error_is_damage_and_a_request_out_of_range_is_not() {
+    let cluster = Cluster::new(2);
+    let bytes = content(100_000);
+    let file = save(&cluster.stores[0], &bytes, &[2]).unwrap();
+    cluster.download(&StoredFile { size: ByteCount(200_000), ..file.clone() }, &[1, 2]).unwrap_err();
+    assert!(cluster.damage.try_recv().is_err());
+    // A link to itself gives ELOOP. It stands for errors such as EUCLEAN, which need a corrupt file system.
+    let path = &cluster.on_disk(1)[0];
+    fs::remove_file(path).unwrap();
+    std::os::unix::fs::symlink(path, path).unwrap();
+    cluster.runtime.block_on(cluster.stores[0].scrub_once());
+    assert_eq!(cluster.damage.try_iter().collect::<Vec<_>>(), [(WorkerId(1), file.id)]);
+    cluster.runtime.block_on(cluster.stores[0].fetch(&file)).unwrap();
+    assert!(cluster.download(&file, &[1]).unwrap() == bytes);
 }
