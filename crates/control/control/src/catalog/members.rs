@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_consensus::Membership;
 use tidewater_types::{ByteCount, Failure, FailureKind, Member, StoredFile, WorkerId};
 
-use super::refusal;
+use super::{MAX_REPLICAS, refusal};
 use crate::protocol::CatalogVersion;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -47,6 +47,17 @@ impl Members {
     /// Returns the members that are not draining.
     pub fn active(&self) -> impl Iterator<Item = &Member> {
         self.iter().filter(|member| !self.is_draining(member.id))
+    }
+
+    /// Returns the first of a file's `holders` in each failure domain. The others add nothing to its safety.
+    pub fn one_per_domain(&self, holders: impl Iterator<Item = WorkerId>) -> impl Iterator<Item = WorkerId> {
+        let mut seen = [None; MAX_REPLICAS];
+        holders.enumerate().filter_map(move |(position, holder)| {
+            let domain = Some(&self.get(holder)?.failure_domain);
+            let is_first = !seen.contains(&domain);
+            seen[position] = domain;
+            is_first.then_some(holder)
+        })
     }
 
     /// Refuses a save if several workers all share one failure domain. Only a cluster of one may keep a

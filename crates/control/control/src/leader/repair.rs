@@ -1,4 +1,5 @@
-//! Re-replication of the files whose holders are dead, draining, or unable to keep a replica.
+//! Re-replication of the files whose holders are dead, draining, unable to keep a replica, or in one failure
+//! domain.
 //!
 //! A holder whose own replica is missing or corrupt fetches it again by itself, and tells the leader only if
 //! that fails. The leader only plans moves and confirms them. The targets copy the data, throttled while jobs
@@ -54,9 +55,10 @@ pub(super) struct Repair {
 
 /// What the leader knows about one file's replicas.
 struct ReplicaHealth {
-    /// The holders that have their replica and are not draining.
+    /// One holder in each failure domain that has its replica and is not draining. Holders come to share a domain
+    /// when a worker restarts in another one.
     intact: Vec<WorkerId>,
-    /// The number of readable replicas, including those on draining holders.
+    /// The number of failure domains with a readable replica, including those on draining holders.
     readable: usize,
     wanted: usize,
 }
@@ -236,13 +238,13 @@ impl ReplicaHealth {
         table: &TableVersion,
         file: &TableFile,
     ) -> Self {
-        let mut intact: Vec<_> =
+        let members = &cx.catalog.members;
+        let readable: Vec<_> =
             file.holders().filter(|&holder| sessions.has_replica(holder, file.id)).collect();
-        let readable = intact.len();
-        intact.retain(|&holder| !cx.catalog.members.is_draining(holder));
+        let staying = readable.iter().copied().filter(|&holder| !members.is_draining(holder));
         Self {
-            intact,
-            readable,
+            intact: members.one_per_domain(staying).collect(),
+            readable: members.one_per_domain(readable.into_iter()).count(),
             wanted: usize::from(table.replicas).min(placement.failure_domain_count()).clamp(1, MAX_REPLICAS),
         }
     }

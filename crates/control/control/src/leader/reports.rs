@@ -70,7 +70,7 @@ pub(super) fn tables(cx: &ControlContext, sessions: &Sessions) -> Vec<TableSumma
     let incomplete = sessions.incomplete_holders();
     let live_replicas = |file: &TableFile| {
         let is_readable = |holder: &_| !incomplete.contains(holder) || sessions.has_replica(*holder, file.id);
-        file.holders().filter(is_readable).count() as u32
+        cx.catalog.members.one_per_domain(file.holders().filter(is_readable)).count() as u32
     };
     let summary = |(name, version): (&str, _)| {
         let table = cx.catalog.tables.get(version)?;

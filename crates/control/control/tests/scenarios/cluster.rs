@@ -21,6 +21,8 @@ pub struct Disk {
     pub log: Option<PersistentState>,
     /// The installed program, if it is not this one.
     pub build: Option<Build>,
+    /// The failure domain that the worker is started with, if it is not the usual one.
+    pub failure_domain: Option<String>,
     /// The stored files, each with its owner and whether it is intact.
     pub files: BTreeMap<FileId, (JobId, bool)>,
 }
@@ -117,12 +119,13 @@ impl TestCluster {
         let address_of =
             |index| if in_containers { format!("host{index}:{index}") } else { format!("host:{index}") };
         let address = address_of(index);
-        let failure_domain = format!("machine {}", index / self.containers_per_machine.unwrap_or(1));
+        let Disk { log, build, failure_domain, files } = self.machines[index].disk.clone();
+        let failure_domain =
+            failure_domain.unwrap_or(format!("machine {}", index / self.containers_per_machine.unwrap_or(1)));
         let me = Member { id: WorkerId(0), address, failure_domain, memory: ByteCount::mib(64), cores: 1 };
         let mut config =
             ConsensusConfig::new(me, (0..self.founders).map(address_of).collect(), self.next_id());
         config.snapshot_threshold = ByteCount::kib(2);
-        let Disk { log, build, files } = self.machines[index].disk.clone();
         config.build = build.unwrap_or(Build::CURRENT);
         let mut control = ControlPlane::new(config, log, self.now);
         control.handle(

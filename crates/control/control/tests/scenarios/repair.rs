@@ -1,0 +1,42 @@
+//! Tests of which files repair finds, and in which order.
+
+use tidewater_control::protocol::{ClientReply, ClientRequest};
+use tidewater_types::TableManifest;
+
+use crate::cluster::{SECOND, TestCluster};
+
+fn listed_replicas(cluster: &mut TestCluster, name: &str) -> u32 {
+    let ClientReply::Tables(tables) = cluster.request(ClientRequest::Tables) else { panic!() };
+    tables.iter().find(|table| table.name == name).unwrap().copies
+}
+
+/// Restarts the second holder of the table's first file in the failure domain of its first holder.
+fn move_holders_together(cluster: &mut TestCluster, table: &TableManifest) -> [usize; 2] {
+    let [host, guest] = [0, 1].map(|at| cluster.index_of(table.files[0].holders[at]));
+    cluster.machines[guest].disk.failure_domain = Some(format!("machine {host}"));
+    cluster.restart(guest);
+    [host, guest]
+}
+
+#[test]
+fn replicas_move_apart_when_their_holders_come_to_share_a_failure_domain() {
+    let mut cluster = TestCluster::new(5);
+    let table = cluster.put("scans", 20);
+    let moved = move_holders_together(&mut cluster, &table);
+    cluster.run_until(20 * SECOND, |cluster| {
+        assert!(table.files.iter().all(|file| cluster.replicas(file.id) >= 3));
+        let is_on_both = |id| moved.iter().all(|&at| cluster.machines[at].disk.files.contains_key(id));
+        !table.files.iter().any(|file| is_on_both(&file.id))
+    });
+    assert_eq!(listed_replicas(&mut cluster, "scans"), 3);
+}
+
+#[test]
+fn replicas_in_one_failure_domain_are_listed_as_one() {
+    let mut cluster = TestCluster::new(3);
+    let table = cluster.put("scans", 1);
+    move_holders_together(&mut cluster, &table);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(listed_replicas(&mut cluster, "scans"), 2);
+    assert!(cluster.is_fully_replicated(&table));
+}
