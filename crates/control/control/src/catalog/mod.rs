@@ -139,6 +139,21 @@ impl Catalog {
         }
     }
 
+    /// Returns the version that a job made, and how many of its files are the job's own. Inserts add theirs at
+    /// the end. It is `None` if the catalog can no longer tell them apart.
+    pub fn result_of(&self, job: JobId) -> Option<(CatalogVersion, usize)> {
+        let version = self.tables.made_by(job)?;
+        let table = self.tables.get(version)?;
+        if table.status == TableStatus::Unnamed || table.files.is_empty() {
+            return Some((version, table.files.len()));
+        }
+        let own_files = table.files_adding_up_to(&self.jobs.output(job)?)?;
+        // An upload records no output, and must not be taken for a job with an empty result.
+        let is_job =
+            || self.jobs.fingerprint(job).is_some() || self.jobs.ended().any(|ended| ended.id == job);
+        (own_files > 0 || is_job()).then_some((version, own_files))
+    }
+
     /// Returns the input files of an open job that have holders which its plan does not list.
     pub fn moved_input(&self, job: JobId, plan: &JobPlan) -> Vec<(FileId, Vec<WorkerId>)> {
         let versions = self.jobs.open(job).into_iter().flat_map(|open| open.job.reads.iter().flatten());

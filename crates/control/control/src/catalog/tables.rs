@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_types::{ByteCount, Failure, FileId, JobId, SaveMode, StoredFile, TableManifest, WorkerId};
+use tidewater_types::{
+    ByteCount, Failure, FileId, JobId, OutputReport, SaveMode, StoredFile, TableManifest, WorkerId,
+};
 
 use super::Members;
 use super::listing::{self, MAX_REPLICAS};
@@ -107,6 +109,20 @@ impl TableVersion {
         };
         let files = listing::unpack(listing).map(pack).collect();
         Self { made_by, status: TableStatus::Unnamed, replicas, schema, files }
+    }
+
+    /// Returns how many files, from the first, have exactly the bytes and the rows of `output`.
+    pub(super) fn files_adding_up_to(&self, output: &OutputReport) -> Option<usize> {
+        let mut bytes = output.bytes.0;
+        let mut rows = output.rows;
+        let mut count = 0;
+        while bytes > 0 {
+            let file = self.files.get(count)?;
+            bytes = bytes.checked_sub(file.size.0)?;
+            rows = rows.checked_sub(file.rows)?;
+            count += 1;
+        }
+        (rows == 0).then_some(count)
     }
 
     pub fn manifest(&self) -> TableManifest {

@@ -257,9 +257,9 @@ impl RequestHandler<'_> {
         reader: ReaderId,
     ) -> Result<ClientReply, Failure> {
         let tables = &cx.catalog.tables;
-        let version = match what {
-            ReadTarget::Table(name) => tables.named(name),
-            ReadTarget::Result(job) => tables.made_by(*job),
+        let (version, own_files) = match what {
+            ReadTarget::Table(name) => (tables.named(name), None),
+            ReadTarget::Result(job) => cx.catalog.result_of(*job).unzip(),
         };
         let Some((version, table)) = version.and_then(|version| Some((version, tables.get(version)?))) else {
             return Ok(ClientReply::NotFound);
@@ -268,6 +268,9 @@ impl RequestHandler<'_> {
             return Ok(ClientReply::NotFound);
         }
         let mut manifest = table.manifest();
+        if let Some(count) = own_files {
+            manifest.files.truncate(count);
+        }
         for file in &mut manifest.files {
             file.holders.sort_by_key(|&holder| !self.sessions.has_replica(holder, file.id));
         }

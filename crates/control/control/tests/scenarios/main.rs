@@ -8,6 +8,7 @@ mod lists;
 mod members;
 mod repair;
 mod request_ids;
+mod results;
 mod stops;
 mod tables;
 mod upgrades;
