@@ -7,11 +7,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::format;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobMetadata, JobPlan, JobReport,
-    JobState, OutputDestination, OutputReport, RedoneReport, SaveMode, WorkerId,
+    ByteCount, Failure, FailureKind, FileId, JobId, JobMetadata, JobReport, JobState, OutputDestination,
+    OutputReport, RedoneReport, SaveMode, WorkerId,
 };
 
-use super::{ReplicaMove, TableFile, TableVersion};
+use super::ReplicaMove;
 use crate::crash::CrashReport;
 use crate::protocol::{CatalogVersion, RequestFingerprint};
 
@@ -82,27 +82,10 @@ pub(crate) struct NewJob {
     pub metadata: JobMetadata,
     pub destination: OutputDestination,
     pub disk: ByteCount,
-    /// See [`JobPlan::room_for_plans`].
+    /// See [`tidewater_types::JobPlan::room_for_plans`].
     pub room_for_plans: ByteCount,
     /// The plan stays encoded until a worker gets one of its tasks.
     pub plan: Bytes,
-}
-
-impl NewJob {
-    /// Adds the table's files to a plan that lists none. Splits depend on the files' holders, which change
-    /// over time, so every worker must do this at the same position in the log.
-    pub(super) fn list_files(&mut self, tables: &[Option<&TableVersion>]) {
-        let mut plan: JobPlan = crate::decode_from_log(&self.plan);
-        let input_file = |file: &TableFile| {
-            InputFile::new(FileLocation::Stored { id: file.id, holders: file.holders().collect() }, file.size)
-        };
-        for (input, table) in plan.all_inputs_mut().zip(tables) {
-            if let Some(table) = table.filter(|_| input.files.is_empty()) {
-                input.files = table.files.iter().map(input_file).collect();
-            }
-        }
-        self.plan = encode_like(&self.plan, &plan);
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -162,6 +145,6 @@ impl CatalogCommand {
 }
 
 /// Encodes a changed value in the version of the original, so that every build produces the same bytes.
-fn encode_like(original: &[u8], changed: &impl Serialize) -> Bytes {
+pub(super) fn encode_like(original: &[u8], changed: &impl Serialize) -> Bytes {
     crate::encode_for_log(format::version_of(original).expect("the original has been decoded"), changed)
 }

@@ -186,13 +186,34 @@ impl Catalog {
 
     /// Refuses a plan that would leave too little memory for tasks on the smallest worker.
     pub fn check_plan(&self, plan: &[u8]) -> Result<(), Failure> {
-        let size = ByteCount(plan.len() as u64);
+        self.check_plan_size(ByteCount(plan.len() as u64))
+    }
+
+    /// Adds its table's files to each input that lists none. A short plan can name a table many times, so this stops
+    /// as soon as the lists alone are more than [`Self::check_plan`] allows for the whole plan.
+    pub fn list_files(&self, plan: &mut JobPlan, reads: &[Option<CatalogVersion>]) -> Result<(), Failure> {
+        let input_file = |file: &TableFile| {
+            InputFile::new(FileLocation::Stored { id: file.id, holders: file.holders().collect() }, file.size)
+        };
+        let mut listed = ByteCount(0);
+        for (input, read) in plan.all_inputs_mut().zip(reads) {
+            let table = read.and_then(|version| self.tables.get(version));
+            if let Some(table) = table.filter(|_| input.files.is_empty()) {
+                input.files = table.files.iter().map(input_file).collect();
+            }
+            listed += input.files.packed_size();
+            self.check_plan_size(listed)?;
+        }
+        Ok(())
+    }
+
+    fn check_plan_size(&self, size: ByteCount) -> Result<(), Failure> {
         let cap = self.members.smallest_cap();
         let limit = WorkerBudget::max_plan_size(cap);
         if size > limit {
             return Err(refusal(format!(
-                "the job's plan and list of files take {size}, and a worker of {cap} has room for {limit}: \
-                 read fewer, larger files"
+                "the job's plan and list of files take at least {size}, and a worker of {cap} has room for \
+                 {limit}: read fewer, larger files"
             )));
         }
         Ok(())
@@ -225,12 +246,16 @@ impl Catalog {
         let expired = || refusal("the job's plan took too long to reach the workers: run it again");
         job.plan = self.jobs.complete(job.id, plan).ok_or_else(expired)?;
         if job.reads.iter().any(Option::is_some) {
-            let gone =
-                || refusal("the table was dropped or replaced while the job was planned: run it again");
-            let table =
-                |read: &Option<_>| read.map(|version| self.tables.get(version).ok_or_else(gone)).transpose();
-            let tables = job.reads.iter().map(table).collect::<Result<Vec<_>, _>>()?;
-            job.list_files(&tables);
+            if job.reads.iter().flatten().any(|&version| self.tables.get(version).is_none()) {
+                return Err(refusal(
+                    "the table was dropped or replaced while the job was planned: run it again",
+                ));
+            }
+            // Splits depend on the files' holders, which change over time, so every worker must list the files at the
+            // same position in the log.
+            let mut plan = crate::decode_from_log(&job.plan);
+            self.list_files(&mut plan, &job.reads)?;
+            job.plan = command::encode_like(&job.plan, &plan);
         }
         self.check_plan(&job.plan)?;
         self.tables.check_save(job.destination.table.as_deref(), job.destination.mode)?;

@@ -19,7 +19,7 @@ use super::repair::DISK_RESERVE;
 use super::replica_check::ReplicaCheck;
 use super::sessions::Sessions;
 use super::{chunked_proposal, reports, upgrade};
-use crate::catalog::{CatalogCommand, MAX_REPLICAS, NewJob, listing, refusal};
+use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, listing, refusal};
 use crate::context::ControlContext;
 use crate::protocol::{
     CatalogVersion, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest,
@@ -153,14 +153,14 @@ impl RequestHandler<'_> {
         }
         // While an earlier try may still be accepted, this one must not be refused, because that would mean
         // that nothing ran.
+        match check_submission(&cx.catalog, submission) {
+            Err(_) if is_submitting => return Ok(RequestAction::Busy),
+            checked => checked?,
+        }
         if !is_submitting {
-            if let Some(table) = &plan.destination.table {
-                check_name(table)?;
+            if plan.destination.table.is_some() {
                 cx.catalog.members.check_failure_domains()?;
             }
-            check_replicas(plan.destination.replicas)?;
-            ensure_valid(!plan.inputs.is_empty(), "it has no input")?;
-            plan.all_inputs().try_for_each(JobInput::check)?;
             if !self.jobs.has_disk(cx, self.sessions, id, plan.peak_disk)? {
                 return Ok(RequestAction::Busy);
             }
@@ -354,6 +354,18 @@ pub(super) fn propose(
 
 fn listed(text: &str) -> String {
     text[..text.floor_char_boundary(MAX_LISTED_BYTES)].into()
+}
+
+/// Keeps a plan out of the log if it is malformed, or if applying its entry would take too much memory.
+fn check_submission(
+    catalog: &Catalog,
+    JobSubmission { plan, reads, .. }: &JobSubmission,
+) -> Result<(), Failure> {
+    plan.destination.table.as_deref().map(check_name).transpose()?;
+    check_replicas(plan.destination.replicas)?;
+    ensure_valid(!plan.inputs.is_empty(), "it has no input")?;
+    plan.all_inputs().try_for_each(JobInput::check)?;
+    catalog.list_files(&mut plan.clone(), reads)
 }
 
 fn check_name(name: &str) -> Result<(), Failure> {

@@ -6,6 +6,7 @@ mod cluster;
 mod jobs;
 mod lists;
 mod members;
+mod plans;
 mod repair;
 mod request_ids;
 mod results;
