@@ -21,10 +21,17 @@ use crate::ids::{GroupMembership, WorkerIdx};
 use crate::job::JobInfo;
 use crate::reduce_side;
 
+/// A plan lists each file's holders, so these limits keep it from making any number of groups. A cluster has about
+/// one copyset for each member, and a file has at most four replicas.
+const MIN_MAP_GROUP_LIMIT: usize = 2048;
+const MAP_GROUPS_PER_MEMBER: usize = 8;
+const MAX_HOLDERS: usize = 4;
+
 #[derive(Debug, Default)]
 pub struct GridLayout {
     /// The map stage's group for each set of replica holders. With no holders, every worker is a member.
     map_groups: BTreeMap<Vec<WorkerIdx>, u32>,
+    max_map_groups: usize,
     /// Each file's span of splits, sorted. It is built when a file first moves, which is rare.
     spans: Vec<(FileId, u32)>,
     /// The files that moved before the groups were formed, with their new holders.
@@ -47,6 +54,8 @@ impl GridLayout {
         adoption: &Adoption,
         now: Duration,
     ) {
+        self.max_map_groups =
+            MIN_MAP_GROUP_LIMIT.max(MAP_GROUPS_PER_MEMBER * execution.workers.members().count());
         let mut spans = Vec::new();
         for (split, file) in job.splits.starts(&job.plan.inputs) {
             let group = self.map_group(execution, file.as_ref().map_or(&[], InputFile::holders), now);
@@ -122,11 +131,17 @@ impl GridLayout {
         Some(self.spans[found].1 as usize)
     }
 
+    /// Once there are too many groups, the splits of any further set of holders may run on every worker.
     fn map_group(&mut self, execution: &mut Execution, holders: &[WorkerId], now: Duration) -> u32 {
-        let mut holders: Vec<WorkerIdx> =
-            holders.iter().filter_map(|&id| execution.workers.find_or_add(id, now)).collect();
+        let is_full = self.map_groups.len() >= self.max_map_groups;
+        let workers = &mut execution.workers;
+        let index = |&id| if is_full { workers.find(id) } else { workers.find_or_add(id, now) };
+        let mut holders: Vec<WorkerIdx> = holders.iter().take(MAX_HOLDERS).filter_map(index).collect();
         holders.sort_unstable();
         holders.dedup();
+        if is_full && !self.map_groups.contains_key(&holders) {
+            holders.clear();
+        }
         if let Some(&group) = self.map_groups.get(&holders) {
             return group;
         }
@@ -178,7 +193,7 @@ fn form_stage_groups(
     let width = if is_merge { execution.graph[stage].shape().width as usize } else { 0 };
     let mut next_subgrids = vec![Vec::new(); subgrids.len() * width];
     for (part, subgrid) in subgrids.iter().enumerate() {
-        let rows = row_count(&execution.graph[stage], subgrid.len());
+        let rows = execution.graph[stage].shape().row_count(subgrid.len());
         for row in 0..rows {
             let group = execution.graph[stage].groups.len();
             let open_batches =
@@ -202,16 +217,6 @@ fn form_stage_groups(
         }
     }
     next_subgrids
-}
-
-/// Returns the number of rows into which a subgrid of this many workers is divided.
-fn row_count(stage: &StageState, workers: usize) -> usize {
-    let shape = stage.shape();
-    reduce_side::row_count(stage).unwrap_or(match shape.is_merge() && shape.width > 1 {
-        // Rounding down makes rows a little long. In a row that is too short, some members would own two slices.
-        true => (workers / shape.fan_in as usize).max(1),
-        false => workers.div_ceil(shape.fan_in as usize).max(1),
-    })
 }
 
 /// Returns the position in a row of the owner of each of a merge stage's slices.

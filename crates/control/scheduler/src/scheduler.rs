@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_memory::WorkerBudget;
 use tidewater_types::{
     AttemptId, ByteCount, CoverageReport, ExcludedWorkerReport, Failure, FailureKind, FileId, JobId, JobPlan,
-    JobReport, Member, RedoneReport, Slowdown, StageId, TableManifest, TaskDescription, TaskError, TaskKey,
-    TaskOutput, TaskStats, WorkerId,
+    JobReport, JobSplits, Member, RedoneReport, Slowdown, StageId, TableManifest, TaskDescription, TaskError,
+    TaskKey, TaskOutput, TaskStats, WorkerId,
 };
 
 use crate::action::SchedulerAction;
@@ -63,9 +62,7 @@ impl JobScheduler {
     ) -> Self {
         let members: Vec<_> = members.into_iter().collect();
         let job = Arc::new(JobInfo::new(id, plan, members.len(), now));
-        // Any member may become the leader, so the task records must fit in the smallest memory cap.
-        let cap = members.iter().map(|member| member.memory).min().unwrap_or_default();
-        let shapes = StageShape::from_plan(&job.plan, job.splits.count(), cap.max(WorkerBudget::MIN_CAP));
+        let shapes = StageShape::from_plan(&job.plan, job.splits.count(), &members);
         let outcome = shapes.as_ref().err().cloned().map(Err);
         let mut scheduler = Self {
             execution: Execution::new(&job.plan, TaskGraph::new(shapes.unwrap_or_default(), term), term),
@@ -82,6 +79,15 @@ impl JobScheduler {
         members.into_iter().for_each(|member| scheduler.add_member(member, now));
         scheduler.recompute_unreplicated_results(now);
         scheduler
+    }
+
+    /// Refuses a plan whose job [`Self::new`] would fail at once, because it is malformed or too large.
+    pub fn check_plan<'a>(
+        plan: &JobPlan,
+        members: impl IntoIterator<Item = &'a Member>,
+    ) -> Result<(), Failure> {
+        let splits = JobSplits::new(&plan.inputs).count();
+        StageShape::from_plan(plan, splits, &Vec::from_iter(members)).map(drop)
     }
 
     /// Returns the time after which the scheduler fails the job: 15 minutes, plus one second for each MiB of

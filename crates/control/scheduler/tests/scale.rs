@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use common::{exchange, member, plan, succeed, table};
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
-use tidewater_types::{ByteCount, Exchange, JobId, TaskStats};
+use tidewater_types::{ByteCount, Exchange, FileId, FileLocation, InputFile, JobId, TaskStats, WorkerId};
 
 static IN_USE: AtomicUsize = AtomicUsize::new(0);
 static PEAK: AtomicUsize = AtomicUsize::new(0);
@@ -44,6 +44,25 @@ fn the_largest_job_fits_in_a_leader() {
     // It has 410,000 tasks to the grid's 362,000, so this limit allows it slightly less for each.
     let merge = Exchange { is_reduce_side_merge: true, is_splittable: true, ..merge };
     check_peak("a reduce-side merge", merge, ByteCount::mib(11));
+    check_peak_with_many_sets_of_holders();
+}
+
+/// A client chooses the holders that its plan lists, and they need not be members.
+fn check_peak_with_many_sets_of_holders() {
+    let members: Vec<_> = (0..3).map(|id| member(id, id, 1)).collect();
+    let mut input = table(&members, 1, 1, ByteCount::mib(1));
+    let file = |number| {
+        let holders = vec![members[0].id, WorkerId(number)];
+        InputFile::new(FileLocation::Stored { id: FileId(number), holders }, ByteCount(100))
+    };
+    input.files = (10..60_000).map(file).collect();
+    let plan = Arc::new(plan(input, vec![exchange(1, &[])]));
+    let before = IN_USE.load(Relaxed);
+    PEAK.store(0, Relaxed);
+    let mut scheduler = JobScheduler::new(JobId(1), 1, plan, &members, Duration::ZERO);
+    assert!(scheduler.next_task(members[0].id, false, Duration::ZERO).is_some());
+    let peak = ByteCount((PEAK.load(Relaxed) - before) as u64);
+    assert!(peak < ByteCount::mib(8), "{peak}");
 }
 
 /// Workers take turns, and finish each task as soon as they are given it.

@@ -7,6 +7,7 @@
 
 use bytes::Bytes;
 use tidewater_consensus::ReadId;
+use tidewater_scheduler::JobScheduler;
 use tidewater_types::{
     ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, MAX_FILE_SIZE, StoredFile, TableManifest,
     WorkerId, ensure_valid,
@@ -356,7 +357,7 @@ fn listed(text: &str) -> String {
     text[..text.floor_char_boundary(MAX_LISTED_BYTES)].into()
 }
 
-/// Keeps a plan out of the log if it is malformed, or if applying its entry would take too much memory.
+/// Keeps a plan out of the log if it is malformed, or if applying its entry or scheduling it would take too much memory.
 fn check_submission(
     catalog: &Catalog,
     JobSubmission { plan, reads, .. }: &JobSubmission,
@@ -365,6 +366,8 @@ fn check_submission(
     check_replicas(plan.destination.replicas)?;
     ensure_valid(!plan.inputs.is_empty(), "it has no input")?;
     plan.all_inputs().try_for_each(JobInput::check)?;
+    // This bounds the number of inputs before they are copied.
+    JobScheduler::check_plan(plan, catalog.members.iter())?;
     catalog.list_files(&mut plan.clone(), reads)
 }
 

@@ -1,6 +1,7 @@
 //! Tests of plans that are short, and would take much memory. None of them may enter the log.
 
 use tidewater_control::protocol::{ClientReply, ClientRequest, JobSubmission};
+use tidewater_types::MergeLevel;
 
 use crate::client::plan;
 use crate::cluster::TestCluster;
@@ -22,4 +23,32 @@ fn a_plan_that_names_a_table_too_often_is_refused() {
     submission.plan.inputs = vec![submission.plan.inputs[0].clone(); 100];
     submission.reads = vec![Some(cluster.open("scans").unwrap().0); 100];
     check_refused_before_the_log(&mut cluster, submission, "fewer, larger files");
+}
+
+#[test]
+fn a_plan_whose_shape_would_not_fit_a_leader_is_refused() {
+    let mut cluster = TestCluster::new(3);
+    let mut many_parts = cluster.submission(plan(1, 1, None));
+    many_parts.plan.exchanges[0].ranges = 240_000;
+    many_parts.plan.exchanges[0].merges = vec![MergeLevel { parts: 240_000, fan_in: 2, batch_pieces: 1 }];
+    check_refused_before_the_log(&mut cluster, many_parts, "too many parts");
+
+    let mut long_name = cluster.submission(plan(1, 1, None));
+    long_name.plan.exchanges[0].name = "x".repeat(10_000);
+    check_refused_before_the_log(&mut cluster, long_name, "name");
+}
+
+#[test]
+fn a_plan_is_checked_although_an_earlier_try_of_its_job_is_pending() {
+    let mut cluster = TestCluster::new(3);
+    // The leader proposes the first try, and the catalog then refuses it because its table does not exist.
+    let mut first = cluster.submission(plan(1, 1, None));
+    let mut second = first.clone();
+    first.reads = vec![Some(first.as_of)];
+    second.plan.destination.replicas = 200;
+    let leader = cluster.leader().unwrap();
+    let calls = [first, second].map(|it| cluster.send_request(leader, ClientRequest::Submit(it)));
+    for call in calls {
+        assert_ne!(cluster.reply(call), ClientReply::Done);
+    }
 }

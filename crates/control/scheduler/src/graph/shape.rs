@@ -3,9 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_types::{ByteCount, Exchange, Failure, HashRanges, JobPlan, MergeLevel, StageKind};
+use tidewater_memory::WorkerBudget;
+use tidewater_types::{
+    ByteCount, Exchange, Failure, HashRanges, JobPlan, Member, MergeLevel, StageKind, ensure_valid,
+};
 
 use crate::ids::WorkerIdx;
+use crate::reduce_side;
 
 /// These limits are above what any cluster needs. They keep a malformed plan from exhausting the leader's
 /// memory.
@@ -14,6 +18,13 @@ const MAX_STAGES: usize = 32;
 /// A job may have one task for this many bytes of the leader's memory cap. A task's records take about 28
 /// bytes.
 const CAP_BYTES_PER_TASK: u64 = 128;
+/// A job's inputs and its grid may take this fraction of the leader's memory cap, at these sizes.
+const LAYOUT_SHARE_OF_CAP: u64 = 8;
+const BYTES_PER_INPUT: u64 = 512;
+const BYTES_PER_GROUP: u64 = 512;
+const BYTES_PER_GROUP_MEMBER: u64 = 96;
+/// A report has a copy of an exchange's name for each of its stages.
+const MAX_NAME_BYTES: usize = 255;
 const MAX_SOURCE_SETS: u32 = 256;
 
 /// The geometry of a stage. It is fixed by the plan, except that the parts of a reduce-side merge are sized later.
@@ -40,9 +51,11 @@ pub struct StageShape {
 }
 
 impl StageShape {
-    /// Returns the shape of each of a plan's stages. It refuses a plan that is malformed, or whose tasks would not
-    /// fit in a leader with this memory `cap`.
-    pub fn from_plan(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<Vec<Self>, Failure> {
+    /// Returns the shape of each of a plan's stages. It refuses a plan that is malformed, or whose tasks and
+    /// locality groups would not fit in a leader. Any of the `members` may become the leader.
+    pub fn from_plan(plan: &JobPlan, splits: u32, members: &[&Member]) -> Result<Vec<Self>, Failure> {
+        let cap =
+            members.iter().map(|member| member.memory).min().unwrap_or_default().max(WorkerBudget::MIN_CAP);
         check_shape(plan)?;
         check_task_count(plan, splits, cap)?;
         let mut shapes = vec![Self::new(StageKind::Map, plan.exchanges[0].ranges, splits, 1, 1)];
@@ -72,6 +85,7 @@ impl StageShape {
             shapes.push(Self { is_splittable, ..reduce });
             pieces = ranges;
         }
+        check_layout_size(plan, &shapes, members.len(), cap)?;
         Ok(shapes)
     }
 
@@ -98,6 +112,15 @@ impl StageShape {
     /// Returns the number of parts in the previous level, which is one in an exchange's first stage.
     pub fn parts_before(&self) -> u32 {
         self.parts / self.width
+    }
+
+    /// Returns the number of rows into which a subgrid of this many workers is divided.
+    pub fn row_count(&self, workers: usize) -> usize {
+        reduce_side::row_count(self).unwrap_or(match self.is_merge() && self.width > 1 {
+            // Rounding down makes rows a little long. In a row that is too short, some members would own two slices.
+            true => (workers / self.fan_in as usize).max(1),
+            false => workers.div_ceil(self.fan_in as usize).max(1),
+        })
     }
 
     pub fn source_set_of(&self, holder: WorkerIdx) -> usize {
@@ -171,7 +194,33 @@ fn check_task_count(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), F
     Ok(())
 }
 
+/// Counts the groups that [`crate::layout`] would form. Each part of a level has a subgrid in the next stage, with
+/// one member from each row.
+fn check_layout_size(
+    plan: &JobPlan,
+    shapes: &[StageShape],
+    workers: usize,
+    cap: ByteCount,
+) -> Result<(), Failure> {
+    let mut bytes = plan.all_inputs().count() as u64 * BYTES_PER_INPUT;
+    let mut subgrid_size = workers;
+    for shape in &shapes[1..] {
+        let rows = shape.row_count(subgrid_size);
+        let per_subgrid = rows as u64 * BYTES_PER_GROUP + subgrid_size as u64 * BYTES_PER_GROUP_MEMBER;
+        bytes += u64::from(shape.parts_before()) * per_subgrid;
+        subgrid_size = if shape.is_merge() { rows } else { workers };
+    }
+    if bytes > cap.0 / LAYOUT_SHARE_OF_CAP {
+        return Err(Failure::invalid(format!(
+            "the plan has too many parts or inputs for {workers} workers and a leader of {cap}"
+        )));
+    }
+    Ok(())
+}
+
 fn check_shape(plan: &JobPlan) -> Result<(), Failure> {
+    let has_short_name = |exchange_plan: &Exchange| exchange_plan.name.len() <= MAX_NAME_BYTES;
+    ensure_valid(plan.exchanges.iter().all(has_short_name), "an exchange's name is too long")?;
     let divides = |exchange_plan: &Exchange| {
         let parts = exchange_plan.merges.iter().map(|level| level.parts).chain([exchange_plan.ranges]);
         let mut steps = parts.scan(1, |before, parts| Some((std::mem::replace(before, parts), parts)));

@@ -18,15 +18,15 @@ use tidewater_types::{Exchange, HashRanges};
 
 pub use self::sizing::PartSizer;
 use crate::containers::splitmix64;
-use crate::graph::{MemberQueue, QueueKind, StageState, TaskGraph};
+use crate::graph::{MemberQueue, QueueKind, StageShape, StageState, TaskGraph};
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 
 /// A source set serves at most this many times its share of the slots while there is other work.
 const MAX_OVERSUBSCRIPTION: f64 = 1.5;
 
 /// Returns the number of rows in a stage, unless the grid's rule applies.
-pub fn row_count(stage: &StageState) -> Option<usize> {
-    stage.shape().is_reduce_side.then_some(1)
+pub fn row_count(shape: &StageShape) -> Option<usize> {
+    shape.is_reduce_side.then_some(1)
 }
 
 /// Returns the position in the only row of each part's owner, unless the grid's rule applies. `adopted` has the ranges
