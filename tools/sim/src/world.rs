@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidewater_consensus::{Consensus, ConsensusConfig, LogWrite, PersistentState};
+use tidewater_consensus::{Consensus, ConsensusConfig, FOUNDING_DELAY, LogWrite, PersistentState};
 use tidewater_control::protocol::ClientReply;
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
 use tidewater_types::format::FormatVersion;
@@ -235,14 +235,13 @@ impl World {
         }
         self.recorder.trace(format_args!("machine {at} starts"));
         let pid = Pid { at, incarnation: self.random.random() };
-        // A founder lists the founders, and a later machine all the machines before it. An operator who has retired
-        // all of a machine's peers must list others.
-        let mut peers: Vec<usize> = (0..at.max(self.scenario.workers)).collect();
-        if peers.len() > 1 && peers.iter().all(|&peer| peer == at || self.machines[peer].is_gone) {
-            peers = self.machines.present().filter(|&peer| peer != at).collect();
-        }
-        let peers = peers.iter().map(usize::to_string).collect();
+        // A founder always has the same peers. A later machine lists all the machines before it.
+        let peers = (0..at.max(self.scenario.workers)).map(|peer| peer.to_string()).collect();
         let mut config = ConsensusConfig::new(self.machines[at].member.clone(), peers, pid.incarnation);
+        // Only the first processes know that the cluster is new, as those of a local cluster do.
+        if !self.now.is_zero() {
+            config.founding_delay = FOUNDING_DELAY;
+        }
         config.trust_disk = self.has_bug(InjectedBug::OldDiskVotes);
         let last_write = self.machines[at].disk.log.as_ref().map(PersistentState::last_write);
         config.is_log_current =

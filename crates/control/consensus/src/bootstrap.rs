@@ -9,6 +9,11 @@
 //! founder that lost its disk, together with peers that had never started, would found a second cluster
 //! beside the first.
 //!
+//! All the founders may have lost their disks while later members kept theirs. Those members call the founders'
+//! addresses all the time. So a worker listens for [`ConsensusConfig::founding_delay`] before it founds a cluster
+//! or says that it is empty, and does neither once it has been called. If its peers do not lead it to a cluster,
+//! it sends its join requests to the caller too.
+//!
 //! A worker that has lost only its log still knows its cluster's id. It does not found a cluster or count as
 //! empty for a founder. No other cluster admits it, because that cluster would delete its files.
 
@@ -30,6 +35,8 @@ use crate::{ConsensusConfig, ConsensusEvent, Membership, Output};
 /// Join requests start at this interval, for a quick start, and back off to [`MAX_JOIN_INTERVAL`].
 const MIN_JOIN_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_JOIN_INTERVAL: Duration = Duration::from_millis(500);
+/// A worker prefers the cluster of its peers to one that calls its address, until they have been silent this long.
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Bootstrap {
     config: ConsensusConfig,
@@ -38,6 +45,10 @@ pub(crate) struct Bootstrap {
     next_join_request_at: Duration,
     /// The address to which the latest answer redirected this worker.
     seed_address: Option<String>,
+    /// When a member of a cluster last answered a join request, or else when this process started.
+    answered_at: Duration,
+    /// The address of the latest worker that sent a message for a former member at this address.
+    caller: Option<String>,
     /// At the founder, every peer by address, with its record once it has confirmed that its disk is empty.
     founders: Option<BTreeMap<String, Option<MemberRecord>>>,
     record: Option<PersistentState>,
@@ -64,7 +75,17 @@ impl Bootstrap {
             founders
         });
         let random = SmallRng::seed_from_u64(config.seed);
-        Self { config, random, started: now, next_join_request_at: now, seed_address, founders, record: None }
+        Self {
+            config,
+            random,
+            started: now,
+            next_join_request_at: now,
+            seed_address,
+            answered_at: now,
+            caller: None,
+            founders,
+            record: None,
+        }
     }
 
     pub fn poll_timeout(&self) -> Duration {
@@ -82,10 +103,14 @@ impl Bootstrap {
             .peers
             .choose(&mut self.random)
             .filter(|peer| Some(*peer) != self.seed_address.as_ref());
+        let caller = self.caller.as_ref().filter(|&caller| {
+            now >= self.answered_at + PEER_TIMEOUT && Some(caller) != self.seed_address.as_ref()
+        });
         for seed_address in self
             .seed_address
             .iter()
             .chain(random_peer)
+            .chain(caller)
             .filter(|seed_address| **seed_address != self.config.me.address)
         {
             self.send_join_request(seed_address, None, output);
@@ -94,16 +119,27 @@ impl Bootstrap {
 
     pub fn handle_message(
         &mut self,
+        now: Duration,
         ConsensusMessage { reply_to, body }: ConsensusMessage,
         output: &mut Output,
     ) {
+        if let MessageBody::Peer { cluster, .. } = body {
+            self.record_call(cluster, &reply_to);
+        }
         match body {
             MessageBody::JoinRequest(request)
                 if request.identity.is_none() && request.former_cluster.is_none() =>
             {
                 self.handle_founder_request(*request, output)
             }
+            // Only a founder has admitted nobody yet. It repeats its challenge at this worker's next request.
+            MessageBody::JoinChallenge { at, token: Some(token) } if token.last_id == WorkerId(0) => {
+                if self.may_found(now) {
+                    self.send_join_request(&at, Some(token), output);
+                }
+            }
             MessageBody::JoinChallenge { at, token } => {
+                self.answered_at = now;
                 // A redirect without a token does not come from the leader. To follow a repeated one at once
                 // could loop.
                 if token.is_some() || self.seed_address.as_ref() != Some(&at) {
@@ -139,9 +175,23 @@ impl Bootstrap {
     }
 
     /// Returns the state to start Raft from, once this worker has been admitted or can found the cluster.
-    pub fn take_initial_state(&mut self) -> Option<(ConsensusConfig, PersistentState)> {
-        let state = self.record.take().or_else(|| self.bootstrap_cluster())?;
+    pub fn take_initial_state(&mut self, now: Duration) -> Option<(ConsensusConfig, PersistentState)> {
+        let state =
+            self.record.take().or_else(|| self.may_found(now).then(|| self.bootstrap_cluster())?)?;
         Some((self.config.clone(), state))
+    }
+
+    fn may_found(&self, now: Duration) -> bool {
+        self.caller.is_none() && now >= self.started + self.config.founding_delay
+    }
+
+    fn record_call(&mut self, cluster: ClusterId, caller: &str) {
+        if self.config.former_cluster.is_some_and(|own| own != cluster) {
+            return;
+        }
+        if self.caller.replace(caller.into()).is_none() {
+            tracing::info!(%cluster, caller, "a running cluster has a member at this address, so this worker founds none");
+        }
     }
 
     fn handle_founder_request(&mut self, request: JoinRequest, output: &mut Output) {

@@ -42,6 +42,8 @@ pub use state::{LogWrite, PersistentState, WriteId};
 
 /// The limit on one command, and on the total size of the uncommitted commands.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
+/// A running cluster calls each member's address within this time, even if it must first replace its leader.
+pub const FOUNDING_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct ConsensusConfig {
@@ -50,9 +52,12 @@ pub struct ConsensusConfig {
     /// The addresses to send join requests to. Workers that are listed in their own `peers` found a cluster
     /// together if all of them have empty disks. If the list is empty, this worker founds a cluster alone.
     pub peers: Vec<String>,
-    /// The cluster that a worker with no log belonged to, if its disk still says so. Such a worker
-    /// joins only that cluster, and never takes part in founding one.
+    /// The cluster that a worker with no log belonged to, if its disk or its operator says so. Such a
+    /// worker joins only that cluster, and never takes part in founding one.
     pub former_cluster: Option<ClusterId>,
+    /// How long a worker with an empty disk listens for a cluster that calls its address, before it takes part in
+    /// founding one. It must be [`FOUNDING_DELAY`] unless the caller knows that no such cluster exists.
+    pub founding_delay: Duration,
     /// The random seed. It must differ at every start, because it is also the id of this incarnation.
     pub seed: u64,
     /// The operator asserts that the disk is not an old copy, so the worker may vote without a recovery
@@ -74,6 +79,7 @@ impl ConsensusConfig {
             me,
             peers,
             former_cluster: None,
+            founding_delay: Duration::ZERO,
             seed,
             trust_disk: false,
             is_log_current: false,
@@ -167,7 +173,7 @@ impl Consensus {
 
     pub fn handle_message(&mut self, now: Duration, message: ConsensusMessage) {
         match &mut self.phase {
-            Lifecycle::Bootstrap(bootstrap) => bootstrap.handle_message(message, &mut self.output),
+            Lifecycle::Bootstrap(bootstrap) => bootstrap.handle_message(now, message, &mut self.output),
             Lifecycle::Joined(node) => node.handle_message(now, message),
         }
         self.process_ready(now);
@@ -365,7 +371,7 @@ impl Consensus {
 
     fn process_ready(&mut self, now: Duration) {
         if let Lifecycle::Bootstrap(bootstrap) = &mut self.phase
-            && let Some((config, state)) = bootstrap.take_initial_state()
+            && let Some((config, state)) = bootstrap.take_initial_state(now)
         {
             self.phase = Lifecycle::Joined(Box::new(RaftNode::fresh(config, state, now, &mut self.output)));
         }

@@ -58,6 +58,12 @@ pub fn open_log(
     }
     let replicas = list_replicas(&layout.files())?;
     let cluster = cluster_of(layout, &contents, &replicas)?;
+    if let Some((own, pinned)) = cluster.zip(config.former_cluster).filter(|(own, pinned)| own != pinned) {
+        return Err(io::Error::other(format!("it belongs to cluster {own}, and --cluster-id is {pinned}")));
+    }
+    if let (None, Some(pinned)) = (cluster, config.former_cluster) {
+        tracing::info!(cluster = %pinned, "this worker waits to join. To found a new cluster, remove --cluster-id");
+    }
     let was_discarded = layout.discarded_log_marker().exists();
     let is_lost = contents.is_damaged || (contents.saved.is_none() && cluster.is_some() && !was_discarded);
 

@@ -9,7 +9,7 @@ use tidewater_data_folder::DataFolderError;
 use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::{Credentials, NO_WORKER};
 use tidewater_types::format::{Build, FormatVersion};
-use tidewater_types::{ByteCount, Failure, Member};
+use tidewater_types::{ByteCount, ClusterId, Failure, Member};
 
 #[derive(Clone, Debug)]
 pub struct WorkerConfig {
@@ -26,6 +26,10 @@ pub struct WorkerConfig {
     /// their own list found a cluster together if all their folders are empty. Without seeds, a worker founds a
     /// cluster alone.
     pub peers: Vec<String>,
+    /// The only cluster that this worker may belong to. With it, the worker never founds one.
+    pub cluster_id: Option<ClusterId>,
+    /// Whether no cluster can have a member at this address yet, so that founding one need not wait.
+    pub is_new_cluster: bool,
     /// The memory cap, which covers the worker and its executors.
     pub memory: ByteCount,
     pub cores: u32,

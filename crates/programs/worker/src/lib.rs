@@ -168,6 +168,10 @@ async fn serve(
     let mut raft_config =
         tidewater_consensus::ConsensusConfig::new(me.clone(), config.peers.clone(), rand::random());
     raft_config.trust_disk = config.trust_disk;
+    raft_config.former_cluster = config.cluster_id;
+    if !config.is_new_cluster {
+        raft_config.founding_delay = tidewater_consensus::FOUNDING_DELAY;
+    }
     let (log, saved) = open_log(&folder.layout, &config.runtime_dir, &mut raft_config).map_err(unusable)?;
     let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data)?;
     previous_note.into_iter().for_each(|found| send_event(&events, found));

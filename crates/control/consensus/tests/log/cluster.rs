@@ -58,6 +58,7 @@ pub struct RaftCluster {
     pub messages: u64,
     pub reads_answered: u64,
     pub founders: usize,
+    pub founding_delay: Duration,
     commands: u64,
     leaders: BTreeMap<u64, WorkerId>,
     in_flight: BTreeMap<(Duration, u64), (usize, Bytes)>,
@@ -85,6 +86,7 @@ impl RaftCluster {
             messages: 0,
             reads_answered: 0,
             founders: size,
+            founding_delay: Duration::ZERO,
             commands: 0,
             leaders: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -105,6 +107,7 @@ impl RaftCluster {
         let peers = (0..self.founders).map(|index| index.to_string()).collect();
         let mut config = ConsensusConfig::new(me, peers, self.random.random());
         (config.trust_disk, config.snapshot_threshold) = (self.trust_disks, ByteCount::kib(2));
+        config.founding_delay = self.founding_delay;
         config.is_log_current =
             self.keeps_markers && machine.marker == machine.disk.as_ref().map(PersistentState::last_write);
         machine.process = Some(Consensus::new(config, machine.disk.clone(), self.now));

@@ -1,5 +1,6 @@
 //! Tests of founding a cluster, joining it and leaving it.
 
+use tidewater_consensus::FOUNDING_DELAY;
 use tidewater_types::WorkerId;
 
 use crate::cluster::{RaftCluster, ms};
@@ -32,6 +33,56 @@ fn wiped_founders_never_found_a_second_cluster() {
     cluster.restart_with(1, None);
     cluster.run(ms(60_000));
     assert_eq!((cluster.process(0).id(), cluster.process(1).id()), (None, None));
+}
+
+/// Starts a cluster as real workers do, and then adds workers that list only its founders.
+fn grown_cluster(founders: usize, size: usize, seed: u64) -> RaftCluster {
+    let mut cluster = RaftCluster::switched_off(founders, seed);
+    cluster.founding_delay = FOUNDING_DELAY;
+    (0..founders).for_each(|index| cluster.start(index));
+    cluster.run_until("founded", FOUNDING_DELAY + ms(2000), RaftCluster::is_healthy);
+    (founders..size).for_each(|_| _ = cluster.add());
+    cluster.run_until("grown", ms(5000), RaftCluster::is_healthy);
+    cluster
+}
+
+fn retire(cluster: &mut RaftCluster, index: usize) {
+    let id = cluster.id(index);
+    while !cluster.machines[index].removed {
+        if let Some(leader) = cluster.leader() {
+            cluster.call(leader, |process, now| process.remove(now, id));
+        }
+        cluster.run(ms(100));
+    }
+    cluster.kill(index);
+}
+
+#[test]
+fn founders_that_all_lose_their_disks_rejoin_the_cluster_that_still_runs() {
+    for (founders, size, seed) in (0..20).flat_map(|seed| [(1, 3, seed), (3, 7, seed)]) {
+        let mut cluster = grown_cluster(founders, size, seed);
+        let id = cluster.process(0).cluster();
+        (0..founders).for_each(|index| cluster.restart_with(index, None));
+        cluster.run_until("healthy", ms(20_000), RaftCluster::is_healthy);
+        assert!((0..size).all(|index| cluster.process(index).cluster() == id));
+    }
+}
+
+#[test]
+fn founders_found_nothing_while_a_cluster_without_a_majority_calls_any_of_them() {
+    let mut cluster = grown_cluster(3, 4, 1);
+    retire(&mut cluster, 0);
+    (0..3).for_each(|index| cluster.restart_with(index, None));
+    cluster.run(ms(60_000));
+    assert!((0..3).all(|index| cluster.process(index).id().is_none()));
+}
+
+#[test]
+fn a_wiped_member_rejoins_after_every_founder_was_retired() {
+    let mut cluster = grown_cluster(3, 6, 1);
+    (0..3).for_each(|index| retire(&mut cluster, index));
+    cluster.restart_with(4, None);
+    cluster.run_until("healthy", ms(20_000), RaftCluster::is_healthy);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, value_parser};
-use tidewater_types::ByteCount;
+use tidewater_types::{ByteCount, ClusterId};
 
 use super::logging::LoggingArgs;
 use super::security::ListenerArgs;
@@ -66,6 +66,9 @@ pub struct NodeArgs {
     /// The addresses of the cluster's founding workers. Without any, this worker founds a cluster alone
     #[arg(long, value_name = "ADDR,...", env = "TIDEWATER_PEERS", value_delimiter = ',')]
     pub peers: Vec<String>,
+    /// Belong only to the cluster with this id, and never found one
+    #[arg(long, value_name = "ID", env = "TIDEWATER_CLUSTER_ID")]
+    pub cluster_id: Option<ClusterId>,
     #[command(flatten)]
     pub listener: ListenerArgs,
     /// The memory cap of the worker and its executors together
@@ -96,6 +99,9 @@ pub struct NodeArgs {
     pub health: Option<SocketAddr>,
     #[command(flatten)]
     pub logging: LoggingArgs,
+    /// In a local cluster, found it without first listening for one that is running
+    #[arg(long, hide = true)]
+    pub new_cluster: bool,
     /// In a local cluster, the file to keep locked while running
     #[arg(long, hide = true)]
     pub lock_file: Option<PathBuf>,

@@ -30,6 +30,8 @@ pub fn serve(node: NodeArgs) -> Result<()> {
         health: node.health,
         advertise: node.advertise,
         peers: node.peers,
+        cluster_id: node.cluster_id,
+        is_new_cluster: node.new_cluster,
         memory: node.memory,
         cores: node.cores.unwrap_or(local::usable_cores() as u32),
         failure_domain: node.failure_domain,

@@ -1,0 +1,24 @@
+# Founders with empty disks founded a second cluster, or waited for ever
+
+Bug 35 of the audit of `bdc434ae`.
+
+**How it showed.** The three founders of seven workers were replaced together, and founded a new cluster beside the live one. So did the
+drained founders of a local cluster at the next `cluster up`. A member whose disk was replaced after every founder had been retired never
+rejoined.
+
+**Cause.** A worker with an empty disk listened only to its `--peers`, and founded a cluster as soon as all of them were empty. It ignored
+the cluster that kept calling its address. The simulator had found the last case, and had been changed to avoid it.
+
+**Fix.** A worker listens for 5 s before it founds a cluster or tells a founder that it is empty, and does neither once a cluster has called
+it. If its peers are silent for 2 s, it asks the caller to admit it, unless its folder names another cluster. A local cluster's workers get
+the members as peers once any folder names the cluster, and a new local cluster does not wait. No wait can find a cluster that is switched
+off, so `node` now honours `--cluster-id` too. The simulator again leaves every worker's `--peers` as they are.
+
+**Test.** `founders_that_all_lose_their_disks_rejoin_the_cluster_that_still_runs`,
+`founders_found_nothing_while_a_cluster_without_a_majority_calls_any_of_them` and `a_wiped_member_rejoins_after_every_founder_was_retired`
+in `crates/control/consensus/tests/log/membership.rs`, and `a_local_cluster_grows_again_after_its_founders_were_drained` in
+`tools/reproductions/saved.py`.
+
+**Cost.** Founding a cluster with `tidewater node` takes 5 s longer. To found a new one at the addresses of an old one, stop all the old
+workers first. A `cluster-id` in the shared part of a settings file, or `TIDEWATER_CLUSTER_ID`, now applies to workers too, and must be
+removed to found a new cluster.
