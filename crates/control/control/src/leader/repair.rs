@@ -8,6 +8,7 @@
 //! A worker may hold a replica that the catalog does not list, as when it returns under a new id. If no listed holder can
 //! be read, the leader plans a move to that worker, which finishes at once because the data is already there.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
@@ -34,7 +35,8 @@ const MOVE_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MOVE_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_MOVES_IN_ENTRY: usize = 1024;
 const MAX_MOVES_TO_WORKER: usize = 32;
-/// A failed search for a target visits every worker, so a pass stops after this many failures.
+/// A search for a target fails if the pass has already filled the workers that could take the file. It then visits
+/// every worker, so a pass stops after this many failures.
 const MAX_FAILED_SEARCHES: usize = 64;
 /// Replicas leave this much of a disk free for the log and for runs.
 pub(super) const DISK_RESERVE: ByteCount = ByteCount::mib(16);
@@ -62,6 +64,9 @@ struct ReplicaHealth {
     readable: usize,
     wanted: usize,
 }
+
+/// The workers that can take a move, by failure domain. The domains and their workers have the most free disk first.
+struct Targets<'a>(Vec<(&'a String, Vec<(ByteCount, WorkerId)>)>);
 
 impl Repair {
     pub fn new() -> Self {
@@ -144,11 +149,15 @@ impl Repair {
         let tables = &cx.catalog.tables;
         let mut load: BTreeMap<WorkerId, usize> = BTreeMap::new();
         let earlier = mem::take(&mut self.planned_at);
-        for (_, planned) in tables.moves() {
-            *load.entry(planned.to).or_default() += 1;
+        for (file, planned) in tables.moves() {
+            // A move whose target cannot fetch the file may stay for ever, and must not keep other files from it.
+            if !sessions.get(planned.to).is_some_and(|session| session.is_missing(file)) {
+                *load.entry(planned.to).or_default() += 1;
+            }
             self.planned_at
                 .insert(planned.planned, earlier.get(&planned.planned).copied().unwrap_or(cx.uptime));
         }
+        let targets = Targets::of(cx, sessions, &load);
         let mut urgent = Vec::new();
         let mut others = Vec::new();
         for (at, table, file) in tables.files() {
@@ -161,6 +170,7 @@ impl Repair {
             if under_replicated.len() < MAX_MOVES_IN_ENTRY
                 && self.is_due(cx, sessions, file, &health)
                 && !self.is_moving(cx, sessions, file, &health)
+                && (health.readable == 0 || targets.can_take(cx, sessions, file, &health))
             {
                 under_replicated.push((at, file, health));
             }
@@ -230,6 +240,56 @@ impl Repair {
     }
 }
 
+impl<'a> Targets<'a> {
+    fn of(cx: &'a ControlContext, sessions: &Sessions, load: &BTreeMap<WorkerId, usize>) -> Self {
+        let mut by_domain = BTreeMap::<_, Vec<_>>::new();
+        for member in cx.catalog.members.active() {
+            let has_time = load.get(&member.id).is_none_or(|&count| count < MAX_MOVES_TO_WORKER);
+            if let Some(session) = sessions.get(member.id).filter(|session| has_time && session.is_active()) {
+                by_domain
+                    .entry(&member.failure_domain)
+                    .or_default()
+                    .push((session.resources.free_disk, member.id));
+            }
+        }
+        let mut domains = Vec::from_iter(by_domain);
+        domains.iter_mut().for_each(|(_, workers)| workers.sort_by_key(|&worker| Reverse(worker)));
+        domains.sort_by_key(|(_, workers)| Reverse(workers[0]));
+        Self(domains)
+    }
+
+    /// Whether any worker can take a further replica of the file. This takes only a few steps even if none can, so a
+    /// pass can skip any number of such files and still reach the others.
+    fn can_take(
+        &self,
+        cx: &ControlContext,
+        sessions: &Sessions,
+        file: &TableFile,
+        health: &ReplicaHealth,
+    ) -> bool {
+        let has_room = |&(free_disk, _): &(ByteCount, WorkerId)| free_disk > file.size + DISK_RESERVE;
+        let has_replica = |domain: &String| {
+            let mut holders = health.intact.iter().filter_map(|&holder| cx.catalog.members.get(holder));
+            holders.any(|holder| holder.failure_domain == *domain)
+        };
+        self.0
+            .iter()
+            .take_while(|(_, workers)| has_room(&workers[0]))
+            .filter(|(domain, _)| !has_replica(domain))
+            .flat_map(|(_, workers)| workers.iter().copied().take_while(has_room))
+            .any(|(_, worker)| can_receive(sessions, worker, file))
+    }
+}
+
+fn can_receive(sessions: &Sessions, worker: WorkerId, file: &TableFile) -> bool {
+    !file.is_held_by(worker)
+        && sessions.get(worker).is_some_and(|session| {
+            session.is_active()
+                && !session.is_missing(file.id)
+                && session.resources.free_disk > file.size + DISK_RESERVE
+        })
+}
+
 impl ReplicaHealth {
     fn of(
         cx: &ControlContext,
@@ -256,14 +316,7 @@ impl ReplicaHealth {
         file: &TableFile,
         has_time: impl Fn(WorkerId) -> bool,
     ) -> Option<WorkerId> {
-        let usable = |worker| {
-            let has_room = sessions.get(worker).is_some_and(|session| {
-                session.is_active()
-                    && !session.is_missing(file.id)
-                    && session.resources.free_disk > file.size + DISK_RESERVE
-            });
-            has_room && !file.is_held_by(worker) && has_time(worker)
-        };
+        let usable = |worker| can_receive(sessions, worker, file) && has_time(worker);
         placement.choose(&self.intact, self.intact.len() + 1, file.id.0, usable).pop()
     }
 

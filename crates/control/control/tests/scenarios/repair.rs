@@ -3,7 +3,7 @@
 use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_types::TableManifest;
 
-use crate::cluster::{SECOND, TestCluster};
+use crate::cluster::{FREE_DISK, SECOND, TestCluster};
 
 fn listed_replicas(cluster: &mut TestCluster, name: &str) -> u32 {
     let ClientReply::Tables(tables) = cluster.request(ClientRequest::Tables) else { panic!() };
@@ -39,4 +39,29 @@ fn replicas_in_one_failure_domain_are_listed_as_one() {
     cluster.run_for(10 * SECOND);
     assert_eq!(listed_replicas(&mut cluster, "scans"), 2);
     assert!(cluster.is_fully_replicated(&table));
+}
+
+#[test]
+fn files_that_fit_on_no_disk_do_not_hold_up_the_repair_of_others() {
+    let mut cluster = TestCluster::new(4);
+    let (id, mut large) = cluster.upload(2000);
+    large.files.iter_mut().for_each(|file| file.size = FREE_DISK);
+    assert_eq!(cluster.publish(id, "large", large), ClientReply::Done);
+    let small = cluster.put("small", 20);
+    cluster.crash(cluster.follower());
+    cluster.run_until(20 * SECOND, |cluster| cluster.is_fully_replicated(&small));
+}
+
+#[test]
+fn moves_that_keep_failing_do_not_hold_up_the_repair_of_others() {
+    let mut cluster = TestCluster::new(4);
+    let corrupt = cluster.put("corrupt", 200);
+    let intact = cluster.put("intact", 20);
+    for machine in &mut cluster.machines {
+        for file in &corrupt.files {
+            machine.disk.files.entry(file.id).and_modify(|(_, is_intact)| *is_intact = false);
+        }
+    }
+    cluster.crash(cluster.follower());
+    cluster.run_until(30 * SECOND, |cluster| cluster.is_fully_replicated(&intact));
 }
