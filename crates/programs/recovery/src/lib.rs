@@ -79,7 +79,9 @@ fn assemble(output: &mut OutputFolder, mut warnings: Vec<String>) -> io::Result<
     output.clear_tables()?;
 
     let mut tables = Vec::new();
+    let mut committed_files = BTreeMap::new();
     for (name, version, manifest) in committed.tables() {
+        committed_files.insert(version, manifest.files.len());
         tables.push(assemble_table(
             output,
             CommitStatus::Committed,
@@ -89,8 +91,12 @@ fn assemble(output: &mut OutputFolder, mut warnings: Vec<String>) -> io::Result<
             &mut warnings,
         )?);
     }
-    for (name, version, manifest) in latest.tables().filter(|(_, version, _)| version.0 > logs.commit_index())
-    {
+    // An insert adds files to a table, and keeps its version.
+    let is_newer = |(_, version, manifest): &(&str, CatalogVersion, TableManifest)| {
+        version.0 > logs.commit_index()
+            || committed_files.get(version).is_some_and(|&files| files < manifest.files.len())
+    };
+    for (name, version, manifest) in latest.tables().filter(is_newer) {
         tables.push(assemble_table(
             output,
             CommitStatus::Unconfirmed,

@@ -107,9 +107,9 @@ impl RecoveryReport {
         for table in &self.tables {
             if !table.committed {
                 self.warnings.push(format!(
-                    "version {} of table {} is in a log, but no log says whether it was committed. Use it \
-                     only if you know that its save succeeded",
-                    table.version, table.name
+                    "version {} of table {}, with {} rows, is in a log, but no log says whether it was committed. \
+                     Use it only if you know that its save or insert succeeded",
+                    table.version, table.name, table.rows
                 ));
             } else if !table.missing_files.is_empty() {
                 let holders: BTreeSet<_> =

@@ -325,6 +325,20 @@ fn a_version_whose_commit_no_log_records_is_kept_apart() {
 }
 
 #[test]
+fn an_insert_whose_commit_no_log_records_is_kept_apart() {
+    let mut machines = Machines::start(&["a"]);
+    machines.put("t", 10);
+    let run = ["run", "INSERT INTO t SELECT n + 10 FROM t GROUP BY 1", "--detach"];
+    let job = machines.run(&run).succeeded().stdout;
+    let show = || machines.run(&["job", "show", job.trim(), "--json"]).json();
+    eventually("the job's end", || (show()["state"] == "succeeded").then_some(()));
+    stop_all(&mut machines);
+    recover(&machines, &[0], "out").ended_with(0, "no log says whether it was committed");
+    assert_eq!(rows_in(&machines.path("out/tables/t")), 10);
+    assert_eq!(rows_in(&machines.path("out/unconfirmed/t")), 20);
+}
+
+#[test]
 fn a_lone_workers_tables_outlast_its_log() {
     let mut machines = Machines::start(&["a"]);
     machines.put("t", 10);
