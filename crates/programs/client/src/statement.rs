@@ -15,7 +15,7 @@ use tidewater_control::protocol::{
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, IoLimits, JobId, Member, OutputDestination, QuorumRisk,
+    ByteCount, Failure, FailureKind, IoLimits, JobId, JobInput, Member, OutputDestination, QuorumRisk,
 };
 use tokio::runtime::Handle;
 
@@ -313,9 +313,18 @@ impl CheckedQuery {
                     None => self.tables[table].snapshot(),
                     Some(result) => Some(&self.results[result]),
                 };
-                let reads = tables.iter().map(|&table| snapshot(table).map(|it| it.version));
-                let reads = Vec::from_iter(reads);
                 let mut plan = planned.plan;
+                // The leader takes a version without files as a request to list them, so an empty input names none.
+                let read = |(input, &table): (&JobInput, &usize)| {
+                    snapshot(table).filter(|_| !input.files.is_empty()).map(|it| it.version)
+                };
+                let mut reads = Vec::from_iter(plan.all_inputs().zip(&tables).map(read));
+                // The leader must still know that the job reads such a table, so its version follows the inputs'.
+                for version in tables.iter().filter_map(|&table| snapshot(table)).map(|it| Some(it.version)) {
+                    if !reads.contains(&version) {
+                        reads.push(version);
+                    }
+                }
                 // The leader can list a cluster table's files itself, which keeps the plan small. But it would
                 // include those of later inserts, and the jobs of one statement must all read the same rows.
                 if is_final && self.bound().jobs == 1 && self.local_scan_size().0 == 0 {
