@@ -30,6 +30,15 @@ impl PersistentState {
         latest
     }
 
+    /// Whether this worker has caught up since it restarted from `prefix`, the start of a damaged log. Only a recovery
+    /// query begins a later epoch, and its claim names a position that covers all that the worker had helped to commit.
+    pub fn has_caught_up_since(&self, prefix: &Self) -> bool {
+        self.identity == prefix.identity
+            && self.claim.zip(prefix.claim).is_some_and(|(claim, earlier)| {
+                claim.epoch > earlier.epoch && self.last() >= claim.min_position
+            })
+    }
+
     /// Delivers the events that a running worker would get if the log were committed up to `last_index`.
     pub fn replay(&self, last_index: u64, mut deliver: impl FnMut(ConsensusEvent)) {
         let Some((membership, state_bytes)) = self.snapshot.unpack() else { return };

@@ -52,7 +52,7 @@ fn collect(
     let mut wanted = BTreeMap::<FileId, FileReplicas>::new();
     for source in sources {
         for log in &source.logs {
-            output.add_log(log, source.has_lost_a_log)?;
+            output.add_log(&log.image, log.is_suspect)?;
         }
         for (name, path) in source.replicas.iter().filter(|(name, _)| !output.has_file(name.meta.id)) {
             let replicas =

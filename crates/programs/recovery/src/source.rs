@@ -16,11 +16,15 @@ pub(crate) struct SourceFolder {
     pub path: PathBuf,
     /// The cluster id of each log and table file in the folder.
     pub clusters: Vec<ClusterId>,
-    pub logs: Vec<LogImage>,
-    /// Whether the worker has restarted from part of a damaged log, so that its current log may look intact
-    /// but be old. It is also set if a log could be read only in part.
-    pub has_lost_a_log: bool,
+    pub logs: Vec<SourceLog>,
     pub replicas: Vec<(ReplicaName, PathBuf)>,
+}
+
+pub(crate) struct SourceLog {
+    pub image: LogImage,
+    /// Whether it may look intact and be old. That is so if it was quarantined or could be read only in part, or if
+    /// the worker has restarted from part of a damaged log and may not have caught up since.
+    pub is_suspect: bool,
 }
 
 impl SourceFolder {
@@ -45,28 +49,33 @@ impl SourceFolder {
         let path = path.canonicalize().inspect_err(|error| warn(path, error)).unwrap_or_else(|_| path.into());
         let layout = DataFolderLayout::new(&path);
         let quarantined = layout.quarantined_logs().inspect_err(|error| warn(&path, error));
-        let has_lost_a_log = !quarantined.as_ref().is_ok_and(Vec::is_empty);
-        let mut folder =
-            Self { path, clusters: Vec::new(), logs: Vec::new(), has_lost_a_log, replicas: Vec::new() };
+        let mut folder = Self { path, clusters: Vec::new(), logs: Vec::new(), replicas: Vec::new() };
         for files in [layout.files(), layout.quarantined_files()] {
             folder
                 .replicas
                 .extend(list_replicas(&files).inspect_err(|error| warn(&files, error)).unwrap_or_default());
         }
         folder.clusters.extend(folder.replicas.iter().map(|(name, _)| name.cluster));
-        for log in quarantined.unwrap_or_default().into_iter().chain([layout.log()]) {
-            match LogImage::read(&log).and_then(|image| Ok((image.salvage()?, image))) {
+        // Adds a log as a suspect one. It returns the log's state, unless that is unknown or the disk has failed.
+        let mut add_log =
+            |log: &Path| match LogImage::read(log).and_then(|image| Ok((image.salvage()?, image))) {
                 Ok((contents, image)) => {
-                    if let Some(error) = &image.read_error {
-                        warn(&log, error);
-                        folder.has_lost_a_log = true;
-                    }
-                    folder.clusters.extend(contents.saved.map(|saved| saved.cluster()));
-                    folder.logs.push(image);
+                    let is_whole = image.read_error.as_ref().inspect(|error| warn(log, error)).is_none();
+                    folder.clusters.extend(contents.saved.as_ref().map(|saved| saved.cluster()));
+                    folder.logs.push(SourceLog { image, is_suspect: true });
+                    contents.saved.filter(|_| is_whole)
                 }
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => warn(&log, &error),
-            }
+                Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+                Err(error) => {
+                    warn(log, &error);
+                    None
+                }
+            };
+        let prefixes = quarantined.map(|logs| Vec::from_iter(logs.iter().map(|log| add_log(log))));
+        if let (Some(current), Ok(prefixes)) = (add_log(&layout.log()), prefixes)
+            && prefixes.iter().all(|prefix| prefix.as_ref().is_some_and(|it| current.has_caught_up_since(it)))
+        {
+            folder.logs.last_mut().expect("the current log was added last").is_suspect = false;
         }
         if folder.is_empty() {
             warnings.push(format!(

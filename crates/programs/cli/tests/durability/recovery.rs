@@ -339,6 +339,30 @@ fn an_insert_whose_commit_no_log_records_is_kept_apart() {
 }
 
 #[test]
+fn a_log_that_was_damaged_counts_as_intact_once_its_worker_has_caught_up() {
+    let mut machines = Machines::start(&["a", "b", "c"]);
+    (0..4).for_each(|table| _ = machines.put(&format!("t{table}"), 10));
+    stop_all(&mut machines);
+    flip(&machines.data(0).join("log/log"), |length| length * 3 / 4);
+    machines.restart(0);
+    let has_quarantined = || {
+        let mut entries = fs::read_dir(machines.data(0).join("quarantine")).ok()?;
+        entries.find(|entry| entry.as_ref().unwrap().file_name().to_str().unwrap().starts_with("log-"))
+    };
+    eventually("the quarantine", has_quarantined).unwrap();
+    machines.kill(0);
+    recover(&machines, &[0, 1], "behind").ended_with(1, "a log is damaged");
+
+    (0..3).for_each(|worker| machines.restart(worker));
+    machines.await_all_up();
+    // This save can be confirmed only if the first worker votes again, and has fsynced its log since.
+    machines.kill(2);
+    save(&machines, "u", 5).succeeded();
+    stop_all(&mut machines);
+    assert_eq!(recover(&machines, &[0, 1], "healed").succeeded().json()["has_every_confirmed_save"], true);
+}
+
+#[test]
 fn a_lone_workers_tables_outlast_its_log() {
     let mut machines = Machines::start(&["a"]);
     machines.put("t", 10);
