@@ -241,3 +241,8 @@ pub struct TableSummary {
     /// The fewest replicas that any file of the table has on workers that are not down.
     pub copies: u32,
 }
+
+/// The refusal of a [`SaveMode::Create`]. Clients recognize its message, so that must stay the same in every release.
+pub fn table_exists(name: &str) -> Failure {
+    Failure::invalid(format!("the table \"{name}\" exists already"))
+}

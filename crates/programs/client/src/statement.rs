@@ -247,6 +247,12 @@ impl CheckedQuery {
         }
     }
 
+    /// Whether this is a CREATE TABLE IF NOT EXISTS that has failed only because another client was faster. It has
+    /// then done what it was asked to.
+    pub fn was_created_meanwhile(&self, failure: &Failure) -> bool {
+        self.target.as_ref().is_some_and(|target| target.was_created_meanwhile(self.kind(), failure))
+    }
+
     pub fn has_jobs(&self) -> bool {
         self.bound().jobs > 0
     }

@@ -1,11 +1,11 @@
 //! The cluster table that CREATE TABLE, INSERT INTO or DROP TABLE changes.
 
-use tidewater_control::protocol::CatalogVersion;
+use tidewater_control::protocol::{CatalogVersion, table_exists};
 use tidewater_sql::{IfExists, StatementKind};
 use tidewater_types::{Failure, SaveMode};
 
 use crate::table_names::{find, find_path};
-use crate::{Client, Result};
+use crate::{Client, Error, Result, no_table};
 
 pub(crate) struct TargetTable {
     /// It is spelled as in the catalog, if the table exists in any case.
@@ -36,6 +36,12 @@ impl TargetTable {
         }
     }
 
+    /// Whether a failure only means that another client has just created the table, which the statement allows.
+    pub fn was_created_meanwhile(&self, kind: &StatementKind, failure: &Failure) -> bool {
+        matches!(kind, StatementKind::CreateTable { if_exists: IfExists::DoNothing, .. })
+            && failure.message.ends_with(&table_exists(&self.name).message)
+    }
+
     /// Carries out a statement that needs no rows, and says what happened. Returns `None` if it does need rows.
     /// The catalog checks again whether the table exists when those are published.
     pub async fn apply_without_rows(&self, kind: &StatementKind, client: &Client) -> Result<Option<String>> {
@@ -44,9 +50,15 @@ impl TargetTable {
             (StatementKind::DropTable { must_exist: false, .. }, None) => {
                 format!("There is no table {name} to drop.")
             }
-            (StatementKind::DropTable { .. }, _) => {
-                client.drop_table(name).await.map(|()| format!("Dropped {name}."))?
-            }
+            (StatementKind::DropTable { must_exist, .. }, _) => match client.drop_table(name).await {
+                // Another client has dropped it since it was looked up.
+                Err(Error::Failed(failure))
+                    if !must_exist && failure.message == no_table(name).to_string() =>
+                {
+                    format!("There is no table {name} to drop.")
+                }
+                dropped => dropped.map(|()| format!("Dropped {name}."))?,
+            },
             (StatementKind::CreateTable { if_exists: IfExists::DoNothing, .. }, Some(_)) => {
                 format!("The table {name} exists, so nothing ran.")
             }

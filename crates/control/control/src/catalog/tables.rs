@@ -15,7 +15,7 @@ use tidewater_types::{
 
 use super::Members;
 use super::listing::{self, MAX_REPLICAS};
-use crate::protocol::CatalogVersion;
+use crate::protocol::{CatalogVersion, table_exists};
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Tables {
@@ -190,9 +190,7 @@ impl Tables {
     pub fn check_save(&self, name: Option<&str>, mode: SaveMode) -> Result<(), Failure> {
         let Some(name) = name else { return Ok(()) };
         match (mode, self.named(name)) {
-            (SaveMode::Create, Some(_)) => {
-                Err(Failure::invalid(format!("the table \"{name}\" exists already")))
-            }
+            (SaveMode::Create, Some(_)) => Err(table_exists(name)),
             (SaveMode::Append { version }, current) if current != Some(CatalogVersion(version)) => Err(
                 Failure::invalid(format!("the table \"{name}\" was dropped or replaced during the insert")),
             ),

@@ -111,6 +111,7 @@ impl JobMonitor {
             self.report = report;
         }
         self.report.state = JobState::Succeeded;
+        self.report.error = None;
         self.report.progress = 1.0;
         self.report.output.rows = rows.unwrap_or(self.report.output.rows);
     }

@@ -162,7 +162,14 @@ impl QueryRun<'_> {
         mut query: CheckedQuery,
         interrupts: &Interrupts,
     ) -> Result<()> {
-        let outcome = self.run_steps(client, &mut query, interrupts).await;
+        let outcome = match self.run_steps(client, &mut query, interrupts).await {
+            Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => {
+                note("Another client has just created the table, so nothing was saved.");
+                self.monitor.succeed_locally(None);
+                Ok(())
+            }
+            outcome => outcome,
+        };
         query.close().await;
         outcome
     }

@@ -88,7 +88,11 @@ pub async fn execute(
     }
     let is_update = query.kind().target().is_some();
     let written_rows = loop {
-        let (prepared, is_final) = match cancellable(&mut abandoned, query.advance(client, &options)).await? {
+        let step = match cancellable(&mut abandoned, query.advance(client, &options)).await {
+            Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => break 0,
+            step => step?,
+        };
+        let (prepared, is_final) = match step {
             QueryStep::IntermediateJob(prepared) => (prepared, false),
             QueryStep::FinalJob(prepared) => (prepared, true),
             QueryStep::Saved { rows, .. } => break rows,
@@ -101,7 +105,10 @@ pub async fn execute(
                 break 0;
             }
         };
-        let report = job.run(client, prepared, &mut abandoned).await?;
+        let report = match job.run(client, prepared, &mut abandoned).await {
+            Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => break 0,
+            report => report?,
+        };
         if explain != ExplainMode::No {
             text.push((gateway.describe)(&report));
         } else if is_final && !is_update {
