@@ -75,6 +75,12 @@ impl ControlPlane {
         }
     }
 
+    /// Tells this program apart from others of the same release. Only workers with equal hashes share a job's tasks.
+    pub fn with_source_hash(mut self, source_hash: u64) -> Self {
+        self.cx.source_hash = source_hash;
+        self
+    }
+
     /// Deliver all the waiting events before polling, so that their effects are batched into fewer messages.
     pub fn handle(&mut self, now: Duration, event: ControlEvent) {
         self.cx.advance(now);
@@ -251,6 +257,10 @@ impl ControlPlane {
                 self.set_leader(self.cx.term, None);
                 self.cx.act(ControlAction::Removed { drained: self.draining });
             }
+            ConsensusEvent::Diverged => {
+                self.set_leader(self.cx.term, None);
+                self.cx.act(ControlAction::Diverged);
+            }
             ConsensusEvent::Unsupported(version) => cx.act(ControlAction::Unsupported(version)),
         }
     }
@@ -288,7 +298,7 @@ impl ControlPlane {
         }
         if leader == Some(cx.me) {
             tracing::info!(term, "leading");
-            self.leader = Some(Leader::new(cx, &self.worker.down));
+            self.leader = Some(Leader::new(cx, &self.worker.down, &self.worker.silent));
         }
         self.worker.leader_changed();
     }

@@ -10,13 +10,17 @@
 //! have a member among the responders that remembers it, and no such majority may still be forming. That
 //! takes either:
 //!
-//! - a response from every worker, where an address that now has an empty disk counts as a response; or
+//! - a response from every worker, where an address that now has an empty disk counts as a response, as long as a
+//!   majority of the voters still have theirs; or
 //! - responses from [`TOLERATED_STALE_DISKS`] more voters than it takes to intersect every majority, all sent
 //!   after the worker's earlier votes and acknowledgements have expired (see [`QUORUM_TIMEOUT`]).
 //!
 //! The second rule means a majority plus one of an odd number of voters, and a majority of an even number. So
 //! in a cluster of three, a worker that reboots while another is down cannot vote until that one returns (an
 //! empty disk will do), or until the operator passes `--trust-disk`.
+//!
+//! A log with one member may be a copy from before the cluster grew. Without a claim, that worker also asks its
+//! `--peers`, and waits for those that were never members to answer that they have empty disks.
 //!
 //! One coordinator serves all requesters. It is the leader if there is one, and otherwise the worker whose
 //! election timer fires first. So recovery from a power cut costs a few messages per worker, not per pair of
@@ -38,7 +42,7 @@ use crate::ClaimCheck;
 use crate::epoch::{CrashVector, RecoveryEpoch};
 use crate::membership::{IncarnationId, Membership};
 use crate::message::{
-    PeerMessage, RecoveryQuery, RecoveryResponse, RecoveryResult, RecoveryStatus, Requester,
+    MessageBody, PeerMessage, RecoveryQuery, RecoveryResponse, RecoveryResult, RecoveryStatus, Requester,
 };
 use crate::state::{ContinuityClaim, LogPosition};
 
@@ -47,7 +51,7 @@ const TOLERATED_STALE_DISKS: usize = 1;
 /// How long a round waits for all responses before it decides with those that it has.
 const ROUND_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a round stays open if it has too few responses.
-const MAX_ROUND_DURATION: Duration = Duration::from_secs(2);
+pub(super) const MAX_ROUND_DURATION: Duration = Duration::from_secs(2);
 const MAX_REQUESTERS: usize = 4096;
 
 /// A worker's three roles in recovery: requester, responder and coordinator.
@@ -75,6 +79,8 @@ struct RecoveryRound {
     answers: BTreeMap<WorkerId, Option<RecoveryResponse>>,
     /// Whether any responder may have been the leader since the round began.
     may_have_leader: bool,
+    /// The placeholder ids of the seeds that a sole member has asked, and that have not answered.
+    silent_seeds: BTreeSet<WorkerId>,
 }
 
 /// What a round's responses show, which is the same for all its requesters.
@@ -153,7 +159,7 @@ impl Recovery {
         if !self.eligibility.allows_voting_for(cx.last()) {
             requesters.insert(cx.id(), self.eligibility.requester(cx));
         }
-        let new_epochs = requesters
+        let new_epochs: BTreeMap<_, _> = requesters
             .iter()
             .filter(|(_, requester)| requester.status == RecoveryStatus::Unknown)
             .map(|(&id, requester)| {
@@ -169,7 +175,12 @@ impl Recovery {
             new_epochs: encoded,
             crash_vector_checksum: self.crash_vector.checksum(),
         };
+        let silent_seeds = match new_epochs.contains_key(&cx.id()) && cx.is_sole_member() {
+            true => query_seeds(cx, &query),
+            false => BTreeSet::new(),
+        };
         self.round = Some(RecoveryRound {
+            silent_seeds,
             id: query.round,
             began: cx.now,
             decide_at: cx.now + ROUND_TIMEOUT,
@@ -229,6 +240,9 @@ impl Recovery {
         response: Option<RecoveryResponse>,
         crash_vector: &[u8],
     ) {
+        if self.round.as_mut().is_some_and(|round| round.id == id && round.silent_seeds.remove(&from)) {
+            return self.advance(cx, election);
+        }
         if let Some(round) = self.round.as_mut().filter(|round| round.id == id)
             && cx.membership.record(from).is_some()
         {
@@ -244,8 +258,9 @@ impl Recovery {
         // it recorded.
         if let Some(mut round) = self.round.take().filter(|round| cx.now < round.began + QUORUM_TIMEOUT) {
             let records = || cx.membership.records().map(|record| record.member.id);
-            let is_complete =
-                round.answers.len() >= records().len() && records().all(|id| round.answers.contains_key(&id));
+            let is_complete = round.answers.len() >= records().len()
+                && records().all(|id| round.answers.contains_key(&id))
+                && round.silent_seeds.len() <= cx.membership.removed_count();
             if !is_complete && cx.now < round.decide_at {
                 self.round = Some(round);
             } else if !self.decide_round(cx, election, &mut round, is_complete)
@@ -277,6 +292,9 @@ impl Recovery {
             cx.send(id, PeerMessage::Campaign);
             return true;
         }
+        // If most voters are gone, either nobody can be elected, or the cluster has moved on to a membership that no
+        // responder knows. In the second case, the responses bound nothing.
+        let is_complete = is_complete && round.has_majority(&cx.membership);
         let has_recovery_quorum = is_complete || round.has_recovery_quorum(&cx.membership);
         let findings = RoundFindings {
             is_complete,
@@ -359,6 +377,10 @@ impl RecoveryRound {
         Some(RecoveryResult::Bounds { term, min_position, fallback_position, epoch })
     }
 
+    fn has_majority(&self, membership: &Membership) -> bool {
+        membership.voter_sets().all(|voters| 2 * self.responses_of(voters).count() > voters.len())
+    }
+
     fn has_recovery_quorum(&self, membership: &Membership) -> bool {
         holds_for_every_voter_set(membership, |voters| {
             self.responses_of(voters).count() >= recovery_quorum(voters)
@@ -398,6 +420,43 @@ impl RecoveryRound {
     /// their logs.
     fn voter_responses(&self, membership: &Membership) -> impl Iterator<Item = (WorkerId, RecoveryResponse)> {
         self.responses().filter(|(id, _)| membership.voter_sets().any(|voters| voters.contains(id)))
+    }
+}
+
+/// Sends a query to each of this worker's other seeds, under an id that no member has, and returns those ids.
+///
+/// The log does not keep the addresses of removed members, so any seed may be one, and may never answer. A round
+/// therefore tolerates as many silent seeds as members have been removed.
+fn query_seeds(cx: &mut RaftContext, query: &RecoveryQuery) -> BTreeSet<WorkerId> {
+    let mut seeds = BTreeSet::from_iter(cx.config.peers.iter().cloned());
+    seeds.remove(&cx.config.me.address);
+    let mut ids = BTreeSet::new();
+    for (seed, id) in seeds.into_iter().zip((0..=u64::MAX).rev().map(WorkerId)) {
+        cx.send_to(seed, cx.body(id, PeerMessage::RecoveryQuery(query.clone())));
+        ids.insert(id);
+    }
+    ids
+}
+
+/// Answers a query that was meant for another member, which had this worker's address.
+///
+/// The answer counts as that member's, and says that its log is gone. It is withheld if the member may have moved
+/// elsewhere with its log. It is also withheld from a coordinator that lacks this worker's membership, because
+/// majorities may have formed among voters that the coordinator does not know, such as this worker. That coordinator
+/// recovers through a leader, or through a round of a better informed worker.
+pub(super) fn handle_query_for_other(
+    cx: &mut RaftContext,
+    coordinator: WorkerId,
+    reply_to: String,
+    id: WorkerId,
+    query: &RecoveryQuery,
+) {
+    let has_same_membership = query.commit.index >= cx.membership.version();
+    let is_displaced = id <= cx.membership.last_id() && cx.membership.member(id).is_none();
+    // A seed may be another name for the coordinator's own address.
+    let is_own_seed = coordinator == cx.id() && cx.is_sole_member();
+    if cx.membership.is_empty() || is_own_seed || (has_same_membership && is_displaced) {
+        cx.send_to(reply_to, MessageBody::NotAMember { round: query.round, id });
     }
 }
 

@@ -17,12 +17,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Membership;
 use tidewater_memory::WorkerBudget;
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, SaveMode, WorkerId,
+    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, OutputDestination,
+    SaveMode, TableState, WorkerId,
 };
 
 pub(crate) use self::command::{CatalogCommand, CommandChunk, JobCompletion, NewJob};
-pub(crate) use self::jobs::{Jobs, OpenJob};
+pub(crate) use self::jobs::{Jobs, OpenJob, Outcome};
 pub(crate) use self::listing::MAX_REPLICAS;
 pub(crate) use self::members::Members;
 pub(crate) use self::tables::{FileRef, ReplicaMove, TableFile, TableStatus, TableVersion, Tables};
@@ -92,6 +94,10 @@ impl Catalog {
             CatalogCommand::RecordAges(ages) => {
                 ages.into_iter().for_each(|(id, age)| self.jobs.record_age(id, age));
                 changes.push(CatalogChange::JobsAged);
+                Ok(())
+            }
+            CatalogCommand::RecordStarts(starts) => {
+                starts.into_iter().for_each(|(id, max_age)| self.jobs.record_start(id, max_age));
                 Ok(())
             }
             CatalogCommand::BeginUpload { id, as_of, replicas } => {
@@ -224,7 +230,7 @@ impl Catalog {
     pub fn check_retry(&self, id: JobId, fingerprint: Option<&RequestFingerprint>) -> Result<bool, Failure> {
         match (self.jobs.fingerprint(id), fingerprint) {
             (Some(first), Some(retry)) => {
-                first.check_retry(retry, id, self.tables.made_by(id)).map(|()| true)
+                first.check_retry(retry, id, self.tables.made_by(id), self.jobs.outcome(id)).map(|()| true)
             }
             (None, None) => Ok(self.jobs.knows(id)),
             _ if self.jobs.knows(id) => {
@@ -260,21 +266,41 @@ impl Catalog {
         self.check_plan(&job.plan)?;
         self.tables.check_save(job.destination.table.as_deref(), job.destination.mode)?;
         let id = job.id;
-        self.jobs.accept(job, self.version)?;
+        let replaced_input = self.replaced_input(&job);
+        self.jobs.accept(job, replaced_input, self.version)?;
         changes.push(CatalogChange::JobAccepted(id));
         Ok(())
+    }
+
+    fn replaced_input(&self, job: &NewJob) -> Option<TableState> {
+        let name = job.destination.table.as_deref().filter(|_| job.destination.mode == SaveMode::Replace)?;
+        self.tables.state_of(name).filter(|state| job.reads.contains(&Some(CatalogVersion(state.version))))
+    }
+
+    /// The leader's stand-in for [`SaveMode::ReplaceUnchanged`], which a client or a log of version 10 cannot state.
+    /// It misses a change that has been proposed and is not applied yet.
+    pub fn check_replaced_input(&self, id: JobId) -> Result<(), Failure> {
+        let Some(open) = self.jobs.open(id) else { return Ok(()) };
+        let Some((name, read)) = open.job.destination.table.as_deref().zip(open.replaced_input) else {
+            return Ok(());
+        };
+        let unchanged = read.check_unchanged(name, self.tables.state_of(name));
+        unchanged.map_err(|conflict| Failure::data(conflict.message))
     }
 
     /// Only the first end of a job has any effect, so a result is never published twice or after a
     /// cancellation.
     fn end(&mut self, id: JobId, mut ending: JobCompletion, changes: &mut Vec<CatalogChange>) {
-        if let Some(OpenJob { job, .. }) = self.jobs.open(id).filter(|_| ending.result.is_ok())
+        let mut result =
+            ending.result.clone().ok().map(|(schema, last)| (schema, self.jobs.complete(id, last)));
+        if let (Some(OpenJob { job, .. }), Some((schema, files))) = (self.jobs.open(id), &result)
+            && let OutputDestination { table, mode, .. } = &job.destination
             && let Err(conflict) =
-                self.tables.check_save(job.destination.table.as_deref(), job.destination.mode)
+                self.check_commit(table.as_deref(), *mode, schema, files.as_deref().unwrap_or_default())
         {
             ending.fail(Failure::data(conflict.message));
+            result = None;
         }
-        let result = ending.result.clone().ok().map(|(schema, last)| (schema, self.jobs.complete(id, last)));
         let Some(job) = self.jobs.end(id, &ending) else { return };
         if let Some((schema, files)) = result {
             let files = files.expect("the staged chunks of an open job are never abandoned");
@@ -298,7 +324,7 @@ impl Catalog {
         if name.is_some() {
             self.members.check_replicas(listing::unpack(&files))?;
         }
-        self.tables.check_save(name.as_deref(), mode)?;
+        self.check_commit(name.as_deref(), mode, &schema, &files)?;
         self.jobs.end_upload(id, Ok(()));
         self.tables.publish(
             self.version,
@@ -306,6 +332,21 @@ impl Catalog {
             mode,
             TableVersion::new(id, replicas, schema, &files, &self.members),
         );
+        Ok(())
+    }
+
+    /// Fails if these packed files cannot be published now. In version 10, only the leader limits a table's length.
+    fn check_commit(
+        &self,
+        name: Option<&str>,
+        mode: SaveMode,
+        schema: &[u8],
+        files: &[u8],
+    ) -> Result<(), Failure> {
+        self.tables.check_save(name, mode)?;
+        if self.members.cluster_version() >= FormatVersion::V11 {
+            self.tables.check_length(name, mode, schema, listing::unpack(files))?;
+        }
         Ok(())
     }
 
