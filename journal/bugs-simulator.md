@@ -89,3 +89,7 @@ target kept it, which is right, since `recover` can join the intact pages of dam
 left a draining worker as the only place for a file's second replica, and it was removed just as the job committed. The first guess was a real gap, but closing it did not
 mend this seed: a job that had succeeded no longer claimed its workers, although no table listed them yet. The removal had also been requested *before* the replica was written. So the leader now
 withdraws that request before it commits the result, and waits if a change of the membership is already under way. A job also claims the holders of its result until it has ended.
+
+**The simulator never inserted, and its backups were only seconds old.** So it missed that a compaction erased inserts, and that an old disk voted
+once the other disks had been replaced. Two further kinds of scenario now cover those. Without the fixes, 813 of 1,000 seeds with inserts lost a
+confirmed one, and 20 of 600 seeds with old backups broke a promise. With them, 6,000 seeds of each kind pass. No backup is from a cluster of one.

@@ -84,7 +84,11 @@ impl Client {
         }
     }
 
-    async fn as_of(&mut self) -> CatalogVersion {
+    pub fn was_delivered_once(&self) -> bool {
+        self.deliveries == 1
+    }
+
+    pub async fn as_of(&mut self) -> CatalogVersion {
         let ClientReply::Cluster(cluster) = self.request(ClientRequest::Cluster).await else {
             panic!("the wrong reply")
         };
@@ -348,7 +352,7 @@ impl Client {
 
     /// Stores a file, and lists the holders that took a replica. If they are too few, the cluster must refuse
     /// the file.
-    fn put_file(&self, owner: JobId, content: Content, mut holders: Vec<WorkerId>) -> StoredFile {
+    pub fn put_file(&self, owner: JobId, content: Content, mut holders: Vec<WorkerId>) -> StoredFile {
         let mut world = self.sim.world();
         let id = world.new_file(owner, content, None);
         holders.retain(|&holder| match world.reachability(None, holder) {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tidewater_control::protocol::CatalogVersion;
 use tidewater_types::{FileId, JobId, JobState, TableManifest};
 
+use crate::inserts::Write;
 use crate::workload::Content;
 
 #[derive(Default)]
@@ -15,6 +16,8 @@ pub struct History {
     pub files: BTreeMap<FileId, FileRecord>,
     pub jobs: BTreeMap<JobId, JobRecord>,
     pub changes: Vec<Change>,
+    /// The inserts and compactions, which have their own table and their own checks.
+    pub writes: BTreeMap<JobId, Write>,
 }
 
 pub struct FileRecord {

@@ -7,7 +7,7 @@
 //! - `machine` and `network` model the machines and their links. `world` runs the processes on them.
 //! - `marker` models the restart marker.
 //! - `engine` runs attempts on runs with checkable contents, and stores files.
-//! - `clients` submit, retry, cancel, upload, read and drop.
+//! - `clients` submit, retry, cancel, upload, read and drop. `inserts` adds clients that insert and compact.
 //! - `faults` crashes, pauses, partitions, wipes and corrupts, and `poison` makes tasks crash their workers.
 //! - `slow` slows down processors, disks and links, and `meters` derives each worker's load from its attempts.
 //! - `history` records what clients were told, and `checks` holds that against the invariants.
@@ -31,6 +31,7 @@ mod executor;
 mod fault_state;
 mod faults;
 mod history;
+mod inserts;
 mod machine;
 mod marker;
 mod meters;

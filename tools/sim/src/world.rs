@@ -436,6 +436,9 @@ impl World {
                         format!("machine {} was given too many attempts", pid.at),
                     );
                 }
+                if let Some(write) = self.history.writes.get_mut(&task.job) {
+                    write.record_plan(&plan);
+                }
                 self.operations.push((pid, Operation::Attempt { plan, task, cancel }));
             }
             ControlAction::CancelAttempt { job, attempt } => {
