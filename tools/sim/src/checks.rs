@@ -66,6 +66,7 @@ impl Checker<'_> {
             owner,
             table,
             expected,
+            replaced_input: None,
             sent: self.now,
             seen: None,
             version: None,
@@ -162,6 +163,12 @@ impl Checker<'_> {
             FailureKind::Faults if self.may_have_lost_majority => {
                 self.recorder.count("jobs failed without a majority", failure)
             }
+            FailureKind::Data
+                if failure.message.contains("after this statement read it")
+                    && self.may_have_lost_a_race(id) =>
+            {
+                self.recorder.count("jobs whose table changed after they read it", failure)
+            }
             FailureKind::Internal => {
                 self.recorder.violate(Invariant::Exact, format!("job {id} failed a check: {failure}"))
             }
@@ -169,6 +176,18 @@ impl Checker<'_> {
                 .recorder
                 .violate(Invariant::Ends, format!("job {id} failed without good cause: {failure}")),
         }
+    }
+
+    /// Whether the job replaces a table that it has read, and another change to that table may have come in between.
+    fn may_have_lost_a_race(&self, id: JobId) -> bool {
+        let own = self.history.changes.iter().filter(|change| change.owner == id);
+        own.filter_map(|change| change.replaced_input).any(|read| {
+            let read = &self.history.changes[read.0];
+            let is_rival =
+                |other: &&Change| other.table == read.table && ![id, read.owner].contains(&other.owner);
+            let mut rivals = self.history.changes.iter().filter(is_rival);
+            rivals.any(|other| other.rejected_because.is_none() && !other.is_surely_before(read))
+        })
     }
 
     /// Checks a job that was failed for crashing workers. Only a poisoned job may be.

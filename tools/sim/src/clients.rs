@@ -151,6 +151,8 @@ impl Client {
                 .trace(format_args!("submitting {id} as {change:?} to {save_as:?}: {:?}", plan.exchanges));
             let is_lost = world.has_bug(InjectedBug::RequestIdLost) && world.history.jobs.contains_key(&id);
             let id = JobId(id.0 ^ u64::from(is_lost));
+            world.history.changes[change.0].replaced_input =
+                manifest.filter(|_| save_as == Some(TABLES[0])).map(ChangeId::of);
             let reads = input.as_ref().map(|it| it.version);
             if reads.is_some() {
                 plan.inputs[0].files = Default::default();

@@ -55,6 +55,8 @@ pub struct Change {
     pub table: Option<String>,
     /// The contents of the change's files. It is `None` for a drop.
     pub expected: Option<Vec<Content>>,
+    /// What it has read, if that is the table that it replaces.
+    pub replaced_input: Option<ChangeId>,
     pub sent: Duration,
     pub seen: Option<Duration>,
     pub version: Option<CatalogVersion>,
