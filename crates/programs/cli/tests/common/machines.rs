@@ -77,7 +77,7 @@ impl Machines {
         Running::start(&mut self.node(worker, peers))
     }
 
-    fn node(&self, worker: usize, peers: &[String]) -> Command {
+    pub fn node(&self, worker: usize, peers: &[String]) -> Command {
         let mut node = Command::new(&self.binaries[worker]);
         node.args(["node", "--memory", self.memory_cap, "--cores", "1"]);
         node.args(["--listen", &self.addresses[worker], "--failure-domain", &self.labels[worker]]);

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::common::Machines;
+use crate::common::{Machines, Running};
 use crate::{contents, flip};
 
 /// Within the first record, which follows a watermark and a header of 16 bytes each.
@@ -91,6 +91,17 @@ fn workers_that_have_all_lost_their_logs_do_not_found_a_new_cluster() {
     (0..3).for_each(|worker| machines.restart(worker));
     machines.run(&["table", "list", "--leader-timeout", "4s"]).ended_with(4, "no majority");
     assert!([1, 2].map(|worker| contents(machines.data(worker).join("files"))) == before);
+}
+
+#[test]
+fn a_worker_that_is_pinned_to_a_cluster_neither_founds_nor_serves_another() {
+    let mut machines = Machines::start(&["a"]);
+    machines.kill(0);
+    let start_pinned = || Running::start(machines.node(0, &[]).args(["--cluster-id", "0123456789abcdef"]));
+    start_pinned().wait().ended_with(1, "--cluster-id is 0123456789abcdef");
+    fs::remove_dir_all(machines.data(0)).unwrap();
+    let _waiting = start_pinned();
+    machines.run(&["table", "list", "--leader-timeout", "9s"]).ended_with(4, "no majority");
 }
 
 #[test]
