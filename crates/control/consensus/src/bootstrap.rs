@@ -133,11 +133,8 @@ impl Bootstrap {
                 self.handle_founder_request(*request, output)
             }
             // Only a founder has admitted nobody yet. It repeats its challenge at this worker's next request.
-            MessageBody::JoinChallenge { at, token: Some(token) } if token.last_id == WorkerId(0) => {
-                if self.may_found(now) {
-                    self.send_join_request(&at, Some(token), output);
-                }
-            }
+            MessageBody::JoinChallenge { token: Some(token), .. }
+                if token.last_id == WorkerId(0) && !self.may_found(now) => {}
             MessageBody::JoinChallenge { at, token } => {
                 self.answered_at = now;
                 // A redirect without a token does not come from the leader. To follow a repeated one at once
