@@ -84,7 +84,11 @@ impl Client {
         }
     }
 
-    async fn as_of(&mut self) -> CatalogVersion {
+    pub fn was_delivered_once(&self) -> bool {
+        self.deliveries == 1
+    }
+
+    pub async fn as_of(&mut self) -> CatalogVersion {
         let ClientReply::Cluster(cluster) = self.request(ClientRequest::Cluster).await else {
             panic!("the wrong reply")
         };
@@ -150,9 +154,8 @@ impl Client {
                 .trace(format_args!("submitting {id} as {change:?} to {save_as:?}: {:?}", plan.exchanges));
             let is_lost = world.has_bug(InjectedBug::RequestIdLost) && world.history.jobs.contains_key(&id);
             let id = JobId(id.0 ^ u64::from(is_lost));
-            if let Some(manifest) = manifest.filter(|_| save_as == Some(TABLES[0])) {
-                world.history.jobs.entry(id).or_default().replaced_inputs.push(ChangeId::of(manifest));
-            }
+            world.history.changes[change.0].replaced_input =
+                manifest.filter(|_| save_as == Some(TABLES[0])).map(ChangeId::of);
             let reads = input.as_ref().map(|it| it.version);
             if reads.is_some() {
                 plan.inputs[0].files = Default::default();
@@ -354,7 +357,7 @@ impl Client {
 
     /// Stores a file, and lists the holders that took a replica. If they are too few, the cluster must refuse
     /// the file.
-    fn put_file(&self, owner: JobId, content: Content, mut holders: Vec<WorkerId>) -> StoredFile {
+    pub fn put_file(&self, owner: JobId, content: Content, mut holders: Vec<WorkerId>) -> StoredFile {
         let mut world = self.sim.world();
         let id = world.new_file(owner, content, None);
         holders.retain(|&holder| match world.reachability(None, holder) {

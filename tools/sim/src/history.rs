@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tidewater_control::protocol::CatalogVersion;
 use tidewater_types::{FileId, JobId, JobState, TableManifest};
 
+use crate::inserts::Write;
 use crate::workload::Content;
 
 #[derive(Default)]
@@ -15,6 +16,8 @@ pub struct History {
     pub files: BTreeMap<FileId, FileRecord>,
     pub jobs: BTreeMap<JobId, JobRecord>,
     pub changes: Vec<Change>,
+    /// The inserts and compactions, which have their own table and their own checks.
+    pub writes: BTreeMap<JobId, Write>,
 }
 
 pub struct FileRecord {
@@ -42,8 +45,6 @@ pub struct JobRecord {
     pub crashes: usize,
     /// Whether faults made every replica of an input file unreachable for some attempt.
     pub lacked_input: bool,
-    /// What its submissions have read of the table that they replace.
-    pub replaced_inputs: Vec<ChangeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +55,8 @@ pub struct Change {
     pub table: Option<String>,
     /// The contents of the change's files. It is `None` for a drop.
     pub expected: Option<Vec<Content>>,
+    /// What it has read, if that is the table that it replaces.
+    pub replaced_input: Option<ChangeId>,
     pub sent: Duration,
     pub seen: Option<Duration>,
     pub version: Option<CatalogVersion>,

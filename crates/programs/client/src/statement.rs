@@ -18,7 +18,8 @@ use tidewater_control::protocol::{
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, IoLimits, JobId, Member, OutputDestination, QuorumRisk, SaveMode,
+    ByteCount, Failure, FailureKind, IoLimits, JobId, JobInput, Member, OutputDestination, QuorumRisk,
+    SaveMode,
 };
 use tokio::runtime::Handle;
 
@@ -264,6 +265,12 @@ impl CheckedQuery {
         destination
     }
 
+    /// Whether this is a CREATE TABLE IF NOT EXISTS that has failed only because another client was faster. It has
+    /// then done what it was asked to.
+    pub fn was_created_meanwhile(&self, failure: &Failure) -> bool {
+        self.target.as_ref().is_some_and(|target| target.was_created_meanwhile(self.kind(), failure))
+    }
+
     pub fn has_jobs(&self) -> bool {
         self.bound().jobs > 0
     }
@@ -337,9 +344,18 @@ impl CheckedQuery {
                     None => self.tables[table].snapshot(),
                     Some(result) => Some(&self.results[result]),
                 };
-                let reads = tables.iter().map(|&table| snapshot(table).map(|it| it.version));
-                let reads = Vec::from_iter(reads);
                 let mut plan = planned.plan;
+                // The leader takes a version without files as a request to list them, so an empty input names none.
+                let read = |(input, &table): (&JobInput, &usize)| {
+                    snapshot(table).filter(|_| !input.files.is_empty()).map(|it| it.version)
+                };
+                let mut reads = Vec::from_iter(plan.all_inputs().zip(&tables).map(read));
+                // The leader must still know that the job reads such a table, so its version follows the inputs'.
+                for version in tables.iter().filter_map(|&table| snapshot(table)).map(|it| Some(it.version)) {
+                    if !reads.contains(&version) {
+                        reads.push(version);
+                    }
+                }
                 // The leader can list a cluster table's files itself, which keeps the plan small. But it would
                 // include those of later inserts, and the jobs of one statement must all read the same rows.
                 if is_final && self.bound().jobs == 1 && self.local_scan_size().0 == 0 {

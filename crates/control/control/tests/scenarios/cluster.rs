@@ -21,6 +21,8 @@ pub struct Disk {
     pub log: Option<PersistentState>,
     /// The installed program, if it is not this one.
     pub build: Option<Build>,
+    /// The failure domain that the worker is started with, if it is not the usual one.
+    pub failure_domain: Option<String>,
     pub source_hash: u64,
     /// The worker's memory cap, if it is not 64 MiB.
     pub memory: Option<ByteCount>,
@@ -142,7 +144,8 @@ impl TestCluster {
         let address_of =
             |index| if in_containers { format!("host{index}:{index}") } else { format!("host:{index}") };
         let address = address_of(index);
-        let failure_domain = format!("machine {}", index / self.containers_per_machine.unwrap_or(1));
+        let usual_domain = format!("machine {}", index / self.containers_per_machine.unwrap_or(1));
+        let failure_domain = self.machines[index].disk.failure_domain.clone().unwrap_or(usual_domain);
         let memory = self.machines[index].disk.memory.unwrap_or(ByteCount::mib(64));
         let me = Member { id: WorkerId(0), address, failure_domain, memory, cores: 1 };
         let mut config =
