@@ -1,5 +1,6 @@
 //! Delta Lake tables, through `delta_kernel`. Every call blocks.
 
+mod committer;
 mod engine;
 mod read;
 mod statistics;

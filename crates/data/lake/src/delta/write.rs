@@ -14,7 +14,6 @@ use arrow::array::{
     ArrayRef, Int64Array, MapBuilder, MapFieldNames, RecordBatch, StringArray, StringBuilder, StructArray,
 };
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
-use delta_kernel::committer::FileSystemCommitter;
 use delta_kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::engine_data::FilteredEngineData;
@@ -29,6 +28,7 @@ use delta_kernel::{KernelError, KernelResult};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tidewater_types::{Failure, FailureKind};
 
+use super::committer::CountingCommitter;
 use super::engine::DeltaEngine;
 
 const ENGINE_INFO: &str = concat!("Tidewater/", env!("CARGO_PKG_VERSION"));
@@ -108,7 +108,7 @@ impl DeltaWriter {
                 return Err(writer.refuse("has a change data feed, to which Tidewater can only append"));
             }
             writer
-                .begin_update(snapshot)
+                .begin_update(snapshot, &CountingCommitter::default())
                 .and_then(|update| update.write_state())
                 .map_err(|it| writer.table.failure(it))?;
         }
@@ -191,11 +191,11 @@ impl DeltaWriter {
         let mut conflicts = 0;
         let mut storage_failures = 0;
         // A put whose response was lost may look like a conflict, so any put may have succeeded.
-        let mut has_sent = false;
+        let committer = CountingCommitter::default();
         loop {
-            let was_sent = has_sent;
-            let failure = match self.try_commit(commit, &mut has_sent) {
-                Ok(Some(CommitOutcome::Skipped)) if was_sent => return Ok(CommitOutcome::Committed),
+            let earlier_puts = committer.puts();
+            let failure = match self.try_commit(commit, &committer) {
+                Ok(Some(CommitOutcome::Skipped)) if earlier_puts > 0 => return Ok(CommitOutcome::Committed),
                 Ok(Some(outcome)) => return Ok(outcome),
                 Ok(None) if conflicts < MAX_CONFLICTS => {
                     conflicts += 1;
@@ -208,8 +208,10 @@ impl DeltaWriter {
                 Err(failure) => failure,
             };
             storage_failures += 1;
-            if failure.kind != FailureKind::Faults || storage_failures == MAX_STORAGE_FAILURES {
-                return Err(if has_sent {
+            // However a put has failed, the log may show that it was stored.
+            let can_retry = failure.kind == FailureKind::Faults || committer.puts() > earlier_puts;
+            if !can_retry || storage_failures == MAX_STORAGE_FAILURES {
+                return Err(if committer.puts() > 0 {
                     CommitError::Unknown(failure)
                 } else {
                     CommitError::Failed(failure)
@@ -223,7 +225,7 @@ impl DeltaWriter {
     fn try_commit(
         &self,
         commit: &DeltaCommit,
-        has_sent: &mut bool,
+        committer: &CountingCommitter,
     ) -> Result<Option<CommitOutcome>, Failure> {
         let latest = Self::load(self.table.clone(), self.replaces_partitions)?;
         if latest.transaction_version(commit.transaction_id)?.is_some() {
@@ -235,23 +237,20 @@ impl DeltaWriter {
         let added = self.add_actions(commit)?;
         let failure = |error| self.table.failure(error);
         let sent = match &latest.snapshot {
-            None => match self.begin_create(commit.layout) {
+            None => match self.begin_create(commit.layout, committer) {
                 Ok(create) => self.send(create, commit, added),
                 Err(_) if self.table.latest_snapshot()?.is_some() => return Ok(None),
                 Err(error) => return Err(failure(error)),
             },
             Some(snapshot) => {
-                let mut update = self.begin_update(snapshot).map_err(failure)?;
+                let mut update = self.begin_update(snapshot, committer).map_err(failure)?;
                 if self.replaces_partitions {
                     self.remove_partitions(&mut update, snapshot, commit).map_err(failure)?;
                 }
                 self.send(update, commit, added)
             }
         };
-        // The kernel validates a commit before it sends it, and reports anything later as an error of the storage.
-        let sent = sent.map_err(failure);
-        *has_sent |= !sent.as_ref().is_err_and(|failure| failure.kind == FailureKind::Invalid);
-        sent
+        sent.map_err(failure)
     }
 
     fn send<STATE>(
@@ -270,21 +269,29 @@ impl DeltaWriter {
         }
     }
 
-    fn begin_create(&self, layout: &DeltaLayout) -> KernelResult<CreateTableTransaction> {
+    fn begin_create(
+        &self,
+        layout: &DeltaLayout,
+        committer: &CountingCommitter,
+    ) -> KernelResult<CreateTableTransaction> {
         let mut builder =
             create_table(&self.table.url, Arc::new(kernel_schema(&layout.schema)?), ENGINE_INFO, true);
         if !layout.partition_by.is_empty() {
             builder = builder.with_data_layout(DataLayout::partitioned(&layout.partition_by));
         }
-        builder.build(&*self.table.engine, Box::new(FileSystemCommitter::new()))
+        builder.build(&*self.table.engine, Box::new(committer.clone()))
     }
 
-    fn begin_update(&self, snapshot: &SnapshotRef) -> KernelResult<Transaction> {
+    fn begin_update(
+        &self,
+        snapshot: &SnapshotRef,
+        committer: &CountingCommitter,
+    ) -> KernelResult<Transaction> {
         let mut builder = snapshot.clone().update_table(UpdateTableOperation::Write, ENGINE_INFO, true);
         if !self.replaces_partitions {
             builder = builder.with_blind_append();
         }
-        builder.build(&*self.table.engine, Box::new(FileSystemCommitter::new()))
+        builder.build(&*self.table.engine, Box::new(committer.clone()))
     }
 
     /// Removes every file in the partitions that the commit has files for.

@@ -9,6 +9,7 @@ mod lake;
 mod output;
 mod partitions;
 mod proxy;
+mod publishing;
 mod reading;
 mod refusals;
 mod server;

@@ -25,6 +25,8 @@ pub enum Fault {
     Truncate,
     /// The request takes effect, and the connection is closed with no answer.
     DropResponse,
+    /// The request takes effect, and gets this status with no body.
+    ReplaceStatus(&'static str),
 }
 
 impl Fault {
@@ -94,6 +96,10 @@ fn serve_connection(
             Fault::Respond(status, body) => {
                 let body = if head.starts_with("HEAD") { "" } else { body };
                 (format!("HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n", body.len()), body.into())
+            }
+            Fault::ReplaceStatus(status) => {
+                forward(&head, &body, server_port)?;
+                (format!("HTTP/1.1 {status}\r\ncontent-length: 0\r\n\r\n"), Vec::new())
             }
             _ => forward(&head, &body, server_port)?,
         };

@@ -1,0 +1,41 @@
+//! Records whether a commit may have reached the storage. The kernel's errors do not show that.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use delta_kernel::committer::{
+    CommitMetadata, CommitResponse, Committer, FileSystemCommitter, PublishMetadata,
+};
+use delta_kernel::{Engine, FilteredEngineData, KernelResult, KernelResultIterator};
+
+/// A [`FileSystemCommitter`] that counts the puts that it has begun. Clones share the count.
+#[derive(Clone, Default)]
+pub(super) struct CountingCommitter(Arc<AtomicUsize>);
+
+impl CountingCommitter {
+    pub fn puts(&self) -> usize {
+        self.0.load(Ordering::SeqCst)
+    }
+}
+
+impl Committer for CountingCommitter {
+    fn commit(
+        &self,
+        engine: &dyn Engine,
+        actions: KernelResultIterator<'_, FilteredEngineData>,
+        metadata: CommitMetadata,
+    ) -> KernelResult<CommitResponse> {
+        // The kernel builds the actions lazily, and one that is invalid must not count as a put.
+        let actions = actions.collect::<KernelResult<Vec<_>>>()?;
+        self.0.fetch_add(1, Ordering::SeqCst);
+        FileSystemCommitter::new().commit(engine, Box::new(actions.into_iter().map(Ok)), metadata)
+    }
+
+    fn is_catalog_committer(&self) -> bool {
+        false
+    }
+
+    fn publish(&self, engine: &dyn Engine, metadata: PublishMetadata) -> KernelResult<()> {
+        FileSystemCommitter::new().publish(engine, metadata)
+    }
+}

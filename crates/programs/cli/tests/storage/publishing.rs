@@ -1,0 +1,93 @@
+//! An output is published once, replaces only what it should, and has an exit code that says what happened.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Barrier, OnceLock};
+use std::time::Duration;
+
+use crate::common::{Cluster, Outcome, Running, Signal, command, eventually, names_in, scratch, signal};
+use crate::proxy::Fault;
+use crate::server::Server;
+
+const TOTALS: &str = "SELECT day, sum(n) AS n FROM t GROUP BY day ORDER BY day";
+const REPLACE_DAYS: &str = "--partition-by day --replace-partitions";
+
+/// A query with one row, which needs a job.
+fn one_row(day: &str, n: u32) -> String {
+    format!("SELECT {day} AS day, {n} * count(*) AS n FROM t")
+}
+
+/// Runs statements without `--cluster`, over a table `t` of one row.
+struct Writer {
+    server: Server,
+    table: String,
+}
+
+impl Writer {
+    fn new() -> Self {
+        let server = Server::start();
+        fs::write(server.path("t.csv"), "day,n\n1,10\n").unwrap();
+        Self { table: format!("t={}", server.path("t.csv")), server }
+    }
+
+    fn start_over(&self, table: &str, sql: &str, flags: &[&str]) -> Running {
+        let mut run = command(&["run", sql, "--table", table, "--workers", "1", "--cores", "1"]);
+        Running::start(run.args(flags).envs(self.server.environment()))
+    }
+
+    fn start(&self, sql: &str, output: &str, flags: &str) -> Running {
+        let flags = Vec::from_iter(["--output", output].into_iter().chain(flags.split_whitespace()));
+        self.start_over(&self.table, sql, &flags)
+    }
+
+    #[track_caller]
+    fn write(&self, sql: &str, output: &str, flags: &str) -> Outcome {
+        self.start(sql, output, flags).wait()
+    }
+
+    fn read(&self, path: &str) -> Outcome {
+        self.start_over(&format!("t={path}"), TOTALS, &["--format", "csv"]).wait()
+    }
+
+    #[track_caller]
+    fn totals(&self, path: &str) -> Vec<String> {
+        self.read(path).succeeded().stdout.lines().skip(1).map(String::from).collect()
+    }
+
+    /// Starts a client, and holds its first request that matches until the returned barrier is reached.
+    fn hold(&self, is_held: fn(&str) -> bool, start: impl FnOnce() -> Running) -> (Running, Arc<Barrier>) {
+        let has_arrived = Arc::new(AtomicBool::new(false));
+        let release = Arc::new(Barrier::new(2));
+        let shared = (has_arrived.clone(), release.clone());
+        self.server.proxy.set(move |head| {
+            if is_held(head) && !shared.0.swap(true, SeqCst) {
+                shared.1.wait();
+            }
+            Fault::None
+        });
+        let client = start();
+        eventually("the request", || has_arrived.load(SeqCst).then_some(()));
+        (client, release)
+    }
+}
+
+fn is_delta_commit(head: &str) -> bool {
+    head.starts_with("PUT") && head.contains("_delta_log")
+}
+
+fn is_completion(head: &str) -> bool {
+    head.starts_with("POST") && head.contains("uploadId=")
+}
+
+#[test]
+fn a_delta_commit_that_was_stored_keeps_its_files_whatever_the_answer() {
+    let writer = Writer::new();
+    writer.write(&one_row("1", 100), "s3://lake/t", "--output-format delta").succeeded();
+    writer.server.proxy.set(|head| match is_delta_commit(head) {
+        true => Fault::ReplaceStatus("404 Not Found"),
+        false => Fault::None,
+    });
+    writer.write(&one_row("1", 7), "s3://lake/t", "--replace-partitions").succeeded();
+    assert_eq!(writer.totals("s3://lake/t"), ["1,7"]);
+}
