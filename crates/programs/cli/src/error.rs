@@ -34,8 +34,6 @@ impl Error {
     /// Prints the error, and returns the exit code.
     pub fn report(&self) -> ExitCode {
         let code = match self {
-            // The reader of the output, such as `head`, has exited.
-            Self::Io(error) if error.kind() == io::ErrorKind::BrokenPipe => return ExitCode::SUCCESS,
             Self::Failed(Failure { kind: FailureKind::Invalid, .. }) => 2,
             Self::Failed(Failure { kind: FailureKind::Refused, .. }) => 3,
             Self::Unknown(_) => 4,

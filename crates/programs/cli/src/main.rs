@@ -89,5 +89,5 @@ fn as_client(command: impl Future<Output = Result<()>>) -> Result<()> {
 fn print_completions(shell: clap_complete::Shell) -> Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Command::command(), "tidewater", &mut script);
-    Ok(io::Write::write_all(&mut io::stdout(), &script)?)
+    Ok(terminal::ignore_closed_pipe(io::Write::write_all(&mut io::stdout(), &script))?)
 }

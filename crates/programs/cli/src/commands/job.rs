@@ -56,10 +56,8 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
         outcome = following => outcome,
         () = interrupts.wait_for(1) => Err(Error::Unknown("no longer waiting, but the job goes on".into())),
     };
-    if monitor.report().state.has_ended() {
-        print_if(target.json, monitor.report())?;
-    }
-    monitor.finish(outcome)
+    let printed = print_if(target.json && monitor.report().state.has_ended(), monitor.report());
+    monitor.finish(outcome.and(printed))
 }
 
 fn id_of(JobSelector { id, request_id }: JobSelector) -> JobId {

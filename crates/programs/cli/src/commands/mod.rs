@@ -25,7 +25,7 @@ use crate::args::{ClusterArgs, ClusterIdArgs, LeaderTimeout};
 use crate::error::{Error, Result};
 use crate::local::LocalCluster;
 use crate::terminal::rows::{Format, RowPrinter};
-use crate::terminal::{note, progress, screen_width};
+use crate::terminal::{ignore_closed_pipe, note, progress, screen_width};
 
 /// The cluster that `--cluster` names.
 enum ClusterLocation {
@@ -113,5 +113,8 @@ async fn print_batches(
         }
         Ok(printer.finish()?)
     });
-    printing.await.map_err(io::Error::from)?
+    match printing.await.map_err(io::Error::from)? {
+        Err(Error::Io(error)) => Ok(ignore_closed_pipe(Err(error))?),
+        outcome => outcome,
+    }
 }

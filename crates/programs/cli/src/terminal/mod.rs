@@ -23,7 +23,12 @@ pub fn note(text: impl AsRef<str>) {
 }
 
 pub fn print(text: impl std::fmt::Display) -> io::Result<()> {
-    writeln!(io::stdout(), "{text}")
+    ignore_closed_pipe(writeln!(io::stdout(), "{text}"))
+}
+
+/// The reader of standard output, such as `head`, may exit early. That ends the printing, but not the command's work.
+pub fn ignore_closed_pipe(printed: io::Result<()>) -> io::Result<()> {
+    printed.or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })
 }
 
 pub fn print_json(value: &impl serde::Serialize) -> io::Result<()> {

@@ -91,3 +91,23 @@ fn a_delta_commit_that_was_stored_keeps_its_files_whatever_the_answer() {
     writer.write(&one_row("1", 7), "s3://lake/t", "--replace-partitions").succeeded();
     assert_eq!(writer.totals("s3://lake/t"), ["1,7"]);
 }
+
+#[test]
+fn a_closed_pipe_neither_skips_work_nor_hides_a_failure() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    let exit_code = |arguments: &[&str]| {
+        let (reader, closed) = std::io::pipe().unwrap();
+        drop(reader);
+        cluster.command(arguments).stdout(closed).status().unwrap().code()
+    };
+    let script = format!("{TOTALS}; SELECT 1; CREATE TABLE made AS {TOTALS}");
+    assert_eq!(exit_code(&["run", &script, "--table", &writer.table]), Some(0));
+    let analyze = format!("EXPLAIN ANALYZE {TOTALS}");
+    assert_eq!(exit_code(&["run", &analyze, "--table", &writer.table, "--save", "saved"]), Some(0));
+    assert_eq!(cluster.run_json(&["table", "list"]).as_array().unwrap().len(), 2);
+
+    let failing = ["run", "SELECT sum(1 / (n - 10)) FROM t", "--table", &writer.table, "--detach"];
+    let job = cluster.run(&failing).succeeded().stdout;
+    assert_eq!(exit_code(&["job", "wait", job.trim(), "--json"]), Some(1));
+}
