@@ -2,18 +2,26 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
+use tidewater_client::{PublicationRecord, PublicationState};
 use tidewater_types::{Failure, FailureKind};
 
 use crate::terminal::events::{self, Event};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// What this process has published. Exit codes 1, 2 and 3 say that it has published nothing.
+pub static PUBLICATION: LazyLock<PublicationRecord> = LazyLock::new(PublicationRecord::default);
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
     Failed(#[from] Failure),
-    /// A requested change may or may not have been made.
+    /// A table was saved, and its export failed without changing the output.
+    #[error(transparent)]
+    NotExported(Failure),
+    /// A requested change may or may not have been made, or the command failed after it was made.
     #[error("{0}")]
     Unknown(String),
     /// An error on standard output, or another error of the operating system.
@@ -31,17 +39,28 @@ impl From<tidewater_client::Error> for Error {
 }
 
 impl Error {
+    /// Turns a failure into an unknown outcome, if the command has sent or published a change.
+    pub fn considering_publication(self) -> Self {
+        match (&self, PUBLICATION.close()) {
+            (Self::Unknown(_) | Self::NotExported(_), _) | (_, PublicationState::NothingSent) => self,
+            (_, PublicationState::Sent) => Self::Unknown(format!("{self}, after the change was sent")),
+            (_, PublicationState::Published) => {
+                Self::Unknown(format!("{self}, after the change was published"))
+            }
+        }
+    }
+
     /// Prints the error, and returns the exit code.
     pub fn report(&self) -> ExitCode {
         let code = match self {
             Self::Failed(Failure { kind: FailureKind::Invalid, .. }) => 2,
             Self::Failed(Failure { kind: FailureKind::Refused, .. }) => 3,
             Self::Unknown(_) => 4,
-            Self::Failed(_) | Self::Io(_) => 1,
+            Self::Failed(_) | Self::NotExported(_) | Self::Io(_) => 1,
         };
         if events::is_enabled() {
             let kind = match self {
-                Self::Failed(failure) => Some(failure.kind),
+                Self::Failed(failure) | Self::NotExported(failure) => Some(failure.kind),
                 Self::Io(_) => Some(FailureKind::Faults),
                 Self::Unknown(_) => None,
             };

@@ -44,7 +44,7 @@ fn main() -> ExitCode {
         return tidewater_client::planner_main();
     }
     let outcome = args::settings::parse().map_err(Into::into).and_then(execute);
-    outcome.map_or_else(|error| error.report(), |()| ExitCode::SUCCESS)
+    outcome.map_or_else(|error| error.considering_publication().report(), |()| ExitCode::SUCCESS)
 }
 
 /// A panic means a broken invariant, so it ends the process, whichever thread it is on.

@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 
 use crate::error::{Error, Result, no_job, no_table, no_worker, unexpected_reply};
 use crate::leader::LeaderClient;
+use crate::publication::PublicationRecord;
 use crate::table_files::ClusterFileOpener;
 
 /// A handle to a cluster. Clones share their connections and their knowledge of the members.
@@ -21,6 +22,7 @@ use crate::table_files::ClusterFileOpener;
 pub struct Client {
     pub(crate) leader: Arc<LeaderClient>,
     pub(crate) replicas: ReplicaClient,
+    record: PublicationRecord,
 }
 
 impl Client {
@@ -40,7 +42,13 @@ impl Client {
         credentials: Option<Credentials>,
     ) -> Self {
         let leader = Arc::new(LeaderClient::new(addresses, cluster, leader_timeout, credentials));
-        Self { replicas: ReplicaClient::new(leader.dialer.clone(), Handle::current()), leader }
+        let replicas = ReplicaClient::new(leader.dialer.clone(), Handle::current());
+        Self { leader, replicas, record: PublicationRecord::default() }
+    }
+
+    /// Records there each table that this client uploads or drops. A job's save is for whoever follows the job to record.
+    pub fn recording_to(self, record: PublicationRecord) -> Self {
+        Self { record, ..self }
     }
 
     pub(crate) fn file_opener(&self) -> Arc<ClusterFileOpener> {
@@ -173,10 +181,17 @@ impl Client {
         request: ClientRequest,
         not_found: impl FnOnce() -> Error,
     ) -> Result<()> {
-        match self.leader.change(&request).await? {
+        let changes_table =
+            matches!(request, ClientRequest::DropTable { .. } | ClientRequest::Publish { name: Some(_), .. });
+        let pending = changes_table.then(|| self.record.begin()).transpose()?;
+        let outcome = self.leader.change(&request).await.and_then(|reply| match reply {
             ClientReply::Done => Ok(()),
             ClientReply::NotFound => Err(not_found()),
             _ => Err(unexpected_reply()),
+        });
+        match pending {
+            Some(pending) => pending.end(outcome),
+            None => outcome,
         }
     }
 

@@ -28,6 +28,9 @@ pub enum Error {
     /// The storage failed after a commit to a Delta table was sent.
     #[error("the commit may or may not have been made: {0}. Repeating it is safe")]
     CommitUnknown(String),
+    /// The storage failed in the step that makes a folder's files visible.
+    #[error("the output may or may not have been published: {0}")]
+    OutputUnknown(String),
 }
 
 impl From<TaskError> for Error {
@@ -40,6 +43,11 @@ impl Error {
     /// Wraps an I/O error on a file of the client's own machine.
     pub fn local(path: &Path, error: io::Error) -> Self {
         Failure::new(FailureKind::Faults, format!("{}: {error}", path.display())).into()
+    }
+
+    /// Wraps an I/O error that came after an output folder may have changed.
+    pub(crate) fn unknown(path: &Path, error: io::Error) -> Self {
+        Self::OutputUnknown(format!("{}: {error}", path.display()))
     }
 }
 

@@ -44,17 +44,18 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
         let client = connect(&target)?;
         // An id that was never accepted is a bad argument, not an unknown outcome.
         client.job(id).await?;
-        // A job that is too old to be listed may have saved a table too.
-        let listed = client.cached_jobs().await?.into_iter().find(|job| job.id == id);
-        if listed.is_none_or(|job| job.table.is_some()) {
-            monitor.expect_save();
+        match client.cached_jobs().await?.into_iter().find(|job| job.id == id) {
+            Some(JobSummary { table: Some(_), .. }) => monitor.expect_save()?,
+            Some(_) => {}
+            None => monitor.expect_possible_save(),
         }
         monitor.watch(&client).await?;
-        monitor.deliver(&client).await.map(|()| note(summary(monitor.report())))
+        monitor.deliver(&client, &interrupts).await.map(|()| note(summary(monitor.report())))
     };
     let outcome = tokio::select! {
-        outcome = following => outcome,
+        biased;
         () = interrupts.wait_for(1) => Err(Error::Unknown("no longer waiting, but the job goes on".into())),
+        outcome = following => outcome,
     };
     let printed = print_if(target.json && monitor.report().state.has_ended(), monitor.report());
     monitor.finish(outcome.and(printed))

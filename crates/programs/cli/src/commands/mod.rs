@@ -22,7 +22,7 @@ use tidewater_types::{ByteCount, QuorumRisk};
 
 use crate::args::security::CredentialArgs;
 use crate::args::{ClusterArgs, ClusterIdArgs, LeaderTimeout};
-use crate::error::{Error, Result};
+use crate::error::{Error, PUBLICATION, Result};
 use crate::local::LocalCluster;
 use crate::terminal::rows::{Format, RowPrinter};
 use crate::terminal::{ignore_closed_pipe, note, progress, screen_width};
@@ -50,7 +50,7 @@ impl ClusterLocation {
         keys: &CredentialArgs,
         LeaderTimeout { leader_timeout }: LeaderTimeout,
     ) -> Result<Client> {
-        match self {
+        let client = match self {
             Self::Local(local) if local.is_stopped() => Err(Error::Unknown(
                 "no majority can be reached, as no worker is running: `tidewater cluster up` starts them"
                     .into(),
@@ -59,7 +59,8 @@ impl ClusterLocation {
             Self::Addresses(addresses) => {
                 Ok(Client::pinned(addresses.clone(), cluster_id, leader_timeout, keys.of_client()?))
             }
-        }
+        };
+        Ok(client?.recording_to(PUBLICATION.clone()))
     }
 }
 

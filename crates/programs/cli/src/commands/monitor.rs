@@ -9,14 +9,18 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use tidewater_client::{Client, OutputLocation, ReadTarget, RequestFingerprint, TableSnapshot};
+use tidewater_client::{
+    Client, JobIdentity, OutputLocation, PendingPublication, PreparedJob, PublicationState, ReadTarget,
+    RequestFingerprint, TableSnapshot,
+};
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState};
 use tokio::time::timeout;
 
 use super::{export, print_batches, print_rows, warn_of_quorum_risk};
 use crate::args::DeliveryArgs;
 use crate::args::deadline::Deadline;
-use crate::error::{Error, Result, invalid_path};
+use crate::error::{Error, PUBLICATION, Result, invalid_path};
+use crate::interrupt::Interrupts;
 use crate::terminal::note;
 use crate::terminal::progress::{Progress, margin};
 use crate::terminal::rows::Format;
@@ -32,6 +36,8 @@ pub struct JobMonitor {
     report: JobReport,
     /// Whether the job saves a table that is not yet confirmed to survive the loss of a machine.
     has_unconfirmed_save: bool,
+    /// The job's save, until the job is known to have ended or to have been refused.
+    pending_save: Option<PendingPublication>,
     /// It is false if the statement ends in the client, so that no job has this id.
     has_final_job: bool,
     /// The report of the last job that ran before the statement's last step.
@@ -48,13 +54,14 @@ impl JobMonitor {
             output: None,
             report,
             has_unconfirmed_save: false,
+            pending_save: None,
             has_final_job: true,
             intermediate_report: None,
         };
         // This also replaces an earlier job's report, which must not be mistaken for this job's.
         monitor.write_report()?;
         if let Some(options) = monitor.delivery.output_options() {
-            match OutputLocation::check(options, format!("job {id}")).await {
+            match OutputLocation::check(options, format!("job {id}"), PUBLICATION.clone()).await {
                 Ok(output) => monitor.output = Some(output),
                 Err(error) => return Err(monitor.record_failure(error.into())),
             }
@@ -85,8 +92,36 @@ impl JobMonitor {
     }
 
     /// Records that the job saves a table, which [`Self::deliver`] must then confirm.
-    pub fn expect_save(&mut self) {
+    pub fn expect_save(&mut self) -> Result<()> {
+        self.pending_save = Some(PUBLICATION.begin()?);
+        self.expect_possible_save();
+        Ok(())
+    }
+
+    /// Like [`Self::expect_save`], for a job that is too old for the cluster to say whether it saved a table.
+    pub fn expect_possible_save(&mut self) {
         self.has_unconfirmed_save = true;
+    }
+
+    fn settle_save(&mut self, is_published: bool) {
+        if let Some(pending) = self.pending_save.take() {
+            pending.settle(is_published);
+        }
+    }
+
+    /// `prepared` is `None` if the cluster has accepted the job before.
+    pub async fn submit(
+        &mut self,
+        client: &Client,
+        name: JobIdentity,
+        prepared: Option<PreparedJob>,
+    ) -> Result<()> {
+        let Some(prepared) = prepared else { return Ok(()) };
+        let outcome = prepared.submit(client, name).await;
+        if let Err(tidewater_client::Error::Failed(_)) = outcome {
+            self.settle_save(false);
+        }
+        Ok(outcome?)
     }
 
     pub fn has_output(&self) -> bool {
@@ -151,7 +186,10 @@ impl JobMonitor {
         self.outcome()
     }
 
-    fn outcome(&self) -> Result<()> {
+    fn outcome(&mut self) -> Result<()> {
+        if self.report.state.has_ended() {
+            self.settle_save(self.report.state == JobState::Succeeded);
+        }
         match (&self.report.error, self.report.state) {
             (None, JobState::Succeeded) => Ok(()),
             (error, _) => {
@@ -162,17 +200,17 @@ impl JobMonitor {
     }
 
     /// Confirms, exports and prints the result of a successful job, as the options ask.
-    pub async fn deliver(&mut self, client: &Client) -> Result<()> {
+    pub async fn deliver(&mut self, client: &Client, interrupts: &Interrupts) -> Result<()> {
         if self.has_unconfirmed_save {
-            warn_of_quorum_risk(client.confirm_save().await?);
+            warn_of_quorum_risk(interrupts.until_second(client.confirm_save()).await?);
             self.has_unconfirmed_save = false;
         }
-        self.deliver_stored(client, ReadTarget::Result(self.id)).await
+        self.deliver_stored(client, ReadTarget::Result(self.id), interrupts).await
     }
 
     /// Exports and prints a table that the statement has saved, as far as each was asked for.
-    pub async fn deliver_table(&self, client: &Client, table: &str) -> Result<()> {
-        self.deliver_stored(client, ReadTarget::Table(table.into())).await
+    pub async fn deliver_table(&self, client: &Client, table: &str, interrupts: &Interrupts) -> Result<()> {
+        self.deliver_stored(client, ReadTarget::Table(table.into()), interrupts).await
     }
 
     /// Exports and prints rows that are computed in the client.
@@ -200,19 +238,37 @@ impl JobMonitor {
         Ok(())
     }
 
-    async fn deliver_stored(&self, client: &Client, target: ReadTarget) -> Result<()> {
+    async fn deliver_stored(
+        &self,
+        client: &Client,
+        target: ReadTarget,
+        interrupts: &Interrupts,
+    ) -> Result<()> {
+        if self.output.as_ref().is_some_and(OutputLocation::is_complete) {
+            PUBLICATION.record_published();
+        }
         let output = self.output.as_ref().filter(|output| !output.is_complete());
-        if output.is_some() || self.delivery.format.is_some() {
-            let snapshot = TableSnapshot::open(client, target).await?;
+        if output.is_none() && self.delivery.format.is_none() {
+            return Ok(());
+        }
+        let is_saved = PUBLICATION.state() == PublicationState::Published;
+        let export_error = |error: Error| match error {
+            Error::Failed(cause) if is_saved && output.is_some() => Error::NotExported(cause),
+            other => other,
+        };
+        let delivering = async {
+            let snapshot =
+                TableSnapshot::open(client, target).await.map_err(|error| export_error(error.into()))?;
             if let Some(output) = output {
-                export(&snapshot, output).await?;
+                export(&snapshot, output).await.map_err(export_error)?;
             }
             if let Some(format) = self.delivery.format {
                 print_rows(&snapshot, format, usize::MAX).await?;
             }
             snapshot.close().await;
-        }
-        Ok(())
+            Ok::<_, Error>(())
+        };
+        interrupts.guard(delivering).await
     }
 
     /// Writes the report, whatever the outcome.
@@ -232,7 +288,7 @@ impl JobMonitor {
             let id = if self.has_final_job { id.to_string() } else { report.id };
             self.report = JobReport { id, state: JobState::Queued, ..report };
         }
-        let error = match error {
+        let error = match error.considering_publication() {
             Error::Unknown(cause) if !self.has_final_job => Error::Unknown(cause),
             Error::Unknown(cause)
                 if self.report.state == JobState::Succeeded && self.has_unconfirmed_save =>
@@ -247,6 +303,15 @@ impl JobMonitor {
             Error::Unknown(cause) => Error::Unknown(format!(
                 "{cause}.\nThe outcome of job {id} is unknown. Later, `tidewater job show {id}` will tell it."
             )),
+            Error::NotExported(cause) => {
+                let done = if self.has_final_job {
+                    format!("job {id} succeeded")
+                } else {
+                    "the table was saved".into()
+                };
+                let message = format!("{done}, but its result was not delivered: {cause}");
+                Error::NotExported(Failure::new(FailureKind::Faults, message))
+            }
             Error::Failed(cause) if self.report.state == JobState::Succeeded => {
                 let message = format!("job {id} succeeded, but its result was not delivered: {cause}");
                 Failure::new(FailureKind::Faults, message).into()

@@ -10,7 +10,7 @@ use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, OutputDestinati
 use super::monitor::JobMonitor;
 use super::{ClusterLocation, warn_of_quorum_risk, warn_of_single_replica};
 use crate::args::{DeliveryArgs, PlanOverrideArgs, RunArgs};
-use crate::error::{Error, Result, invalid_path};
+use crate::error::{Error, PUBLICATION, Result, invalid_path};
 use crate::interrupt::Interrupts;
 use crate::local::{TemporaryCluster, hypothetical_members, size_for_one_query};
 use crate::terminal::progress::with_spinner;
@@ -88,6 +88,7 @@ impl QueryRun<'_> {
             let outcome = run.run(statement.to_string(), interrupts).await;
             self.time_zone = run.time_zone;
             run.monitor.finish(outcome)?;
+            PUBLICATION.start_statement();
         }
         self.run(last.to_string(), interrupts).await
     }
@@ -210,7 +211,7 @@ impl QueryRun<'_> {
                 QueryStep::Rows(rows) => return interrupts.guard(self.deliver_rows(rows)).await,
                 QueryStep::Saved { rows, risk } => {
                     warn_of_quorum_risk(risk);
-                    return interrupts.guard(self.deliver_saved(client, rows)).await;
+                    return self.deliver_saved(client, rows, interrupts).await;
                 }
                 QueryStep::Done(outcome) => {
                     note(outcome);
@@ -286,12 +287,11 @@ impl QueryRun<'_> {
         self.monitor.deliver_rows(rows.schema.clone(), rows.batches()).await
     }
 
-    async fn deliver_saved(&mut self, client: &Client, rows: u64) -> Result<()> {
+    async fn deliver_saved(&mut self, client: &Client, rows: u64, interrupts: &Interrupts) -> Result<()> {
         let table = self.save.as_ref().expect("the rows were saved to a table");
         note(format!("Saved {} to {table}.", count(rows, "row")));
-        self.monitor.deliver_table(client, table).await?;
         self.monitor.succeed_locally(Some(rows));
-        Ok(())
+        self.monitor.deliver_table(client, table, interrupts).await
     }
 
     /// `prepared` is `None` if the cluster has accepted this request before.
@@ -306,15 +306,15 @@ impl QueryRun<'_> {
         if self.is_retry {
             note(format!("This request was accepted before, as job {}, so nothing new runs.", self.name.id));
         }
+        if self.save.is_some() {
+            self.monitor.expect_save()?;
+        }
         if self.args.detach {
-            until_second_interrupt(submit(client, self.name, prepared), interrupts).await?;
+            interrupts.until_second(self.monitor.submit(client, self.name, prepared)).await?;
             return Ok(print(self.name.id)?);
         }
         if !is_analyzing && self.save.is_none() {
             self.monitor.print_unless_exported(Format::Table);
-        }
-        if self.save.is_some() {
-            self.monitor.expect_save();
         }
         run_job(client, self.name, prepared, &mut self.monitor, interrupts).await?;
         if is_analyzing {
@@ -418,40 +418,12 @@ pub async fn run_job(
 ) -> Result<()> {
     let running = async {
         // Ctrl-C never interrupts a submission, because the cancellation could then overtake it.
-        submit(client, name, prepared).await?;
+        monitor.submit(client, name, prepared).await?;
         tokio::select! {
             ended = monitor.watch(client) => ended,
             () = interrupts.wait_for(1) => monitor.cancel(client).await,
         }
     };
-    until_second_interrupt(running, interrupts).await?;
-    interrupts.guard(monitor.deliver(client)).await
-}
-
-async fn submit(client: &Client, name: JobIdentity, prepared: Option<PreparedJob>) -> Result<()> {
-    match prepared {
-        Some(prepared) => Ok(prepared.submit(client, name).await?),
-        None => Ok(()),
-    }
-}
-
-/// Runs work that survives the first Ctrl-C, and is abandoned at the second.
-async fn until_second_interrupt(
-    work: impl Future<Output = Result<()>>,
-    interrupts: &Interrupts,
-) -> Result<()> {
-    let abandoned = async {
-        interrupts.wait_for(1).await;
-        tokio::select! {
-            () = interrupts.wait_for(2) => {}
-            () = tokio::time::sleep(std::time::Duration::from_secs(1)) => {
-                note("Waiting for the cluster to confirm. Press Ctrl-C again to leave now.");
-                interrupts.wait_for(2).await;
-            }
-        }
-    };
-    tokio::select! {
-        outcome = work => outcome,
-        () = abandoned => Err(Error::Unknown("interrupted before the cluster had answered".into())),
-    }
+    interrupts.until_second(running).await?;
+    monitor.deliver(client, interrupts).await
 }

@@ -61,7 +61,7 @@ async fn save(dataset: DatasetSpec, destination: OutputDestination, target: &Clu
         .guard(PreparedJob::from_plan(&client, crate::generator::plan(dataset, destination)?))
         .await?;
     let mut monitor = JobMonitor::new(name.id, DeliveryArgs::default()).await?;
-    monitor.expect_save();
+    monitor.expect_save()?;
     run_job(&client, name, Some(prepared), &mut monitor, &interrupts).await?;
     let output = &monitor.report().output;
     let seconds = monitor.report().seconds;

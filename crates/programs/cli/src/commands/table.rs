@@ -8,7 +8,7 @@ use tidewater_types::{ByteCount, OutputDestination, TableManifest};
 
 use super::{connect, export, print_rows, warn_of_quorum_risk, warn_of_single_replica};
 use crate::args::{ClusterArgs, TableCommand};
-use crate::error::Result;
+use crate::error::{PUBLICATION, Result};
 use crate::interrupt::Interrupts;
 use crate::terminal::rows::Format;
 use crate::terminal::{count, note, print, print_json, progress, table};
@@ -40,7 +40,10 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             let owner = format!("table {name}, with {version}");
             let options = OutputOptions { path: dir.clone(), ..OutputOptions::default() };
             let exported = interrupts
-                .guard(async { export(&snapshot, &OutputLocation::check(options, owner).await?).await })
+                .guard(async {
+                    export(&snapshot, &OutputLocation::check(options, owner, PUBLICATION.clone()).await?)
+                        .await
+                })
                 .await;
             snapshot.close().await;
             exported?;

@@ -111,3 +111,48 @@ fn a_closed_pipe_neither_skips_work_nor_hides_a_failure() {
     let job = cluster.run(&failing).succeeded().stdout;
     assert_eq!(exit_code(&["job", "wait", job.trim(), "--json"]), Some(1));
 }
+
+#[test]
+fn ctrl_c_waits_for_a_commit_that_has_been_sent() {
+    let writer = Writer::new();
+    let pid = Arc::new(OnceLock::new());
+    let known_pid = pid.clone();
+    let is_interrupted = AtomicBool::new(false);
+    writer.server.proxy.set(move |head| {
+        if !is_delta_commit(head) || is_interrupted.swap(true, SeqCst) {
+            return Fault::None;
+        }
+        signal(*known_pid.wait(), Signal::INT);
+        Fault::Delay(Duration::from_secs(2))
+    });
+    let client = writer.start(TOTALS, "s3://lake/t", "--output-format delta");
+    pid.set(client.pid()).unwrap();
+    client.wait().succeeded();
+    assert_eq!(writer.totals("s3://lake/t"), ["1,10"]);
+}
+
+#[test]
+fn a_failure_after_publishing_has_exit_code_4() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    let exit_code = |arguments: &[&str]| {
+        cluster.command(arguments).stdout(File::create("/dev/full").unwrap()).status().unwrap().code()
+    };
+    let run = |flags: &[&str]| exit_code(&[&["run", TOTALS, "--table", &writer.table], flags].concat());
+    assert_eq!(run(&[]), Some(1));
+    assert_eq!(run(&["--save", "detached", "--detach"]), Some(4));
+    assert_eq!(run(&["--save", "printed", "--format", "csv"]), Some(4));
+    assert_eq!(run(&["--output", &cluster.path("out"), "--format", "csv"]), Some(4));
+    assert_eq!(exit_code(&["table", "put", "put", &writer.server.path("t.csv"), "--json"]), Some(4));
+    assert_eq!(exit_code(&["table", "get", "put", &cluster.path("got"), "--json"]), Some(4));
+
+    writer.server.proxy.set(|head| match head.starts_with("PUT") && head.contains("_SUCCESS") {
+        true => Fault::ReplaceStatus("403 Forbidden"),
+        false => Fault::None,
+    });
+    writer.write(TOTALS, "s3://lake/out", "").ended_with(4, "may or may not");
+
+    let save = ["run", "SELECT '' AS k, 1 AS n", "--save", "local", "--output", &cluster.path("delta")];
+    let refused = cluster.run(&[&save[..], &["--output-format", "delta", "--partition-by", "k"]].concat());
+    refused.ended_with(1, "the table was saved, but");
+}

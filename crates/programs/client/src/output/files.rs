@@ -11,7 +11,7 @@ use super::folder::{LocalFolder, StagingFolder};
 use super::partitions;
 use super::s3::S3Folder;
 use super::tasks::{ExportSources, OutputLayout};
-use crate::{Result, run_blocking};
+use crate::{PublicationRecord, Result, run_blocking};
 
 #[derive(Clone)]
 pub(super) enum FileOutput {
@@ -44,6 +44,7 @@ impl FileOutput {
         layout: &OutputLayout,
         dispatcher: &ExportDispatcher<'_>,
         progress: &dyn Fn(ByteCount),
+        record: PublicationRecord,
     ) -> Result<Vec<StagedFile>> {
         let staging = run_blocking(move || match self {
             Self::Folder(folder) => folder.stage().map(Staging::Folder),
@@ -58,9 +59,10 @@ impl FileOutput {
         run_blocking(move || {
             match staging {
                 // A staging folder is removed when it is dropped.
-                Staging::Folder(folder) => outcome.and_then(|()| folder.commit(&files))?,
+                Staging::Folder(folder) => outcome.and_then(|()| record.publish(|| folder.commit(&files)))?,
                 Staging::S3(folder) => {
-                    outcome.inspect_err(|_| folder.abort(&files)).and_then(|()| folder.commit(&files))?
+                    outcome.inspect_err(|_| folder.abort(&files))?;
+                    record.publish(|| folder.commit(&files))?
                 }
             }
             Ok(files)

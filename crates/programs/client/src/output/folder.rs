@@ -105,10 +105,14 @@ impl StagingFolder {
         let failed = |error| Error::local(target, error);
         let output = self.gather(files).map_err(failed)?;
         match fs::rename(&output, target) {
-            Ok(()) => target.parent().map_or(Ok(()), sync_folder).map_err(failed),
+            Ok(()) => {
+                target.parent().map_or(Ok(()), sync_folder).map_err(|error| Error::unknown(target, error))
+            }
             Err(error) if *replaces_partitions && error.kind() == ErrorKind::DirectoryNotEmpty => {
                 partitions::replace(target, &output, files)
             }
+            // A network file system can report an error for a rename that its server has made.
+            Err(error) if !output.exists() => Err(Error::unknown(target, error)),
             Err(error) => Err(failed(error)),
         }
     }

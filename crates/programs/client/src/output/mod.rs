@@ -27,7 +27,7 @@ use self::dispatch::ExportDispatcher;
 pub use self::dispatch::ExportSummary;
 use self::files::FileOutput;
 use self::tasks::{ExportSources, OutputLayout};
-use crate::{Result, TableSnapshot, run_blocking};
+use crate::{Error, PublicationRecord, Result, TableSnapshot, run_blocking};
 
 #[derive(Clone, Debug, Default)]
 pub struct OutputOptions {
@@ -46,6 +46,7 @@ pub struct OutputOptions {
 pub struct OutputLocation {
     storage: Storage,
     partition_by: Vec<String>,
+    record: PublicationRecord,
 }
 
 #[derive(Clone)]
@@ -57,7 +58,7 @@ enum Storage {
 impl OutputLocation {
     /// Checks that the place is available, and changes nothing. `owner` describes what will be written, such as
     /// "job 7". The same owner may return to a folder in S3 or to a Delta table, and never writes there twice.
-    pub async fn check(options: OutputOptions, owner: String) -> Result<Self> {
+    pub async fn check(options: OutputOptions, owner: String, record: PublicationRecord) -> Result<Self> {
         let OutputOptions { path, is_delta, partition_by, replace_partitions } = options;
         run_blocking(move || {
             let files = FileOutput::check(&path, owner.clone(), replace_partitions);
@@ -74,7 +75,7 @@ impl OutputLocation {
             } else {
                 Storage::Files(files?)
             };
-            Ok(Self { storage, partition_by })
+            Ok(Self { storage, partition_by, record })
         })
         .await
     }
@@ -121,16 +122,25 @@ impl OutputLocation {
         progress: &dyn Fn(ByteCount),
     ) -> Result<()> {
         let layout = self.layout(&result.schema)?;
+        let record = self.record.clone();
         match self.storage.clone() {
-            Storage::Files(output) => output.write(result, &layout, dispatcher, progress).await.map(drop),
+            Storage::Files(output) => {
+                output.write(result, &layout, dispatcher, progress, record).await.map(drop)
+            }
             Storage::Delta(table) => {
                 let folder = table.new_data_folder();
                 let path = folder.clone();
                 let output =
                     run_blocking(move || Ok(FileOutput::check(&path, "a Delta commit".into(), false)?))
                         .await?;
-                let files = output.write(result, &layout, dispatcher, progress).await?;
-                run_blocking(move || table.commit(&folder, &layout, &files)).await
+                // No reader sees the data folder before the commit, so writing it publishes nothing.
+                let written =
+                    output.write(result, &layout, dispatcher, progress, PublicationRecord::default());
+                let files = written.await.map_err(|error| match error {
+                    Error::OutputUnknown(cause) => Failure::new(FailureKind::Faults, cause).into(),
+                    other => other,
+                })?;
+                run_blocking(move || record.publish(|| table.commit(&folder, &layout, &files))).await
             }
         }
     }

@@ -84,7 +84,7 @@ fn visible_children(folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
 }
 
 /// Moves the partitions of `staged`, which holds `files`, into `table`. The partitions that they replace are left in
-/// `staged`. After an error, the table is as it was.
+/// `staged`. After [`Error::Failed`], the table is as it was.
 pub(super) fn replace(table: &Path, staged: &Path, files: &[StagedFile]) -> Result<()> {
     let failed = |error| Error::local(table, error);
     let folder_of = |file: &StagedFile| Path::new(&file.path).parent().unwrap_or(Path::new("")).to_owned();
@@ -102,7 +102,7 @@ pub(super) fn replace(table: &Path, staged: &Path, files: &[StagedFile]) -> Resu
         None => Swap { from: staged.join(folder), to: table.join(folder), flags: RenameFlags::NOREPLACE },
     };
     let swaps: Vec<_> = new.iter().map(swap).collect();
-    swap_all(table, &swaps).map_err(failed)?;
+    swap_all(table, &swaps)?;
     drop(lock);
     if swaps.iter().any(|swap| swap.flags == RenameFlags::EXCHANGE) {
         std::thread::sleep(DELETION_DELAY);
@@ -116,18 +116,21 @@ struct Swap {
     flags: RenameFlags,
 }
 
-fn swap_all(table: &Path, swaps: &[Swap]) -> io::Result<()> {
+fn swap_all(table: &Path, swaps: &[Swap]) -> Result<()> {
+    let failed = |error| Error::local(table, error);
+    let unknown = |error| Error::unknown(table, error);
     let ancestors =
         swaps.iter().flat_map(|swap| swap.to.ancestors().skip(1).take_while(|it| it.starts_with(table)));
     let parents: BTreeSet<&Path> = ancestors.collect();
-    parents.iter().try_for_each(fs::create_dir_all)?;
+    parents.iter().try_for_each(fs::create_dir_all).map_err(failed)?;
     for (done, swap) in swaps.iter().enumerate() {
         if let Err(error) = rename(&swap.from, &swap.to, swap.flags) {
-            swaps[..done].iter().rev().try_for_each(|swap| rename(&swap.to, &swap.from, swap.flags))?;
-            return Err(error);
+            let undo = |swap: &Swap| rename(&swap.to, &swap.from, swap.flags);
+            swaps[..done].iter().rev().try_for_each(undo).map_err(unknown)?;
+            return Err(failed(error));
         }
     }
-    parents.into_iter().try_for_each(sync_folder)
+    parents.into_iter().try_for_each(sync_folder).map_err(unknown)
 }
 
 #[cfg(test)]

@@ -100,7 +100,8 @@ impl S3Folder {
             return Err(self.refuse("was changed by someone else while it was being written").into());
         }
         let paths: String = wanted.iter().map(|path| format!("{path}\n")).collect();
-        Ok(self.folder.join(SUCCESS_MARKER).create(&paths).map(drop)?)
+        let created = self.folder.join(SUCCESS_MARKER).create(&paths);
+        created.map(drop).map_err(|error| Error::OutputUnknown(error.to_string()))
     }
 
     /// Discards the uploads, whose parts would otherwise be billed. Errors are ignored.

@@ -16,7 +16,8 @@ pub fn status(error: impl Into<Error>) -> Status {
         Error::NoMajority { .. }
         | Error::RetryRefused(_)
         | Error::SaveUnconfirmed { .. }
-        | Error::CommitUnknown(_) => Code::Unavailable,
+        | Error::CommitUnknown(_)
+        | Error::OutputUnknown(_) => Code::Unavailable,
         Error::Failed(failure) => match failure.kind {
             FailureKind::Invalid => Code::InvalidArgument,
             FailureKind::Refused => Code::ResourceExhausted,

@@ -1,0 +1,116 @@
+//! Records whether a command has changed a table or an output, so that it never reports a change as a plain failure.
+//!
+//! Every step that makes rows visible, or drops them, begins a [`PendingPublication`] before it sends anything. Once the
+//! record is closed no step can begin, so a caller that closes it and finds [`PublicationState::NothingSent`] may
+//! abandon its work, even if a part of that is still running on another thread.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_types::{Failure, FailureKind};
+
+use crate::{Error, Result};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PublicationState {
+    /// Nothing was sent, or whatever was sent is known to have had no effect.
+    NothingSent,
+    /// A change was sent, and its outcome is not known.
+    Sent,
+    Published,
+}
+
+/// Clones share the record.
+#[derive(Clone, Default)]
+pub struct PublicationRecord(Arc<Mutex<Record>>);
+
+#[derive(Default)]
+struct Record {
+    pending: usize,
+    is_published: bool,
+    is_closed: bool,
+}
+
+/// A change that may have been sent. If this is dropped, the change's outcome stays unknown.
+#[must_use]
+pub struct PendingPublication(PublicationRecord);
+
+impl PublicationRecord {
+    pub fn state(&self) -> PublicationState {
+        match *self.0.lock() {
+            Record { pending: 1.., .. } => PublicationState::Sent,
+            Record { is_published: true, .. } => PublicationState::Published,
+            _ => PublicationState::NothingSent,
+        }
+    }
+
+    /// Keeps any further change from beginning.
+    pub fn close(&self) -> PublicationState {
+        self.0.lock().is_closed = true;
+        self.state()
+    }
+
+    pub fn begin(&self) -> Result<PendingPublication> {
+        let mut record = self.0.lock();
+        if record.is_closed {
+            return Err(Failure::new(FailureKind::Cancelled, "cancelled before it was published").into());
+        }
+        record.pending += 1;
+        Ok(PendingPublication(self.clone()))
+    }
+
+    /// Records a change that an earlier attempt at the same request has made.
+    pub fn record_published(&self) {
+        self.0.lock().is_published = true;
+    }
+
+    /// Forgets the changes of a script's earlier statements, which have succeeded.
+    pub fn start_statement(&self) {
+        self.0.lock().is_published = false;
+    }
+
+    /// Runs a blocking step that returns [`Error::Failed`] only if it has changed nothing.
+    pub(crate) fn publish(&self, step: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.begin()?.end(step())
+    }
+}
+
+impl PendingPublication {
+    /// Records an outcome that is certain.
+    pub fn settle(self, is_published: bool) {
+        let mut record = self.0.0.lock();
+        record.pending -= 1;
+        record.is_published |= is_published;
+    }
+
+    pub(crate) fn end(self, outcome: Result<()>) -> Result<()> {
+        if matches!(outcome, Ok(()) | Err(Error::Failed(_))) {
+            self.settle(outcome.is_ok());
+        }
+        outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_certain_failure_counts_as_nothing_sent() {
+        let state_after = |outcome| {
+            let record = PublicationRecord::default();
+            let _ = record.publish(|| outcome);
+            record.state()
+        };
+        assert_eq!(state_after(Ok(())), PublicationState::Published);
+        assert_eq!(state_after(Err(Failure::invalid("refused").into())), PublicationState::NothingSent);
+        assert_eq!(state_after(Err(Error::CommitUnknown("lost".into()))), PublicationState::Sent);
+    }
+
+    #[test]
+    fn nothing_is_sent_once_the_record_is_closed() {
+        let record = PublicationRecord::default();
+        assert_eq!(record.close(), PublicationState::NothingSent);
+        assert!(record.publish(|| unreachable!()).is_err());
+    }
+}
