@@ -34,7 +34,7 @@ mod text;
 
 pub use allowed_paths::AllowedPaths;
 pub use deletes::{EqualityDeletes, RowDeletes};
-pub use listing::{STARTED_MARKER, SUCCESS_MARKER};
+pub use listing::{STARTED_MARKER, SUCCESS_MARKER, is_catalog_data_file, table_format_at};
 pub use open::{PathOpener, modified_ns};
 pub use parallel::parallel_map_with;
 pub use partition_columns::{HIVE_NULL, encode_partition_values, parse_partition_folder};

@@ -18,6 +18,7 @@ use tidewater_s3::S3Url;
 use tidewater_types::{Failure, InputFile, InputFormat};
 
 pub use self::names::{STARTED_MARKER, SUCCESS_MARKER};
+pub use self::table_format::{is_catalog_data_file, table_format_at};
 use crate::partition_columns;
 use crate::spec::TableSpec;
 

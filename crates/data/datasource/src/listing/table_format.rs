@@ -6,6 +6,9 @@
 //! above the path that was given. A single file that is named directly is read as it is.
 
 use std::fmt::Display;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::Path;
 
 use tidewater_types::Failure;
 
@@ -37,6 +40,36 @@ impl TableMarker {
     pub fn is_confirmed_by(&self, name: &str) -> bool {
         self.required_file.is_none_or(|is_required| is_required(name))
     }
+}
+
+/// Returns the format of the table whose root is this local folder. It is for a caller that will delete files, so a
+/// marker that cannot be looked up is an error.
+pub fn table_format_at(root: &Path) -> io::Result<Option<&'static str>> {
+    for marker in &MARKERS {
+        let entries = match fs::read_dir(root.join(marker.folder)) {
+            Ok(entries) => entries,
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => continue,
+            // A folder with an ordinary name may be anybody's, far above the caller's own.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied && marker.required_file.is_some() => {
+                continue;
+            }
+            Err(error) => return Err(error),
+        };
+        if marker.required_file.is_none() {
+            return Ok(Some(marker.format));
+        }
+        for entry in entries {
+            if marker.is_confirmed_by(&entry?.file_name().to_string_lossy()) {
+                return Ok(Some(marker.format));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Returns whether a file's path shows that it belongs to a table whose metadata is in a catalog.
+pub fn is_catalog_data_file(path: &Path) -> bool {
+    check_data_file(&path.to_string_lossy()).is_err()
 }
 
 fn is_iceberg_metadata(name: &str) -> bool {

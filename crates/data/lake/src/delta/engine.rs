@@ -53,11 +53,9 @@ impl DeltaEngine {
 
     /// Returns the latest version, or `None` if the table has none.
     pub fn latest_snapshot(&self) -> Result<Option<SnapshotRef>, Failure> {
-        if self
-            .url
-            .to_file_path()
-            .is_ok_and(|path| self.s3.is_none() && !path.join(super::LOG_FOLDER).exists())
-        {
+        if self.url.to_file_path().is_ok_and(|path| {
+            self.s3.is_none() && path.join(super::LOG_FOLDER).try_exists().is_ok_and(|it| !it)
+        }) {
             return Ok(None);
         }
         match Snapshot::builder_for(self.url.as_str()).build(&*self.engine) {

@@ -156,3 +156,18 @@ fn a_failure_after_publishing_has_exit_code_4() {
     let refused = cluster.run(&[&save[..], &["--output-format", "delta", "--partition-by", "k"]].concat());
     refused.ended_with(1, "the table was saved, but");
 }
+
+#[test]
+fn the_partitions_of_a_table_format_are_not_replaced() {
+    let writer = Writer::new();
+    let markers = [(".hoodie", 2), ("_spark_metadata", 2), ("../_delta_log", 2), ("day=1/_delta_log", 1)];
+    for (marker, code) in markers {
+        let root = scratch();
+        let output = root.path().join("out").display().to_string();
+        writer.write(TOTALS, &output, REPLACE_DAYS).succeeded();
+        fs::create_dir(Path::new(&output).join(marker)).unwrap();
+        let before = names_in(format!("{output}/day=1"));
+        writer.write(TOTALS, &output, REPLACE_DAYS).ended_with(code, "its metadata lists");
+        assert_eq!(names_in(format!("{output}/day=1")), before);
+    }
+}

@@ -4,6 +4,7 @@
 //! what a killed client has left.
 
 use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use arrow::datatypes::Schema;
@@ -38,8 +39,15 @@ pub(super) struct DeltaTable {
 /// Lists the names in a local folder or in S3, or at least the first of them. A missing folder has none.
 fn children(path: &Path) -> Result<Vec<String>, Failure> {
     let Some(url) = S3Url::parse(&path.to_string_lossy())? else {
-        let entries = fs::read_dir(path).into_iter().flatten().flatten();
-        return Ok(entries.map(|entry| entry.file_name().to_string_lossy().into()).collect());
+        return match fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
+            Ok(entries) => {
+                Ok(entries.iter().map(|entry| entry.file_name().to_string_lossy().into()).collect())
+            }
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                Ok(Vec::new())
+            }
+            Err(error) => Err(Failure::invalid(format!("{} cannot be used: {error}", path.display()))),
+        };
     };
     let prefix = if url.key().is_empty() { String::new() } else { format!("{}/", url.key()) };
     Ok(url.list_children(&prefix).map_err(S3Error::into_client_failure)?.names)

@@ -65,6 +65,9 @@ impl LocalFolder {
             let why = format!("its file system cannot exchange two folders ({error})");
             return Err(partitions::not_atomic(&given.display(), &why));
         }
+        if replaces_partitions {
+            partitions::check_not_table_format([path.as_path()])?;
+        }
         Ok(Self { path, replaces_partitions })
     }
 

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
-use tidewater_datasource::parse_partition_folder;
+use tidewater_datasource::{is_catalog_data_file, parse_partition_folder, table_format_at};
 use tidewater_export::{PartitionValues, STAGING_PREFIX, StagedFile};
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
@@ -74,6 +74,43 @@ pub(super) fn list(table: &Path, columns: &[String]) -> Result<BTreeMap<Partitio
     Ok(partitions)
 }
 
+/// Refuses folders that are, or lie below, the root of a table format such as Delta Lake. They need not exist.
+pub(super) fn check_not_table_format<'a>(folders: impl IntoIterator<Item = &'a Path>) -> Result<(), Failure> {
+    let mut checked = BTreeSet::new();
+    for folder in folders {
+        let real = folder.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_else(|| folder.into());
+        for root in real.ancestors().take_while(|root| checked.insert(root.to_path_buf())) {
+            if let Some(format) = table_format_at(root).map_err(|error| unusable(root, &error))? {
+                return Err(belongs_to_table(root, format));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Refuses to replace a folder that has more than the files of one partition.
+fn check_replaceable(partition: &Path) -> Result<(), Failure> {
+    for (_, path) in visible_children(partition).map_err(|error| unusable(partition, &error))? {
+        if path.is_dir() {
+            return Err(Failure::invalid(format!("{} is a further level of folders", path.display())));
+        } else if is_catalog_data_file(&path) {
+            return Err(belongs_to_table(&path, "part of a table that a catalog manages"));
+        }
+    }
+    Ok(())
+}
+
+fn belongs_to_table(path: &Path, format: &str) -> Failure {
+    let path = path.display();
+    Failure::invalid(format!(
+        "{path} is {format}, and replacing partitions would delete files that its metadata lists"
+    ))
+}
+
+fn unusable(path: &Path, error: &io::Error) -> Failure {
+    Failure::invalid(format!("{} cannot be used: {error}", path.display()))
+}
+
 fn visible_children(folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
     let entries = match fs::read_dir(folder) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
@@ -102,6 +139,8 @@ pub(super) fn replace(table: &Path, staged: &Path, files: &[StagedFile]) -> Resu
         None => Swap { from: staged.join(folder), to: table.join(folder), flags: RenameFlags::NOREPLACE },
     };
     let swaps: Vec<_> = new.iter().map(swap).collect();
+    check_not_table_format(swaps.iter().map(|swap| swap.to.as_path()))?;
+    swaps.iter().try_for_each(|swap| check_replaceable(&swap.to))?;
     swap_all(table, &swaps)?;
     drop(lock);
     if swaps.iter().any(|swap| swap.flags == RenameFlags::EXCHANGE) {
