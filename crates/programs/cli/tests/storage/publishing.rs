@@ -171,3 +171,27 @@ fn the_partitions_of_a_table_format_are_not_replaced() {
         assert_eq!(names_in(format!("{output}/day=1")), before);
     }
 }
+
+#[test]
+fn a_partition_is_replaced_however_its_folder_spells_its_value() {
+    let writer = Writer::new();
+    let visible =
+        |folder: &str| Vec::from_iter(names_in(folder).into_iter().filter(|it| !it.starts_with('.')));
+    let root = scratch();
+    let output = root.path().display().to_string();
+    let old = format!("{output}/city=a%20b/day=01");
+    fs::create_dir_all(&old).unwrap();
+    fs::write(format!("{old}/old.parquet"), "").unwrap();
+    let write = |day: u32| {
+        let sql = format!("SELECT 'a b' AS city, {day} AS day, count(*) AS n FROM t");
+        writer.write(&sql, &output, &format!("--partition-by city {REPLACE_DAYS}"))
+    };
+    write(1).succeeded();
+    write(2).succeeded();
+    assert_eq!(visible(&output), ["city=a%20b"]);
+    assert_eq!(visible(&format!("{output}/city=a%20b")), ["day=01", "day=2"]);
+    assert_eq!(writer.totals(&output), ["01,1", "2,1"]);
+
+    fs::create_dir(format!("{output}/city=a%20b/day=one")).unwrap();
+    write(1).ended_with(2, "day=one does not name a value of type Int");
+}

@@ -55,11 +55,14 @@ impl FileOutput {
             Staging::Folder(folder) => StagingArea::Folder(folder.path().into()),
             Staging::S3(folder) => StagingArea::S3(folder.url().to_string()),
         };
+        let columns = layout.partition_fields();
         let (files, outcome) = dispatcher.run(result.into_tasks(layout, &area), progress).await;
         run_blocking(move || {
             match staging {
                 // A staging folder is removed when it is dropped.
-                Staging::Folder(folder) => outcome.and_then(|()| record.publish(|| folder.commit(&files)))?,
+                Staging::Folder(folder) => {
+                    outcome.and_then(|()| record.publish(|| folder.commit(&files, &columns)))?
+                }
                 Staging::S3(folder) => {
                     outcome.inspect_err(|_| folder.abort(&files))?;
                     record.publish(|| folder.commit(&files))?

@@ -12,6 +12,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{self, Component, Path, PathBuf};
 use std::time::Duration;
 
+use arrow::datatypes::Field;
 use tempfile::TempDir;
 use tidewater_export::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagedFile};
 use tidewater_sys::sync_folder;
@@ -72,7 +73,7 @@ impl LocalFolder {
     }
 
     /// Checks that any files which the folder has are partitioned by these columns.
-    pub fn check_partitioning(&self, columns: &[String]) -> Result<(), Failure> {
+    pub fn check_partitioning(&self, columns: &[Field]) -> Result<(), Failure> {
         if self.replaces_partitions { partitions::list(&self.path, columns).map(drop) } else { Ok(()) }
     }
 
@@ -103,7 +104,7 @@ impl StagingFolder {
 
     /// Publishes the files. If the output has filled in the meantime and is not to be replaced, this fails and changes
     /// nothing.
-    pub fn commit(self, files: &[StagedFile]) -> Result<()> {
+    pub fn commit(self, files: &[StagedFile], columns: &[Field]) -> Result<()> {
         let LocalFolder { path: target, replaces_partitions } = &self.target;
         let failed = |error| Error::local(target, error);
         let output = self.gather(files).map_err(failed)?;
@@ -112,7 +113,7 @@ impl StagingFolder {
                 target.parent().map_or(Ok(()), sync_folder).map_err(|error| Error::unknown(target, error))
             }
             Err(error) if *replaces_partitions && error.kind() == ErrorKind::DirectoryNotEmpty => {
-                partitions::replace(target, &output, files)
+                partitions::replace(target, &output, files, columns)
             }
             // A network file system can report an error for a rename that its server has made.
             Err(error) if !output.exists() => Err(Error::unknown(target, error)),
@@ -200,7 +201,7 @@ mod tests {
         let staging = stage(&root);
         attempt(&staging, 1, "given-up");
         let accepted = attempt(&staging, 2, "accepted");
-        staging.commit(&[accepted]).unwrap();
+        staging.commit(&[accepted], &[]).unwrap();
         assert_eq!(names(root.path()), ["out"]);
         assert_eq!(names(&root.path().join("out")), ["accepted"]);
         assert!(
@@ -213,7 +214,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let staging = stage(&root);
         let outside = attempt(&staging, 1, "../../outside");
-        assert!(staging.commit(&[outside]).is_err() && names(root.path()).is_empty());
+        assert!(staging.commit(&[outside], &[]).is_err() && names(root.path()).is_empty());
     }
 
     #[test]
@@ -247,7 +248,7 @@ mod tests {
         let ours = attempt(&staging, 1, "ours");
         fs::create_dir(&output).unwrap();
         fs::write(output.join("theirs"), "").unwrap();
-        assert!(staging.commit(&[ours]).is_err());
+        assert!(staging.commit(&[ours], &[]).is_err());
         assert_eq!((names(root.path()), names(&output)), (vec!["out".into()], vec!["theirs".into()]));
     }
 }

@@ -8,6 +8,7 @@ mod delta;
 mod dispatch;
 mod files;
 mod folder;
+mod partition_key;
 mod partitions;
 mod s3;
 mod tasks;
@@ -152,7 +153,7 @@ impl OutputLocation {
         let partition_columns = check_partition_columns(schema, &self.partition_by)?;
         let layout = OutputLayout { schema: schema.clone(), partition_columns };
         if let Storage::Files(FileOutput::Folder(folder)) = &self.storage {
-            folder.check_partitioning(&layout.partition_names())?;
+            folder.check_partitioning(&layout.partition_fields())?;
         }
         Ok(layout)
     }

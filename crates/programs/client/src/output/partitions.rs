@@ -11,12 +11,14 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use arrow::datatypes::Field;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tidewater_datasource::{is_catalog_data_file, parse_partition_folder, table_format_at};
-use tidewater_export::{PartitionValues, STAGING_PREFIX, StagedFile};
+use tidewater_export::{STAGING_PREFIX, StagedFile};
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
+use super::partition_key::PartitionKey;
 use crate::{Error, Result};
 
 /// The old files are deleted this long after the swap. A reader that had just opened an old folder would otherwise
@@ -40,38 +42,47 @@ fn rename(from: &Path, to: &Path, flags: RenameFlags) -> io::Result<()> {
     Ok(renameat_with(CWD, from, CWD, to, flags)?)
 }
 
+/// The folders of a table at every level, by the values that they and the folders above them name.
+type Folders = BTreeMap<Vec<PartitionKey>, PathBuf>;
+
 /// Lists the folders of a table's partitions. It fails if the table has anything else that a reader would read,
 /// because replacing partitions would then leave old rows next to the new.
-pub(super) fn list(table: &Path, columns: &[String]) -> Result<BTreeMap<PartitionValues, PathBuf>, Failure> {
+pub(super) fn list(table: &Path, columns: &[Field]) -> Result<Folders, Failure> {
     let refuse = |path: &Path, why: &str| {
         let table = table.display();
-        let columns = columns.join(", ");
+        let columns = Vec::from_iter(columns.iter().map(|column| column.name().as_str())).join(", ");
         let path = path.display();
         Failure::invalid(format!("the output folder {table} is not partitioned by {columns}: {path} {why}"))
     };
     let children =
         |folder: &Path| visible_children(folder).map_err(|error| refuse(folder, &format!("({error})")));
-    let mut partitions = BTreeMap::from([(PartitionValues::new(), table.to_owned())]);
+    let mut outer_levels = Folders::new();
+    let mut level = Folders::from([(Vec::new(), table.to_owned())]);
     for column in columns {
-        for (outer_values, folder) in std::mem::take(&mut partitions) {
+        for (outer_keys, folder) in std::mem::take(&mut level) {
             for (name, path) in children(&folder)? {
-                let parsed =
-                    parse_partition_folder(&name).filter(|(found, _)| found == column && path.is_dir());
-                let (_, value) =
-                    parsed.ok_or_else(|| refuse(&path, &format!("is not a folder like {column}=…")))?;
-                if let Some(other) = partitions.insert([&outer_values[..], &[value]].concat(), path.clone()) {
+                let parsed = parse_partition_folder(&name)
+                    .filter(|(found, _)| found == column.name() && path.is_dir());
+                let (_, value) = parsed
+                    .ok_or_else(|| refuse(&path, &format!("is not a folder like {}=…", column.name())))?;
+                let key = PartitionKey::parse(value.as_deref(), column.data_type()).ok_or_else(|| {
+                    refuse(&path, &format!("does not name a value of type {}", column.data_type()))
+                })?;
+                if let Some(other) = level.insert([&outer_keys[..], &[key]].concat(), path.clone()) {
                     return Err(refuse(&path, &format!("names the same partition as {}", other.display())));
                 }
             }
+            outer_levels.insert(outer_keys, folder);
         }
     }
     // One partition is enough to show that the table has further partition columns.
-    if let Some(first) = partitions.values().next()
+    if let Some(first) = level.values().next()
         && let Some((_, path)) = children(first)?.iter().find(|(_, path)| path.is_dir())
     {
         return Err(refuse(path, "is a further level of folders"));
     }
-    Ok(partitions)
+    outer_levels.append(&mut level);
+    Ok(outer_levels)
 }
 
 /// Refuses folders that are, or lie below, the root of a table format such as Delta Lake. They need not exist.
@@ -122,23 +133,16 @@ fn visible_children(folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
 
 /// Moves the partitions of `staged`, which holds `files`, into `table`. The partitions that they replace are left in
 /// `staged`. After [`Error::Failed`], the table is as it was.
-pub(super) fn replace(table: &Path, staged: &Path, files: &[StagedFile]) -> Result<()> {
+pub(super) fn replace(table: &Path, staged: &Path, files: &[StagedFile], columns: &[Field]) -> Result<()> {
     let failed = |error| Error::local(table, error);
-    let folder_of = |file: &StagedFile| Path::new(&file.path).parent().unwrap_or(Path::new("")).to_owned();
-    let new: BTreeMap<_, _> = files.iter().map(|file| (&file.partition, folder_of(file))).collect();
-    let Some(any) = new.values().next() else { return Ok(()) };
-    let columns: Vec<_> =
-        any.iter().filter_map(|name| Some(parse_partition_folder(name.to_str()?)?.0)).collect();
+    let one_of_each: BTreeMap<_, _> = files.iter().map(|file| (&file.partition, file)).collect();
 
     // Two clients must not interleave their swaps.
     let lock = File::open(table).map_err(failed)?;
     lock.lock().map_err(failed)?;
-    let existing = list(table, &columns)?;
-    let swap = |(values, folder): (&&PartitionValues, &PathBuf)| match existing.get(*values) {
-        Some(old) => Swap { from: staged.join(folder), to: old.clone(), flags: RenameFlags::EXCHANGE },
-        None => Swap { from: staged.join(folder), to: table.join(folder), flags: RenameFlags::NOREPLACE },
-    };
-    let swaps: Vec<_> = new.iter().map(swap).collect();
+    let existing = list(table, columns)?;
+    let swaps = one_of_each.values().map(|file| Swap::plan(table, staged, file, columns, &existing));
+    let swaps = swaps.collect::<Result<Vec<_>, _>>()?;
     check_not_table_format(swaps.iter().map(|swap| swap.to.as_path()))?;
     swaps.iter().try_for_each(|swap| check_replaceable(&swap.to))?;
     swap_all(table, &swaps)?;
@@ -153,6 +157,31 @@ struct Swap {
     from: PathBuf,
     to: PathBuf,
     flags: RenameFlags,
+}
+
+impl Swap {
+    /// Finds the place for the staged partition that has this file. It reuses the table's folders at every level.
+    fn plan(
+        table: &Path,
+        staged: &Path,
+        file: &StagedFile,
+        columns: &[Field],
+        existing: &Folders,
+    ) -> Result<Self, Failure> {
+        let folder = Path::new(&file.path).parent().unwrap_or(Path::new(""));
+        let mut keys = Vec::new();
+        let mut to = table.to_owned();
+        for ((name, value), column) in folder.iter().zip(&file.partition).zip(columns) {
+            let key = PartitionKey::parse(value.as_deref(), column.data_type());
+            keys.push(key.ok_or_else(|| Failure::data(format!("{} names no partition", file.path)))?);
+            to = existing.get(&keys).cloned().unwrap_or_else(|| to.join(name));
+        }
+        if keys.is_empty() || keys.len() != columns.len() {
+            return Err(Failure::internal(format!("{} was not staged in a partition", file.path)));
+        }
+        let flags = if existing.contains_key(&keys) { RenameFlags::EXCHANGE } else { RenameFlags::NOREPLACE };
+        Ok(Self { from: staged.join(folder), to, flags })
+    }
 }
 
 fn swap_all(table: &Path, swaps: &[Swap]) -> Result<()> {

@@ -5,7 +5,7 @@
 use std::env::temp_dir;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use tempfile::NamedTempFile;
 use tidewater_datasource::{ResultWriter, encode_schema};
 use tidewater_export::{ExportTask, Rewrite, StagingArea};
@@ -27,6 +27,10 @@ pub(super) struct OutputLayout {
 }
 
 impl OutputLayout {
+    pub fn partition_fields(&self) -> Vec<Field> {
+        self.partition_columns.iter().map(|&column| self.schema.field(column).clone()).collect()
+    }
+
     pub fn partition_names(&self) -> Vec<String> {
         self.partition_columns.iter().map(|&column| self.schema.field(column).name().clone()).collect()
     }
