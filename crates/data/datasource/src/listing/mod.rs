@@ -6,6 +6,7 @@
 //! rows. So are a file that is reached by two paths, and a part of a table format such as Delta Lake.
 
 mod explicit;
+mod exports;
 mod folder;
 mod local;
 mod names;

@@ -4,12 +4,13 @@ use std::collections::{HashMap, HashSet};
 
 use glob::Pattern;
 use tidewater_parquet::MAGIC;
-use tidewater_s3::{ListedObject, S3ErrorKind, S3Url};
+use tidewater_s3::{FolderListing, ListedObject, S3ErrorKind, S3Url};
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
+use super::exports::ExportRoots;
 use super::names::{
-    ListedFile, SHELL_MATCH_OPTIONS, STARTED_MARKER, SUCCESS_MARKER, WILDCARDS, check_skippable,
-    format_by_suffix, format_of, is_hidden_by_wildcard,
+    ListedFile, SHELL_MATCH_OPTIONS, WILDCARDS, check_skippable, format_by_suffix, format_of,
+    is_hidden_by_wildcard,
 };
 use super::table_format::{self, MARKERS, TableMarker};
 use crate::parallel::{THREADS, parallel_map, parallel_map_with};
@@ -41,9 +42,12 @@ pub(super) fn list(url: &S3Url, stated: Option<InputFormat>) -> Result<Vec<Liste
         }
     }
     let listed = listed.map_err(tidewater_s3::S3Error::into_client_failure)?;
-    let table_roots = table_roots(url, &prefix, &listed)?;
+    let mut exports = ExportRoots::in_listing(&listed);
+    let table_roots = table_roots(url, &prefix, &listed, &mut exports)?;
+    let keys = listed.iter().filter(|_| !exports.is_empty()).map(|listed| listed.url.key().into()).collect();
     let matched = matching(url, listed)?;
     matched.iter().try_for_each(|listed| check_not_table_format(&listed.url, &table_roots))?;
+    exports.check(url, &prefix, &keys, &matched)?;
     let found = parallel_map_with(&matched, || (), |listed, ()| listed_object(listed.clone(), stated, None))?;
     let found: Vec<ListedFile> = found.into_iter().flatten().collect();
     if found.is_empty() {
@@ -52,16 +56,8 @@ pub(super) fn list(url: &S3Url, stated: Option<InputFormat>) -> Result<Vec<Liste
     Ok(found)
 }
 
-/// Selects the objects that a folder or a glob matches. It fails if one belongs to an unfinished export.
+/// Selects the objects that a folder or a glob matches.
 fn matching(url: &S3Url, mut listed: Vec<ListedObject>) -> Result<Vec<ListedObject>, Failure> {
-    fn folder(listed: &ListedObject) -> &str {
-        listed.url.key().strip_suffix(listed.url.name()).unwrap_or_default()
-    }
-    let folders_with = |name| listed.iter().filter(move |listed| listed.url.name() == name).map(folder);
-    let complete: HashSet<&str> = folders_with(SUCCESS_MARKER).collect();
-    let incomplete: HashSet<String> =
-        folders_with(STARTED_MARKER).filter(|folder| !complete.contains(folder)).map(String::from).collect();
-
     let pattern = Pattern::new(url.key()).map_err(|error| Failure::invalid(format!("{url}: {error}")))?;
     let parents: HashSet<&str> = listed.iter().flat_map(|listed| folders_of(listed.url.key())).collect();
     let parents: HashSet<String> = parents.iter().map(|folder| folder.trim_end_matches('/').into()).collect();
@@ -74,13 +70,7 @@ fn matching(url: &S3Url, mut listed: Vec<ListedObject>) -> Result<Vec<ListedObje
             && ends.any(|end| pattern.matches_with(&key[..end], SHELL_MATCH_OPTIONS))
             && !is_hidden_by_wildcard(url.key(), key)
     });
-    match listed.iter().find(|listed| incomplete.contains(folder(listed))) {
-        Some(part) => Err(Failure::invalid(format!(
-            "{} is part of an output that is not whole: it has no {SUCCESS_MARKER} beside it yet",
-            part.url
-        ))),
-        None => Ok(listed),
-    }
+    Ok(listed)
 }
 
 /// `otherwise` is the format to assume if neither the name nor the content shows one.
@@ -104,15 +94,17 @@ fn listed_object(
 }
 
 /// The folders that hold a key, from the bucket's root (`""`) inwards. Each but the root ends in a slash.
-fn folders_of(key: &str) -> impl Iterator<Item = &str> {
+pub(super) fn folders_of(key: &str) -> impl Iterator<Item = &str> {
     [""].into_iter().chain(key.match_indices('/').map(|(slash, _)| &key[..=slash]))
 }
 
-/// The roots of table formats that a listing of `prefix` may reach into, with the marker of each.
+/// The roots of table formats that a listing of `prefix` may reach into, with the marker of each. The exports
+/// above the prefix are found by the same requests, and are added to `exports`.
 fn table_roots(
     url: &S3Url,
     prefix: &str,
     listed: &[ListedObject],
+    exports: &mut ExportRoots,
 ) -> Result<HashMap<String, &'static TableMarker>, Failure> {
     let mut roots = HashMap::new();
     for key in listed.iter().map(|listed| listed.url.key()) {
@@ -126,27 +118,42 @@ fn table_roots(
     // The listing shows nothing else of the folders above the prefix, so each is asked for its markers.
     let above: Vec<&str> = folders_of(prefix).filter(|folder| *folder != prefix).collect();
     for folders in above.chunks(THREADS) {
-        let markers = parallel_map(folders.iter(), |folder| find_marker(url, folder))?;
-        let found = folders.iter().zip(markers);
-        roots.extend(found.filter_map(|(folder, marker)| Some(((*folder).to_owned(), marker?))));
+        let markers = parallel_map(folders.iter(), |folder| {
+            let all_children = children_of(url, folder)?.filter(|children| children.is_complete);
+            let export = ExportRoots::look_up(url, folder, all_children.as_ref())?;
+            Ok((find_marker(url, folder, all_children.as_ref())?, export))
+        })?;
+        for (folder, (marker, export)) in folders.iter().zip(markers) {
+            roots.extend(marker.map(|marker| ((*folder).to_owned(), marker)));
+            if let Some(is_finished) = export {
+                exports.insert(folder, is_finished);
+            }
+        }
     }
     Ok(roots)
 }
 
-/// Usually makes one request. A folder that the credentials may not list counts as having no marker,
-/// because a policy that allows only one prefix is common.
-fn find_marker(url: &S3Url, folder: &str) -> Result<Option<&'static TableMarker>, Failure> {
-    let children_of = |folder: &str| match url.list_children(folder) {
+/// Returns `None` for a folder that the credentials may not list, because a policy that allows only one prefix is common.
+fn children_of(url: &S3Url, folder: &str) -> Result<Option<FolderListing>, Failure> {
+    match url.list_children(folder) {
         Ok(children) => Ok(Some(children)),
         Err(error) if error.kind == S3ErrorKind::Rejected => Ok(None),
         Err(error) => Err(error.into_client_failure()),
-    };
-    let all_children = children_of(folder)?.filter(|children| children.is_complete);
+    }
+}
+
+/// Usually makes no request, if it has all of the folder's children. A folder that the credentials may not list
+/// counts as having no marker.
+fn find_marker(
+    url: &S3Url,
+    folder: &str,
+    all_children: Option<&FolderListing>,
+) -> Result<Option<&'static TableMarker>, Failure> {
     for marker in &MARKERS {
-        if all_children.as_ref().is_some_and(|all| !all.names.iter().any(|name| name == marker.folder)) {
+        if all_children.is_some_and(|all| !all.names.iter().any(|name| name == marker.folder)) {
             continue;
         }
-        let inside = children_of(&format!("{folder}{}/", marker.folder))?;
+        let inside = children_of(url, &format!("{folder}{}/", marker.folder))?;
         if inside.is_some_and(|inside| inside.names.iter().any(|name| marker.is_confirmed_by(name))) {
             return Ok(Some(marker));
         }

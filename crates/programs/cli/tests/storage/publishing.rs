@@ -195,3 +195,22 @@ fn a_partition_is_replaced_however_its_folder_spells_its_value() {
     fs::create_dir(format!("{output}/city=a%20b/day=one")).unwrap();
     write(1).ended_with(2, "day=one does not name a value of type Int");
 }
+
+#[test]
+fn an_unfinished_export_in_s3_is_refused_by_whatever_path() {
+    let writer = Writer::new();
+    writer.write(TOTALS, "s3://lake/flat", "").succeeded();
+    writer.write(TOTALS, "s3://lake/days", "--partition-by day").succeeded();
+    let paths = ["flat/part-*", "days", "days/day=1", "days/day=*", "d*"].map(|it| format!("s3://lake/{it}"));
+    for path in &paths {
+        assert_eq!(writer.totals(path), ["1,10"]);
+    }
+    for folder in ["flat", "days"] {
+        fs::remove_file(writer.server.path(&format!("buckets/lake/{folder}/_SUCCESS"))).unwrap();
+    }
+    for path in &paths {
+        writer.read(path).ended_with(2, "not whole");
+    }
+    writer.write(TOTALS, "s3://lake/days/inner", "").succeeded();
+    assert_eq!(writer.totals("s3://lake/days/inner"), ["1,10"]);
+}

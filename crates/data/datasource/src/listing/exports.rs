@@ -1,0 +1,94 @@
+//! Refuses the files of an unfinished export to S3: one whose root has `_STARTED`, and no `_SUCCESS`.
+//!
+//! The nearest `_STARTED` above a file decides, so a finished export stays readable inside an unfinished one.
+
+use std::collections::{HashMap, HashSet};
+
+use tidewater_s3::{FolderListing, ListedObject, S3Error, S3ErrorKind, S3Url};
+use tidewater_types::Failure;
+
+use super::names::{STARTED_MARKER, SUCCESS_MARKER};
+use super::objects::folders_of;
+
+/// The roots of the exports that a listing may reach into, and whether each has finished.
+#[derive(Default)]
+pub(super) struct ExportRoots(HashMap<String, bool>);
+
+impl ExportRoots {
+    pub fn in_listing(listed: &[ListedObject]) -> Self {
+        let folders_with = |name| {
+            let markers = listed.iter().filter(move |listed| listed.url.name() == name);
+            markers.filter_map(move |listed| listed.url.key().strip_suffix(name))
+        };
+        let finished: HashSet<&str> = folders_with(SUCCESS_MARKER).collect();
+        Self(folders_with(STARTED_MARKER).map(|root| (root.into(), finished.contains(root))).collect())
+    }
+
+    /// Returns whether the export at a folder has finished, if there is one. `all_children` is the folder's complete
+    /// listing. Without that, a marker that the credentials may not read counts as absent.
+    pub fn look_up(
+        url: &S3Url,
+        folder: &str,
+        all_children: Option<&FolderListing>,
+    ) -> Result<Option<bool>, Failure> {
+        let has = |name: &str| {
+            if let Some(children) = all_children {
+                return Ok(children.names.iter().any(|child| child == name));
+            }
+            let location = url.to_string();
+            let bucket = location.strip_suffix(url.key()).expect("a location ends in its key");
+            let marker = S3Url::parse(&format!("{bucket}{folder}"))?.expect("it is in S3").join(name);
+            match marker.head() {
+                Err(error) if error.kind == S3ErrorKind::Unavailable => Err(error.into_client_failure()),
+                found => Ok(found.is_ok()),
+            }
+        };
+        has(STARTED_MARKER)?.then(|| has(SUCCESS_MARKER)).transpose()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn insert(&mut self, root: &str, is_finished: bool) {
+        self.0.insert(root.into(), is_finished);
+    }
+
+    /// `listed` has the keys of the listing of `prefix`, from which `matched` was chosen.
+    pub fn check(
+        &self,
+        url: &S3Url,
+        prefix: &str,
+        listed: &HashSet<String>,
+        matched: &[ListedObject],
+    ) -> Result<(), Failure> {
+        let refuse = |part: &S3Url| {
+            Failure::invalid(format!(
+                "{part} is part of an output that is not whole: it had no {SUCCESS_MARKER} yet when it was listed"
+            ))
+        };
+        let mut unconfirmed = HashSet::new();
+        for ListedObject { url: part, .. } in matched {
+            let Some((root, &is_finished)) = self.root_of(part) else { continue };
+            if !is_finished {
+                return Err(refuse(part));
+            }
+            // Keys are listed in order, so only those that follow `_SUCCESS` were surely listed after it appeared.
+            if root.len() < prefix.len() || &part.key()[root.len()..] < SUCCESS_MARKER {
+                unconfirmed.insert(root);
+            }
+        }
+        if unconfirmed.is_empty() {
+            return Ok(());
+        }
+        let again = url.list_prefix(prefix).map_err(S3Error::into_client_failure)?;
+        let is_unconfirmed =
+            |part: &S3Url| self.root_of(part).is_some_and(|(root, _)| unconfirmed.contains(root));
+        let is_missed = |part: &&S3Url| is_unconfirmed(part) && !listed.contains(part.key());
+        again.iter().map(|listed| &listed.url).find(is_missed).map_or(Ok(()), |part| Err(refuse(part)))
+    }
+
+    fn root_of(&self, part: &S3Url) -> Option<(&String, &bool)> {
+        folders_of(part.key()).filter_map(|folder| self.0.get_key_value(folder)).last()
+    }
+}
