@@ -36,7 +36,7 @@ pub use client::Client;
 pub use environment::QueryEnvironment;
 pub use error::{Error, Result, run_blocking};
 pub use options::JobOptions;
-pub use output::{ExportSummary, OutputLocation, OutputOptions};
+pub use output::{ExportSummary, OutputLocation, OutputOptions, OutputRequest};
 pub use planner::{Explanation, PLANNER_ARGUMENT, Planner, PlannerLimits, planner_main};
 pub use publication::{PendingPublication, PublicationRecord, PublicationState};
 pub use query::{JobIdentity, PreparedJob, unix_ms};

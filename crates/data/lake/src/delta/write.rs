@@ -70,8 +70,8 @@ pub struct DeltaCommit<'a> {
 pub enum CommitOutcome {
     /// The table has the transaction id, and may refer to the commit's files.
     Committed,
-    /// The table already had the transaction id, so it does not refer to the commit's files.
-    Skipped,
+    /// The table already had the transaction id, with this version, so it does not refer to the commit's files.
+    Skipped { transaction_version: i64 },
 }
 
 #[derive(Debug)]
@@ -195,7 +195,11 @@ impl DeltaWriter {
         loop {
             let earlier_puts = committer.puts();
             let failure = match self.try_commit(commit, &committer) {
-                Ok(Some(CommitOutcome::Skipped)) if earlier_puts > 0 => return Ok(CommitOutcome::Committed),
+                Ok(Some(CommitOutcome::Skipped { transaction_version }))
+                    if earlier_puts > 0 && transaction_version == commit.transaction_version =>
+                {
+                    return Ok(CommitOutcome::Committed);
+                }
                 Ok(Some(outcome)) => return Ok(outcome),
                 Ok(None) if conflicts < MAX_CONFLICTS => {
                     conflicts += 1;
@@ -228,8 +232,8 @@ impl DeltaWriter {
         committer: &CountingCommitter,
     ) -> Result<Option<CommitOutcome>, Failure> {
         let latest = Self::load(self.table.clone(), self.replaces_partitions)?;
-        if latest.transaction_version(commit.transaction_id)?.is_some() {
-            return Ok(Some(CommitOutcome::Skipped));
+        if let Some(transaction_version) = latest.transaction_version(commit.transaction_id)? {
+            return Ok(Some(CommitOutcome::Skipped { transaction_version }));
         }
         if latest.layout(&commit.layout.schema, &commit.layout.partition_by)? != *commit.layout {
             return Err(self.refuse("changed its columns or its partitioning while the job was running"));

@@ -44,6 +44,7 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
         let client = connect(&target)?;
         // An id that was never accepted is a bad argument, not an unknown outcome.
         client.job(id).await?;
+        monitor.bind_to_accepted_job(&client, None).await?;
         match client.cached_jobs().await?.into_iter().find(|job| job.id == id) {
             Some(JobSummary { table: Some(_), .. }) => monitor.expect_save()?,
             Some(_) => {}

@@ -10,8 +10,8 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_client::{
-    Client, JobIdentity, OutputLocation, PendingPublication, PreparedJob, PublicationState, ReadTarget,
-    RequestFingerprint, TableSnapshot,
+    Client, JobIdentity, OutputLocation, OutputRequest, PendingPublication, PreparedJob, PublicationState,
+    ReadTarget, RequestFingerprint, TableSnapshot,
 };
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState};
 use tokio::time::timeout;
@@ -87,8 +87,17 @@ impl JobMonitor {
     }
 
     /// See [`OutputLocation::bind_to_request`].
-    pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<()> {
-        Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(fingerprint, is_new))?)
+    pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
+        Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(request))?)
+    }
+
+    /// Binds the output to a job that the cluster has accepted before. `retry` is the request that it has just recognized.
+    pub async fn bind_to_accepted_job(
+        &mut self,
+        _client: &Client,
+        retry: Option<RequestFingerprint>,
+    ) -> Result<()> {
+        self.bind_to_request(OutputRequest::Accepted { original: None, retry })
     }
 
     /// Records that the job saves a table, which [`Self::deliver`] must then confirm.

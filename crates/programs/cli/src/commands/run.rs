@@ -2,8 +2,8 @@
 
 use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, InputFingerprint, JobIdentity, JobOptions, LocalResult,
-    PlanOverrides, Planner, PlanningTarget, PreparedJob, QueryEnvironment, QueryStep, StatementKind,
-    check_table_names, split_script,
+    OutputRequest, PlanOverrides, Planner, PlanningTarget, PreparedJob, QueryEnvironment, QueryStep,
+    StatementKind, check_table_names, split_script,
 };
 use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, OutputDestination};
 
@@ -149,6 +149,9 @@ impl QueryRun<'_> {
         }
         if !query.has_jobs() && query.explain_mode() == ExplainMode::No {
             self.check_delivery(&query)?;
+            if self.name.repeatable {
+                self.monitor.bind_to_request(OutputRequest::Local(query.fingerprint(&options)))?;
+            }
             let rows = interrupts.guard(query.start_without_cluster(&options)).await?;
             return interrupts.guard(self.deliver_rows(rows)).await;
         }
@@ -193,7 +196,12 @@ impl QueryRun<'_> {
         if self.name.repeatable {
             let fingerprint = query.fingerprint(&options);
             self.is_retry = interrupts.guard(client.recognize(self.name.id, fingerprint)).await?;
-            self.monitor.bind_to_request(fingerprint, !self.is_retry)?;
+            match self.is_retry {
+                true => {
+                    interrupts.guard(self.monitor.bind_to_accepted_job(client, Some(fingerprint))).await?
+                }
+                false => self.monitor.bind_to_request(OutputRequest::New(fingerprint))?,
+            }
         }
         while !self.is_retry {
             match interrupts.guard(with_spinner(PLANNING, query.advance(client, &options))).await? {
@@ -362,7 +370,7 @@ impl QueryRun<'_> {
             }
             Err(error) => return Err(error.into()),
         }
-        self.monitor.bind_to_request(fingerprint, false)
+        self.monitor.bind_to_accepted_job(client, Some(fingerprint)).await
     }
 
     fn print_explanation(

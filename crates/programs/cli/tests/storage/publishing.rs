@@ -214,3 +214,28 @@ fn an_unfinished_export_in_s3_is_refused_by_whatever_path() {
     writer.write(TOTALS, "s3://lake/days/inner", "").succeeded();
     assert_eq!(writer.totals("s3://lake/days/inner"), ["1,10"]);
 }
+
+#[test]
+fn a_reused_request_id_is_refused_wherever_its_write_would_be_skipped() {
+    let writer = Writer::new();
+    let flags = "--request-id load --output-format delta";
+    for (output, flags) in [("s3://lake/plain", "--request-id load"), ("s3://lake/local", flags)] {
+        for _ in 0..2 {
+            writer.write("SELECT day, n FROM t", output, flags).succeeded();
+        }
+        writer.write("SELECT 2 AS day, n FROM t", output, flags).ended_with(2, "a different request");
+    }
+
+    let (slow, release) = writer.hold(is_completion, || writer.start(&one_row("2", 7), "s3://lake/t", flags));
+    writer.write(TOTALS, "s3://lake/t", flags).succeeded();
+    release.wait();
+    slow.wait().ended_with(1, "a different request");
+
+    let cluster = writer.server.cluster(1);
+    let other = ["run", &one_row("2", 7), "--table", &writer.table, "--request-id", "load"];
+    cluster.run(&[&other[..], &["--detach"]].concat()).succeeded();
+    cluster.run(&[&other[..], &["--output", "s3://lake/t"]].concat()).ended_with(2, "a different request");
+    let wait = |output| cluster.run(&["job", "wait", "--request-id", "load", "--output", output]);
+    assert_ne!(wait("s3://lake/t").code, Some(0));
+    assert_eq!(writer.totals("s3://lake/t"), ["1,10"]);
+}

@@ -8,7 +8,6 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use arrow::datatypes::Schema;
-use tidewater_control::protocol::RequestFingerprint;
 use tidewater_export::{STAGING_PREFIX, StagedFile, check_partition_columns};
 use tidewater_lake::delta::{
     CommitError, CommitOutcome, DataFile, DeltaCommit, DeltaLayout, DeltaWriter, LOG_FOLDER,
@@ -16,13 +15,14 @@ use tidewater_lake::delta::{
 use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::Failure;
 
+use super::owner::{OutputRequest, Owner};
 use super::tasks::OutputLayout;
-use crate::fingerprint::request_digests;
 use crate::{Error, Result};
 
 const DATA_FOLDER_PREFIX: &str = "tidewater-";
 /// A transaction's version holds this many bits of each of the request's two digests.
 const DIGEST_BITS: u32 = 31;
+const DIGEST_MASK: u64 = (1 << DIGEST_BITS) - 1;
 
 /// Every method blocks.
 #[derive(Clone)]
@@ -30,8 +30,7 @@ pub(super) struct DeltaTable {
     path: PathBuf,
     writer: DeltaWriter,
     transaction_id: String,
-    /// Identifies the request, if the owner is a job with a request id. Otherwise it is zero.
-    transaction_version: i64,
+    owner: Owner,
     /// The version with which the owner had already committed when the table was checked.
     committed_version: Option<i64>,
 }
@@ -58,7 +57,7 @@ pub(super) fn is_table(path: &Path) -> Result<bool, Failure> {
 }
 
 impl DeltaTable {
-    pub fn check(path: &Path, owner: &str, replaces_partitions: bool) -> Result<Self, Failure> {
+    pub fn check(path: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self, Failure> {
         let writer = DeltaWriter::open(&path.to_string_lossy(), replaces_partitions)?;
         // An earlier attempt to create the table may have left its own folders.
         let is_ours = |name: &String| {
@@ -70,9 +69,9 @@ impl DeltaTable {
                 "the output folder {path} is not empty, and is not a Delta table"
             )));
         }
-        let transaction_id = format!("Tidewater {owner}");
+        let transaction_id = format!("Tidewater {}", owner.name);
         let committed_version = writer.transaction_version(&transaction_id)?;
-        Ok(Self { path: path.into(), writer, transaction_id, transaction_version: 0, committed_version })
+        Ok(Self { path: path.into(), writer, transaction_id, owner, committed_version })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -80,19 +79,21 @@ impl DeltaTable {
     }
 
     /// See [`super::OutputLocation::bind_to_request`].
-    pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<(), Failure> {
-        let mask = (1 << DIGEST_BITS) - 1;
-        let [high, low] = request_digests(fingerprint).map(|digest| digest as i64 & mask);
-        self.transaction_version = high << DIGEST_BITS | low;
-        match self.committed_version {
-            Some(version) if is_new && version >> DIGEST_BITS != high && version & mask != low => {
-                Err(Failure::invalid(format!(
-                    "the Delta table {} has a commit of a different request that had the same request id: use a new id",
-                    self.path.display()
-                )))
-            }
-            _ => Ok(()),
-        }
+    pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
+        self.owner.bind(request);
+        self.committed_version.map_or(Ok(()), |version| self.check_request(version))
+    }
+
+    /// Identifies the request, if the owner is a job with a request id. Otherwise it is zero.
+    fn transaction_version(&self) -> i64 {
+        let [high, low] = self.owner.digests().unwrap_or_default().map(|digest| digest & DIGEST_MASK);
+        (high << DIGEST_BITS | low) as i64
+    }
+
+    fn check_request(&self, transaction_version: i64) -> Result<()> {
+        let version = transaction_version as u64;
+        let digests = (version != 0).then_some([version >> DIGEST_BITS, version & DIGEST_MASK]);
+        self.owner.check_bits(&format_args!("the Delta table {}", self.path.display()), digests, DIGEST_MASK)
     }
 
     pub fn layout(&self, result: &Schema, partition_by: &[String]) -> Result<OutputLayout, Failure> {
@@ -116,15 +117,16 @@ impl DeltaTable {
         };
         let outcome = self.writer.commit(&DeltaCommit {
             transaction_id: &self.transaction_id,
-            transaction_version: self.transaction_version,
+            transaction_version: self.transaction_version(),
             layout: &DeltaLayout { schema: layout.schema.clone(), partition_by: layout.partition_names() },
             files: &files.iter().map(data_file).collect::<Vec<_>>(),
         });
-        if matches!(outcome, Ok(CommitOutcome::Skipped) | Err(CommitError::Failed(_))) {
+        if matches!(outcome, Ok(CommitOutcome::Skipped { .. }) | Err(CommitError::Failed(_))) {
             remove_folder(folder);
         }
         match outcome {
-            Ok(_) => Ok(()),
+            Ok(CommitOutcome::Committed) => Ok(()),
+            Ok(CommitOutcome::Skipped { transaction_version }) => self.check_request(transaction_version),
             Err(CommitError::Failed(failure)) => Err(failure.into()),
             Err(CommitError::Unknown(failure)) => Err(Error::CommitUnknown(failure.message)),
         }

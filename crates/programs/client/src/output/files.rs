@@ -4,10 +4,11 @@ use std::path::Path;
 
 use tidewater_export::{StagedFile, StagingArea};
 use tidewater_s3::S3Url;
-use tidewater_types::{ByteCount, Failure};
+use tidewater_types::ByteCount;
 
 use super::dispatch::ExportDispatcher;
 use super::folder::{LocalFolder, StagingFolder};
+use super::owner::Owner;
 use super::partitions;
 use super::s3::S3Folder;
 use super::tasks::{ExportSources, OutputLayout};
@@ -27,13 +28,13 @@ enum Staging {
 
 impl FileOutput {
     /// This blocks.
-    pub fn check(path: &Path, owner: String, replaces_partitions: bool) -> Result<Self, Failure> {
+    pub fn check(path: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self> {
         match S3Url::parse(&path.to_string_lossy())? {
             Some(url) if replaces_partitions => {
-                Err(partitions::not_atomic(&url, "S3 cannot rename a folder"))
+                Err(partitions::not_atomic(&url, "S3 cannot rename a folder").into())
             }
             Some(url) => S3Folder::check(url, owner).map(Self::S3),
-            None => LocalFolder::check(path, replaces_partitions).map(Self::Folder),
+            None => Ok(Self::Folder(LocalFolder::check(path, replaces_partitions)?)),
         }
     }
 

@@ -8,6 +8,7 @@ mod delta;
 mod dispatch;
 mod files;
 mod folder;
+mod owner;
 mod partition_key;
 mod partitions;
 mod s3;
@@ -18,7 +19,6 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
-use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::PathOpener;
 use tidewater_export::check_partition_columns;
 use tidewater_types::{ByteCount, Failure, FailureKind};
@@ -27,6 +27,8 @@ use self::delta::DeltaTable;
 use self::dispatch::ExportDispatcher;
 pub use self::dispatch::ExportSummary;
 use self::files::FileOutput;
+pub use self::owner::OutputRequest;
+use self::owner::Owner;
 use self::tasks::{ExportSources, OutputLayout};
 use crate::{Error, PublicationRecord, Result, TableSnapshot, run_blocking};
 
@@ -61,13 +63,16 @@ impl OutputLocation {
     /// "job 7". The same owner may return to a folder in S3 or to a Delta table, and never writes there twice.
     pub async fn check(options: OutputOptions, owner: String, record: PublicationRecord) -> Result<Self> {
         let OutputOptions { path, is_delta, partition_by, replace_partitions } = options;
+        let owner = Owner::new(owner);
         run_blocking(move || {
             let files = FileOutput::check(&path, owner.clone(), replace_partitions);
             // A place that is free for a new folder is empty, so it cannot be a table.
-            let may_be_table =
-                replace_partitions || files.as_ref().is_err_and(|it| it.kind == FailureKind::Invalid);
+            let may_be_table = replace_partitions
+                || files
+                    .as_ref()
+                    .is_err_and(|it| matches!(it, Error::Failed(it) if it.kind == FailureKind::Invalid));
             let storage = if is_delta || may_be_table && delta::is_table(&path)? {
-                Storage::Delta(DeltaTable::check(&path, &owner, replace_partitions)?)
+                Storage::Delta(DeltaTable::check(&path, owner, replace_partitions)?)
             } else if replace_partitions && partition_by.is_empty() {
                 return Err(Failure::invalid(
                     "--replace-partitions needs --partition-by, except for a Delta table",
@@ -86,13 +91,13 @@ impl OutputLocation {
         if self.is_complete() { Ok(()) } else { Ok(self.layout(schema).map(drop)?) }
     }
 
-    /// Records which request the owner's job serves. If the job `is_new`, this refuses a place that a different
-    /// request wrote to under the same request id, on another cluster or before this one forgot the id.
-    pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<()> {
+    /// Records which request the owner's job serves. This refuses a place that a different request wrote to under the
+    /// same request id, on another cluster or before this one forgot the id. The write itself checks that again.
+    pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
         match &mut self.storage {
             Storage::Files(FileOutput::Folder(_)) => Ok(()),
-            Storage::Files(FileOutput::S3(folder)) => Ok(folder.bind_to_request(fingerprint, is_new)?),
-            Storage::Delta(table) => Ok(table.bind_to_request(fingerprint, is_new)?),
+            Storage::Files(FileOutput::S3(folder)) => folder.bind_to_request(request),
+            Storage::Delta(table) => table.bind_to_request(request),
         }
     }
 
@@ -131,9 +136,10 @@ impl OutputLocation {
             Storage::Delta(table) => {
                 let folder = table.new_data_folder();
                 let path = folder.clone();
-                let output =
-                    run_blocking(move || Ok(FileOutput::check(&path, "a Delta commit".into(), false)?))
-                        .await?;
+                let output = run_blocking(move || {
+                    FileOutput::check(&path, Owner::new("a Delta commit".into()), false)
+                })
+                .await?;
                 // No reader sees the data folder before the commit, so writing it publishes nothing.
                 let written =
                     output.write(result, &layout, dispatcher, progress, PublicationRecord::default());

@@ -14,13 +14,12 @@
 use std::collections::BTreeSet;
 use std::thread;
 
-use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER};
 use tidewater_export::{StagedData, StagedFile, is_exported_file_name};
 use tidewater_s3::{ListedObject, S3Error, S3ErrorKind, S3Url};
 use tidewater_types::{Failure, FailureKind};
 
-use crate::fingerprint::request_digests;
+use super::owner::{OutputRequest, Owner, format_digests, parse_digests};
 use crate::{Error, Result};
 
 const MAX_CONCURRENT_REQUESTS: usize = 32;
@@ -29,22 +28,17 @@ const MAX_CONCURRENT_REQUESTS: usize = 32;
 #[derive(Clone, Debug)]
 pub(super) struct S3Folder {
     folder: S3Url,
-    owner: String,
+    owner: Owner,
     /// Whether the owner had already finished an export here.
     pub is_complete: bool,
     /// What `_STARTED` held when the folder was checked.
     started: Option<String>,
-    /// Identifies the request, if the owner is a job with a request id.
-    request: Option<[String; 2]>,
-    /// True unless a cluster has confirmed that the owner's earlier attempts were for the same request.
-    is_new_job: bool,
 }
 
 impl S3Folder {
     /// Checks the folder without writing to it, so that a job that fails leaves nothing.
-    pub fn check(folder: S3Url, owner: String) -> Result<Self, Failure> {
-        let mut this =
-            Self { folder, owner, is_complete: false, started: None, request: None, is_new_job: false };
+    pub fn check(folder: S3Url, owner: Owner) -> Result<Self> {
+        let mut this = Self { folder, owner, is_complete: false, started: None };
         let existing = this.list().map_err(S3Error::into_client_failure)?;
         this.is_complete = existing.contains(SUCCESS_MARKER);
         if existing.contains(STARTED_MARKER) {
@@ -53,7 +47,7 @@ impl S3Folder {
             this.check_owner(&started)?;
             this.started = Some(started);
         } else if !existing.is_empty() {
-            return Err(this.refuse("is not empty"));
+            return Err(this.refuse("is not empty").into());
         }
         Ok(this)
     }
@@ -63,9 +57,8 @@ impl S3Folder {
     }
 
     /// See [`super::OutputLocation::bind_to_request`].
-    pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<(), Failure> {
-        self.request = Some(request_digests(fingerprint).map(|digest| format!("{digest:016x}")));
-        self.is_new_job = is_new;
+    pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
+        self.owner.bind(request);
         self.started.as_ref().map_or(Ok(()), |started| self.check_owner(started))
     }
 
@@ -73,9 +66,10 @@ impl S3Folder {
     pub fn claim(&self) -> Result<()> {
         // The first check was before the job ran, and another program may have written here since.
         Self::check(self.folder.clone(), self.owner.clone())?;
-        let request = self.request.as_ref().map(|digests| format!("request {}\n", digests.join(" ")));
-        let started = format!("{}\n{}", self.owner, request.unwrap_or_default());
-        Ok(self.check_owner(&self.folder.join(STARTED_MARKER).create(&started)?)?)
+        let request =
+            self.owner.digests().map(|digests| format!("request {}\n", format_digests(digests, ' ')));
+        let started = format!("{}\n{}", self.owner.name, request.unwrap_or_default());
+        self.check_owner(&self.folder.join(STARTED_MARKER).create(&started)?)
     }
 
     /// Publishes the files, which are in the order of their paths.
@@ -131,20 +125,17 @@ impl S3Folder {
         Ok(self.folder.list()?.into_iter().filter_map(path).collect())
     }
 
-    fn check_owner(&self, started: &str) -> Result<(), Failure> {
+    fn check_owner(&self, started: &str) -> Result<()> {
         let (owner, request) = started.split_once("\nrequest ").unwrap_or((started, ""));
-        let is_marked = |mark: &String| request.contains(mark.as_str());
-        let is_same_request = !self.is_new_job || self.request.iter().flatten().any(is_marked);
-        match owner.trim_end() {
-            found if found == self.owner && is_same_request => Ok(()),
-            found if found == self.owner => {
-                Err(self.refuse("holds the output of a different request that had the same request id"))
-            }
-            found => {
-                let state = if self.is_complete { "" } else { "unfinished " };
-                Err(self.refuse(&format!("is not empty, as it holds the {state}output of {found:.100}")))
-            }
+        let owner = owner.trim_end();
+        if owner != self.owner.name {
+            let state = if self.is_complete { "" } else { "unfinished " };
+            return Err(self
+                .refuse(&format!("is not empty, as it holds the {state}output of {owner:.100}"))
+                .into());
         }
+        let digests = request.lines().next().and_then(|line| parse_digests(line, ' '));
+        self.owner.check(&format_args!("the output folder {}", self.folder), digests)
     }
 
     fn refuse(&self, why: &str) -> Failure {

@@ -1,0 +1,116 @@
+//! Decides whether what an output already holds under a job's id was written for the same request.
+//!
+//! A job's id comes from its request id, and a cluster refuses a reused one only while it remembers it. So an output
+//! records two digests of the request beside the id, and a write is skipped only if one of them matches.
+
+use std::fmt::Display;
+
+use tidewater_control::protocol::{InputFingerprint, RequestFingerprint};
+use tidewater_types::Failure;
+
+use crate::fingerprint::request_digests;
+use crate::{Error, Result};
+
+pub(super) type Digests = [u64; 2];
+
+/// What is known of the request that an output is written for.
+#[derive(Clone, Copy, Debug)]
+pub enum OutputRequest {
+    /// The cluster has not seen the request before.
+    New(RequestFingerprint),
+    /// The statement runs without any cluster.
+    Local(RequestFingerprint),
+    /// The cluster has accepted the job before.
+    Accepted {
+        /// The request that it accepted, if the leader can tell.
+        original: Option<RequestFingerprint>,
+        /// The request that it has just recognized as a retry. `job wait` has none.
+        retry: Option<RequestFingerprint>,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Owner {
+    /// Such as "job 7".
+    pub name: String,
+    /// The digests that an attempt of this request may have recorded, starting with those that this one records.
+    digests: Vec<Digests>,
+    mismatch: Mismatch,
+    /// Whether a record without digests counts as this request's. A job without a request id leaves such a record, and
+    /// in release 0.2.0 so did `job wait` and a statement that ran without any cluster.
+    accepts_no_digests: bool,
+}
+
+/// What it means if an output has other digests.
+#[derive(Clone, Copy, Debug)]
+enum Mismatch {
+    /// The owner has not been bound to a request.
+    Ignored,
+    Undecidable,
+    DifferentRequest,
+}
+
+impl Owner {
+    pub fn new(name: String) -> Self {
+        Self { name, digests: Vec::new(), mismatch: Mismatch::Ignored, accepts_no_digests: true }
+    }
+
+    pub fn bind(&mut self, request: OutputRequest) {
+        self.accepts_no_digests = !matches!(request, OutputRequest::New(_));
+        self.mismatch = Mismatch::DifferentRequest;
+        let fingerprints = match request {
+            OutputRequest::New(fingerprint) | OutputRequest::Local(fingerprint) => vec![fingerprint],
+            OutputRequest::Accepted { original, retry } => {
+                // The cluster also recognizes a retry whose input has gone, or has been replaced by the job's result.
+                let has_same_files =
+                    retry.is_some_and(|it| matches!(it.input, InputFingerprint::Files { .. }));
+                if original.is_none() && !has_same_files {
+                    self.mismatch = Mismatch::Undecidable;
+                }
+                let without_input =
+                    original.or(retry).map(|it| RequestFingerprint { input: InputFingerprint::Absent, ..it });
+                [original, retry, without_input].into_iter().flatten().collect()
+            }
+        };
+        self.digests = fingerprints.into_iter().map(request_digests).collect();
+    }
+
+    /// The digests to record, if there is a request id.
+    pub fn digests(&self) -> Option<Digests> {
+        self.digests.first().copied()
+    }
+
+    /// Checks what `place` has recorded under this owner's name.
+    pub fn check(&self, place: &dyn Display, recorded: Option<Digests>) -> Result<()> {
+        self.check_bits(place, recorded, u64::MAX)
+    }
+
+    /// Like [`Self::check`], for a place that keeps only these bits of each digest.
+    pub fn check_bits(&self, place: &dyn Display, recorded: Option<Digests>, mask: u64) -> Result<()> {
+        let is_same = recorded.map_or(self.accepts_no_digests, |[first, second]| {
+            self.digests.iter().any(|own| own[0] & mask == first || own[1] & mask == second)
+        });
+        match self.mismatch {
+            _ if is_same => Ok(()),
+            Mismatch::Ignored => Ok(()),
+            Mismatch::Undecidable => Err(Error::OutputUnknown(format!(
+                "{place} was written under this request id, and the cluster cannot tell whether that was for the \
+                 same request until its upgrade has ended. The original command can tell, if its input is unchanged"
+            ))),
+            Mismatch::DifferentRequest => Err(Failure::invalid(format!(
+                "{place} holds the output of a different request that had the same request id: use a new id, or \
+                 another output"
+            ))
+            .into()),
+        }
+    }
+}
+
+pub(super) fn format_digests([first, second]: Digests, separator: char) -> String {
+    format!("{first:016x}{separator}{second:016x}")
+}
+
+pub(super) fn parse_digests(text: &str, separator: char) -> Option<Digests> {
+    let (first, second) = text.split_once(separator)?;
+    Some([u64::from_str_radix(first, 16).ok()?, u64::from_str_radix(second, 16).ok()?])
+}
