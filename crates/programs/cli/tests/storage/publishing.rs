@@ -239,3 +239,32 @@ fn a_reused_request_id_is_refused_wherever_its_write_would_be_skipped() {
     assert_ne!(wait("s3://lake/t").code, Some(0));
     assert_eq!(writer.totals("s3://lake/t"), ["1,10"]);
 }
+
+#[test]
+fn a_late_retry_leaves_newer_partitions_alone() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    let write = |n: u32, id: &str| {
+        writer.write(&one_row("1", n), &output, &format!("{REPLACE_DAYS} --request-id {id}"))
+    };
+    for (n, id) in [(100, "first"), (50, "second"), (7, "third"), (100, "first"), (50, "second")] {
+        write(n, id).succeeded();
+    }
+    write(1, "first").ended_with(2, "a different request");
+    assert_eq!(writer.totals(&output), ["1,7"]);
+}
+
+#[test]
+fn the_retry_of_a_finished_folder_succeeds() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    for _ in 0..2 {
+        writer.write(TOTALS, &output, "--request-id night").succeeded();
+    }
+    writer.write(TOTALS, &output, "--request-id other").ended_with(2, "is not empty");
+    for name in names_in(&output).iter().filter(|name| !name.starts_with('.')) {
+        fs::remove_file(Path::new(&output).join(name)).unwrap();
+    }
+    writer.write(TOTALS, &output, "--request-id night").succeeded();
+    assert_eq!(writer.totals(&output), ["1,10"]);
+}

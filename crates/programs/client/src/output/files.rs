@@ -34,7 +34,7 @@ impl FileOutput {
                 Err(partitions::not_atomic(&url, "S3 cannot rename a folder").into())
             }
             Some(url) => S3Folder::check(url, owner).map(Self::S3),
-            None => Ok(Self::Folder(LocalFolder::check(path, replaces_partitions)?)),
+            None => Ok(Self::Folder(LocalFolder::check(path, owner, replaces_partitions)?)),
         }
     }
 

@@ -18,7 +18,9 @@ use tidewater_export::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagedFile};
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
+use super::owner::{OutputRequest, Owner};
 use super::partitions;
+use super::receipts::{self, Receipts};
 use crate::{Error, Result};
 
 const OUTPUT: &str = "output";
@@ -31,7 +33,10 @@ const MIN_ABANDONED_AGE: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug)]
 pub(super) struct LocalFolder {
     path: PathBuf,
+    owner: Owner,
     replaces_partitions: bool,
+    /// What the folder held when it was checked.
+    receipts: Receipts,
 }
 
 /// A hidden folder next to the output. It is removed when this is dropped.
@@ -43,17 +48,14 @@ pub(super) struct StagingFolder {
 }
 
 impl LocalFolder {
-    pub fn check(given: &Path, replaces_partitions: bool) -> Result<Self, Failure> {
+    pub fn check(given: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self, Failure> {
         let refuse = |why: &str| Failure::invalid(format!("the output folder {} {why}", given.display()));
         let unusable = |error: io::Error| refuse(&format!("cannot be used: {error}"));
         // A rename would replace a symbolic link instead of the folder that it points to.
         let path = given.canonicalize().or_else(|_| path::absolute(given)).map_err(unusable)?;
-        match fs::read_dir(&path).map(|mut entries| entries.next()) {
-            Ok(Some(_)) if !replaces_partitions => {
-                return Err(refuse("is not empty: remove it, or choose another"));
-            }
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(unusable(error)),
-            _ => {}
+        let receipts = Receipts::list(&path).map_err(unusable)?;
+        if receipts.has_contents && !replaces_partitions && !receipts.has_finished(&owner) {
+            return Err(refuse("is not empty: remove it, or choose another"));
         }
         let parent = path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&path);
         tempfile::tempfile_in(parent).map_err(unusable)?;
@@ -69,7 +71,22 @@ impl LocalFolder {
         if replaces_partitions {
             partitions::check_not_table_format([path.as_path()])?;
         }
-        Ok(Self { path, replaces_partitions })
+        Ok(Self { path, owner, replaces_partitions, receipts })
+    }
+
+    /// A new folder whose files have all been deleted is written again.
+    pub fn is_complete(&self) -> bool {
+        self.receipts.has_finished(&self.owner) && (self.replaces_partitions || self.receipts.has_contents)
+    }
+
+    /// See [`super::OutputLocation::bind_to_request`].
+    pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
+        self.owner.bind(request);
+        if self.replaces_partitions || self.is_complete() {
+            self.receipts.check_request(&self.owner)
+        } else {
+            Ok(())
+        }
     }
 
     /// Checks that any files which the folder has are partitioned by these columns.
@@ -105,19 +122,26 @@ impl StagingFolder {
     /// Publishes the files. If the output has filled in the meantime and is not to be replaced, this fails and changes
     /// nothing.
     pub fn commit(self, files: &[StagedFile], columns: &[Field]) -> Result<()> {
-        let LocalFolder { path: target, replaces_partitions } = &self.target;
+        let LocalFolder { path: target, owner, replaces_partitions, .. } = &self.target;
         let failed = |error| Error::local(target, error);
         let output = self.gather(files).map_err(failed)?;
+        if !replaces_partitions {
+            Receipts::list(target).and_then(|receipts| receipts.remove_if_alone()).map_err(failed)?;
+        }
         match fs::rename(&output, target) {
             Ok(()) => {
                 target.parent().map_or(Ok(()), sync_folder).map_err(|error| Error::unknown(target, error))
             }
             Err(error) if *replaces_partitions && error.kind() == ErrorKind::DirectoryNotEmpty => {
-                partitions::replace(target, &output, files, columns)
+                partitions::replace(target, &output, files, columns, owner)
             }
             // A network file system can report an error for a rename that its server has made.
             Err(error) if !output.exists() => Err(Error::unknown(target, error)),
-            Err(error) => Err(failed(error)),
+            Err(error) => match Receipts::list(target) {
+                // Another attempt at the same job was quicker.
+                Ok(receipts) if receipts.has_finished(owner) => receipts.check_request(owner),
+                _ => Err(failed(error)),
+            },
         }
     }
 
@@ -144,6 +168,9 @@ impl StagingFolder {
                     file.path
                 )));
             }
+        }
+        if self.target.replaces_partitions || self.target.owner.digests().is_some() {
+            receipts::create_finished(&output, &self.target.owner)?;
         }
         folders.iter().try_for_each(|folder| sync_folder(folder))?;
         Ok(output)
@@ -182,8 +209,12 @@ mod tests {
         fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
     }
 
+    fn check(root: &TempDir) -> Result<LocalFolder, Failure> {
+        LocalFolder::check(&root.path().join("out"), Owner::new("job 1".into()), false)
+    }
+
     fn stage(root: &TempDir) -> StagingFolder {
-        LocalFolder::check(&root.path().join("out"), false).unwrap().stage().unwrap()
+        check(root).unwrap().stage().unwrap()
     }
 
     fn attempt(staging: &StagingFolder, attempt: u64, path: &str) -> StagedFile {
@@ -204,9 +235,7 @@ mod tests {
         staging.commit(&[accepted], &[]).unwrap();
         assert_eq!(names(root.path()), ["out"]);
         assert_eq!(names(&root.path().join("out")), ["accepted"]);
-        assert!(
-            LocalFolder::check(&root.path().join("out"), false).unwrap_err().message.contains("is not empty")
-        );
+        assert!(check(&root).unwrap_err().message.contains("is not empty"));
     }
 
     #[test]

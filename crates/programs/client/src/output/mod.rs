@@ -11,6 +11,7 @@ mod folder;
 mod owner;
 mod partition_key;
 mod partitions;
+mod receipts;
 mod s3;
 mod tasks;
 
@@ -60,7 +61,7 @@ enum Storage {
 
 impl OutputLocation {
     /// Checks that the place is available, and changes nothing. `owner` describes what will be written, such as
-    /// "job 7". The same owner may return to a folder in S3 or to a Delta table, and never writes there twice.
+    /// "job 7". The same owner may return to the place, and never writes there twice.
     pub async fn check(options: OutputOptions, owner: String, record: PublicationRecord) -> Result<Self> {
         let OutputOptions { path, is_delta, partition_by, replace_partitions } = options;
         let owner = Owner::new(owner);
@@ -95,7 +96,7 @@ impl OutputLocation {
     /// same request id, on another cluster or before this one forgot the id. The write itself checks that again.
     pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
         match &mut self.storage {
-            Storage::Files(FileOutput::Folder(_)) => Ok(()),
+            Storage::Files(FileOutput::Folder(folder)) => folder.bind_to_request(request),
             Storage::Files(FileOutput::S3(folder)) => folder.bind_to_request(request),
             Storage::Delta(table) => table.bind_to_request(request),
         }
@@ -104,7 +105,7 @@ impl OutputLocation {
     /// Returns whether the owner has already written all of the output.
     pub fn is_complete(&self) -> bool {
         match &self.storage {
-            Storage::Files(FileOutput::Folder(_)) => false,
+            Storage::Files(FileOutput::Folder(folder)) => folder.is_complete(),
             Storage::Files(FileOutput::S3(folder)) => folder.is_complete,
             Storage::Delta(table) => table.is_complete(),
         }
@@ -127,6 +128,10 @@ impl OutputLocation {
         dispatcher: &ExportDispatcher<'_>,
         progress: &dyn Fn(ByteCount),
     ) -> Result<()> {
+        if self.is_complete() {
+            self.record.record_published();
+            return Ok(());
+        }
         let layout = self.layout(&result.schema)?;
         let record = self.record.clone();
         match self.storage.clone() {

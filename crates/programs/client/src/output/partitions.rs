@@ -18,7 +18,9 @@ use tidewater_export::{STAGING_PREFIX, StagedFile};
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
+use super::owner::Owner;
 use super::partition_key::PartitionKey;
+use super::receipts::{Receipts, SwapProgress};
 use crate::{Error, Result};
 
 /// The old files are deleted this long after the swap. A reader that had just opened an old folder would otherwise
@@ -133,19 +135,44 @@ fn visible_children(folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
 
 /// Moves the partitions of `staged`, which holds `files`, into `table`. The partitions that they replace are left in
 /// `staged`. After [`Error::Failed`], the table is as it was.
-pub(super) fn replace(table: &Path, staged: &Path, files: &[StagedFile], columns: &[Field]) -> Result<()> {
+///
+/// A partition that the owner has published before, and that has been replaced since, is left alone.
+pub(super) fn replace(
+    table: &Path,
+    staged: &Path,
+    files: &[StagedFile],
+    columns: &[Field],
+    owner: &Owner,
+) -> Result<()> {
     let failed = |error| Error::local(table, error);
     let one_of_each: BTreeMap<_, _> = files.iter().map(|file| (&file.partition, file)).collect();
 
     // Two clients must not interleave their swaps.
     let lock = File::open(table).map_err(failed)?;
     lock.lock().map_err(failed)?;
+    let receipts = Receipts::list(table).map_err(failed)?;
+    receipts.check_request(owner)?;
+    if receipts.has_finished(owner) {
+        return Ok(());
+    }
+    receipts.settle(staged)?;
+    let pending = receipts.pending_path(owner);
+    let mut progress = SwapProgress::read(&pending).map_err(failed)?;
     let existing = list(table, columns)?;
-    let swaps = one_of_each.values().map(|file| Swap::plan(table, staged, file, columns, &existing));
-    let swaps = swaps.collect::<Result<Vec<_>, _>>()?;
+    let mut swaps = Vec::new();
+    for file in one_of_each.into_values() {
+        let swap = Swap::plan(table, staged, file, columns, &existing)?;
+        let partition = swap.to.strip_prefix(table).expect("it is in the table");
+        if !progress.is_superseded(table, partition).map_err(failed)? {
+            progress.intend(partition, Path::new(file.path.rsplit('/').next().unwrap_or_default()));
+            swaps.push(swap);
+        }
+    }
     check_not_table_format(swaps.iter().map(|swap| swap.to.as_path()))?;
     swaps.iter().try_for_each(|swap| check_replaceable(&swap.to))?;
+    progress.write(&pending, staged).map_err(failed)?;
     swap_all(table, &swaps)?;
+    receipts.finish(owner).map_err(|error| Error::unknown(table, error))?;
     drop(lock);
     if swaps.iter().any(|swap| swap.flags == RenameFlags::EXCHANGE) {
         std::thread::sleep(DELETION_DELAY);
@@ -203,7 +230,49 @@ fn swap_all(table: &Path, swaps: &[Swap]) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use arrow::datatypes::DataType;
+    use tidewater_export::StagedData;
+
     use super::*;
+
+    /// Replaces partitions of `root/table`. Each gets one file, which is named after the job.
+    fn replace_as(root: &Path, job: &str, values: &[&str]) {
+        let staged = tempfile::tempdir_in(root).unwrap();
+        let stage = |value: &&str| {
+            let path = format!("k={value}/{job}");
+            fs::create_dir(staged.path().join(format!("k={value}"))).unwrap();
+            fs::write(staged.path().join(&path), "").unwrap();
+            let partition = vec![Some(value.to_string())];
+            StagedFile {
+                path,
+                partition,
+                rows: 1,
+                size: Default::default(),
+                data: StagedData::File { attempt: 0 },
+            }
+        };
+        let files = Vec::from_iter(values.iter().map(stage));
+        let columns = [Field::new("k", DataType::Int64, true)];
+        replace(&root.join("table"), staged.path(), &files, &columns, &Owner::new(job.into())).unwrap();
+    }
+
+    #[test]
+    fn the_retry_of_a_killed_client_makes_only_the_swaps_that_it_had_not_made() {
+        let root = tempfile::tempdir().unwrap();
+        let table = root.path().join("table");
+        fs::create_dir_all(table.join("k=1")).unwrap();
+        fs::write(table.join("k=1/killed"), "").unwrap();
+        let mut progress = SwapProgress::default();
+        for partition in ["k=1", "k=2"] {
+            progress.intend(Path::new(partition), Path::new("killed"));
+        }
+        let pending = Receipts::list(&table).unwrap().pending_path(&Owner::new("killed".into()));
+        progress.write(&pending, root.path()).unwrap();
+
+        replace_as(root.path(), "later", &["1", "2"]);
+        replace_as(root.path(), "killed", &["1", "2"]);
+        assert!(table.join("k=1/later").exists() && table.join("k=2/killed").exists() && !pending.exists());
+    }
 
     #[test]
     fn a_swap_that_fails_undoes_those_before_it() {
