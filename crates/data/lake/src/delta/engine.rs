@@ -65,6 +65,21 @@ impl DeltaEngine {
         }
     }
 
+    /// Refuses a table in which one of these settings may be on, but is not spelled as the kernel requires. Spark
+    /// accepts any case, while the kernel takes such a setting for one that is absent.
+    pub fn check_settings(&self, snapshot: &Snapshot, keys: &[&str]) -> Result<(), Failure> {
+        let is_off = |value: &str| ["false", "none"].iter().any(|off| value.eq_ignore_ascii_case(off));
+        for (key, value) in &snapshot.table_properties().unknown_properties {
+            if keys.iter().any(|it| it.eq_ignore_ascii_case(key)) && !is_off(value) {
+                return Err(Failure::invalid(format!(
+                    "the Delta table {} sets {key} to \"{value}\", which Tidewater cannot honor: set it in lower case",
+                    self.name
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the local path or the `s3://` location of a data file, whose path in the log is a URL reference.
     pub fn locate(&self, path: &str) -> Result<String, Failure> {
         let invalid =

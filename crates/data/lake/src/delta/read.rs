@@ -39,6 +39,7 @@ pub(crate) fn open_table(mut spec: TableSpec) -> Result<InputTable, Failure> {
         }
         None => table.latest_snapshot()?.ok_or_else(|| spec.invalid("it has no Delta log"))?,
     };
+    table.check_settings(&snapshot, &[super::COLUMN_MAPPING_SETTING])?;
     let mode = snapshot.table_configuration().column_mapping_mode();
     let mut columns = Vec::new();
     flatten(&snapshot.schema(), mode, None, &mut columns).map_err(|error| table.failure(error))?;

@@ -37,6 +37,17 @@ const MAX_CONFLICTS: usize = 100;
 /// Each failure of the storage has already been retried by its client.
 const MAX_STORAGE_FAILURES: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The settings that change what any commit must contain.
+const COMMIT_SETTINGS: [&str; 6] = [
+    super::COLUMN_MAPPING_SETTING,
+    "delta.enableInCommitTimestamps",
+    "delta.enableRowTracking",
+    "delta.enableIcebergCompatV1",
+    "delta.enableIcebergCompatV2",
+    "delta.enableIcebergCompatV3",
+];
+/// The settings that forbid replacing partitions.
+const REMOVAL_SETTINGS: [&str; 2] = ["delta.appendOnly", "delta.enableChangeDataFeed"];
 /// A path in the log is a URI reference.
 const ESCAPED_IN_PATH: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'=').remove(b'-').remove(b'_').remove(b'.');
@@ -99,6 +110,10 @@ impl DeltaWriter {
     fn load(table: DeltaEngine, replaces_partitions: bool) -> Result<Self, Failure> {
         let writer = Self { snapshot: table.latest_snapshot()?, table, replaces_partitions };
         if let Some(snapshot) = &writer.snapshot {
+            writer.table.check_settings(snapshot, &COMMIT_SETTINGS)?;
+            if replaces_partitions {
+                writer.table.check_settings(snapshot, &REMOVAL_SETTINGS)?;
+            }
             let properties = snapshot.table_properties();
             if snapshot.table_configuration().column_mapping_mode() != ColumnMappingMode::None {
                 return Err(writer.refuse("uses column mapping, which Tidewater cannot write"));

@@ -268,3 +268,19 @@ fn the_retry_of_a_finished_folder_succeeds() {
     writer.write(TOTALS, &output, "--request-id night").succeeded();
     assert_eq!(writer.totals(&output), ["1,10"]);
 }
+
+#[test]
+fn a_delta_setting_in_another_case_is_not_ignored() {
+    let writer = Writer::new();
+    let settings = ["appendOnly=TRUE", "enableChangeDataFeed=True", "enableInCommitTimestamps=True"];
+    for setting in settings.into_iter().chain(["columnMapping.mode=Name"]) {
+        let (key, value) = setting.split_once('=').unwrap();
+        let output = writer.server.path(key);
+        writer.write(TOTALS, &output, "--output-format delta").succeeded();
+        let commit = format!("{output}/_delta_log/{:020}.json", 0);
+        let configuration = format!(r#""configuration":{{"delta.{key}":"{value}"}}"#);
+        let log = fs::read_to_string(&commit).unwrap().replace(r#""configuration":{}"#, &configuration);
+        fs::write(&commit, log).unwrap();
+        writer.write(TOTALS, &output, "--replace-partitions").ended_with(2, key);
+    }
+}
