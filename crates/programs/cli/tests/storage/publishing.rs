@@ -284,3 +284,17 @@ fn a_delta_setting_in_another_case_is_not_ignored() {
         writer.write(TOTALS, &output, "--replace-partitions").ended_with(2, key);
     }
 }
+
+#[test]
+fn an_export_to_s3_deletes_no_file_of_an_export_below_it() {
+    let writer = Writer::new();
+    let (outer, release) = writer.hold(
+        |head| head.starts_with("POST"),
+        || writer.start(TOTALS, "s3://lake/out", "--request-id outer"),
+    );
+    writer.write(TOTALS, "s3://lake/out/night=1", "").succeeded();
+    let before = writer.server.names("out/night=1");
+    release.wait();
+    outer.wait().ended_with(1, "someone else");
+    assert_eq!(writer.server.names("out/night=1"), before);
+}

@@ -80,8 +80,7 @@ impl S3Folder {
             return Ok(());
         }
         let wanted: BTreeSet<String> = files.iter().map(|file| file.path.clone()).collect();
-        let is_exported = |path: &&String| path.rsplit('/').next().is_some_and(is_exported_file_name);
-        let stale: Vec<_> = existing.difference(&wanted).filter(is_exported).collect();
+        let stale = self.stale_files(&existing, &wanted).inspect_err(|_| self.abort(files))?;
         for_each_concurrently(&stale, |path| Ok(self.folder.join_path(path)?.delete()?))?;
         for_each_concurrently(files, |file| self.end_upload(file, !existing.contains(&file.path)))?;
 
@@ -91,11 +90,27 @@ impl S3Folder {
         }
         published.remove(STARTED_MARKER);
         if published != wanted {
-            return Err(self.refuse("was changed by someone else while it was being written").into());
+            return Err(self.changed_by_others());
         }
         let paths: String = wanted.iter().map(|path| format!("{path}\n")).collect();
         let created = self.folder.join(SUCCESS_MARKER).create(&paths);
         created.map(drop).map_err(|error| Error::OutputUnknown(error.to_string()))
+    }
+
+    /// Returns the files of the owner's other results. If the folder has anything that the owner cannot have written,
+    /// such as the marker of an export below it, no file is known to be the owner's.
+    fn stale_files(&self, existing: &BTreeSet<String>, wanted: &BTreeSet<String>) -> Result<Vec<String>> {
+        let is_exported = |path: &String| {
+            let mut names = path.rsplit('/');
+            names.next().is_some_and(is_exported_file_name) && names.all(|folder| folder.contains('='))
+        };
+        let stale =
+            Vec::from_iter(existing.difference(wanted).filter(|path| *path != STARTED_MARKER).cloned());
+        if stale.iter().all(is_exported) { Ok(stale) } else { Err(self.changed_by_others()) }
+    }
+
+    fn changed_by_others(&self) -> Error {
+        self.refuse("was changed by someone else while it was being written").into()
     }
 
     /// Discards the uploads, whose parts would otherwise be billed. Errors are ignored.
