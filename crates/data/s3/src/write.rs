@@ -17,16 +17,26 @@ const CREATE_ATTEMPTS: usize = 3;
 impl S3Url {
     /// Creates a small object unless it exists, and returns the content that the object now has.
     pub fn create(&self, text: &str) -> Result<String> {
+        // This call may have created the object itself, if the response to its first attempt was lost.
+        if self.put_if(text, PutMode::Create)? { Ok(text.into()) } else { self.read_text() }
+    }
+
+    /// Returns whether the store refuses to create this object again. It must exist, with this content.
+    pub fn has_conditional_writes(&self, text: &str) -> Result<bool> {
+        Ok(!self.put_if(text, PutMode::Create)?)
+    }
+
+    /// Returns false if the condition did not hold.
+    fn put_if(&self, text: &str, condition: PutMode) -> Result<bool> {
         let put = || {
             let body = text.to_owned().into();
             self.call(TransferDirection::Upload, async |store| {
-                store.put_opts(&self.key, body, PutMode::Create.into()).await
+                store.put_opts(&self.key, body, condition.clone().into()).await
             })
         };
         match retry_unavailable(CREATE_ATTEMPTS, put) {
-            Ok(_) => Ok(text.into()),
-            // This call may have created the object itself, if the response to its first attempt was lost.
-            Err(error) if error.kind == S3ErrorKind::Changed => self.read_text(),
+            Ok(_) => Ok(true),
+            Err(error) if error.kind == S3ErrorKind::Changed => Ok(false),
             Err(error) => Err(error),
         }
     }

@@ -298,3 +298,14 @@ fn an_export_to_s3_deletes_no_file_of_an_export_below_it() {
     outer.wait().ended_with(1, "someone else");
     assert_eq!(writer.server.names("out/night=1"), before);
 }
+
+#[test]
+fn a_store_that_ignores_conditional_writes_is_refused() {
+    let writer = Writer::new();
+    writer.server.proxy.set(|head| match head.starts_with("PUT") && head.contains("if-none-match") {
+        true => Fault::ReplaceStatus("200 OK\r\netag: \"1\""),
+        false => Fault::None,
+    });
+    writer.write(TOTALS, "s3://lake/t", "--output-format delta").ended_with(1, "conditional writes");
+    assert!(writer.server.names("t/_delta_log").is_empty());
+}

@@ -69,7 +69,17 @@ impl S3Folder {
         let request =
             self.owner.digests().map(|digests| format!("request {}\n", format_digests(digests, ' ')));
         let started = format!("{}\n{}", self.owner.name, request.unwrap_or_default());
-        self.check_owner(&self.folder.join(STARTED_MARKER).create(&started)?)
+        let marker = self.folder.join(STARTED_MARKER);
+        let started = marker.create(&started)?;
+        self.check_owner(&started)?;
+        // Such a store would let two jobs own a folder, and one Delta commit overwrite another.
+        if !marker.has_conditional_writes(&started)? {
+            let message = format!("the store of {} ignores conditional writes (If-None-Match)", self.folder);
+            return Err(
+                Failure::invalid(format!("{message}, so nothing can be published there safely")).into()
+            );
+        }
+        Ok(())
     }
 
     /// Publishes the files, which are in the order of their paths.
