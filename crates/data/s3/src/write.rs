@@ -2,7 +2,7 @@
 
 use object_store::aws::AmazonS3;
 use object_store::multipart::{MultipartStore, PartId};
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 
 use crate::bucket::TransferDirection;
 use crate::error::{Result, S3ErrorKind};
@@ -26,6 +26,21 @@ impl S3Url {
         Ok(!self.put_if(text, PutMode::Create)?)
     }
 
+    /// Replaces an object if it still has this ETag, and returns whether it had.
+    pub fn replace(&self, text: &str, etag: &str) -> Result<bool> {
+        self.put_if(text, PutMode::Update(UpdateVersion { e_tag: Some(etag.into()), version: None }))
+    }
+
+    /// Reads a whole object that others may be replacing, and returns its text and its ETag.
+    pub fn read_version(&self) -> Result<(String, String)> {
+        let get = async |store: AmazonS3| {
+            let object = store.get(&self.key).await?;
+            let etag = object.meta.e_tag.clone().unwrap_or_default();
+            Ok((String::from_utf8_lossy(&object.bytes().await?).into_owned(), etag))
+        };
+        retry_unavailable(CREATE_ATTEMPTS, || self.call(TransferDirection::Download, get))
+    }
+
     /// Returns false if the condition did not hold.
     fn put_if(&self, text: &str, condition: PutMode) -> Result<bool> {
         let put = || {
@@ -45,8 +60,10 @@ impl S3Url {
     pub fn read_text(&self) -> Result<String> {
         let object = self.head()?;
         let mut bytes = vec![0; object.size.min(PART_BYTES as u64) as usize];
-        object.read(0, &mut bytes)?;
-        Ok(String::from_utf8_lossy(&bytes).into_owned())
+        match object.read(0, &mut bytes) {
+            Err(error) if error.kind == S3ErrorKind::Changed => Ok(self.read_version()?.0),
+            read => read.map(|()| String::from_utf8_lossy(&bytes).into_owned()),
+        }
     }
 
     /// Starts a multipart upload. The object appears only when some process calls [`S3Url::complete_upload`].
@@ -71,8 +88,16 @@ impl S3Url {
 
     /// Discards an upload's parts, which appear in no listing but are billed. Errors are ignored.
     pub fn abort_upload(&self, id: &String) {
-        let _ =
-            self.call(TransferDirection::Download, async |store| store.abort_multipart(&self.key, id).await);
+        let _ = self.end_upload(id);
+    }
+
+    /// Makes sure that an upload can no longer be completed. It may have been completed already.
+    pub fn end_upload(&self, id: &String) -> Result<()> {
+        match self.call(TransferDirection::Download, async |store| store.abort_multipart(&self.key, id).await)
+        {
+            Err(error) if error.kind != S3ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
     }
 
     pub fn delete(&self) -> Result<()> {

@@ -309,3 +309,25 @@ fn a_store_that_ignores_conditional_writes_is_refused() {
     writer.write(TOTALS, "s3://lake/t", "--output-format delta").ended_with(1, "conditional writes");
     assert!(writer.server.names("t/_delta_log").is_empty());
 }
+
+#[test]
+fn an_attempt_that_was_overtaken_changes_nothing_in_s3() {
+    let writer = Writer::new();
+    let moments: [fn(&str) -> bool; 3] = [
+        is_completion,
+        |head| head.starts_with("PUT") && head.contains("_SUCCESS"),
+        |head| head.contains("_SUCCESS") && (is_completion(head) || head.contains("if-none-match")),
+    ];
+    for (number, is_held) in moments.into_iter().enumerate() {
+        let output = format!("s3://lake/{number}");
+        let start = || writer.start(TOTALS, &output, "--request-id night");
+        let (slow, release) = writer.hold(is_held, start);
+        start().wait().succeeded();
+        let finished = writer.server.names(&number.to_string());
+        release.wait();
+        slow.wait().succeeded();
+        assert_eq!(writer.server.names(&number.to_string()), finished);
+        let listed = fs::read_to_string(writer.server.path(&format!("buckets/lake/{number}/_SUCCESS")));
+        assert_eq!(Vec::from_iter(listed.unwrap().lines()), finished[2..]);
+    }
+}

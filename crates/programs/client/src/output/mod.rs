@@ -6,6 +6,7 @@
 
 mod delta;
 mod dispatch;
+mod fence;
 mod files;
 mod folder;
 mod owner;

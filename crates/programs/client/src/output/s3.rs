@@ -9,7 +9,7 @@
 //! 4. Check that the folder holds exactly the result's files, and create `_SUCCESS`, which lists them.
 //!
 //! A file's name determines its rows, so every step is idempotent. An owner that was killed at any point starts again
-//! from the first step.
+//! from the first step. The attempts of a request may have different results, so a [`Fence`] guards their last two steps.
 
 use std::collections::BTreeSet;
 use std::thread;
@@ -19,6 +19,7 @@ use tidewater_export::{StagedData, StagedFile, is_exported_file_name};
 use tidewater_s3::{ListedObject, S3Error, S3ErrorKind, S3Url};
 use tidewater_types::{Failure, FailureKind};
 
+use super::fence::Fence;
 use super::owner::{OutputRequest, Owner, format_digests, parse_digests};
 use crate::{Error, Result};
 
@@ -66,11 +67,8 @@ impl S3Folder {
     pub fn claim(&self) -> Result<()> {
         // The first check was before the job ran, and another program may have written here since.
         Self::check(self.folder.clone(), self.owner.clone())?;
-        let request =
-            self.owner.digests().map(|digests| format!("request {}\n", format_digests(digests, ' ')));
-        let started = format!("{}\n{}", self.owner.name, request.unwrap_or_default());
         let marker = self.folder.join(STARTED_MARKER);
-        let started = marker.create(&started)?;
+        let started = marker.create(&self.started_header())?;
         self.check_owner(&started)?;
         // Such a store would let two jobs own a folder, and one Delta commit overwrite another.
         if !marker.has_conditional_writes(&started)? {
@@ -82,29 +80,74 @@ impl S3Folder {
         Ok(())
     }
 
+    fn started_header(&self) -> String {
+        let request =
+            self.owner.digests().map(|digests| format!("request {}\n", format_digests(digests, ' ')));
+        format!("{}\n{}", self.owner.name, request.unwrap_or_default())
+    }
+
     /// Publishes the files, which are in the order of their paths.
     pub fn commit(&self, files: &[StagedFile]) -> Result<()> {
-        let existing = self.list()?;
+        let wanted: BTreeSet<String> = files.iter().map(|file| file.path.clone()).collect();
+        let paths: String = wanted.iter().map(|path| format!("{path}\n")).collect();
+        // Without a request id, all attempts export one stored result.
+        let fence = self.owner.digests().map(|_| Fence::new(&self.folder, self.started_header(), &paths));
+        let outcome =
+            self.complete_files(files, &wanted, fence.as_ref()).and_then(|is_finished| match is_finished {
+                true => Ok(()),
+                false => self.create_success_marker(&paths, fence.as_ref()),
+            });
+        if outcome.is_ok() {
+            return outcome;
+        }
+        self.abort(files);
+        // The attempt that has overtaken this one may have finished the folder.
+        if fence.is_some() && self.folder.join(SUCCESS_MARKER).head().is_ok() { Ok(()) } else { outcome }
+    }
+
+    /// Leaves exactly the wanted files in the folder, unless it returns that another attempt has finished it.
+    fn complete_files(
+        &self,
+        files: &[StagedFile],
+        wanted: &BTreeSet<String>,
+        fence: Option<&Fence>,
+    ) -> Result<bool> {
+        let mut existing = self.list()?;
+        if let Some(fence) = fence.filter(|_| !existing.contains(SUCCESS_MARKER)) {
+            let upload = |file: &StagedFile| Ok((upload_of(file)?.0.clone(), file.path.clone()));
+            fence.take_over(&files.iter().map(upload).collect::<Result<Vec<_>>>()?)?;
+            existing = self.list()?;
+            fence.check()?;
+        }
         if existing.contains(SUCCESS_MARKER) {
             self.abort(files);
-            return Ok(());
+            return Ok(true);
         }
-        let wanted: BTreeSet<String> = files.iter().map(|file| file.path.clone()).collect();
-        let stale = self.stale_files(&existing, &wanted).inspect_err(|_| self.abort(files))?;
+        let stale = self.stale_files(&existing, wanted)?;
         for_each_concurrently(&stale, |path| Ok(self.folder.join_path(path)?.delete()?))?;
         for_each_concurrently(files, |file| self.end_upload(file, !existing.contains(&file.path)))?;
 
         let mut published = self.list()?;
         if published.contains(SUCCESS_MARKER) {
-            return Ok(());
+            return Ok(true);
         }
         published.remove(STARTED_MARKER);
-        if published != wanted {
+        if published != *wanted {
+            fence.map_or(Ok(()), Fence::check)?;
             return Err(self.changed_by_others());
         }
-        let paths: String = wanted.iter().map(|path| format!("{path}\n")).collect();
-        let created = self.folder.join(SUCCESS_MARKER).create(&paths);
-        created.map(drop).map_err(|error| Error::OutputUnknown(error.to_string()))
+        Ok(false)
+    }
+
+    fn create_success_marker(&self, paths: &str, fence: Option<&Fence>) -> Result<()> {
+        let marker = self.folder.join(SUCCESS_MARKER);
+        let unknown = |error: S3Error| Error::OutputUnknown(error.to_string());
+        let Some(fence) = fence else { return marker.create(paths).map(drop).map_err(unknown) };
+        let mut upload = marker.start_upload()?;
+        upload.append(paths.as_bytes())?;
+        let (id, parts) = upload.finish()?;
+        fence.add((id.clone(), SUCCESS_MARKER.into())).inspect_err(|_| marker.abort_upload(&id))?;
+        marker.complete_upload(&id, &parts).map_err(unknown)
     }
 
     /// Returns the files of the owner's other results. If the folder has anything that the owner cannot have written,
@@ -129,9 +172,7 @@ impl S3Folder {
     }
 
     fn end_upload(&self, file: &StagedFile, is_wanted: bool) -> Result<()> {
-        let StagedData::Upload { id, parts } = &file.data else {
-            return Err(Failure::internal(format!("{} was not staged in S3", file.path)).into());
-        };
+        let (id, parts) = upload_of(file)?;
         let url = self.folder.join_path(&file.path)?;
         if is_wanted {
             url.complete_upload(id, parts)?;
@@ -168,6 +209,16 @@ impl S3Folder {
     }
 }
 
+/// Returns the id and the parts of a file's upload.
+fn upload_of(file: &StagedFile) -> Result<(&String, &[String])> {
+    match &file.data {
+        StagedData::Upload { id, parts } => Ok((id, parts)),
+        StagedData::File { .. } => {
+            Err(Failure::internal(format!("{} was not staged in S3", file.path)).into())
+        }
+    }
+}
+
 impl From<S3Error> for Error {
     fn from(error: S3Error) -> Self {
         let kind =
@@ -176,7 +227,10 @@ impl From<S3Error> for Error {
     }
 }
 
-fn for_each_concurrently<T: Sync>(items: &[T], call: impl Fn(&T) -> Result<()> + Sync) -> Result<()> {
+pub(super) fn for_each_concurrently<T: Sync>(
+    items: &[T],
+    call: impl Fn(&T) -> Result<()> + Sync,
+) -> Result<()> {
     let chunks = items.chunks(items.len().div_ceil(MAX_CONCURRENT_REQUESTS).max(1));
     thread::scope(|scope| {
         let threads: Vec<_> = chunks.map(|chunk| scope.spawn(|| chunk.iter().try_for_each(&call))).collect();
