@@ -1,5 +1,6 @@
 //! Reads a cluster table or a job's result from the workers that store it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -44,6 +45,19 @@ impl TableSnapshot {
                     .into()
             }
         })
+    }
+
+    /// Opens the rows that this client has saved as a table, without those of later inserts. It fails if the table has
+    /// been replaced since.
+    pub async fn open_saved(client: &Client, table: &str, saved: &TableManifest) -> Result<Self> {
+        let mut snapshot = Self::open(client, ReadTarget::Table(table.into())).await?;
+        let own: HashSet<_> = saved.files.iter().map(|file| file.id).collect();
+        snapshot.manifest.files.retain(|file| own.contains(&file.id));
+        if snapshot.manifest.files.len() != own.len() || snapshot.manifest.schema != saved.schema {
+            snapshot.close().await;
+            return Err(Failure::data(format!("the table \"{table}\" has been replaced since")).into());
+        }
+        Ok(snapshot)
     }
 
     async fn try_open(client: &Client, what: ReadTarget) -> Result<Option<Self>> {

@@ -15,7 +15,7 @@ use tidewater_control::protocol::{
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, IoLimits, JobId, Member, OutputDestination, QuorumRisk,
+    ByteCount, Failure, FailureKind, IoLimits, JobId, Member, OutputDestination, QuorumRisk, TableManifest,
 };
 use tokio::runtime::Handle;
 
@@ -59,6 +59,7 @@ pub enum QueryStep {
     /// The planner process computed the statement's rows, and they have been saved.
     Saved {
         rows: u64,
+        manifest: TableManifest,
         risk: Option<QuorumRisk>,
     },
     /// The statement needed no rows, as DROP TABLE does not. The text says what happened.
@@ -304,7 +305,7 @@ impl CheckedQuery {
                     (rows, destination) => {
                         let (manifest, risk) =
                             upload_rows(client, destination, rows.schema.clone(), rows.batches()).await?;
-                        QueryStep::Saved { rows: manifest.rows(), risk }
+                        QueryStep::Saved { rows: manifest.rows(), manifest, risk }
                     }
                 }
             }

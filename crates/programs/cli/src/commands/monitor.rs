@@ -13,7 +13,7 @@ use tidewater_client::{
     Client, JobIdentity, OutputLocation, OutputRequest, PendingPublication, PreparedJob, PublicationState,
     ReadTarget, RequestFingerprint, TableSnapshot,
 };
-use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState};
+use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, TableManifest};
 use tokio::time::timeout;
 
 use super::{export, print_batches, print_rows, warn_of_quorum_risk};
@@ -214,12 +214,18 @@ impl JobMonitor {
             warn_of_quorum_risk(interrupts.until_second(client.confirm_save()).await?);
             self.has_unconfirmed_save = false;
         }
-        self.deliver_stored(client, ReadTarget::Result(self.id), interrupts).await
+        self.deliver_stored(TableSnapshot::open(client, ReadTarget::Result(self.id)), interrupts).await
     }
 
     /// Exports and prints a table that the statement has saved, as far as each was asked for.
-    pub async fn deliver_table(&self, client: &Client, table: &str, interrupts: &Interrupts) -> Result<()> {
-        self.deliver_stored(client, ReadTarget::Table(table.into()), interrupts).await
+    pub async fn deliver_table(
+        &self,
+        client: &Client,
+        table: &str,
+        saved: &TableManifest,
+        interrupts: &Interrupts,
+    ) -> Result<()> {
+        self.deliver_stored(TableSnapshot::open_saved(client, table, saved), interrupts).await
     }
 
     /// Exports and prints rows that are computed in the client.
@@ -249,8 +255,7 @@ impl JobMonitor {
 
     async fn deliver_stored(
         &self,
-        client: &Client,
-        target: ReadTarget,
+        open: impl Future<Output = tidewater_client::Result<TableSnapshot>>,
         interrupts: &Interrupts,
     ) -> Result<()> {
         if self.output.as_ref().is_some_and(OutputLocation::is_complete) {
@@ -266,8 +271,7 @@ impl JobMonitor {
             other => other,
         };
         let delivering = async {
-            let snapshot =
-                TableSnapshot::open(client, target).await.map_err(|error| export_error(error.into()))?;
+            let snapshot = open.await.map_err(|error| export_error(error.into()))?;
             if let Some(output) = output {
                 export(&snapshot, output).await.map_err(export_error)?;
             }

@@ -5,7 +5,7 @@ use tidewater_client::{
     OutputRequest, PlanOverrides, Planner, PlanningTarget, PreparedJob, QueryEnvironment, QueryStep,
     StatementKind, check_table_names, split_script,
 };
-use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, OutputDestination};
+use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, OutputDestination, TableManifest};
 
 use super::monitor::JobMonitor;
 use super::{ClusterLocation, warn_of_quorum_risk, warn_of_single_replica};
@@ -217,9 +217,9 @@ impl QueryRun<'_> {
                     return Ok(());
                 }
                 QueryStep::Rows(rows) => return interrupts.guard(self.deliver_rows(rows)).await,
-                QueryStep::Saved { rows, risk } => {
+                QueryStep::Saved { manifest, risk, .. } => {
                     warn_of_quorum_risk(risk);
-                    return self.deliver_saved(client, rows, interrupts).await;
+                    return self.deliver_saved(client, &manifest, interrupts).await;
                 }
                 QueryStep::Done(outcome) => {
                     note(outcome);
@@ -295,11 +295,17 @@ impl QueryRun<'_> {
         self.monitor.deliver_rows(rows.schema.clone(), rows.batches()).await
     }
 
-    async fn deliver_saved(&mut self, client: &Client, rows: u64, interrupts: &Interrupts) -> Result<()> {
+    async fn deliver_saved(
+        &mut self,
+        client: &Client,
+        saved: &TableManifest,
+        interrupts: &Interrupts,
+    ) -> Result<()> {
         let table = self.save.as_ref().expect("the rows were saved to a table");
+        let rows = saved.rows();
         note(format!("Saved {} to {table}.", count(rows, "row")));
         self.monitor.succeed_locally(Some(rows));
-        self.monitor.deliver_table(client, table, interrupts).await
+        self.monitor.deliver_table(client, table, saved, interrupts).await
     }
 
     /// `prepared` is `None` if the cluster has accepted this request before.
