@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, Metadata};
-use std::io::{self, Read};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use tidewater_parquet::MAGIC;
@@ -66,8 +66,7 @@ impl Walker {
             return self.visit_file(path, canonical_path, metadata);
         }
         check_depth(path, depth)?;
-        let entries = fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-        let mut entries = entries.map_err(|error| unreadable(path, &error))?;
+        let mut entries = super::folder::entries(path)?;
         // The listing shows which markers could be here, which saves a failed lookup for each of the others.
         let names = Vec::from_iter(entries.iter().map(fs::DirEntry::file_name));
         let has_entry =

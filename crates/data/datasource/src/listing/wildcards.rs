@@ -4,7 +4,7 @@
 //! that are not UTF-8, broken links, and files in folders that cannot be searched. Each would lose rows.
 
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use glob::Pattern;
@@ -59,9 +59,8 @@ fn add_folders(
 }
 
 fn children(folder: &Path, pattern: &str, matches: impl Fn(&str) -> bool) -> Result<Vec<PathBuf>, Failure> {
-    let entries = fs::read_dir(or_current(folder)).and_then(Iterator::collect::<io::Result<Vec<_>>>);
     let mut children = Vec::new();
-    for entry in entries.map_err(|error| unreadable(or_current(folder), &error))? {
+    for entry in super::folder::entries(or_current(folder))? {
         let name = entry.file_name();
         let text = name.to_string_lossy();
         if matches(&text) && !is_hidden_by_wildcard(pattern, &text) {
