@@ -10,7 +10,8 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{self, Component, Path, PathBuf};
-use std::time::Duration;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, SystemTime};
 
 use arrow::datatypes::Field;
 use tempfile::TempDir;
@@ -25,8 +26,9 @@ use crate::{Error, Result};
 
 const OUTPUT: &str = "output";
 
-/// A staging folder is locked just after it is created, so a younger one may have an owner even if it is unlocked.
+/// A lock on a folder may be seen only by the machine that took it, so a live client also refreshes the folder's time.
 const MIN_ABANDONED_AGE: Duration = Duration::from_secs(60);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 
 /// An output folder that was available when it was checked. The check leaves nothing behind, so neither does a job
 /// that fails or is killed.
@@ -44,6 +46,8 @@ pub(super) struct StagingFolder {
     folder: TempDir,
     /// The open folder. Its lock distinguishes it from a folder that a killed client left.
     _lock: File,
+    /// Dropping this ends the thread that refreshes the folder's time.
+    _refresher: mpsc::Sender<()>,
     target: LocalFolder,
 }
 
@@ -108,7 +112,8 @@ impl LocalFolder {
             let lock = File::open(folder.path())?;
             // If the file system does not support locks, no other client can lock the folder to remove it either.
             let _ = lock.try_lock();
-            Ok(StagingFolder { folder, _lock: lock, target: self })
+            let refresher = keep_fresh(File::open(folder.path())?);
+            Ok(StagingFolder { folder, _lock: lock, _refresher: refresher, target: self })
         };
         stage().map_err(|error| Error::local(&parent, error))
     }
@@ -157,9 +162,11 @@ impl StagingFolder {
             };
             let path = output.join(&file.path);
             let parent = path.parent().expect("it is under the output");
-            if !folders.contains(parent) {
-                fs::create_dir_all(parent)?;
-                folders.extend(parent.ancestors().take_while(|folder| *folder != output).map(PathBuf::from));
+            // If another client has removed the output, creating it again would publish only the remaining files.
+            let missing = Vec::from_iter(parent.ancestors().take_while(|folder| !folders.contains(*folder)));
+            for folder in missing.into_iter().rev() {
+                fs::create_dir(folder)?;
+                folders.insert(folder.into());
             }
             fs::rename(self.path().join(StagedData::file_name(*attempt)), &path)?;
             if path.metadata()?.len() != file.size.0 {
@@ -177,6 +184,30 @@ impl StagingFolder {
     }
 }
 
+fn keep_fresh(folder: File) -> mpsc::Sender<()> {
+    let (refresher, stopped) = mpsc::channel();
+    std::thread::spawn(move || {
+        while stopped.recv_timeout(REFRESH_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            let _ = folder.set_modified(SystemTime::now());
+        }
+    });
+    refresher
+}
+
+/// The folder's owner may only have stalled. So its output is renamed before anything in it is deleted, and the owner
+/// then either has published all of it, or fails.
+fn remove_staging_folder(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()? {
+        let mut path = entry.path();
+        if entry.file_name() == OUTPUT {
+            path.set_file_name(StagedData::file_name(rand::random()));
+            fs::rename(entry.path(), &path)?;
+        }
+        if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
+    }
+    fs::remove_dir(folder)
+}
+
 /// Removes the staging folders that killed clients left in `parent`. Errors are ignored.
 fn remove_abandoned(parent: &Path) {
     let remove = |path: PathBuf| -> io::Result<()> {
@@ -187,7 +218,7 @@ fn remove_abandoned(parent: &Path) {
         let holds_only_ours = fs::read_dir(&path)?
             .all(|entry| entry.is_ok_and(|entry| is_ours(&entry.file_name().to_string_lossy())));
         if age > MIN_ABANDONED_AGE && holds_only_ours && folder.try_lock().is_ok() {
-            fs::remove_dir_all(path)
+            remove_staging_folder(&path)
         } else {
             Ok(())
         }
