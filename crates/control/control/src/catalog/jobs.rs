@@ -12,8 +12,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_types::format::{OptionalSince, Since};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, JobId, JobMetadata, JobPlan, OutputReport, RedoneReport, WorkerId,
+    ByteCount, Failure, FailureKind, JobId, JobMetadata, JobPlan, OutputReport, RedoneReport, TableState,
+    WorkerId,
 };
 
 use super::{CommandChunk, JobCompletion, NewJob, refusal};
@@ -52,6 +54,13 @@ pub(crate) struct OpenJob {
     pub crashes: CrashHistory,
     /// The job's age as last recorded in the log.
     pub age: Duration,
+    /// The state in which the job found a table that it both reads and replaces, if its mode has no condition. A
+    /// snapshot of version 10 loses this, so no command's effect may depend on it.
+    #[serde(with = "OptionalSince::<11>")]
+    pub replaced_input: Option<TableState>,
+    /// The age at which the job fails, once the log has recorded that it started.
+    #[serde(with = "Since::<11>")]
+    pub max_age: Option<Duration>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -203,7 +212,12 @@ impl Jobs {
         Ok(())
     }
 
-    pub(super) fn accept(&mut self, job: NewJob, at: CatalogVersion) -> Result<(), Failure> {
+    pub(super) fn accept(
+        &mut self,
+        job: NewJob,
+        replaced_input: Option<TableState>,
+        at: CatalogVersion,
+    ) -> Result<(), Failure> {
         self.check_not_forgotten(job.id, job.as_of)?;
         self.check_queue(job.id, job.plan.len(), job.room_for_plans)?;
         self.open.insert(
@@ -214,6 +228,8 @@ impl Jobs {
                 redone: RedoneReport::default(),
                 crashes: CrashHistory::default(),
                 age: Duration::ZERO,
+                replaced_input,
+                max_age: None,
             },
         );
         Ok(())
@@ -236,6 +252,10 @@ impl Jobs {
 
     pub(super) fn record_age(&mut self, id: JobId, age: Duration) {
         self.open.entry(id).and_modify(|open| open.age = open.age.max(age));
+    }
+
+    pub(super) fn record_start(&mut self, id: JobId, max_age: Duration) {
+        self.open.entry(id).and_modify(|open| open.max_age = Some(max_age));
     }
 
     /// Returns the open jobs that the report concerns.

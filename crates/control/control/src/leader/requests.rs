@@ -7,6 +7,7 @@
 
 use bytes::Bytes;
 use tidewater_consensus::ReadId;
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, MAX_FILE_SIZE, StoredFile, TableManifest,
     WorkerId, ensure_valid,
@@ -92,6 +93,11 @@ impl RequestHandler<'_> {
                     false => RequestAction::IfCurrent(ClientReply::NotFound),
                 }
             }
+            &ClientRequest::Fingerprint(id) => match cx.catalog.jobs.fingerprint(id) {
+                Some(fingerprint) => RequestAction::Reply(ClientReply::Fingerprint(fingerprint)),
+                None if is_submitting(id) => RequestAction::Busy,
+                None => RequestAction::IfCurrent(ClientReply::NotFound),
+            },
             &(ClientRequest::Job(id) | ClientRequest::Watch(id) | ClientRequest::Cancel(id)) => {
                 self.job_request(cx, id, request, is_submitting(id))
             }
@@ -117,9 +123,18 @@ impl RequestHandler<'_> {
                 propose(cx, &CatalogCommand::Drop { id: *id, name: name.clone(), as_of: *as_of }, None, None)
             }
             ClientRequest::Upload(upload) => self.upload(cx, upload)?,
-            ClientRequest::Publish { id, name, manifest, .. } => {
+            ClientRequest::Publish { id, name, manifest, mode } => {
                 name.as_deref().map(check_name).transpose()?;
                 check_files(&manifest.files)?;
+                // The catalog has no limit of its own yet. A retry of a published upload must not be refused.
+                if cx.consensus.cluster_version() < FormatVersion::V11 && cx.catalog.jobs.is_open(*id) {
+                    cx.catalog.tables.check_length(
+                        name.as_deref(),
+                        *mode,
+                        &manifest.schema,
+                        manifest.files.iter(),
+                    )?;
+                }
                 self.publish(cx, *id, manifest, request)?
             }
             ClientRequest::ConfirmSave => match cx.consensus.propose_barrier(cx.now) {
