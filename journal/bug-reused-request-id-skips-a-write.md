@@ -12,5 +12,5 @@ its request. A record without digests, as 0.2.0 left on those two paths, is stil
 
 **Test.** `a_reused_request_id_is_refused_wherever_its_write_would_be_skipped` in `crates/programs/cli/tests/storage/publishing.rs`.
 
-**Cost.** If the leader cannot give a job's fingerprint, and the output has digests under the job's id, `job wait --output` exits with 4 instead of 0.
-So does a retry whose input has gone.
+**Cost.** One more request to the leader, for the fingerprint of a job that it has accepted before. A leader of 0.2.0 cannot give that. If the output then has
+digests under the job's id, `job wait --output` exits with 4 instead of 0, and so does a retry whose input has gone. This needs no `cluster finalize`.

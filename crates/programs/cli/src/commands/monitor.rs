@@ -94,10 +94,14 @@ impl JobMonitor {
     /// Binds the output to a job that the cluster has accepted before. `retry` is the request that it has just recognized.
     pub async fn bind_to_accepted_job(
         &mut self,
-        _client: &Client,
+        client: &Client,
         retry: Option<RequestFingerprint>,
     ) -> Result<()> {
-        self.bind_to_request(OutputRequest::Accepted { original: None, retry })
+        if self.output.is_none() {
+            return Ok(());
+        }
+        let original = client.job_fingerprint(self.id).await?;
+        self.bind_to_request(OutputRequest::Accepted { original, retry })
     }
 
     /// Records that the job saves a table, which [`Self::deliver`] must then confirm.

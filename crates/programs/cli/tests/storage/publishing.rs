@@ -236,7 +236,11 @@ fn a_reused_request_id_is_refused_wherever_its_write_would_be_skipped() {
     cluster.run(&[&other[..], &["--detach"]].concat()).succeeded();
     cluster.run(&[&other[..], &["--output", "s3://lake/t"]].concat()).ended_with(2, "a different request");
     let wait = |output| cluster.run(&["job", "wait", "--request-id", "load", "--output", output]);
-    assert_ne!(wait("s3://lake/t").code, Some(0));
+    wait("s3://lake/t").ended_with(2, "a different request");
+    for _ in 0..2 {
+        wait("s3://lake/waited").succeeded();
+    }
+    cluster.run(&[&other[..], &["--output", "s3://lake/waited"]].concat()).succeeded();
     assert_eq!(writer.totals("s3://lake/t"), ["1,10"]);
 }
 
