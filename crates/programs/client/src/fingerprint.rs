@@ -4,7 +4,7 @@
 //! (`--output`, `--format`), because each attempt delivers the job's result itself.
 
 use std::io::ErrorKind;
-use std::path::{self, PathBuf};
+use std::path::{self, Path, PathBuf};
 
 use tidewater_control::protocol::{CatalogVersion, InputDetails, InputFingerprint, RequestFingerprint};
 use tidewater_datasource::TableSpec;
@@ -132,6 +132,16 @@ pub(crate) fn digest_files(files: &[InputFile]) -> u64 {
 fn normalized(path: &str) -> PathBuf {
     let absolute = if path.contains("://") { None } else { path::absolute(path).ok() };
     absolute.unwrap_or_else(|| path.into()).components().collect()
+}
+
+/// Returns whether a table's path names an output, or a part of it.
+pub(crate) fn is_within(table: &str, output: &Path) -> bool {
+    let real = |path: &str| {
+        let path = normalized(path);
+        let resolve = |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));
+        path.ancestors().find_map(resolve).unwrap_or(path.clone())
+    };
+    TableSpec::parse(table).is_ok_and(|spec| real(&spec.path).starts_with(real(&output.to_string_lossy())))
 }
 
 /// Returns whether a path certainly has no files. For a glob, the folder before its first wildcard must be

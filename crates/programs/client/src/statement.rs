@@ -7,6 +7,8 @@
 //!
 //! Each cluster table is opened once, so all of a statement's jobs see the same version of it.
 
+use std::path::Path;
+
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{
@@ -20,7 +22,7 @@ use tidewater_types::{
 };
 use tokio::runtime::Handle;
 
-use crate::fingerprint::{FoundInput, fingerprint, fingerprint_statement, is_known_empty};
+use crate::fingerprint::{FoundInput, fingerprint, fingerprint_statement, is_known_empty, is_within};
 use crate::options::JobOptions;
 use crate::planner::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
@@ -270,14 +272,30 @@ impl CheckedQuery {
     }
 
     pub fn fingerprint(&self, options: &JobOptions) -> RequestFingerprint {
+        self.fingerprint_with(&self.found_inputs(), options)
+    }
+
+    /// If the statement reads `output`, returns a fingerprint that does not depend on the files there.
+    pub fn fingerprint_without(&self, output: &Path, options: &JobOptions) -> Option<RequestFingerprint> {
+        let mut inputs = self.found_inputs();
+        let mut reads_output = false;
+        for (input, (_, path)) in inputs.iter_mut().zip(self.sources()) {
+            if path.is_some_and(|path| is_within(path, output)) {
+                *input = FoundInput::Other(InputFingerprint::Files { listed: 0, read: 0 });
+                reads_output = true;
+            }
+        }
+        reads_output.then(|| self.fingerprint_with(&inputs, options))
+    }
+
+    fn found_inputs(&self) -> Vec<FoundInput> {
         let found = |(table, &files): (&QueryTable, _)| match table.snapshot() {
             Some(table) => {
                 FoundInput::Cluster { name: table.name.clone().unwrap_or_default(), state: table.state() }
             }
             None => FoundInput::Other(files),
         };
-        let inputs = Vec::from_iter(self.tables.iter().zip(&self.bound().fingerprints).map(found));
-        self.fingerprint_with(&inputs, options)
+        Vec::from_iter(self.tables.iter().zip(&self.bound().fingerprints).map(found))
     }
 
     fn fingerprint_with(&self, inputs: &[FoundInput], options: &JobOptions) -> RequestFingerprint {

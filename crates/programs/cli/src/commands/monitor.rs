@@ -10,8 +10,8 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_client::{
-    Client, JobIdentity, OutputLocation, OutputRequest, PendingPublication, PreparedJob, PublicationState,
-    ReadTarget, RequestFingerprint, TableSnapshot,
+    CheckedQuery, Client, JobIdentity, JobOptions, OutputLocation, OutputRequest, PendingPublication,
+    PreparedJob, PublicationState, ReadTarget, RequestFingerprint, TableSnapshot,
 };
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, TableManifest};
 use tokio::time::timeout;
@@ -89,6 +89,15 @@ impl JobMonitor {
     /// See [`OutputLocation::bind_to_request`].
     pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
         Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(request))?)
+    }
+
+    /// Returns whether the query reads the output, and an earlier attempt at its request has written there. The cluster
+    /// cannot recognize such a retry, because the write has changed its input.
+    pub fn has_written_own_input(&mut self, query: &CheckedQuery, options: &JobOptions) -> bool {
+        let (Some(output), Some(given)) = (&mut self.output, self.delivery.output_options()) else {
+            return false;
+        };
+        query.fingerprint_without(&given.path, options).is_some_and(|it| output.bind_to_own_reader(it))
     }
 
     /// Binds the output to a job that the cluster has accepted before. `retry` is the request that it has just recognized.

@@ -150,6 +150,9 @@ impl QueryRun<'_> {
         if !query.has_jobs() && query.explain_mode() == ExplainMode::No {
             self.check_delivery(&query)?;
             if self.name.repeatable {
+                if self.monitor.has_written_own_input(&query, &options) {
+                    return self.skip_published_request();
+                }
                 self.monitor.bind_to_request(OutputRequest::Local(query.fingerprint(&options)))?;
             }
             let rows = interrupts.guard(query.start_without_cluster(&options)).await?;
@@ -194,6 +197,9 @@ impl QueryRun<'_> {
         self.check_delivery(query)?;
         self.save = query.destination(&options).table;
         if self.name.repeatable {
+            if self.monitor.has_written_own_input(query, &options) {
+                return self.skip_published_request();
+            }
             let fingerprint = query.fingerprint(&options);
             self.is_retry = interrupts.guard(client.recognize(self.name.id, fingerprint)).await?;
             match self.is_retry {
@@ -229,6 +235,20 @@ impl QueryRun<'_> {
             }
         }
         self.run_final_job(client, None, is_analyzing, interrupts).await
+    }
+
+    fn skip_published_request(&mut self) -> Result<()> {
+        PUBLICATION.record_published();
+        self.monitor.expect_no_final_job();
+        self.monitor.succeed_locally(None);
+        note("This request has written its output before, so nothing new runs.");
+        match self.monitor.format() {
+            Some(_) => {
+                Err(Failure::invalid("the rows cannot be printed again, since the query reads its output")
+                    .into())
+            }
+            None => Ok(()),
+        }
     }
 
     fn check_delivery(&mut self, query: &CheckedQuery) -> Result<()> {

@@ -335,3 +335,22 @@ fn an_attempt_that_was_overtaken_changes_nothing_in_s3() {
         assert_eq!(Vec::from_iter(listed.unwrap().lines()), finished[2..]);
     }
 }
+
+#[test]
+fn the_retry_of_a_write_to_a_table_that_the_query_reads_succeeds() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    for (name, flag) in [("delta", "--output-format=delta"), ("folder", "--replace-partitions")] {
+        let output = cluster.path(name);
+        writer.write(TOTALS, &output, &format!("--partition-by day {flag}")).succeeded();
+        let run = |sql: &str| {
+            let run = ["run", sql, "--table", &format!("t={output}"), "--request-id", name];
+            cluster.run(&[&run[..], &["--output", &output, "--partition-by", "day", flag]].concat())
+        };
+        for _ in 0..2 {
+            run("SELECT day + 1 AS day, sum(n) AS n FROM t GROUP BY 1").succeeded();
+        }
+        run(TOTALS).ended_with(2, "request id");
+        assert_eq!(writer.totals(&output), ["1,10", "2,10"]);
+    }
+}

@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use arrow::datatypes::Schema;
+use tidewater_control::protocol::RequestFingerprint;
 use tidewater_export::{STAGING_PREFIX, StagedFile, check_partition_columns};
 use tidewater_lake::delta::{
     CommitError, CommitOutcome, DataFile, DeltaCommit, DeltaLayout, DeltaWriter, LOG_FOLDER,
@@ -15,7 +16,7 @@ use tidewater_lake::delta::{
 use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::Failure;
 
-use super::owner::{OutputRequest, Owner};
+use super::owner::{Digests, OutputRequest, Owner};
 use super::tasks::OutputLayout;
 use crate::{Error, Result};
 
@@ -84,6 +85,12 @@ impl DeltaTable {
         self.committed_version.map_or(Ok(()), |version| self.check_request(version))
     }
 
+    /// See [`super::OutputLocation::bind_to_own_reader`].
+    pub fn bind_to_own_reader(&mut self, without_output: RequestFingerprint) -> bool {
+        self.owner.set_lasting_digest(without_output);
+        self.owner.has_lasting_digest(self.committed_version.and_then(digests_in), DIGEST_MASK)
+    }
+
     /// Identifies the request, if the owner is a job with a request id. Otherwise it is zero.
     fn transaction_version(&self) -> i64 {
         let [high, low] = self.owner.digests().unwrap_or_default().map(|digest| digest & DIGEST_MASK);
@@ -91,8 +98,10 @@ impl DeltaTable {
     }
 
     fn check_request(&self, transaction_version: i64) -> Result<()> {
-        let version = transaction_version as u64;
-        let digests = (version != 0).then_some([version >> DIGEST_BITS, version & DIGEST_MASK]);
+        let digests = digests_in(transaction_version);
+        if self.owner.has_lasting_digest(digests, DIGEST_MASK) {
+            return Ok(());
+        }
         self.owner.check_bits(&format_args!("the Delta table {}", self.path.display()), digests, DIGEST_MASK)
     }
 
@@ -131,6 +140,11 @@ impl DeltaTable {
             Err(CommitError::Unknown(failure)) => Err(Error::CommitUnknown(failure.message)),
         }
     }
+}
+
+fn digests_in(transaction_version: i64) -> Option<Digests> {
+    let version = transaction_version as u64;
+    (version != 0).then_some([version >> DIGEST_BITS, version & DIGEST_MASK])
 }
 
 /// Errors are ignored, since no reader sees these files.

@@ -15,6 +15,7 @@ use std::time::{Duration, SystemTime};
 
 use arrow::datatypes::Field;
 use tempfile::TempDir;
+use tidewater_control::protocol::RequestFingerprint;
 use tidewater_export::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagedFile};
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
@@ -91,6 +92,12 @@ impl LocalFolder {
         } else {
             Ok(())
         }
+    }
+
+    /// See [`super::OutputLocation::bind_to_own_reader`].
+    pub fn bind_to_own_reader(&mut self, without_output: RequestFingerprint) -> bool {
+        self.owner.set_lasting_digest(without_output);
+        self.is_complete() && self.receipts.has_lasting_digest(&self.owner)
     }
 
     /// Checks that any files which the folder has are partitioned by these columns.

@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
+use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::PathOpener;
 use tidewater_export::check_partition_columns;
 use tidewater_types::{ByteCount, Failure, FailureKind};
@@ -100,6 +101,16 @@ impl OutputLocation {
             Storage::Files(FileOutput::Folder(folder)) => folder.bind_to_request(request),
             Storage::Files(FileOutput::S3(folder)) => folder.bind_to_request(request),
             Storage::Delta(table) => table.bind_to_request(request),
+        }
+    }
+
+    /// Call this before [`Self::bind_to_request`] if the request reads this output, whose files the write will change.
+    /// The fingerprint leaves those files out. Returns whether the request has been published here already.
+    pub fn bind_to_own_reader(&mut self, without_output: RequestFingerprint) -> bool {
+        match &mut self.storage {
+            Storage::Files(FileOutput::Folder(folder)) => folder.bind_to_own_reader(without_output),
+            Storage::Files(FileOutput::S3(_)) => false,
+            Storage::Delta(table) => table.bind_to_own_reader(without_output),
         }
     }
 

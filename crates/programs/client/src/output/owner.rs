@@ -35,6 +35,9 @@ pub(super) struct Owner {
     pub name: String,
     /// The digests that an attempt of this request may have recorded, starting with those that this one records.
     digests: Vec<Digests>,
+    /// If the request reads its own output, a digest that leaves that input out, and so outlasts the write. It is
+    /// recorded in place of the first digest.
+    lasting_digest: Option<u64>,
     mismatch: Mismatch,
     /// Whether a record without digests counts as this request's. A job without a request id leaves such a record, and
     /// in release 0.2.0 so did `job wait` and a statement that ran without any cluster.
@@ -52,7 +55,13 @@ enum Mismatch {
 
 impl Owner {
     pub fn new(name: String) -> Self {
-        Self { name, digests: Vec::new(), mismatch: Mismatch::Ignored, accepts_no_digests: true }
+        Self {
+            name,
+            digests: Vec::new(),
+            lasting_digest: None,
+            mismatch: Mismatch::Ignored,
+            accepts_no_digests: true,
+        }
     }
 
     pub fn bind(&mut self, request: OutputRequest) {
@@ -77,7 +86,17 @@ impl Owner {
 
     /// The digests to record, if there is a request id.
     pub fn digests(&self) -> Option<Digests> {
-        self.digests.first().copied()
+        self.digests.first().map(|&[first, second]| [self.lasting_digest.unwrap_or(first), second])
+    }
+
+    pub fn set_lasting_digest(&mut self, without_output: RequestFingerprint) {
+        self.lasting_digest = Some(request_digests(without_output)[0]);
+    }
+
+    /// Returns whether a finished write, of whose digests these bits were kept, was made by this request from an
+    /// earlier state of the output. An unfinished one must not be continued from the rows that it has written itself.
+    pub fn has_lasting_digest(&self, recorded: Option<Digests>, mask: u64) -> bool {
+        recorded.zip(self.lasting_digest).is_some_and(|([first, _], own)| own & mask == first)
     }
 
     /// Checks what `place` has recorded under this owner's name.

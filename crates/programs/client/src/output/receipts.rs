@@ -98,7 +98,16 @@ impl Receipts {
     /// Refuses a folder that a different request has written to under the owner's name.
     pub fn check_request(&self, owner: &Owner) -> Result<()> {
         let place = format!("the output folder {}", self.folder.display());
+        if self.has_lasting_digest(owner) {
+            return Ok(());
+        }
         self.of(owner).try_for_each(|receipt| owner.check(&place, receipt.digests))
+    }
+
+    /// See [`Owner::has_lasting_digest`].
+    pub fn has_lasting_digest(&self, owner: &Owner) -> bool {
+        self.of(owner)
+            .any(|receipt| receipt.is_finished && owner.has_lasting_digest(receipt.digests, u64::MAX))
     }
 
     /// Removes the receipts of a folder whose files have been deleted, so that a new folder can take its place.
