@@ -88,16 +88,25 @@ impl S3Url {
 
     /// Discards an upload's parts, which appear in no listing but are billed. Errors are ignored.
     pub fn abort_upload(&self, id: &String) {
-        let _ = self.end_upload(id);
+        let _ = self.send_abort(id);
     }
 
     /// Makes sure that an upload can no longer be completed. It may have been completed already.
     pub fn end_upload(&self, id: &String) -> Result<()> {
-        match self.call(TransferDirection::Download, async |store| store.abort_multipart(&self.key, id).await)
-        {
-            Err(error) if error.kind != S3ErrorKind::NotFound => Err(error),
-            _ => Ok(()),
+        match self.send_abort(id) {
+            Err(error) if error.kind == S3ErrorKind::NotFound => Ok(()),
+            // Some stores answer for an upload that has ended as they do for a missing permission. Aborting a new
+            // upload tells the two apart.
+            Err(error) if error.kind == S3ErrorKind::Rejected => {
+                let probe = self.start_upload()?.id.take().expect("it is not finished");
+                self.send_abort(&probe)
+            }
+            outcome => outcome,
         }
+    }
+
+    fn send_abort(&self, id: &String) -> Result<()> {
+        self.call(TransferDirection::Download, async |store| store.abort_multipart(&self.key, id).await)
     }
 
     pub fn delete(&self) -> Result<()> {
