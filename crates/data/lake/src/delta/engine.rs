@@ -69,8 +69,9 @@ impl DeltaEngine {
     /// accepts any case, while the kernel takes such a setting for one that is absent.
     pub fn check_settings(&self, snapshot: &Snapshot, keys: &[&str]) -> Result<(), Failure> {
         let is_off = |value: &str| ["false", "none"].iter().any(|off| value.eq_ignore_ascii_case(off));
-        for (key, value) in &snapshot.table_properties().unknown_properties {
-            if keys.iter().any(|it| it.eq_ignore_ascii_case(key)) && !is_off(value) {
+        for (key, value) in snapshot.metadata_configuration() {
+            let is_parsed = keys.contains(&key.as_str()) && ["true", "name", "id"].contains(&value.as_str());
+            if keys.iter().any(|it| it.eq_ignore_ascii_case(key)) && !is_parsed && !is_off(value) {
                 return Err(Failure::invalid(format!(
                     "the Delta table {} sets {key} to \"{value}\", which Tidewater cannot honor: set it in lower case",
                     self.name
