@@ -7,17 +7,14 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use bytes::Bytes;
-use parquet::arrow::arrow_writer::{
-    ArrowColumnWriter, ArrowRowGroupWriterFactory, InMemoryPageStore, PageKey, PageStore, PageStoreArgs,
-    PageStoreFactory, compute_leaves,
-};
+use parquet::arrow::arrow_writer::{ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::{Compression, Encoding};
 use parquet::errors::Result;
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::types::{ColumnDescPtr, ColumnPath, Type, TypePtr};
 
+use super::checksums::{ChunkPages, RowGroupPages};
 use super::wide_decimals::WideDecimalEncoder;
 use crate::types::max_value_len;
 
@@ -27,14 +24,14 @@ const MAX_SUMMARISED_BYTES: usize = 64 << 10;
 
 /// The encoder of one column chunk.
 pub enum ColumnEncoder {
-    Library(Box<ArrowColumnWriter>),
+    Library(Box<ArrowColumnWriter>, ChunkPages),
     WideDecimals(WideDecimalEncoder),
 }
 
 impl ColumnEncoder {
     pub fn write(&mut self, field: &Field, array: &ArrayRef) -> Result<()> {
         match self {
-            Self::Library(writer) => {
+            Self::Library(writer, _) => {
                 compute_leaves(field, array)?.iter().try_for_each(|leaf| writer.write(leaf))
             }
             Self::WideDecimals(encoder) => encoder.write(array.as_primitive()),
@@ -43,14 +40,14 @@ impl ColumnEncoder {
 
     pub fn memory_size(&self) -> usize {
         match self {
-            Self::Library(writer) => writer.memory_size(),
+            Self::Library(writer, _) => writer.memory_size(),
             Self::WideDecimals(encoder) => encoder.memory_size(),
         }
     }
 
     pub fn append_to(self, row_group: &mut SerializedRowGroupWriter<impl io::Write + Send>) -> Result<()> {
         match self {
-            Self::Library(writer) => writer.close()?.append_to_row_group(row_group),
+            Self::Library(writer, pages) => pages.append_to(writer.close()?.close().clone(), row_group),
             Self::WideDecimals(encoder) => encoder.append_to(row_group),
         }
     }
@@ -108,14 +105,16 @@ impl Encoders {
         let file = SerializedFileWriter::new(io::sink(), root.into(), properties.build().into())?;
         let page_bytes = self.page_bytes(&columns);
         let schema = Schema::new(&self.schema.fields()[columns]);
+        let pages = Vec::from_iter(schema.fields().iter().map(|_| ChunkPages::default()));
         let writers = ArrowRowGroupWriterFactory::try_new(&file, schema.into())?
-            .with_page_store_factory(Arc::new(CompactPages::default()))
+            .with_page_store_factory(Arc::new(RowGroupPages(pages.clone())))
             .create_column_writers(0)?;
-        let choose = |(writer, column): (_, &ColumnDescPtr)| match WideDecimalEncoder::accepts(column) {
-            true => ColumnEncoder::WideDecimals(WideDecimalEncoder::new(column.clone(), page_bytes)),
-            false => ColumnEncoder::Library(Box::new(writer)),
-        };
-        Ok(writers.into_iter().zip(file.schema_descr().columns()).map(choose).collect())
+        let choose =
+            |((writer, pages), column): (_, &ColumnDescPtr)| match WideDecimalEncoder::accepts(column) {
+                true => ColumnEncoder::WideDecimals(WideDecimalEncoder::new(column.clone(), page_bytes)),
+                false => ColumnEncoder::Library(Box::new(writer), pages),
+            };
+        Ok(writers.into_iter().zip(pages).zip(file.schema_descr().columns()).map(choose).collect())
     }
 
     /// Returns the page size for each of `columns`, which share the page memory equally.
@@ -200,33 +199,5 @@ pub fn idle_bytes(data_type: &DataType) -> usize {
         DataType::Utf8 | DataType::Binary => ENCODER_BYTES + SNAPPY_TABLE_BYTES + DICTIONARY_TABLE_BYTES,
         _ if is_delta_encoded(data_type) => ENCODER_BYTES,
         _ => ENCODER_BYTES + SNAPPY_TABLE_BYTES,
-    }
-}
-
-/// Keeps each finished page in an allocation of its own size.
-///
-/// The library compresses a page into a buffer for the worst case, and shrinks that in place. The hole that
-/// this leaves is just too small for the next such buffer, so the heap would grow by the uncompressed size of
-/// the row group. Copying the page lets the whole buffer be used again.
-#[derive(Debug, Default)]
-struct CompactPages(InMemoryPageStore);
-
-impl PageStore for CompactPages {
-    fn put(&mut self, page: Bytes) -> Result<PageKey> {
-        self.0.put(Bytes::copy_from_slice(&page))
-    }
-
-    fn take(&mut self, key: PageKey) -> Result<Bytes> {
-        self.0.take(key)
-    }
-
-    fn memory_size(&self) -> usize {
-        self.0.memory_size()
-    }
-}
-
-impl PageStoreFactory for CompactPages {
-    fn create(&self, _: &PageStoreArgs) -> Result<Box<dyn PageStore>> {
-        Ok(Box::new(Self::default()))
     }
 }

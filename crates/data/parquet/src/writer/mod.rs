@@ -10,6 +10,7 @@
 //! The footer stays in memory too, and grows with each column chunk. See [`ResultWriter::is_full`].
 
 mod buffer;
+mod checksums;
 mod encoder;
 mod wide_decimals;
 

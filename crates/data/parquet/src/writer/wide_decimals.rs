@@ -18,10 +18,11 @@ use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::writer::{SerializedPageWriter, SerializedRowGroupWriter, TrackedWrite};
 use parquet::schema::types::ColumnDescPtr;
 
+use super::checksums::{push_varint, with_checksum};
+
 const VALUE_BYTES: usize = size_of::<i128>();
 /// A Snappy copy reaches back less than 64 KiB, which is then enough for any value of a page.
 const MAX_PAGE_ROWS: usize = (64 << 10) / VALUE_BYTES;
-const MAX_HEADER_BYTES: usize = 64;
 
 pub struct WideDecimalEncoder {
     column: ColumnDescPtr,
@@ -29,7 +30,7 @@ pub struct WideDecimalEncoder {
     /// The current page's values that are not NULL, and which of its rows have one.
     values: Vec<i128>,
     validity: BooleanBufferBuilder,
-    pages: TrackedWrite<Vec<u8>>,
+    pages: Vec<u8>,
     rows: usize,
     uncompressed_bytes: usize,
 }
@@ -46,14 +47,14 @@ impl WideDecimalEncoder {
             page_rows: (page_bytes / VALUE_BYTES).clamp(1, MAX_PAGE_ROWS),
             values: Vec::new(),
             validity: BooleanBufferBuilder::new(0),
-            pages: TrackedWrite::new(Vec::new()),
+            pages: Vec::new(),
             rows: 0,
             uncompressed_bytes: 0,
         }
     }
 
     pub fn memory_size(&self) -> usize {
-        self.pages.inner().capacity() + self.values.capacity() * VALUE_BYTES
+        self.pages.capacity() + self.values.capacity() * VALUE_BYTES
     }
 
     pub fn write(&mut self, decimals: &Decimal128Array) -> Result<()> {
@@ -97,15 +98,19 @@ impl WideDecimalEncoder {
             rep_level_encoding: Encoding::RLE,
             statistics: None,
         };
+        let body_bytes = page.buffer().len();
+        let mut encoded = TrackedWrite::new(Vec::new());
+        SerializedPageWriter::new(&mut encoded).write_page(CompressedPage::new(page, uncompressed_bytes))?;
+        let encoded = encoded.into_inner()?;
+        let (header, body) = encoded.split_at(encoded.len() - body_bytes);
+        let header = with_checksum(header, body);
         // The buffer is grown explicitly, because a `Vec` that doubled could exceed the row group's memory.
-        let pages = self.pages.inner_mut();
-        if pages.capacity() - pages.len() < page.buffer().len() + MAX_HEADER_BYTES {
-            pages.reserve_exact(page.buffer().len() + MAX_HEADER_BYTES + pages.len() / 4);
+        if self.pages.capacity() - self.pages.len() < header.len() + body.len() {
+            self.pages.reserve_exact(header.len() + body.len() + self.pages.len() / 4);
         }
-        let mut writer = SerializedPageWriter::new(&mut self.pages);
-        self.uncompressed_bytes +=
-            writer.write_page(CompressedPage::new(page, uncompressed_bytes))?.uncompressed_size;
-        self.pages.flush()?;
+        self.pages.extend_from_slice(&header);
+        self.pages.extend_from_slice(body);
+        self.uncompressed_bytes += header.len() + uncompressed_bytes;
         self.rows += validity.len();
         self.values.clear();
         Ok(())
@@ -115,7 +120,7 @@ impl WideDecimalEncoder {
         if !self.validity.is_empty() {
             self.end_page()?;
         }
-        let pages = Bytes::from(self.pages.into_inner()?);
+        let pages = Bytes::from(self.pages);
         let metadata = ColumnChunkMetaData::builder(self.column)
             .set_compression(Compression::SNAPPY)
             .set_encodings(vec![Encoding::PLAIN, Encoding::RLE])
@@ -170,12 +175,4 @@ fn compress(levels: &[u8], values: &[i128]) -> Vec<u8> {
         block.truncate(end);
     }
     block
-}
-
-fn push_varint(bytes: &mut Vec<u8>, mut number: usize) {
-    while number >= 0x80 {
-        bytes.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    bytes.push(number as u8);
 }

@@ -354,3 +354,26 @@ fn the_retry_of_a_write_to_a_table_that_the_query_reads_succeeds() {
         assert_eq!(writer.totals(&output), ["1,10", "2,10"]);
     }
 }
+
+#[test]
+fn a_bit_that_flips_in_an_exported_page_is_noticed() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    let sql = "SELECT day, 'word' AS word, sum(CAST(n AS DECIMAL(30, 2))) AS n FROM t GROUP BY day";
+    writer.write(sql, &output, "").succeeded();
+    writer.server.python(
+        r#"
+data = next(pathlib.Path('out').glob('*.parquet')).read_bytes()
+def read(data): return pq.read_table(pa.BufferReader(data), page_checksum_verification=True)
+assert read(data).to_pylist() == [{'day': 1, 'word': 'word', 'n': 10}]
+for column in range(3):
+    chunk = pq.read_metadata(pa.BufferReader(data)).row_group(0).column(column)
+    damaged = bytearray(data)
+    damaged[(chunk.dictionary_page_offset or chunk.data_page_offset) + chunk.total_compressed_size - 1] ^= 1
+    try:
+        read(damaged)
+        assert False, f'column {column} has no checksum'
+    except OSError as error:
+        assert 'CRC' in str(error), error"#,
+    );
+}
