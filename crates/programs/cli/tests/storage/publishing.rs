@@ -99,7 +99,7 @@ fn a_closed_pipe_neither_skips_work_nor_hides_a_failure() {
     let exit_code = |arguments: &[&str]| {
         let (reader, closed) = std::io::pipe().unwrap();
         drop(reader);
-        cluster.command(arguments).stdout(closed).status().unwrap().code()
+        cluster.command(arguments).stdout(closed).output().unwrap().status.code()
     };
     let script = format!("{TOTALS}; SELECT 1; CREATE TABLE made AS {TOTALS}");
     assert_eq!(exit_code(&["run", &script, "--table", &writer.table]), Some(0));
@@ -136,7 +136,7 @@ fn a_failure_after_publishing_has_exit_code_4() {
     let writer = Writer::new();
     let cluster = Cluster::start(1);
     let exit_code = |arguments: &[&str]| {
-        cluster.command(arguments).stdout(File::create("/dev/full").unwrap()).status().unwrap().code()
+        cluster.command(arguments).stdout(File::create("/dev/full").unwrap()).output().unwrap().status.code()
     };
     let run = |flags: &[&str]| exit_code(&[&["run", TOTALS, "--table", &writer.table], flags].concat());
     assert_eq!(run(&[]), Some(1));
