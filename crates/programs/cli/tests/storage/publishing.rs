@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Barrier, OnceLock};
 use std::time::Duration;
 
-use crate::common::{Cluster, Outcome, Running, Signal, command, eventually, names_in, scratch, signal};
+use crate::common::{
+    Cluster, Outcome, Running, Signal, command, duckdb, eventually, names_in, scratch, signal,
+};
 use crate::proxy::Fault;
 use crate::server::Server;
 
@@ -265,6 +267,7 @@ fn the_retry_of_a_finished_folder_succeeds() {
     for _ in 0..2 {
         writer.write(TOTALS, &output, "--request-id night").succeeded();
     }
+    assert_eq!(duckdb(&format!("FROM read_parquet('{output}/*')")), ["1,10"]);
     writer.write(TOTALS, &output, "--request-id other").ended_with(2, "is not empty");
     for name in names_in(&output).iter().filter(|name| !name.starts_with('.')) {
         fs::remove_file(Path::new(&output).join(name)).unwrap();

@@ -183,8 +183,12 @@ impl StagingFolder {
                 )));
             }
         }
-        if self.target.replaces_partitions || self.target.owner.digests().is_some() {
-            receipts::create_finished(&output, &self.target.owner)?;
+        let LocalFolder { owner, replaces_partitions, .. } = &self.target;
+        if *replaces_partitions || owner.digests().is_some() {
+            match files.iter().any(|file| file.partition.is_empty()) {
+                true => receipts::create_finished_beside_files(&output, owner)?,
+                false => receipts::create_finished(&output, owner)?,
+            }
         }
         folders.iter().try_for_each(|folder| sync_folder(folder))?;
         Ok(output)

@@ -5,7 +5,8 @@
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].pending   the job's [`SwapProgress`], until then
 //! ```
 //!
-//! A finished receipt is empty because some readers skip empty files, but not hidden ones.
+//! A finished receipt is empty because some readers skip empty files, but not hidden ones. In an output without
+//! partitions it is an empty folder, because DuckDB's `out/*` matches every file.
 //!
 //! A client records the swaps that it intends before it makes any. If it is killed, the next client to lock the folder
 //! finds out which of them were made, before it can replace their files. So a partition counts as finished exactly if
@@ -69,6 +70,11 @@ fn finished_name(owner: &Owner) -> String {
 /// Creates the receipt of a finished export. The caller syncs the folder.
 pub(super) fn create_finished(folder: &Path, owner: &Owner) -> io::Result<()> {
     File::create(folder.join(finished_name(owner)))?.sync_all()
+}
+
+/// Like [`create_finished`], for a new output without partitions.
+pub(super) fn create_finished_beside_files(folder: &Path, owner: &Owner) -> io::Result<()> {
+    fs::create_dir(folder.join(finished_name(owner)))
 }
 
 impl Receipts {
@@ -182,6 +188,6 @@ impl SwapProgress {
 }
 
 fn remove(path: &Path) -> io::Result<()> {
-    fs::remove_file(path)
-        .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    let removed = if path.is_dir() { fs::remove_dir(path) } else { fs::remove_file(path) };
+    removed.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
