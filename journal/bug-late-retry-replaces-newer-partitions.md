@@ -15,4 +15,4 @@ skips empty files but not hidden ones. It also lets the retry of a finished new 
 
 **Cost.** One hidden file for each export with `--request-id` or `--replace-partitions`, and four more fsyncs. A reused request id is now refused for
 a plain folder too. An export by 0.2.0 left no receipt, so its retry still replaces its partitions, once.
-DuckDB's glob `out/**` matches the hidden file of a partitioned folder, and fails. `out/**/*.parquet` and the folder itself work.
+DuckDB's glob `out/**` matches the hidden file that `--replace-partitions` leaves, and fails. `out/**/*.parquet` and the folder itself work.

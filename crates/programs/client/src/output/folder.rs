@@ -184,11 +184,10 @@ impl StagingFolder {
             }
         }
         let LocalFolder { owner, replaces_partitions, .. } = &self.target;
-        if *replaces_partitions || owner.digests().is_some() {
-            match files.iter().any(|file| file.partition.is_empty()) {
-                true => receipts::create_finished_beside_files(&output, owner)?,
-                false => receipts::create_finished(&output, owner)?,
-            }
+        if *replaces_partitions {
+            receipts::create_finished(&output, owner)?;
+        } else if owner.digests().is_some() {
+            receipts::create_finished_folder(&output, owner)?;
         }
         folders.iter().try_for_each(|folder| sync_folder(folder))?;
         Ok(output)

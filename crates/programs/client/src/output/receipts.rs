@@ -5,8 +5,8 @@
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].pending   the job's [`SwapProgress`], until then
 //! ```
 //!
-//! A finished receipt is empty because some readers skip empty files, but not hidden ones. In an output without
-//! partitions it is an empty folder, because DuckDB's `out/*` matches every file.
+//! A finished receipt is empty because some readers skip empty files, but not hidden ones. In an output that does not
+//! replace partitions it is an empty folder, because such an output is often read by a glob of all its files.
 //!
 //! A client records the swaps that it intends before it makes any. If it is killed, the next client to lock the folder
 //! finds out which of them were made, before it can replace their files. So a partition counts as finished exactly if
@@ -72,8 +72,8 @@ pub(super) fn create_finished(folder: &Path, owner: &Owner) -> io::Result<()> {
     File::create(folder.join(finished_name(owner)))?.sync_all()
 }
 
-/// Like [`create_finished`], for a new output without partitions.
-pub(super) fn create_finished_beside_files(folder: &Path, owner: &Owner) -> io::Result<()> {
+/// Like [`create_finished`], for an output that does not replace partitions.
+pub(super) fn create_finished_folder(folder: &Path, owner: &Owner) -> io::Result<()> {
     fs::create_dir(folder.join(finished_name(owner)))
 }
 
