@@ -44,7 +44,7 @@ fn main() -> ExitCode {
         return tidewater_client::planner_main();
     }
     let outcome = args::settings::parse().map_err(Into::into).and_then(execute);
-    outcome.map_or_else(|error| error.report(), |()| ExitCode::SUCCESS)
+    outcome.map_or_else(|error| error.considering_publication().report(), |()| ExitCode::SUCCESS)
 }
 
 /// A panic means a broken invariant, so it ends the process, whichever thread it is on.
@@ -89,5 +89,5 @@ fn as_client(command: impl Future<Output = Result<()>>) -> Result<()> {
 fn print_completions(shell: clap_complete::Shell) -> Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Command::command(), "tidewater", &mut script);
-    Ok(io::Write::write_all(&mut io::stdout(), &script)?)
+    Ok(terminal::ignore_closed_pipe(io::Write::write_all(&mut io::stdout(), &script))?)
 }

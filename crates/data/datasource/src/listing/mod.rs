@@ -6,6 +6,7 @@
 //! rows. So are a file that is reached by two paths, and a part of a table format such as Delta Lake.
 
 mod explicit;
+mod exports;
 mod folder;
 mod local;
 mod names;
@@ -18,6 +19,7 @@ use tidewater_s3::S3Url;
 use tidewater_types::{Failure, InputFile, InputFormat};
 
 pub use self::names::{STARTED_MARKER, SUCCESS_MARKER};
+pub use self::table_format::{is_catalog_data_file, table_format_at};
 use crate::partition_columns;
 use crate::spec::TableSpec;
 

@@ -46,6 +46,7 @@ pub(crate) fn open_table(mut spec: TableSpec, must_be_uniform: bool) -> Result<I
              #format=delta or #format=iceberg",
         ));
     }
+    table.check_settings(&snapshot, &[super::COLUMN_MAPPING_SETTING])?;
     let mode = snapshot.table_configuration().column_mapping_mode();
     let mut columns = Vec::new();
     flatten(&snapshot.schema(), mode, None, &mut columns).map_err(|error| table.failure(error))?;

@@ -9,14 +9,18 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use tidewater_client::{Client, OutputLocation, ReadTarget, RequestFingerprint, TableSnapshot};
-use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState};
+use tidewater_client::{
+    CheckedQuery, Client, JobIdentity, JobOptions, OutputLocation, OutputRequest, PendingPublication,
+    PreparedJob, PublicationState, ReadTarget, RequestFingerprint, TableSnapshot,
+};
+use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, TableManifest};
 use tokio::time::timeout;
 
 use super::{export, print_batches, print_rows, warn_of_quorum_risk};
 use crate::args::DeliveryArgs;
 use crate::args::deadline::Deadline;
-use crate::error::{Error, Result, invalid_path};
+use crate::error::{Error, PUBLICATION, Result, invalid_path};
+use crate::interrupt::Interrupts;
 use crate::terminal::note;
 use crate::terminal::progress::{Progress, margin};
 use crate::terminal::rows::Format;
@@ -32,6 +36,8 @@ pub struct JobMonitor {
     report: JobReport,
     /// Whether the job saves a table that is not yet confirmed to survive the loss of a machine.
     has_unconfirmed_save: bool,
+    /// The job's save, until the job is known to have ended or to have been refused.
+    pending_save: Option<PendingPublication>,
     /// It is false if the statement ends in the client, so that no job has this id.
     has_final_job: bool,
     /// The report of the last job that ran before the statement's last step.
@@ -48,13 +54,14 @@ impl JobMonitor {
             output: None,
             report,
             has_unconfirmed_save: false,
+            pending_save: None,
             has_final_job: true,
             intermediate_report: None,
         };
         // This also replaces an earlier job's report, which must not be mistaken for this job's.
         monitor.write_report()?;
         if let Some(options) = monitor.delivery.output_options() {
-            match OutputLocation::check(options, format!("job {id}")).await {
+            match OutputLocation::check(options, format!("job {id}"), PUBLICATION.clone()).await {
                 Ok(output) => monitor.output = Some(output),
                 Err(error) => return Err(monitor.record_failure(error.into())),
             }
@@ -80,13 +87,63 @@ impl JobMonitor {
     }
 
     /// See [`OutputLocation::bind_to_request`].
-    pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<()> {
-        Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(fingerprint, is_new))?)
+    pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
+        Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(request))?)
+    }
+
+    /// Returns whether the query reads the output, and an earlier attempt at its request has written there. The cluster
+    /// cannot recognize such a retry, because the write has changed its input.
+    pub fn has_written_own_input(&mut self, query: &CheckedQuery, options: &JobOptions) -> bool {
+        let (Some(output), Some(given)) = (&mut self.output, self.delivery.output_options()) else {
+            return false;
+        };
+        query.fingerprint_without(&given.path, options).is_some_and(|it| output.bind_to_own_reader(it))
+    }
+
+    /// Binds the output to a job that the cluster has accepted before. `retry` is the request that it has just recognized.
+    pub async fn bind_to_accepted_job(
+        &mut self,
+        client: &Client,
+        retry: Option<RequestFingerprint>,
+    ) -> Result<()> {
+        if self.output.is_none() {
+            return Ok(());
+        }
+        let original = client.job_fingerprint(self.id).await?;
+        self.bind_to_request(OutputRequest::Accepted { original, retry })
     }
 
     /// Records that the job saves a table, which [`Self::deliver`] must then confirm.
-    pub fn expect_save(&mut self) {
+    pub fn expect_save(&mut self) -> Result<()> {
+        self.pending_save = Some(PUBLICATION.begin()?);
+        self.expect_possible_save();
+        Ok(())
+    }
+
+    /// Like [`Self::expect_save`], for a job that is too old for the cluster to say whether it saved a table.
+    pub fn expect_possible_save(&mut self) {
         self.has_unconfirmed_save = true;
+    }
+
+    fn settle_save(&mut self, is_published: bool) {
+        if let Some(pending) = self.pending_save.take() {
+            pending.settle(is_published);
+        }
+    }
+
+    /// `prepared` is `None` if the cluster has accepted the job before.
+    pub async fn submit(
+        &mut self,
+        client: &Client,
+        name: JobIdentity,
+        prepared: Option<PreparedJob>,
+    ) -> Result<()> {
+        let Some(prepared) = prepared else { return Ok(()) };
+        let outcome = prepared.submit(client, name).await;
+        if let Err(tidewater_client::Error::Failed(_)) = outcome {
+            self.settle_save(false);
+        }
+        Ok(outcome?)
     }
 
     pub fn has_output(&self) -> bool {
@@ -152,7 +209,10 @@ impl JobMonitor {
         self.outcome()
     }
 
-    fn outcome(&self) -> Result<()> {
+    fn outcome(&mut self) -> Result<()> {
+        if self.report.state.has_ended() {
+            self.settle_save(self.report.state == JobState::Succeeded);
+        }
         match (&self.report.error, self.report.state) {
             (None, JobState::Succeeded) => Ok(()),
             (error, _) => {
@@ -163,17 +223,23 @@ impl JobMonitor {
     }
 
     /// Confirms, exports and prints the result of a successful job, as the options ask.
-    pub async fn deliver(&mut self, client: &Client) -> Result<()> {
+    pub async fn deliver(&mut self, client: &Client, interrupts: &Interrupts) -> Result<()> {
         if self.has_unconfirmed_save {
-            warn_of_quorum_risk(client.confirm_save().await?);
+            warn_of_quorum_risk(interrupts.until_second(client.confirm_save()).await?);
             self.has_unconfirmed_save = false;
         }
-        self.deliver_stored(client, ReadTarget::Result(self.id)).await
+        self.deliver_stored(TableSnapshot::open(client, ReadTarget::Result(self.id)), interrupts).await
     }
 
     /// Exports and prints a table that the statement has saved, as far as each was asked for.
-    pub async fn deliver_table(&self, client: &Client, table: &str) -> Result<()> {
-        self.deliver_stored(client, ReadTarget::Table(table.into())).await
+    pub async fn deliver_table(
+        &self,
+        client: &Client,
+        table: &str,
+        saved: &TableManifest,
+        interrupts: &Interrupts,
+    ) -> Result<()> {
+        self.deliver_stored(TableSnapshot::open_saved(client, table, saved), interrupts).await
     }
 
     /// Exports and prints rows that are computed in the client.
@@ -201,19 +267,35 @@ impl JobMonitor {
         Ok(())
     }
 
-    async fn deliver_stored(&self, client: &Client, target: ReadTarget) -> Result<()> {
+    async fn deliver_stored(
+        &self,
+        open: impl Future<Output = tidewater_client::Result<TableSnapshot>>,
+        interrupts: &Interrupts,
+    ) -> Result<()> {
+        if self.output.as_ref().is_some_and(OutputLocation::is_complete) {
+            PUBLICATION.record_published();
+        }
         let output = self.output.as_ref().filter(|output| !output.is_complete());
-        if output.is_some() || self.delivery.format.is_some() {
-            let snapshot = TableSnapshot::open(client, target).await?;
+        if output.is_none() && self.delivery.format.is_none() {
+            return Ok(());
+        }
+        let is_saved = PUBLICATION.state() == PublicationState::Published;
+        let export_error = |error: Error| match error {
+            Error::Failed(cause) if is_saved && output.is_some() => Error::NotExported(cause),
+            other => other,
+        };
+        let delivering = async {
+            let snapshot = open.await.map_err(|error| export_error(error.into()))?;
             if let Some(output) = output {
-                export(&snapshot, output).await?;
+                export(&snapshot, output).await.map_err(export_error)?;
             }
             if let Some(format) = self.delivery.format {
                 print_rows(&snapshot, format, usize::MAX).await?;
             }
             snapshot.close().await;
-        }
-        Ok(())
+            Ok::<_, Error>(())
+        };
+        interrupts.guard(delivering).await
     }
 
     /// Writes the report, whatever the outcome.
@@ -233,7 +315,7 @@ impl JobMonitor {
             let id = if self.has_final_job { id.to_string() } else { report.id };
             self.report = JobReport { id, state: JobState::Queued, ..report };
         }
-        let error = match error {
+        let error = match error.considering_publication() {
             Error::Unknown(cause) if !self.has_final_job => Error::Unknown(cause),
             Error::Unknown(cause)
                 if self.report.state == JobState::Succeeded && self.has_unconfirmed_save =>
@@ -248,6 +330,15 @@ impl JobMonitor {
             Error::Unknown(cause) => Error::Unknown(format!(
                 "{cause}.\nThe outcome of job {id} is unknown. Later, `tidewater job show {id}` will tell it."
             )),
+            Error::NotExported(cause) => {
+                let done = if self.has_final_job {
+                    format!("job {id} succeeded")
+                } else {
+                    "the table was saved".into()
+                };
+                let message = format!("{done}, but its result was not delivered: {cause}");
+                Error::NotExported(Failure::new(FailureKind::Faults, message))
+            }
             Error::Failed(cause) if self.report.state == JobState::Succeeded => {
                 let message = format!("job {id} succeeded, but its result was not delivered: {cause}");
                 Failure::new(FailureKind::Faults, message).into()

@@ -10,27 +10,36 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{self, Component, Path, PathBuf};
-use std::time::Duration;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, SystemTime};
 
+use arrow::datatypes::Field;
 use tempfile::TempDir;
+use tidewater_control::protocol::RequestFingerprint;
 use tidewater_export::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagedFile};
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
+use super::owner::{OutputRequest, Owner};
 use super::partitions;
+use super::receipts::{self, Receipts};
 use crate::{Error, Result};
 
 const OUTPUT: &str = "output";
 
-/// A staging folder is locked just after it is created, so a younger one may have an owner even if it is unlocked.
+/// A lock on a folder may be seen only by the machine that took it, so a live client also refreshes the folder's time.
 const MIN_ABANDONED_AGE: Duration = Duration::from_secs(60);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 
 /// An output folder that was available when it was checked. The check leaves nothing behind, so neither does a job
 /// that fails or is killed.
 #[derive(Clone, Debug)]
 pub(super) struct LocalFolder {
     path: PathBuf,
+    owner: Owner,
     replaces_partitions: bool,
+    /// What the folder held when it was checked.
+    receipts: Receipts,
 }
 
 /// A hidden folder next to the output. It is removed when this is dropped.
@@ -38,21 +47,20 @@ pub(super) struct StagingFolder {
     folder: TempDir,
     /// The open folder. Its lock distinguishes it from a folder that a killed client left.
     _lock: File,
+    /// Dropping this ends the thread that refreshes the folder's time.
+    _refresher: mpsc::Sender<()>,
     target: LocalFolder,
 }
 
 impl LocalFolder {
-    pub fn check(given: &Path, replaces_partitions: bool) -> Result<Self, Failure> {
+    pub fn check(given: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self, Failure> {
         let refuse = |why: &str| Failure::invalid(format!("the output folder {} {why}", given.display()));
         let unusable = |error: io::Error| refuse(&format!("cannot be used: {error}"));
         // A rename would replace a symbolic link instead of the folder that it points to.
         let path = given.canonicalize().or_else(|_| path::absolute(given)).map_err(unusable)?;
-        match fs::read_dir(&path).map(|mut entries| entries.next()) {
-            Ok(Some(_)) if !replaces_partitions => {
-                return Err(refuse("is not empty: remove it, or choose another"));
-            }
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(unusable(error)),
-            _ => {}
+        let receipts = Receipts::list(&path).map_err(unusable)?;
+        if receipts.has_contents && !replaces_partitions && !receipts.has_finished(&owner) {
+            return Err(refuse("is not empty: remove it, or choose another"));
         }
         let parent = path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&path);
         tempfile::tempfile_in(parent).map_err(unusable)?;
@@ -65,11 +73,35 @@ impl LocalFolder {
             let why = format!("its file system cannot exchange two folders ({error})");
             return Err(partitions::not_atomic(&given.display(), &why));
         }
-        Ok(Self { path, replaces_partitions })
+        if replaces_partitions {
+            partitions::check_not_table_format([path.as_path()])?;
+        }
+        Ok(Self { path, owner, replaces_partitions, receipts })
+    }
+
+    /// A new folder whose files have all been deleted is written again.
+    pub fn is_complete(&self) -> bool {
+        self.receipts.has_finished(&self.owner) && (self.replaces_partitions || self.receipts.has_contents)
+    }
+
+    /// See [`super::OutputLocation::bind_to_request`].
+    pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
+        self.owner.bind(request);
+        if self.replaces_partitions || self.is_complete() {
+            self.receipts.check_request(&self.owner)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// See [`super::OutputLocation::bind_to_own_reader`].
+    pub fn bind_to_own_reader(&mut self, without_output: RequestFingerprint) -> bool {
+        self.owner.set_lasting_digest(without_output);
+        self.is_complete() && self.receipts.has_lasting_digest(&self.owner)
     }
 
     /// Checks that any files which the folder has are partitioned by these columns.
-    pub fn check_partitioning(&self, columns: &[String]) -> Result<(), Failure> {
+    pub fn check_partitioning(&self, columns: &[Field]) -> Result<(), Failure> {
         if self.replaces_partitions { partitions::list(&self.path, columns).map(drop) } else { Ok(()) }
     }
 
@@ -87,7 +119,8 @@ impl LocalFolder {
             let lock = File::open(folder.path())?;
             // If the file system does not support locks, no other client can lock the folder to remove it either.
             let _ = lock.try_lock();
-            Ok(StagingFolder { folder, _lock: lock, target: self })
+            let refresher = keep_fresh(File::open(folder.path())?);
+            Ok(StagingFolder { folder, _lock: lock, _refresher: refresher, target: self })
         };
         stage().map_err(|error| Error::local(&parent, error))
     }
@@ -100,16 +133,27 @@ impl StagingFolder {
 
     /// Publishes the files. If the output has filled in the meantime and is not to be replaced, this fails and changes
     /// nothing.
-    pub fn commit(self, files: &[StagedFile]) -> Result<()> {
-        let LocalFolder { path: target, replaces_partitions } = &self.target;
+    pub fn commit(self, files: &[StagedFile], columns: &[Field]) -> Result<()> {
+        let LocalFolder { path: target, owner, replaces_partitions, .. } = &self.target;
         let failed = |error| Error::local(target, error);
         let output = self.gather(files).map_err(failed)?;
+        if !replaces_partitions {
+            Receipts::list(target).and_then(|receipts| receipts.remove_if_alone()).map_err(failed)?;
+        }
         match fs::rename(&output, target) {
-            Ok(()) => target.parent().map_or(Ok(()), sync_folder).map_err(failed),
-            Err(error) if *replaces_partitions && error.kind() == ErrorKind::DirectoryNotEmpty => {
-                partitions::replace(target, &output, files)
+            Ok(()) => {
+                target.parent().map_or(Ok(()), sync_folder).map_err(|error| Error::unknown(target, error))
             }
-            Err(error) => Err(failed(error)),
+            Err(error) if *replaces_partitions && error.kind() == ErrorKind::DirectoryNotEmpty => {
+                partitions::replace(target, &output, files, columns, owner)
+            }
+            // A network file system can report an error for a rename that its server has made.
+            Err(error) if !output.exists() => Err(Error::unknown(target, error)),
+            Err(error) => match Receipts::list(target) {
+                // Another attempt at the same job was quicker.
+                Ok(receipts) if receipts.has_finished(owner) => receipts.check_request(owner),
+                _ => Err(failed(error)),
+            },
         }
     }
 
@@ -125,9 +169,11 @@ impl StagingFolder {
             };
             let path = output.join(&file.path);
             let parent = path.parent().expect("it is under the output");
-            if !folders.contains(parent) {
-                fs::create_dir_all(parent)?;
-                folders.extend(parent.ancestors().take_while(|folder| *folder != output).map(PathBuf::from));
+            // If another client has removed the output, creating it again would publish only the remaining files.
+            let missing = Vec::from_iter(parent.ancestors().take_while(|folder| !folders.contains(*folder)));
+            for folder in missing.into_iter().rev() {
+                fs::create_dir(folder)?;
+                folders.insert(folder.into());
             }
             fs::rename(self.path().join(StagedData::file_name(*attempt)), &path)?;
             if path.metadata()?.len() != file.size.0 {
@@ -137,9 +183,39 @@ impl StagingFolder {
                 )));
             }
         }
+        let LocalFolder { owner, replaces_partitions, .. } = &self.target;
+        if *replaces_partitions {
+            receipts::create_finished(&output, owner)?;
+        } else if owner.digests().is_some() {
+            receipts::create_finished_folder(&output, owner)?;
+        }
         folders.iter().try_for_each(|folder| sync_folder(folder))?;
         Ok(output)
     }
+}
+
+fn keep_fresh(folder: File) -> mpsc::Sender<()> {
+    let (refresher, stopped) = mpsc::channel();
+    std::thread::spawn(move || {
+        while stopped.recv_timeout(REFRESH_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            let _ = folder.set_modified(SystemTime::now());
+        }
+    });
+    refresher
+}
+
+/// The folder's owner may only have stalled. So its output is renamed before anything in it is deleted, and the owner
+/// then either has published all of it, or fails.
+fn remove_staging_folder(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()? {
+        let mut path = entry.path();
+        if entry.file_name() == OUTPUT {
+            path.set_file_name(StagedData::file_name(rand::random()));
+            fs::rename(entry.path(), &path)?;
+        }
+        if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
+    }
+    fs::remove_dir(folder)
 }
 
 /// Removes the staging folders that killed clients left in `parent`. Errors are ignored.
@@ -152,7 +228,7 @@ fn remove_abandoned(parent: &Path) {
         let holds_only_ours = fs::read_dir(&path)?
             .all(|entry| entry.is_ok_and(|entry| is_ours(&entry.file_name().to_string_lossy())));
         if age > MIN_ABANDONED_AGE && holds_only_ours && folder.try_lock().is_ok() {
-            fs::remove_dir_all(path)
+            remove_staging_folder(&path)
         } else {
             Ok(())
         }
@@ -174,8 +250,12 @@ mod tests {
         fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
     }
 
+    fn check(root: &TempDir) -> Result<LocalFolder, Failure> {
+        LocalFolder::check(&root.path().join("out"), Owner::new("job 1".into()), false)
+    }
+
     fn stage(root: &TempDir) -> StagingFolder {
-        LocalFolder::check(&root.path().join("out"), false).unwrap().stage().unwrap()
+        check(root).unwrap().stage().unwrap()
     }
 
     fn attempt(staging: &StagingFolder, attempt: u64, path: &str) -> StagedFile {
@@ -193,12 +273,10 @@ mod tests {
         let staging = stage(&root);
         attempt(&staging, 1, "given-up");
         let accepted = attempt(&staging, 2, "accepted");
-        staging.commit(&[accepted]).unwrap();
+        staging.commit(&[accepted], &[]).unwrap();
         assert_eq!(names(root.path()), ["out"]);
         assert_eq!(names(&root.path().join("out")), ["accepted"]);
-        assert!(
-            LocalFolder::check(&root.path().join("out"), false).unwrap_err().message.contains("is not empty")
-        );
+        assert!(check(&root).unwrap_err().message.contains("is not empty"));
     }
 
     #[test]
@@ -206,7 +284,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let staging = stage(&root);
         let outside = attempt(&staging, 1, "../../outside");
-        assert!(staging.commit(&[outside]).is_err() && names(root.path()).is_empty());
+        assert!(staging.commit(&[outside], &[]).is_err() && names(root.path()).is_empty());
     }
 
     #[test]
@@ -240,7 +318,7 @@ mod tests {
         let ours = attempt(&staging, 1, "ours");
         fs::create_dir(&output).unwrap();
         fs::write(output.join("theirs"), "").unwrap();
-        assert!(staging.commit(&[ours]).is_err());
+        assert!(staging.commit(&[ours], &[]).is_err());
         assert_eq!((names(root.path()), names(&output)), (vec!["out".into()], vec!["theirs".into()]));
     }
 }

@@ -11,12 +11,16 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use arrow::datatypes::Field;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
-use tidewater_datasource::parse_partition_folder;
-use tidewater_export::{PartitionValues, STAGING_PREFIX, StagedFile};
+use tidewater_datasource::{is_catalog_data_file, parse_partition_folder, table_format_at};
+use tidewater_export::{STAGING_PREFIX, StagedFile};
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
+use super::owner::Owner;
+use super::partition_key::PartitionKey;
+use super::receipts::{Receipts, SwapProgress};
 use crate::{Error, Result};
 
 /// The old files are deleted this long after the swap. A reader that had just opened an old folder would otherwise
@@ -40,38 +44,84 @@ fn rename(from: &Path, to: &Path, flags: RenameFlags) -> io::Result<()> {
     Ok(renameat_with(CWD, from, CWD, to, flags)?)
 }
 
+/// The folders of a table at every level, by the values that they and the folders above them name.
+type Folders = BTreeMap<Vec<PartitionKey>, PathBuf>;
+
 /// Lists the folders of a table's partitions. It fails if the table has anything else that a reader would read,
 /// because replacing partitions would then leave old rows next to the new.
-pub(super) fn list(table: &Path, columns: &[String]) -> Result<BTreeMap<PartitionValues, PathBuf>, Failure> {
+pub(super) fn list(table: &Path, columns: &[Field]) -> Result<Folders, Failure> {
     let refuse = |path: &Path, why: &str| {
         let table = table.display();
-        let columns = columns.join(", ");
+        let columns = Vec::from_iter(columns.iter().map(|column| column.name().as_str())).join(", ");
         let path = path.display();
         Failure::invalid(format!("the output folder {table} is not partitioned by {columns}: {path} {why}"))
     };
     let children =
         |folder: &Path| visible_children(folder).map_err(|error| refuse(folder, &format!("({error})")));
-    let mut partitions = BTreeMap::from([(PartitionValues::new(), table.to_owned())]);
+    let mut outer_levels = Folders::new();
+    let mut level = Folders::from([(Vec::new(), table.to_owned())]);
     for column in columns {
-        for (outer_values, folder) in std::mem::take(&mut partitions) {
+        for (outer_keys, folder) in std::mem::take(&mut level) {
             for (name, path) in children(&folder)? {
-                let parsed =
-                    parse_partition_folder(&name).filter(|(found, _)| found == column && path.is_dir());
-                let (_, value) =
-                    parsed.ok_or_else(|| refuse(&path, &format!("is not a folder like {column}=…")))?;
-                if let Some(other) = partitions.insert([&outer_values[..], &[value]].concat(), path.clone()) {
+                let parsed = parse_partition_folder(&name)
+                    .filter(|(found, _)| found == column.name() && path.is_dir());
+                let (_, value) = parsed
+                    .ok_or_else(|| refuse(&path, &format!("is not a folder like {}=…", column.name())))?;
+                let key = PartitionKey::parse(value.as_deref(), column.data_type()).ok_or_else(|| {
+                    refuse(&path, &format!("does not name a value of type {}", column.data_type()))
+                })?;
+                if let Some(other) = level.insert([&outer_keys[..], &[key]].concat(), path.clone()) {
                     return Err(refuse(&path, &format!("names the same partition as {}", other.display())));
                 }
             }
+            outer_levels.insert(outer_keys, folder);
         }
     }
     // One partition is enough to show that the table has further partition columns.
-    if let Some(first) = partitions.values().next()
+    if let Some(first) = level.values().next()
         && let Some((_, path)) = children(first)?.iter().find(|(_, path)| path.is_dir())
     {
         return Err(refuse(path, "is a further level of folders"));
     }
-    Ok(partitions)
+    outer_levels.append(&mut level);
+    Ok(outer_levels)
+}
+
+/// Refuses folders that are, or lie below, the root of a table format such as Delta Lake. They need not exist.
+pub(super) fn check_not_table_format<'a>(folders: impl IntoIterator<Item = &'a Path>) -> Result<(), Failure> {
+    let mut checked = BTreeSet::new();
+    for folder in folders {
+        let real = folder.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_else(|| folder.into());
+        for root in real.ancestors().take_while(|root| checked.insert(root.to_path_buf())) {
+            if let Some(format) = table_format_at(root).map_err(|error| unusable(root, &error))? {
+                return Err(belongs_to_table(root, format));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Refuses to replace a folder that has more than the files of one partition.
+fn check_replaceable(partition: &Path) -> Result<(), Failure> {
+    for (_, path) in visible_children(partition).map_err(|error| unusable(partition, &error))? {
+        if path.is_dir() {
+            return Err(Failure::invalid(format!("{} is a further level of folders", path.display())));
+        } else if is_catalog_data_file(&path) {
+            return Err(belongs_to_table(&path, "part of a table that a catalog manages"));
+        }
+    }
+    Ok(())
+}
+
+fn belongs_to_table(path: &Path, format: &str) -> Failure {
+    let path = path.display();
+    Failure::invalid(format!(
+        "{path} is {format}, and replacing partitions would delete files that its metadata lists"
+    ))
+}
+
+fn unusable(path: &Path, error: &io::Error) -> Failure {
+    Failure::invalid(format!("{} cannot be used: {error}", path.display()))
 }
 
 fn visible_children(folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
@@ -84,25 +134,45 @@ fn visible_children(folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
 }
 
 /// Moves the partitions of `staged`, which holds `files`, into `table`. The partitions that they replace are left in
-/// `staged`. After an error, the table is as it was.
-pub(super) fn replace(table: &Path, staged: &Path, files: &[StagedFile]) -> Result<()> {
+/// `staged`. After [`Error::Failed`], the table is as it was.
+///
+/// A partition that the owner has published before, and that has been replaced since, is left alone.
+pub(super) fn replace(
+    table: &Path,
+    staged: &Path,
+    files: &[StagedFile],
+    columns: &[Field],
+    owner: &Owner,
+) -> Result<()> {
     let failed = |error| Error::local(table, error);
-    let folder_of = |file: &StagedFile| Path::new(&file.path).parent().unwrap_or(Path::new("")).to_owned();
-    let new: BTreeMap<_, _> = files.iter().map(|file| (&file.partition, folder_of(file))).collect();
-    let Some(any) = new.values().next() else { return Ok(()) };
-    let columns: Vec<_> =
-        any.iter().filter_map(|name| Some(parse_partition_folder(name.to_str()?)?.0)).collect();
+    let one_of_each: BTreeMap<_, _> = files.iter().map(|file| (&file.partition, file)).collect();
 
     // Two clients must not interleave their swaps.
     let lock = File::open(table).map_err(failed)?;
     lock.lock().map_err(failed)?;
-    let existing = list(table, &columns)?;
-    let swap = |(values, folder): (&&PartitionValues, &PathBuf)| match existing.get(*values) {
-        Some(old) => Swap { from: staged.join(folder), to: old.clone(), flags: RenameFlags::EXCHANGE },
-        None => Swap { from: staged.join(folder), to: table.join(folder), flags: RenameFlags::NOREPLACE },
-    };
-    let swaps: Vec<_> = new.iter().map(swap).collect();
-    swap_all(table, &swaps).map_err(failed)?;
+    let receipts = Receipts::list(table).map_err(failed)?;
+    receipts.check_request(owner)?;
+    if receipts.has_finished(owner) {
+        return Ok(());
+    }
+    receipts.settle(staged)?;
+    let pending = receipts.pending_path(owner);
+    let mut progress = SwapProgress::read(&pending).map_err(failed)?;
+    let existing = list(table, columns)?;
+    let mut swaps = Vec::new();
+    for file in one_of_each.into_values() {
+        let swap = Swap::plan(table, staged, file, columns, &existing)?;
+        let partition = swap.to.strip_prefix(table).expect("it is in the table");
+        if !progress.is_superseded(table, partition).map_err(failed)? {
+            progress.intend(partition, Path::new(file.path.rsplit('/').next().unwrap_or_default()));
+            swaps.push(swap);
+        }
+    }
+    check_not_table_format(swaps.iter().map(|swap| swap.to.as_path()))?;
+    swaps.iter().try_for_each(|swap| check_replaceable(&swap.to))?;
+    progress.write(&pending, staged).map_err(failed)?;
+    swap_all(table, &swaps)?;
+    receipts.finish(owner).map_err(|error| Error::unknown(table, error))?;
     drop(lock);
     if swaps.iter().any(|swap| swap.flags == RenameFlags::EXCHANGE) {
         std::thread::sleep(DELETION_DELAY);
@@ -116,23 +186,93 @@ struct Swap {
     flags: RenameFlags,
 }
 
-fn swap_all(table: &Path, swaps: &[Swap]) -> io::Result<()> {
+impl Swap {
+    /// Finds the place for the staged partition that has this file. It reuses the table's folders at every level.
+    fn plan(
+        table: &Path,
+        staged: &Path,
+        file: &StagedFile,
+        columns: &[Field],
+        existing: &Folders,
+    ) -> Result<Self, Failure> {
+        let folder = Path::new(&file.path).parent().unwrap_or(Path::new(""));
+        let mut keys = Vec::new();
+        let mut to = table.to_owned();
+        for ((name, value), column) in folder.iter().zip(&file.partition).zip(columns) {
+            let key = PartitionKey::parse(value.as_deref(), column.data_type());
+            keys.push(key.ok_or_else(|| Failure::data(format!("{} names no partition", file.path)))?);
+            to = existing.get(&keys).cloned().unwrap_or_else(|| to.join(name));
+        }
+        if keys.is_empty() || keys.len() != columns.len() {
+            return Err(Failure::internal(format!("{} was not staged in a partition", file.path)));
+        }
+        let flags = if existing.contains_key(&keys) { RenameFlags::EXCHANGE } else { RenameFlags::NOREPLACE };
+        Ok(Self { from: staged.join(folder), to, flags })
+    }
+}
+
+fn swap_all(table: &Path, swaps: &[Swap]) -> Result<()> {
+    let failed = |error| Error::local(table, error);
+    let unknown = |error| Error::unknown(table, error);
     let ancestors =
         swaps.iter().flat_map(|swap| swap.to.ancestors().skip(1).take_while(|it| it.starts_with(table)));
     let parents: BTreeSet<&Path> = ancestors.collect();
-    parents.iter().try_for_each(fs::create_dir_all)?;
+    parents.iter().try_for_each(fs::create_dir_all).map_err(failed)?;
     for (done, swap) in swaps.iter().enumerate() {
         if let Err(error) = rename(&swap.from, &swap.to, swap.flags) {
-            swaps[..done].iter().rev().try_for_each(|swap| rename(&swap.to, &swap.from, swap.flags))?;
-            return Err(error);
+            let undo = |swap: &Swap| rename(&swap.to, &swap.from, swap.flags);
+            swaps[..done].iter().rev().try_for_each(undo).map_err(unknown)?;
+            return Err(failed(error));
         }
     }
-    parents.into_iter().try_for_each(sync_folder)
+    parents.into_iter().try_for_each(sync_folder).map_err(unknown)
 }
 
 #[cfg(test)]
 mod tests {
+    use arrow::datatypes::DataType;
+    use tidewater_export::StagedData;
+
     use super::*;
+
+    /// Replaces partitions of `root/table`. Each gets one file, which is named after the job.
+    fn replace_as(root: &Path, job: &str, values: &[&str]) {
+        let staged = tempfile::tempdir_in(root).unwrap();
+        let stage = |value: &&str| {
+            let path = format!("k={value}/{job}");
+            fs::create_dir(staged.path().join(format!("k={value}"))).unwrap();
+            fs::write(staged.path().join(&path), "").unwrap();
+            let partition = vec![Some(value.to_string())];
+            StagedFile {
+                path,
+                partition,
+                rows: 1,
+                size: Default::default(),
+                data: StagedData::File { attempt: 0 },
+            }
+        };
+        let files = Vec::from_iter(values.iter().map(stage));
+        let columns = [Field::new("k", DataType::Int64, true)];
+        replace(&root.join("table"), staged.path(), &files, &columns, &Owner::new(job.into())).unwrap();
+    }
+
+    #[test]
+    fn the_retry_of_a_killed_client_makes_only_the_swaps_that_it_had_not_made() {
+        let root = tempfile::tempdir().unwrap();
+        let table = root.path().join("table");
+        fs::create_dir_all(table.join("k=1")).unwrap();
+        fs::write(table.join("k=1/killed"), "").unwrap();
+        let mut progress = SwapProgress::default();
+        for partition in ["k=1", "k=2"] {
+            progress.intend(Path::new(partition), Path::new("killed"));
+        }
+        let pending = Receipts::list(&table).unwrap().pending_path(&Owner::new("killed".into()));
+        progress.write(&pending, root.path()).unwrap();
+
+        replace_as(root.path(), "later", &["1", "2"]);
+        replace_as(root.path(), "killed", &["1", "2"]);
+        assert!(table.join("k=1/later").exists() && table.join("k=2/killed").exists() && !pending.exists());
+    }
 
     #[test]
     fn a_swap_that_fails_undoes_those_before_it() {

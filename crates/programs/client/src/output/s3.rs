@@ -9,18 +9,18 @@
 //! 4. Check that the folder holds exactly the result's files, and create `_SUCCESS`, which lists them.
 //!
 //! A file's name determines its rows, so every step is idempotent. An owner that was killed at any point starts again
-//! from the first step.
+//! from the first step. The attempts of a request may have different results, so a [`Fence`] guards their last two steps.
 
 use std::collections::BTreeSet;
 use std::thread;
 
-use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER};
 use tidewater_export::{StagedData, StagedFile, is_exported_file_name};
 use tidewater_s3::{ListedObject, S3Error, S3ErrorKind, S3Url};
 use tidewater_types::{Failure, FailureKind};
 
-use crate::fingerprint::request_digests;
+use super::fence::Fence;
+use super::owner::{OutputRequest, Owner, format_digests, parse_digests};
 use crate::{Error, Result};
 
 const MAX_CONCURRENT_REQUESTS: usize = 32;
@@ -29,22 +29,17 @@ const MAX_CONCURRENT_REQUESTS: usize = 32;
 #[derive(Clone, Debug)]
 pub(super) struct S3Folder {
     folder: S3Url,
-    owner: String,
+    owner: Owner,
     /// Whether the owner had already finished an export here.
     pub is_complete: bool,
     /// What `_STARTED` held when the folder was checked.
     started: Option<String>,
-    /// Identifies the request, if the owner is a job with a request id.
-    request: Option<[String; 2]>,
-    /// True unless a cluster has confirmed that the owner's earlier attempts were for the same request.
-    is_new_job: bool,
 }
 
 impl S3Folder {
     /// Checks the folder without writing to it, so that a job that fails leaves nothing.
-    pub fn check(folder: S3Url, owner: String) -> Result<Self, Failure> {
-        let mut this =
-            Self { folder, owner, is_complete: false, started: None, request: None, is_new_job: false };
+    pub fn check(folder: S3Url, owner: Owner) -> Result<Self> {
+        let mut this = Self { folder, owner, is_complete: false, started: None };
         let existing = this.list().map_err(S3Error::into_client_failure)?;
         this.is_complete = existing.contains(SUCCESS_MARKER);
         if existing.contains(STARTED_MARKER) {
@@ -53,7 +48,7 @@ impl S3Folder {
             this.check_owner(&started)?;
             this.started = Some(started);
         } else if !existing.is_empty() {
-            return Err(this.refuse("is not empty"));
+            return Err(this.refuse("is not empty").into());
         }
         Ok(this)
     }
@@ -63,9 +58,8 @@ impl S3Folder {
     }
 
     /// See [`super::OutputLocation::bind_to_request`].
-    pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<(), Failure> {
-        self.request = Some(request_digests(fingerprint).map(|digest| format!("{digest:016x}")));
-        self.is_new_job = is_new;
+    pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
+        self.owner.bind(request);
         self.started.as_ref().map_or(Ok(()), |started| self.check_owner(started))
     }
 
@@ -73,34 +67,103 @@ impl S3Folder {
     pub fn claim(&self) -> Result<()> {
         // The first check was before the job ran, and another program may have written here since.
         Self::check(self.folder.clone(), self.owner.clone())?;
-        let request = self.request.as_ref().map(|digests| format!("request {}\n", digests.join(" ")));
-        let started = format!("{}\n{}", self.owner, request.unwrap_or_default());
-        Ok(self.check_owner(&self.folder.join(STARTED_MARKER).create(&started)?)?)
+        let marker = self.folder.join(STARTED_MARKER);
+        let started = marker.create(&self.started_header())?;
+        self.check_owner(&started)?;
+        // Such a store would let two jobs own a folder, and one Delta commit overwrite another.
+        if !marker.has_conditional_writes(&started)? {
+            let message = format!("the store of {} ignores conditional writes (If-None-Match)", self.folder);
+            return Err(
+                Failure::invalid(format!("{message}, so nothing can be published there safely")).into()
+            );
+        }
+        Ok(())
+    }
+
+    fn started_header(&self) -> String {
+        let request =
+            self.owner.digests().map(|digests| format!("request {}\n", format_digests(digests, ' ')));
+        format!("{}\n{}", self.owner.name, request.unwrap_or_default())
     }
 
     /// Publishes the files, which are in the order of their paths.
     pub fn commit(&self, files: &[StagedFile]) -> Result<()> {
-        let existing = self.list()?;
+        let wanted: BTreeSet<String> = files.iter().map(|file| file.path.clone()).collect();
+        let paths: String = wanted.iter().map(|path| format!("{path}\n")).collect();
+        // Without a request id, all attempts export one stored result.
+        let fence = self.owner.digests().map(|_| Fence::new(&self.folder, self.started_header(), &paths));
+        let outcome =
+            self.complete_files(files, &wanted, fence.as_ref()).and_then(|is_finished| match is_finished {
+                true => Ok(()),
+                false => self.create_success_marker(&paths, fence.as_ref()),
+            });
+        if outcome.is_ok() {
+            return outcome;
+        }
+        self.abort(files);
+        // The attempt that has overtaken this one may have finished the folder.
+        if fence.is_some() && self.folder.join(SUCCESS_MARKER).head().is_ok() { Ok(()) } else { outcome }
+    }
+
+    /// Leaves exactly the wanted files in the folder, unless it returns that another attempt has finished it.
+    fn complete_files(
+        &self,
+        files: &[StagedFile],
+        wanted: &BTreeSet<String>,
+        fence: Option<&Fence>,
+    ) -> Result<bool> {
+        let mut existing = self.list()?;
+        if let Some(fence) = fence.filter(|_| !existing.contains(SUCCESS_MARKER)) {
+            let upload = |file: &StagedFile| Ok((upload_of(file)?.0.clone(), file.path.clone()));
+            fence.take_over(&files.iter().map(upload).collect::<Result<Vec<_>>>()?)?;
+            existing = self.list()?;
+            fence.check()?;
+        }
         if existing.contains(SUCCESS_MARKER) {
             self.abort(files);
-            return Ok(());
+            return Ok(true);
         }
-        let wanted: BTreeSet<String> = files.iter().map(|file| file.path.clone()).collect();
-        let is_exported = |path: &&String| path.rsplit('/').next().is_some_and(is_exported_file_name);
-        let stale: Vec<_> = existing.difference(&wanted).filter(is_exported).collect();
+        let stale = self.stale_files(&existing, wanted)?;
         for_each_concurrently(&stale, |path| Ok(self.folder.join_path(path)?.delete()?))?;
         for_each_concurrently(files, |file| self.end_upload(file, !existing.contains(&file.path)))?;
 
         let mut published = self.list()?;
         if published.contains(SUCCESS_MARKER) {
-            return Ok(());
+            return Ok(true);
         }
         published.remove(STARTED_MARKER);
-        if published != wanted {
-            return Err(self.refuse("was changed by someone else while it was being written").into());
+        if published != *wanted {
+            fence.map_or(Ok(()), Fence::check)?;
+            return Err(self.changed_by_others());
         }
-        let paths: String = wanted.iter().map(|path| format!("{path}\n")).collect();
-        Ok(self.folder.join(SUCCESS_MARKER).create(&paths).map(drop)?)
+        Ok(false)
+    }
+
+    fn create_success_marker(&self, paths: &str, fence: Option<&Fence>) -> Result<()> {
+        let marker = self.folder.join(SUCCESS_MARKER);
+        let unknown = |error: S3Error| Error::OutputUnknown(error.to_string());
+        let Some(fence) = fence else { return marker.create(paths).map(drop).map_err(unknown) };
+        let mut upload = marker.start_upload()?;
+        upload.append(paths.as_bytes())?;
+        let (id, parts) = upload.finish()?;
+        fence.add((id.clone(), SUCCESS_MARKER.into())).inspect_err(|_| marker.abort_upload(&id))?;
+        marker.complete_upload(&id, &parts).map_err(unknown)
+    }
+
+    /// Returns the files of the owner's other results. If the folder has anything that the owner cannot have written,
+    /// such as the marker of an export below it, no file is known to be the owner's.
+    fn stale_files(&self, existing: &BTreeSet<String>, wanted: &BTreeSet<String>) -> Result<Vec<String>> {
+        let is_exported = |path: &String| {
+            let mut names = path.rsplit('/');
+            names.next().is_some_and(is_exported_file_name) && names.all(|folder| folder.contains('='))
+        };
+        let stale =
+            Vec::from_iter(existing.difference(wanted).filter(|path| *path != STARTED_MARKER).cloned());
+        if stale.iter().all(is_exported) { Ok(stale) } else { Err(self.changed_by_others()) }
+    }
+
+    fn changed_by_others(&self) -> Error {
+        self.refuse("was changed by someone else while it was being written").into()
     }
 
     /// Discards the uploads, whose parts would otherwise be billed. Errors are ignored.
@@ -109,9 +172,7 @@ impl S3Folder {
     }
 
     fn end_upload(&self, file: &StagedFile, is_wanted: bool) -> Result<()> {
-        let StagedData::Upload { id, parts } = &file.data else {
-            return Err(Failure::internal(format!("{} was not staged in S3", file.path)).into());
-        };
+        let (id, parts) = upload_of(file)?;
         let url = self.folder.join_path(&file.path)?;
         if is_wanted {
             url.complete_upload(id, parts)?;
@@ -130,24 +191,31 @@ impl S3Folder {
         Ok(self.folder.list()?.into_iter().filter_map(path).collect())
     }
 
-    fn check_owner(&self, started: &str) -> Result<(), Failure> {
+    fn check_owner(&self, started: &str) -> Result<()> {
         let (owner, request) = started.split_once("\nrequest ").unwrap_or((started, ""));
-        let is_marked = |mark: &String| request.contains(mark.as_str());
-        let is_same_request = !self.is_new_job || self.request.iter().flatten().any(is_marked);
-        match owner.trim_end() {
-            found if found == self.owner && is_same_request => Ok(()),
-            found if found == self.owner => {
-                Err(self.refuse("holds the output of a different request that had the same request id"))
-            }
-            found => {
-                let state = if self.is_complete { "" } else { "unfinished " };
-                Err(self.refuse(&format!("is not empty, as it holds the {state}output of {found:.100}")))
-            }
+        let owner = owner.trim_end();
+        if owner != self.owner.name {
+            let state = if self.is_complete { "" } else { "unfinished " };
+            return Err(self
+                .refuse(&format!("is not empty, as it holds the {state}output of {owner:.100}"))
+                .into());
         }
+        let digests = request.lines().next().and_then(|line| parse_digests(line, ' '));
+        self.owner.check(&format_args!("the output folder {}", self.folder), digests)
     }
 
     fn refuse(&self, why: &str) -> Failure {
         Failure::invalid(format!("the output folder {} {why}: remove it, or choose another", self.folder))
+    }
+}
+
+/// Returns the id and the parts of a file's upload.
+fn upload_of(file: &StagedFile) -> Result<(&String, &[String])> {
+    match &file.data {
+        StagedData::Upload { id, parts } => Ok((id, parts)),
+        StagedData::File { .. } => {
+            Err(Failure::internal(format!("{} was not staged in S3", file.path)).into())
+        }
     }
 }
 
@@ -159,7 +227,10 @@ impl From<S3Error> for Error {
     }
 }
 
-fn for_each_concurrently<T: Sync>(items: &[T], call: impl Fn(&T) -> Result<()> + Sync) -> Result<()> {
+pub(super) fn for_each_concurrently<T: Sync>(
+    items: &[T],
+    call: impl Fn(&T) -> Result<()> + Sync,
+) -> Result<()> {
     let chunks = items.chunks(items.len().div_ceil(MAX_CONCURRENT_REQUESTS).max(1));
     thread::scope(|scope| {
         let threads: Vec<_> = chunks.map(|chunk| scope.spawn(|| chunk.iter().try_for_each(&call))).collect();

@@ -1,0 +1,382 @@
+//! An output is published once, replaces only what it should, and has an exit code that says what happened.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Barrier, OnceLock};
+use std::time::Duration;
+
+use crate::common::{
+    Cluster, Outcome, Running, Signal, command, duckdb, eventually, names_in, scratch, signal,
+};
+use crate::proxy::Fault;
+use crate::server::Server;
+
+const TOTALS: &str = "SELECT day, sum(n) AS n FROM t GROUP BY day ORDER BY day";
+const REPLACE_DAYS: &str = "--partition-by day --replace-partitions";
+
+/// A query with one row, which needs a job.
+fn one_row(day: &str, n: u32) -> String {
+    format!("SELECT {day} AS day, {n} * count(*) AS n FROM t")
+}
+
+/// Runs statements without `--cluster`, over a table `t` of one row.
+struct Writer {
+    server: Server,
+    table: String,
+}
+
+impl Writer {
+    fn new() -> Self {
+        let server = Server::start();
+        fs::write(server.path("t.csv"), "day,n\n1,10\n").unwrap();
+        Self { table: format!("t={}", server.path("t.csv")), server }
+    }
+
+    fn start_over(&self, table: &str, sql: &str, flags: &[&str]) -> Running {
+        let mut run = command(&["run", sql, "--table", table, "--workers", "1", "--cores", "1"]);
+        Running::start(run.args(flags).envs(self.server.environment()))
+    }
+
+    fn start(&self, sql: &str, output: &str, flags: &str) -> Running {
+        let flags = Vec::from_iter(["--output", output].into_iter().chain(flags.split_whitespace()));
+        self.start_over(&self.table, sql, &flags)
+    }
+
+    #[track_caller]
+    fn write(&self, sql: &str, output: &str, flags: &str) -> Outcome {
+        self.start(sql, output, flags).wait()
+    }
+
+    fn read(&self, path: &str) -> Outcome {
+        self.start_over(&format!("t={path}"), TOTALS, &["--format", "csv"]).wait()
+    }
+
+    #[track_caller]
+    fn totals(&self, path: &str) -> Vec<String> {
+        self.read(path).succeeded().stdout.lines().skip(1).map(String::from).collect()
+    }
+
+    /// Starts a client, and holds its first request that matches until the returned barrier is reached.
+    fn hold(&self, is_held: fn(&str) -> bool, start: impl FnOnce() -> Running) -> (Running, Arc<Barrier>) {
+        let has_arrived = Arc::new(AtomicBool::new(false));
+        let release = Arc::new(Barrier::new(2));
+        let shared = (has_arrived.clone(), release.clone());
+        self.server.proxy.set(move |head| {
+            if is_held(head) && !shared.0.swap(true, SeqCst) {
+                shared.1.wait();
+            }
+            Fault::None
+        });
+        let client = start();
+        eventually("the request", || has_arrived.load(SeqCst).then_some(()));
+        (client, release)
+    }
+}
+
+fn is_delta_commit(head: &str) -> bool {
+    head.starts_with("PUT") && head.contains("_delta_log")
+}
+
+fn is_completion(head: &str) -> bool {
+    head.starts_with("POST") && head.contains("uploadId=")
+}
+
+#[test]
+fn a_delta_commit_that_was_stored_keeps_its_files_whatever_the_answer() {
+    let writer = Writer::new();
+    writer.write(&one_row("1", 100), "s3://lake/t", "--output-format delta").succeeded();
+    writer.server.proxy.set(|head| match is_delta_commit(head) {
+        true => Fault::ReplaceStatus("404 Not Found"),
+        false => Fault::None,
+    });
+    writer.write(&one_row("1", 7), "s3://lake/t", "--replace-partitions").succeeded();
+    assert_eq!(writer.totals("s3://lake/t"), ["1,7"]);
+}
+
+#[test]
+fn a_closed_pipe_neither_skips_work_nor_hides_a_failure() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    let exit_code = |arguments: &[&str]| {
+        let (reader, closed) = std::io::pipe().unwrap();
+        drop(reader);
+        cluster.command(arguments).stdout(closed).output().unwrap().status.code()
+    };
+    let script = format!("{TOTALS}; SELECT 1; CREATE TABLE made AS {TOTALS}");
+    assert_eq!(exit_code(&["run", &script, "--table", &writer.table]), Some(0));
+    let analyze = format!("EXPLAIN ANALYZE {TOTALS}");
+    assert_eq!(exit_code(&["run", &analyze, "--table", &writer.table, "--save", "saved"]), Some(0));
+    assert_eq!(cluster.run_json(&["table", "list"]).as_array().unwrap().len(), 2);
+
+    let failing = ["run", "SELECT sum(1 / (n - 10)) FROM t", "--table", &writer.table, "--detach"];
+    let job = cluster.run(&failing).succeeded().stdout;
+    assert_eq!(exit_code(&["job", "wait", job.trim(), "--json"]), Some(1));
+}
+
+#[test]
+fn ctrl_c_waits_for_a_commit_that_has_been_sent() {
+    let writer = Writer::new();
+    let pid = Arc::new(OnceLock::new());
+    let known_pid = pid.clone();
+    let is_interrupted = AtomicBool::new(false);
+    writer.server.proxy.set(move |head| {
+        if !is_delta_commit(head) || is_interrupted.swap(true, SeqCst) {
+            return Fault::None;
+        }
+        signal(*known_pid.wait(), Signal::INT);
+        Fault::Delay(Duration::from_secs(2))
+    });
+    let client = writer.start(TOTALS, "s3://lake/t", "--output-format delta");
+    pid.set(client.pid()).unwrap();
+    client.wait().succeeded();
+    assert_eq!(writer.totals("s3://lake/t"), ["1,10"]);
+}
+
+#[test]
+fn a_failure_after_publishing_has_exit_code_4() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    let exit_code = |arguments: &[&str]| {
+        cluster.command(arguments).stdout(File::create("/dev/full").unwrap()).output().unwrap().status.code()
+    };
+    let run = |flags: &[&str]| exit_code(&[&["run", TOTALS, "--table", &writer.table], flags].concat());
+    assert_eq!(run(&[]), Some(1));
+    assert_eq!(run(&["--save", "detached", "--detach"]), Some(4));
+    assert_eq!(run(&["--save", "printed", "--format", "csv"]), Some(4));
+    assert_eq!(run(&["--output", &cluster.path("out"), "--format", "csv"]), Some(4));
+    assert_eq!(exit_code(&["table", "put", "put", &writer.server.path("t.csv"), "--json"]), Some(4));
+    assert_eq!(exit_code(&["table", "get", "put", &cluster.path("got"), "--json"]), Some(4));
+
+    writer.server.proxy.set(|head| match head.starts_with("PUT") && head.contains("_SUCCESS") {
+        true => Fault::ReplaceStatus("403 Forbidden"),
+        false => Fault::None,
+    });
+    writer.write(TOTALS, "s3://lake/out", "").ended_with(4, "may or may not");
+
+    let save = ["run", "SELECT '' AS k, 1 AS n", "--save", "local", "--output", &cluster.path("delta")];
+    let refused = cluster.run(&[&save[..], &["--output-format", "delta", "--partition-by", "k"]].concat());
+    refused.ended_with(1, "the table was saved, but");
+}
+
+#[test]
+fn the_partitions_of_a_table_format_are_not_replaced() {
+    let writer = Writer::new();
+    let markers = [(".hoodie", 2), ("_spark_metadata", 2), ("../_delta_log", 2), ("day=1/_delta_log", 1)];
+    for (marker, code) in markers {
+        let root = scratch();
+        let output = root.path().join("out").display().to_string();
+        writer.write(TOTALS, &output, REPLACE_DAYS).succeeded();
+        fs::create_dir(Path::new(&output).join(marker)).unwrap();
+        let before = names_in(format!("{output}/day=1"));
+        writer.write(TOTALS, &output, REPLACE_DAYS).ended_with(code, "its metadata lists");
+        assert_eq!(names_in(format!("{output}/day=1")), before);
+    }
+}
+
+#[test]
+fn a_partition_is_replaced_however_its_folder_spells_its_value() {
+    let writer = Writer::new();
+    let visible =
+        |folder: &str| Vec::from_iter(names_in(folder).into_iter().filter(|it| !it.starts_with('.')));
+    let root = scratch();
+    let output = root.path().display().to_string();
+    let old = format!("{output}/city=a%20b/day=01");
+    fs::create_dir_all(&old).unwrap();
+    fs::write(format!("{old}/old.parquet"), "").unwrap();
+    let write = |day: u32| {
+        let sql = format!("SELECT 'a b' AS city, {day} AS day, count(*) AS n FROM t");
+        writer.write(&sql, &output, &format!("--partition-by city {REPLACE_DAYS}"))
+    };
+    write(1).succeeded();
+    write(2).succeeded();
+    assert_eq!(visible(&output), ["city=a%20b"]);
+    assert_eq!(visible(&format!("{output}/city=a%20b")), ["day=01", "day=2"]);
+    assert_eq!(writer.totals(&output), ["01,1", "2,1"]);
+
+    fs::create_dir(format!("{output}/city=a%20b/day=one")).unwrap();
+    write(1).ended_with(2, "day=one does not name a value of type Int");
+}
+
+#[test]
+fn an_unfinished_export_in_s3_is_refused_by_whatever_path() {
+    let writer = Writer::new();
+    writer.write(TOTALS, "s3://lake/flat", "").succeeded();
+    writer.write(TOTALS, "s3://lake/days", "--partition-by day").succeeded();
+    let paths = ["flat/part-*", "days", "days/day=1", "days/day=*", "d*"].map(|it| format!("s3://lake/{it}"));
+    for path in &paths {
+        assert_eq!(writer.totals(path), ["1,10"]);
+    }
+    for folder in ["flat", "days"] {
+        fs::remove_file(writer.server.path(&format!("buckets/lake/{folder}/_SUCCESS"))).unwrap();
+    }
+    for path in &paths {
+        writer.read(path).ended_with(2, "not whole");
+    }
+    writer.write(TOTALS, "s3://lake/days/inner", "").succeeded();
+    assert_eq!(writer.totals("s3://lake/days/inner"), ["1,10"]);
+}
+
+#[test]
+fn a_reused_request_id_is_refused_wherever_its_write_would_be_skipped() {
+    let writer = Writer::new();
+    let flags = "--request-id load --output-format delta";
+    for (output, flags) in [("s3://lake/plain", "--request-id load"), ("s3://lake/local", flags)] {
+        for _ in 0..2 {
+            writer.write("SELECT day, n FROM t", output, flags).succeeded();
+        }
+        writer.write("SELECT 2 AS day, n FROM t", output, flags).ended_with(2, "a different request");
+    }
+
+    let (slow, release) = writer.hold(is_completion, || writer.start(&one_row("2", 7), "s3://lake/t", flags));
+    writer.write(TOTALS, "s3://lake/t", flags).succeeded();
+    release.wait();
+    slow.wait().ended_with(1, "a different request");
+
+    let cluster = writer.server.cluster(1);
+    let other = ["run", &one_row("2", 7), "--table", &writer.table, "--request-id", "load"];
+    cluster.run(&[&other[..], &["--detach"]].concat()).succeeded();
+    cluster.run(&[&other[..], &["--output", "s3://lake/t"]].concat()).ended_with(2, "a different request");
+    let wait = |output| cluster.run(&["job", "wait", "--request-id", "load", "--output", output]);
+    wait("s3://lake/t").ended_with(2, "a different request");
+    for _ in 0..2 {
+        wait("s3://lake/waited").succeeded();
+    }
+    cluster.run(&[&other[..], &["--output", "s3://lake/waited"]].concat()).succeeded();
+    assert_eq!(writer.totals("s3://lake/t"), ["1,10"]);
+}
+
+#[test]
+fn a_late_retry_leaves_newer_partitions_alone() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    let write = |n: u32, id: &str| {
+        writer.write(&one_row("1", n), &output, &format!("{REPLACE_DAYS} --request-id {id}"))
+    };
+    for (n, id) in [(100, "first"), (50, "second"), (7, "third"), (100, "first"), (50, "second")] {
+        write(n, id).succeeded();
+    }
+    write(1, "first").ended_with(2, "a different request");
+    assert_eq!(writer.totals(&output), ["1,7"]);
+}
+
+#[test]
+fn the_retry_of_a_finished_folder_succeeds() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    for _ in 0..2 {
+        writer.write(TOTALS, &output, "--request-id night").succeeded();
+    }
+    assert_eq!(duckdb(&format!("FROM read_parquet('{output}/*')")), ["1,10"]);
+    writer.write(TOTALS, &output, "--request-id other").ended_with(2, "is not empty");
+    for name in names_in(&output).iter().filter(|name| !name.starts_with('.')) {
+        fs::remove_file(Path::new(&output).join(name)).unwrap();
+    }
+    writer.write(TOTALS, &output, "--request-id night").succeeded();
+    assert_eq!(writer.totals(&output), ["1,10"]);
+}
+
+#[test]
+fn a_delta_setting_in_another_case_is_not_ignored() {
+    let writer = Writer::new();
+    let settings = ["appendOnly=TRUE", "enableChangeDataFeed=True", "enableInCommitTimestamps=True"];
+    for setting in settings.into_iter().chain(["columnMapping.mode=Name"]) {
+        let (key, value) = setting.split_once('=').unwrap();
+        let output = writer.server.path(key);
+        writer.write(TOTALS, &output, "--output-format delta").succeeded();
+        let commit = format!("{output}/_delta_log/{:020}.json", 0);
+        let configuration = format!(r#""configuration":{{"delta.{key}":"{value}"}}"#);
+        let log = fs::read_to_string(&commit).unwrap().replace(r#""configuration":{}"#, &configuration);
+        fs::write(&commit, log).unwrap();
+        writer.write(TOTALS, &output, "--replace-partitions").ended_with(2, key);
+    }
+}
+
+#[test]
+fn an_export_to_s3_deletes_no_file_of_an_export_below_it() {
+    let writer = Writer::new();
+    let (outer, release) = writer.hold(
+        |head| head.starts_with("POST"),
+        || writer.start(TOTALS, "s3://lake/out", "--request-id outer"),
+    );
+    writer.write(TOTALS, "s3://lake/out/night=1", "").succeeded();
+    let before = writer.server.names("out/night=1");
+    release.wait();
+    outer.wait().ended_with(1, "someone else");
+    assert_eq!(writer.server.names("out/night=1"), before);
+}
+
+#[test]
+fn a_store_that_ignores_conditional_writes_is_refused() {
+    let writer = Writer::new();
+    writer.server.proxy.set(|head| match head.starts_with("PUT") && head.contains("if-none-match") {
+        true => Fault::ReplaceStatus("200 OK\r\netag: \"1\""),
+        false => Fault::None,
+    });
+    writer.write(TOTALS, "s3://lake/t", "--output-format delta").ended_with(1, "conditional writes");
+    assert!(writer.server.names("t/_delta_log").is_empty());
+}
+
+#[test]
+fn an_attempt_that_was_overtaken_changes_nothing_in_s3() {
+    let writer = Writer::new();
+    let moments: [fn(&str) -> bool; 3] = [
+        is_completion,
+        |head| head.starts_with("PUT") && head.contains("_SUCCESS"),
+        |head| head.contains("_SUCCESS") && (is_completion(head) || head.contains("if-none-match")),
+    ];
+    for (number, is_held) in moments.into_iter().enumerate() {
+        let output = format!("s3://lake/{number}");
+        let start = || writer.start(TOTALS, &output, "--request-id night");
+        let (slow, release) = writer.hold(is_held, start);
+        start().wait().succeeded();
+        let finished = writer.server.names(&number.to_string());
+        release.wait();
+        slow.wait().succeeded();
+        assert_eq!(writer.server.names(&number.to_string()), finished);
+        let listed = fs::read_to_string(writer.server.path(&format!("buckets/lake/{number}/_SUCCESS")));
+        assert_eq!(Vec::from_iter(listed.unwrap().lines()), finished[2..]);
+    }
+}
+
+#[test]
+fn the_retry_of_a_write_to_a_table_that_the_query_reads_succeeds() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    for (name, flag) in [("delta", "--output-format=delta"), ("folder", "--replace-partitions")] {
+        let output = cluster.path(name);
+        writer.write(TOTALS, &output, &format!("--partition-by day {flag}")).succeeded();
+        let run = |sql: &str| {
+            let run = ["run", sql, "--table", &format!("t={output}"), "--request-id", name];
+            cluster.run(&[&run[..], &["--output", &output, "--partition-by", "day", flag]].concat())
+        };
+        for _ in 0..2 {
+            run("SELECT day + 1 AS day, sum(n) AS n FROM t GROUP BY 1").succeeded();
+        }
+        run(TOTALS).ended_with(2, "request id");
+        assert_eq!(writer.totals(&output), ["1,10", "2,10"]);
+    }
+}
+
+#[test]
+fn a_bit_that_flips_in_an_exported_page_is_noticed() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    let sql = "SELECT day, 'word' AS word, sum(CAST(n AS DECIMAL(30, 2))) AS n FROM t GROUP BY day";
+    writer.write(sql, &output, "").succeeded();
+    writer.server.python(
+        r#"
+data = next(pathlib.Path('out').glob('*.parquet')).read_bytes()
+def read(data): return pq.read_table(pa.BufferReader(data), page_checksum_verification=True)
+assert read(data).to_pylist() == [{'day': 1, 'word': 'word', 'n': 10}]
+for column in range(3):
+    chunk = pq.read_metadata(pa.BufferReader(data)).row_group(0).column(column)
+    damaged = bytearray(data)
+    damaged[(chunk.dictionary_page_offset or chunk.data_page_offset) + chunk.total_compressed_size - 1] ^= 1
+    try:
+        read(damaged)
+        assert False, f'column {column} has no checksum'
+    except OSError as error:
+        assert 'CRC' in str(error), error"#,
+    );
+}
