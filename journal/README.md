@@ -224,3 +224,117 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 - By area: [reading input](bugs-input.md), [the scheduler](bugs-schedule.md), [the control plane](bugs-control.md),
   [the worker, the network and storage](bugs-worker.md), [security](bugs-security.md) and
   [the terminal](bugs-terminal.md).
+
+## The bugs of 0.2.0
+
+Each has its own entry, with the cost of its fix. The numbers are those of the audit of `bdc434ae`, and a bug without one was found while the fixes were checked.
+See also [format version 11](format-version-11.md) and [the checks of the promises](promise-checks.md).
+
+| Bug | What was wrong |
+|---|---|
+| 1 | [Replacing a table with rows computed from it erased the inserts that were confirmed meanwhile](bug-replacing-a-table-erased-inserts.md) |
+| 2 | [With the plug-in, a Spark job that overwrote its own input deleted it first](bug-spark-overwrite.md) |
+| 3 | [An old disk voted at once if the other workers' disks had been replaced since](bug-old-disk-among-replaced-workers.md) |
+| 4 | [Replicas that came to share a failure domain were never moved apart](bug-replicas-in-one-failure-domain.md) |
+| 5 | [A late retry put old partitions back over newer ones](bug-late-retry-replaces-newer-partitions.md) |
+| 6 | [`--replace-partitions` deleted live files of Delta, Hudi and Structured Streaming tables](bug-replacing-partitions-of-a-table-format.md) |
+| 7 | [The client deleted the data files of a Delta commit that was stored](bug-delta-files-deleted-after-commit.md) |
+| 8 | [A closed pipe gave exit code 0 although the work was not done](bug-closed-pipe.md) |
+| 9 | [A reused request id gave exit code 0 and wrote nothing](bug-reused-request-id-skips-a-write.md) |
+| 10 | [One INSERT made a table with an all-NULL column unreadable](bug-insert-into-a-column-of-nulls.md) |
+| 11 | [Inserts could make a table too long to open](bug-table-too-long-to-open.md) |
+| 12 | [A saved duration came back as a BIGINT of microseconds](bug-saved-durations.md) |
+| 13 | [`min` in the client gave the first value, and not the least](bug-min-in-the-client.md) |
+| 14 | [The ORDER BY of a CTE or a subquery was dropped under an outer LIMIT](bug-order-of-a-subquery.md) |
+| 15 | [A filter on a float that was cast to DECIMAL pruned rows that matched](bug-pruning-through-a-cast-to-decimal.md) |
+| 16 | [The plug-in took UNPIVOT and sliding windows for grouping sets](bug-spark-unpivot.md) |
+| 17 | [An Iceberg partition column whose name Avro does not allow was NULL](bug-iceberg-partition-names.md) |
+| 18 | [The plug-in read an Iceberg column as NULL if its name had a space, a hyphen or a leading digit](bug-spark-iceberg-column-names.md) |
+| 19 | [One file that held a Hive partition column made it NULL in all the others](bug-partition-column-in-some-files.md) |
+| 20 | [`--replace-partitions` doubled a partition whose folder spelled its value in another way](bug-partition-spelled-differently.md) |
+| 21 | [An unfinished partitioned export in S3 was read as a table](bug-unfinished-export-read.md) |
+| 22 | [A decimal parameter in Flight SQL rounded the column that it met](bug-decimal-parameter.md) |
+| 23 | [A moving sum, average or deviation of floats depended on rows outside its frame](bug-moving-aggregates-of-floats.md) |
+| 24 | [`ORDER BY day RANGE 7 PRECEDING` covered seven months](bug-offsets-of-range-frames.md) |
+| 25 | [Arguments and clauses of function calls were silently ignored](bug-ignored-parts-of-calls.md) |
+| 26 | [A job's result gained the rows that were later inserted into its table](bug-result-gains-inserted-rows.md) |
+| 28 | [One worker that kept restarting stalled a job until its time bound](bug-restarting-worker-stalls-jobs.md) |
+| 29 | [Concurrent readers of a healthy cluster failed with "no replica could be read"](bug-readers-fail-at-the-connection-limit.md) |
+| 30 | [A cluster whose saves filled its disks stopped, and could not drop a table](bug-saves-fill-the-disks.md) |
+| 31 | [A query that named a table many times took every worker over its cap](bug-table-named-many-times.md) |
+| 32 | [A malformed plan of 81 bytes took each leader over its cap](bug-plan-with-many-parts.md) |
+| 33 | [A job older than an hour failed at a new leader that had none of its output](bug-old-job-failed-at-a-new-leader.md) |
+| 34 | [A leader behind a bad link declared healthy workers dead until the job failed](bug-leader-behind-a-bad-link.md) |
+| 35 | [Founders with empty disks founded a second cluster, or waited for ever](bug-second-cluster.md) |
+| 36 | [A backup from when the cluster had one worker led a cluster of its own](bug-copy-of-a-sole-member-led-alone.md) |
+| 37 | [Two builds with one version number shared a job, which gave a wrong answer](bug-builds-of-one-release-mixed.md) |
+| 38 | [The retry of a job that had replaced one of its inputs was refused, with advice to run it again](bug-retry-of-an-incremental-rollup-refused.md) |
+| 39 | [A replica that the file system reported as corrupt still counted](bug-unreadable-replica-still-counts.md) |
+| 40 | [Replicas with different bad pages were neither read nor repaired](bug-replicas-with-different-bad-pages.md) |
+| 41 | [Files that could not be repaired starved the repair of others](bug-repair-starved.md) |
+| 42 | [`recover` left out an insert whose commit no log recorded](bug-recover-omits-an-insert.md) |
+| 43 | [Two jobs of one statement could disagree about a table that was empty](bug-empty-table-in-two-jobs.md) |
+| 44 | [A request id that was reused after an insert into its input gave the old answer](bug-request-id-ignored-inserts.md) |
+| 46 | [Delta settings that were spelled `True` or `Name` were ignored](bug-delta-settings-in-another-case.md) |
+| 47 | [An export to S3 deleted a finished export below it](bug-export-deletes-export-below-it.md) |
+| 48 | [`--save` with `--output` could export another statement's rows](bug-save-exports-other-rows.md) |
+| 49 | [A reader that paused missed a partition that was being replaced](bug-paused-reader-misses-a-partition.md) |
+| 50 | [One client's clean-up made a client on another machine publish part of its result](bug-clean-up-on-another-machine.md) |
+| 51 | [The export of `examples/nightly.sh` could be lost in a power cut after exit code 0](bug-nightly-export-not-synced.md) |
+| 52 | [The example pipeline kept the totals of a day whose scans had all been withdrawn](bug-pipeline-empty-day.md) |
+| 53 | [A bit that flipped in a staged export was published, and nothing could notice](bug-exported-pages-without-checksums.md) |
+| 54 | [A slow attempt doubled the rows of a finished folder in S3](bug-slow-attempt-doubles-rows.md) |
+| 55 | [A store that ignored conditional writes lost Delta commits silently](bug-store-without-conditional-writes.md) |
+| 56 | [Adding days to an instant failed or was an hour off when the clocks change](bug-days-added-to-an-instant.md) |
+| 57 | [Correlated aggregates mishandled HAVING, ANY and ALL](bug-conditions-on-correlated-aggregates.md) |
+| 58 | [INSERT did not cast as CAST does, and stored other values](bug-casts-of-an-insert.md) |
+| 59 | [A percentile in the client was cut to six digits](bug-percentiles-in-the-client.md) |
+| 60 | [`DROP TEMPORARY TABLE t` dropped the saved table](bug-drop-temporary-table.md) |
+| 61 | [`events` and `EVENTS` in one statement could be two versions of the table](bug-spellings-of-a-table.md) |
+| 62 | [Two uses of a CTE with LIMIT saw different rows](bug-ties-under-the-limit-of-a-cte.md) |
+| 63 | [Some expressions differed between the workers and the client](bug-types-on-the-workers-and-in-the-client.md) |
+| 64 | [`INTERVAL 30 MINS` was 30 seconds, `1_000` was 1, and other text was misread](bug-misread-text.md) |
+| 65 | [An alias captured an outer column, and INTERSECT kept the left side's type](bug-outer-columns-and-set-operations.md) |
+| 66 | [A Delta log that lacked its first commits was replayed anyway](bug-truncated-delta-log.md) |
+| 67 | [An Iceberg folder with two histories was read at the old one](bug-iceberg-folder-with-two-histories.md) |
+| 68 | [A table that had moved from Delta to Iceberg was still read as Delta](bug-folder-of-both-table-formats.md) |
+| 69 | [A UUID column never equalled its text](bug-uuid-compared-with-text.md) |
+| 70 | [Equality deletes were missed after a partition column was widened](bug-equality-deletes-after-widening.md) |
+| 71 | [Equality deletes were missed in imported files](bug-equality-deletes-in-imported-files.md) |
+| 72 | [An Iceberg branch was read with an old schema](bug-schema-of-an-iceberg-branch.md) |
+| 73 | [The data folder of a large Iceberg table in S3 was read as plain files](bug-large-iceberg-table-in-s3.md) |
+| 74 | [A Parquet file of another table was counted among many files](bug-unrelated-parquet-file.md) |
+| 75 | [One pair of names that differed in case made other columns NULL](bug-one-pair-of-spellings.md) |
+| 76 | [Delta's column mapping made a column NULL in files that spelled it in another case](bug-delta-physical-names-in-any-case.md) |
+| 77 | [An imported Iceberg partition column of floats was NULL](bug-imported-partition-of-floats.md) |
+| 78 | [A struct's field was NULL where another file had no struct](bug-field-of-a-conflicting-struct.md) |
+| 79 | [The CSV escape removed other backslashes too](bug-csv-escape-before-other-characters.md) |
+| 80 | [An Iceberg manifest that was cut short was taken as whole](bug-truncated-iceberg-manifest.md) |
+| 81 | [An S3 key with brackets read another object](bug-s3-key-with-brackets.md) |
+| 82 | [An S3 listing that ended early was taken as whole](bug-s3-listing-that-ends-early.md) |
+| 83 | [A Delta timestamp partition with no offset was shifted by the time zone](bug-delta-partition-time-without-offset.md) |
+| 84 | [With the plug-in, a subquery could see another Delta version than its query](bug-spark-delta-subquery.md) |
+| 85 | [The plug-in dropped a `repartition` or `coalesce` that Spark keeps above an aggregation](bug-spark-partitioning.md) |
+| 86 | [`to_pandas()` rounded BIGINTs in a column that had a NULL](bug-pandas-integers.md) |
+| 87 | [Python returned part of a failed query as a success if SIGCHLD was ignored](bug-python-lost-exit-code.md) |
+| 88 | [The fallback to Spark read a newer Iceberg snapshot than its query](bug-spark-fallback-snapshot.md) |
+| 89 | [Flight SQL cut a parameter in nanoseconds to microseconds](bug-nanosecond-parameter.md) |
+| 90 | [`inputFiles()` was empty after an aggregation that was pushed down](bug-spark-input-files.md) |
+| 91 | [The plug-in let two keys of a CUBE become one](bug-spark-equal-keys.md) |
+| 92 | [The plug-in's values differed from Spark's where a given schema contradicted a file](bug-spark-contradicting-schema.md) |
+| 100 | [A change of one worker's release or memory voided the restart markers](bug-new-details-voided-restart-markers.md) |
+| 104 | [A query from Python hung if standard input was closed](bug-python-closed-standard-input.md) |
+| 109 | [As many table files as are allowed took a worker of 64 MiB to 78](bug-start-with-many-replicas-exceeded-the-cap.md) |
+| 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
+| 120 | [A reader with a lease failed when the replicas moved](bug-reader-fails-when-replicas-move.md) |
+| 121 | [Valid Iceberg tables were refused](bug-valid-iceberg-tables-refused.md) |
+| 125 | [Each result that Python kept held a file descriptor](bug-python-result-descriptors.md) |
+| 127 | [`CREATE TABLE IF NOT EXISTS` failed if another client created the table at the same moment](bug-concurrent-create-if-not-exists.md) |
+| 132 | [Large rows that came together made a Flight message that clients refused](bug-flight-large-rows.md) |
+| 134 | [`recover` exited with 1 long after a damaged log had healed](bug-recover-after-a-healed-log.md) |
+| 135 | [A death took over 5 s to be declared across a change of leader](bug-silence-forgotten-with-the-leader.md) |
+| 137 | [A bare majority stops after one machine reboots](bug-bare-majority-reboot.md) |
+|  | [A command exited with 1 or 2 after it had published](bug-exit-code-after-publishing.md) |
+|  | [A leader that had just been upgraded could declare itself dead](bug-upgraded-leader-declares-itself-dead.md) |
+|  | [An upload failed if two holders of one file died before its commit](bug-upload-fails-when-holders-die.md) |
+|  | [`bool_and` and `bool_or` failed over a moving frame](bug-boolean-aggregates-over-moving-frames.md) |
