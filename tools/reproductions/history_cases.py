@@ -48,15 +48,7 @@ def interrupt_once_published(cluster, words, is_published):
 def ctrl_c_does_not_say_that_nothing_was_published_when_it_was(folder):
     """A statement that is interrupted by Ctrl-C and exits with 1, 2 or 3 has published nothing.
 
-    Promise 5.3, and the table of exit codes in docs/using.md: 1 means "failed or was cancelled; nothing was published". A user or a
-    scheduler that believes it and repeats an INSERT or a Delta append counts those rows twice. The Python package cancels in the same way.
-
-    The cause is `Interrupts::guard` in crates/programs/cli/src/interrupt.rs, which drops its work at the first Ctrl-C and returns
-    "cancelled by Ctrl-C" whatever that work had already sent. `run_steps` in crates/programs/cli/src/commands/run.rs guards `advance`,
-    which publishes uploaded rows and drops tables. `run_job` guards `deliver`, which confirms a save, renames an output folder and commits
-    to a Delta table. Only the submission of a job is protected, by `until_second_interrupt`.
-
-    Protect each commit in the same way: once it has been sent, wait for its outcome and exit with 0, or else exit with 4.
+    See journal/bug-exit-code-after-publishing.md.
     """
     (folder / "rows.csv").write_text("k,n\n1,10\n2,20\n")
     totals = "SELECT k, max(n) AS n FROM rows GROUP BY k"
@@ -100,17 +92,7 @@ def failures(cluster, clients, sql):
 def concurrent_queries_of_a_healthy_cluster_do_not_fail(folder):
     """Thirty-two clients that query a cluster table at once all get their answers, when nothing has failed.
 
-    Promises 4.1 and 1.8, and "Overload is not a fault" in ARCHITECTURE.md. Most of these queries exit with 1 and say that no replica of a
-    file could be read, which looks like the loss of a table. Through a gateway the error is ABORTED. It shows in every run, from about 16 clients.
-
-    A worker of 64 MiB admits 128 data connections from clients (`ConnectionLimits::for_cap` in crates/base/memory/src/worker.rs), and
-    beyond that `ConnectionLimiter::admit` in crates/base/rpc/src/limiter.rs closes the least recently active one, even in the middle of a
-    request. It says that "every peer must therefore tolerate a closed connection". But `ReplicaClient::read` and `first_to_answer` in
-    crates/data/storage/src/client.rs give a holder up for good at its first error, and never try again. Each client makes it worse: its
-    sample reads with 16 threads, a table of small files is prefetched with 64, and every read that takes 100 ms is sent to the next holder too.
-
-    Retry a read whose connections were closed or reset, with backoff and within a time limit, while its holders are not dead.
-    Limit a client's connections to each worker, and prefer to evict a connection that has no request in progress.
+    See journal/bug-readers-fail-at-the-connection-limit.md.
     """
     sql = "SELECT depot, count(DISTINCT shipment_id) AS n, sum(charge) AS charge, min(scanned_at) AS first FROM scans GROUP BY depot"
     with Cluster(folder, 3) as cluster:
@@ -127,8 +109,7 @@ def concurrent_queries_of_a_healthy_cluster_do_not_fail(folder):
 def a_few_readers_of_a_table_of_many_inserts_do_not_fail(folder):
     """Sixteen clients that read a table of a year's daily inserts at once all get their rows, when nothing has failed.
 
-    This has the cause and the fix of the case above, but needs fewer clients: `prefetch_files` in crates/data/datasource/src/prefetch.rs opens up
-    to 64 connections for each reader. It showed from 8 readers on workers of 64 MiB (once from three, with 1,100 files), and with 32 on workers of 1 GiB.
+    See journal/bug-readers-fail-at-the-connection-limit.md.
     """
     with Cluster(folder, 3) as cluster:
         cluster.start()
