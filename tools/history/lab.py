@@ -1,0 +1,300 @@
+"""The workers' processes and network, and the recorder that runs commands and writes the history."""
+
+import contextlib
+import itertools
+import json
+import os
+import re
+import select
+import shutil
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+import traceback
+from pathlib import Path
+
+GRACE_S = 6
+CALM_LIMIT_S = 180
+CLIENTS_ADDRESS = "10.9.0.254"
+
+
+def sh(command):
+    subprocess.run(command, shell=True, check=True, capture_output=True)
+
+
+class Cluster:
+    """Workers as processes, each in its own network namespace. The namespaces end with the recorder's own."""
+
+    def __init__(self, folder, domains, flags):
+        self.folder, self.domains, self.flags = folder, domains, flags
+        self.addresses = [f"10.9.0.{n + 1}:9000" for n in range(len(domains))]
+        self.peers = [self.addresses] * len(domains)
+        self.processes, self.spaces = {}, []
+        sh("ip link add hub type bridge && ip address add 10.9.0.254/24 dev hub && ip link set hub up")
+        for n in range(len(self.addresses)):
+            self.spaces.append(space := subprocess.Popen(["unshare", "-n", "sh", "-c", "echo; cat"], stdin=-1, stdout=-1))
+            space.stdout.readline()
+            sh(f"ip link add m{n} type veth peer name eth0 netns {space.pid} && ip link set m{n} master hub up")
+            self.inside(n, f"ip address add 10.9.0.{n + 1}/24 dev eth0 && ip link set eth0 up && ip link set lo up")
+
+    def data(self, n):
+        return self.folder / f"n{n}"
+
+    def start(self, n, binary, flags):
+        words = [
+            "nsenter",
+            "-n",
+            "-t",
+            self.spaces[n].pid,
+            binary,
+            "node",
+            "--data",
+            self.data(n),
+            "--failure-domain",
+            self.domains[n],
+            "--listen",
+            self.addresses[n],
+            "--peers",
+            ",".join(self.peers[n]),
+            *self.flags,
+            *flags,
+        ]
+        with open(self.folder / f"n{n}.log", "a") as log:
+            self.processes[n] = subprocess.Popen(
+                list(map(str, words)), stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0
+            )
+
+    def signal(self, how, *workers):
+        for n in workers:
+            if self.processes[n].poll() is None:
+                os.killpg(self.processes[n].pid, how)
+
+    def inside(self, n, command):
+        sh(f"nsenter -n -t {self.spaces[n].pid} sh -c '{command}'")
+
+
+class Lab:
+    """The cluster, its gateway and the history. It runs commands, and watches the processes from outside."""
+
+    def __init__(self, args, cluster):
+        self.args, self.cluster, self.folder, self.size = args, cluster, args.keep, args.workers
+        self.began, self.history = time.monotonic(), open(args.keep / "history.jsonl", "w", buffering=1)
+        self.lock, self.tags, self.serials = threading.RLock(), itertools.count(1), itertools.count()
+        self.binaries = [args.binary] * self.size
+        self.client_binaries = [args.binary, args.next] if args.old else [args.binary]
+        # In an upgrade from 0.2.0, the requests that it gets wrong come from the new client, and most wait for `finalize`.
+        self.fixed_clients = [args.next] if args.old else None
+        self.has_fixes = not args.old
+        self.extra_flags = []
+        self.machines = [list(range(first, self.size, args.machines)) for first in range(args.machines)]
+        self.wanted, self.running, self.peaks = set(), {}, [0] * self.size
+        self.leader, self.gateway, self.is_over = 0, None, threading.Event()
+        for name in ("out", "scratch", "tmp", "markers"):
+            (self.folder / name).mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", self.folder / "markers"], check=True)
+        (self.folder / "token").write_text(f"history-{args.seed}-0123456789abcdef")
+        (self.folder / "token").chmod(0o600)
+
+    def now(self):
+        return round(time.monotonic() - self.began, 3)
+
+    def record(self, type, **fields):
+        with self.lock:
+            self.history.write(json.dumps({"type": type, "at": self.now(), **fields}, default=str) + "\n")
+
+    def thread(self, function, *arguments):
+        def guarded():
+            try:
+                function(*arguments)
+            except Exception:
+                self.record("error", trace=traceback.format_exc())
+
+        (thread := threading.Thread(target=guarded, daemon=True)).start()
+        return thread
+
+    def scratch(self):
+        return self.folder / "scratch" / str(next(self.serials))
+
+    def start(self, n):
+        with self.lock:
+            (markers := self.folder / "markers" / str(n)).mkdir(exist_ok=True)
+            self.cluster.start(
+                n, self.binaries[n], ["--runtime-dir", markers, "--health", f"10.9.0.{n + 1}:9001", *self.extra_flags]
+            )
+            self.wanted.add(n)
+
+    def stop(self, n, how=signal.SIGKILL):
+        with self.lock:
+            self.wanted.discard(n)
+            process = self.cluster.processes[n]
+        if how == signal.SIGTERM and process.poll() is None:
+            start = self.now()
+            process.terminate()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(GRACE_S + 20)
+            self.record("sigterm", worker=n, start=start, end=self.now(), exit=process.poll())
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+    def forget_marker(self, n):
+        shutil.rmtree(self.folder / "markers" / str(n), ignore_errors=True)
+
+    def is_ready(self, n):
+        import http.client
+
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            with contextlib.closing(http.client.HTTPConnection(f"10.9.0.{n + 1}", 9001, timeout=2)) as connection:
+                connection.request("GET", "/readyz")
+                return connection.getresponse().status == 200
+
+    def start_gateway(self):
+        words = [
+            self.client_binaries[-1],
+            "serve",
+            "--cluster",
+            ",".join(self.cluster.addresses),
+            "--token-file",
+            self.folder / "token",
+        ]
+        with open(self.folder / "gateway.log", "a") as log:
+            self.gateway = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0)
+
+    def call(self, *words, binary=None, disturb=None, watch=None, output=None, offline=False, broken_output=None):
+        """Runs a command to its end. `disturb` is a signal, its delay, and for SIGSTOP the length of the pause.
+
+        `broken_output` is "closed pipe" or "full disk", which the command then meets on its standard output.
+        """
+        words = [*map(str, words), *([] if offline else ["--cluster", ",".join(self.cluster.addresses)])]
+        result = {"words": words, "start": self.now()}
+        with tempfile.TemporaryFile() as errors, open(output, "w+b") if output else tempfile.TemporaryFile() as out:
+            stdout = open_broken_output(broken_output) if broken_output else out
+            binary = binary or self.client_binaries[0]
+            child = subprocess.Popen([binary, *words], stdin=subprocess.DEVNULL, stdout=stdout, stderr=errors, process_group=0)
+            if broken_output:
+                os.close(stdout)
+                result["disturbed"] = broken_output
+            if self.args.old:
+                result["release"] = "old" if binary == self.args.binary else "new"
+            self.running[child] = result
+            handle, signals = os.pidfd_open(child.pid), []
+            if disturb:
+                how, delay, pause = disturb
+                signals = [(delay, how)] + [(delay + pause, signal.SIGCONT)] * (how == signal.SIGSTOP)
+            while not select.select([handle], [], [], 0.01 if watch or signals else 1)[0]:
+                if watch:
+                    watch()
+                if signals and self.now() - result["start"] >= signals[0][0]:
+                    how = signals.pop(0)[1]
+                    (os.killpg if how in (signal.SIGSTOP, signal.SIGCONT) else os.kill)(child.pid, how)
+                    result.setdefault("disturbed", how.name)
+            os.close(handle)
+            result.update(exit=child.wait(), end=self.now())
+            del self.running[child]
+            errors.seek(0)
+            message = errors.read().decode(errors="replace")
+            if job := re.findall(r"[Jj]ob ([0-9a-f]{16})", message):
+                result["job"] = job[-1]
+            if result["exit"] != 0:
+                result["message"] = message[-700:]
+            out.seek(0)
+            return result, None if output else out.read()
+
+    def ask(self, *words, timeout="3s"):
+        result, out = self.call(*words, "--json", "--leader-timeout", timeout)
+        return result, json.loads(out) if result["exit"] == 0 else None
+
+    def status(self):
+        result, status = self.ask("cluster", "status")
+        if not status:
+            return []
+        workers = [{**worker, "n": self.cluster.addresses.index(worker["address"])} for worker in status["workers"]]
+        self.leader = next((worker["n"] for worker in workers if worker["leader"]), self.leader)
+        self.record(
+            "status",
+            start=result["start"],
+            end=result["end"],
+            leader=self.leader,
+            term=status["term"],
+            states=[[worker["n"], worker["id"], worker["state"], bool(worker["slow"])] for worker in workers],
+        )
+        return workers
+
+    def watch_status(self):
+        while not self.is_over.wait(0.4):
+            self.status()
+
+    def watch_processes(self):
+        """Samples memory, and restarts a worker that ended without being told to."""
+        while not self.is_over.wait(0.03):
+            for n in range(self.size):
+                with self.lock:
+                    process = self.cluster.processes.get(n)
+                    if n in self.wanted and process.poll() is not None:
+                        self.record(
+                            "died", worker=n, exit=process.returncode, log=(self.folder / f"n{n}.log").read_text()[-1500:]
+                        )
+                        self.start(n)
+                        time.sleep(0.2)
+                if process and process.returncode is None and (mib := memory_mib(process.pid)) > self.peaks[n]:
+                    # The parts of a sample are not read at one instant, so an excess must show twice.
+                    self.peaks[n] = max(self.peaks[n], mib if mib <= self.args.memory_mib else min(mib, memory_mib(process.pid)))
+                    self.record("memory", worker=n, mib=self.peaks[n])
+
+    def watch_host(self):
+        """Records the times at which this machine stalled, because those excuse a missed time bound."""
+        with open(self.folder / "pulse", "wb", buffering=0) as file:
+            while not self.is_over.is_set():
+                start = self.now()
+                time.sleep(0.1)
+                os.pwrite(file.fileno(), b"x", 0)
+                os.fsync(file.fileno())
+                if self.now() - start > 0.6:
+                    self.record("stall", start=start, end=self.now(), load=os.getloadavg()[0])
+
+
+def open_broken_output(kind):
+    if kind == "full disk":
+        return os.open("/dev/full", os.O_WRONLY)
+    reader, writer = os.pipe()
+    os.close(reader)
+    return writer
+
+
+def read_proc(pid, name):
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/{name}").read_text()
+    return ""
+
+
+def children(pid):
+    with contextlib.suppress(OSError):
+        return [
+            int(child) for task in os.listdir(f"/proc/{pid}/task") for child in read_proc(pid, f"task/{task}/children").split()
+        ]
+    return []
+
+
+def memory_mib(pid):
+    """What a worker and its executors hold. Shared pages and the program's text count once."""
+
+    def kib(process, name, fields):
+        return sum(map(int, re.findall(rf"^(?:{fields}):\s+(\d+)", read_proc(process, name), re.M)))
+
+    # A child that has not yet started its own program shows its parent's memory.
+    family = [pid, *(child for child in children(pid) if read_proc(child, "cmdline") != read_proc(pid, "cmdline"))]
+    data = sum(kib(process, "smaps_rollup", "Pss_Anon|Pss_Shmem") for process in family)
+    return round((data + max(kib(process, "status", "RssFile") for process in family)) / 1024, 1)
+
+
+def listing(folder):
+    return sorted(os.path.join(parent, name)[len(str(folder)) :] for parent, _, names in os.walk(folder) for name in names)
+
+
+def until(condition, seconds, step=0.2):
+    deadline = time.monotonic() + seconds
+    while not (result := condition()) and time.monotonic() < deadline:
+        time.sleep(step)
+    return result

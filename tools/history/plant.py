@@ -1,0 +1,133 @@
+"""Tests the checker, by planting errors in a history."""
+
+import copy
+
+from checker import Checker
+from workload import TABLES
+
+
+def plant(history):
+    """Plants each error in a copy of the history, and returns whether the checker found them all."""
+    before = Checker(history)
+
+    def last(events, condition):
+        return [event for event in events if event["type"] == "call" and condition(event)][-1]
+
+    def read_of(events, table):
+        return last(events, lambda call: call.get("reads") == table and call.get("seen") and not call.get("view"))
+
+    def wrong_answer(events):
+        last(events, lambda call: "seen" in call and "query" in call)["seen"][0][1] += "1"
+
+    def insert_counted_twice(events):
+        seen = read_of(events, "ledger")["seen"]
+        rows, total = seen[-1][1].split(":")
+        seen.append(["", f"{2 * int(rows)}:{2 * int(total)}", [seen[-1][2].pop()]])
+
+    def lost_insert(events, table="ledger"):
+        read_of(events, table)["seen"][0][2].pop(0)
+
+    def lost_delta_commit(events):
+        lost_insert(events, "delta-ledger")
+
+    def stale_read(events, table="totals"):
+        write = next(call for call in events if call.get("table") == table)
+        read_of(events, table)["seen"] = [
+            [part, digest, [write["tag"]]] for part, digest in before.digests[write["query"]].items()
+        ]
+
+    def stale_delta_partitions(events):
+        stale_read(events, "delta-days")
+
+    def dropped_table_returns(events):
+        stale_read(events, "churn")
+
+    def mixed_versions(events):
+        write = next(call for call in events if call.get("table") == "shipments")
+        read_of(events, "shipments")["seen"].append(["", before.digests[write["query"]][""], [write["tag"]]])
+
+    def refused_write_is_published(events):
+        tag = read_of(events, "ledger")["seen"][0][2][-1]
+        events[:] = [
+            {**event, "exit": 3, "outcome": "nothing"} if event.get("tag") == tag else event
+            for event in events
+            if event["type"] != "settled" or event["tag"] != tag
+        ]
+
+    def outcome_changes(events):
+        events.append(
+            {
+                **last(events, lambda call: "request" in call and call.get("table") in TABLES and call["outcome"] == "ok"),
+                "exit": 1,
+                "outcome": "failed",
+            }
+        )
+
+    def partial_export(events):
+        last(events, lambda call: "grew" in call and "query" in call and call["seen"])["seen"].pop()
+
+    def recover_loses_an_insert(events):
+        [event for event in events if event["type"] == "recover"][-1]["tables"]["ledger"][0][2].pop(0)
+
+    def failure_without_a_fault(events):
+        next(event for event in events if event["type"] == "call" and event.get("table") == "days")["exit"] = 1
+
+    def memory_over_the_cap(events):
+        events.append({"type": "memory", "at": 1, "worker": 0, "mib": before.cap + 0.1})
+
+    def call_that_hangs(events):
+        last(events, lambda call: "words" in call)["end"] += 3600
+
+    def conflict_is_published(events):
+        tag = max(tag for _, _, tags in read_of(events, "compacted_ledger")["seen"] for tag in tags)
+        events[:] = [
+            {**event, "exit": 1, "outcome": "nothing", "message": "changed"} if event.get("tag") == tag else event
+            for event in events
+        ]
+
+    def compaction_loses_an_insert(events):
+        read_of(events, "compacted_ledger")["seen"] = []
+
+    def reused_id_is_accepted(events):
+        events.append(
+            {"type": "call", "at": 1, "start": 1, "end": 1, "words": ["run"], "reuses": True, "exit": 0, "outcome": "ok"}
+        )
+
+    def crash_loop_stalls_a_job(events):
+        events.append({"type": "crash-loop", "start": 1, "end": 3600, "alone": 10, "limit": 55})
+
+    def second_cluster(events):
+        events.append({"type": "founders", "at": 1, "cluster": "a", "clusters": ["b"]})
+
+    def replicas_share_a_domain(events):
+        events.append({"type": "moved-domain", "at": 1, "domains": 1})
+
+    is_every_error_found = True
+    for error, promise in [
+        (wrong_answer, "B1"),
+        (insert_counted_twice, "B2"),
+        (lost_insert, "7.1"),
+        (lost_delta_commit, "9.3"),
+        (stale_read, "2.6"),
+        (stale_delta_partitions, "9.2"),
+        (dropped_table_returns, "7.1"),
+        (mixed_versions, "2.6"),
+        (refused_write_is_published, "5.3"),
+        (outcome_changes, "5.1"),
+        (partial_export, "2.7"),
+        (recover_loses_an_insert, "2.2"),
+        (failure_without_a_fault, "4.1"),
+        (memory_over_the_cap, "B3"),
+        (call_that_hangs, "B4"),
+        (conflict_is_published, "5.3"),
+        (compaction_loses_an_insert, "7.2"),
+        (reused_id_is_accepted, "5.2"),
+        (crash_loop_stalls_a_job, "4.14"),
+        (second_cluster, "2.3"),
+        (replicas_share_a_domain, "11.5"),
+    ]:
+        error(events := copy.deepcopy(history))
+        new = [detail for detail in Checker(events).violations[promise] if detail not in before.violations[promise]]
+        print(f"{'found ' if new else 'MISSED'} {error.__name__} ({promise}){': ' + new[0][:200] if new else ''}")
+        is_every_error_found &= bool(new)
+    return is_every_error_found

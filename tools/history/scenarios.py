@@ -1,0 +1,290 @@
+"""Episodes that follow a script, because random faults would almost never reach the states that they test."""
+
+import contextlib
+import json
+import os
+import shutil
+import time
+
+from client import Client
+from lab import CALM_LIMIT_S, listing, until
+from workload import QUERIES, sql_of
+
+READERS = 24
+REJOIN_LIMIT_S = 60
+# A crash loop goes on this long after its limit, which the checker extends by the time that this machine stalled.
+STALL_MARGIN_S = 10
+
+
+def run(nemesis, name):
+    """Runs an episode, and returns whether the cluster is usable afterwards."""
+    nemesis.limit = nemesis.minority
+    client = Client(nemesis.lab, nemesis.reference, f"{name}-{next(nemesis.lab.serials)}", is_rough=False)
+    EPISODES[name](nemesis, client)
+    return nemesis.calm(name)
+
+
+def pause_clients(nemesis):
+    """Stops new requests until the next calm, and waits for the running ones."""
+    nemesis.may_run.clear()
+    quiet_polls = 0
+
+    def is_quiet():
+        nonlocal quiet_polls
+        is_busy = any(call["words"][:2] != ["cluster", "status"] for call in nemesis.lab.running.copy().values())
+        quiet_polls = 0 if is_busy else quiet_polls + 1
+        return quiet_polls == 5
+
+    until(is_quiet, CALM_LIMIT_S)
+
+
+@contextlib.contextmanager
+def stopped(nemesis, kind, workers):
+    """Kills the workers, and starts them again afterwards."""
+    with nemesis.fault(kind, workers) as event:
+        for n in workers:
+            nemesis.lab.stop(n)
+        event["silent"] = nemesis.lab.now()
+        yield
+        event["healed"] = nemesis.lab.now()
+        for n in workers:
+            nemesis.lab.start(n)
+
+
+def cut(lab, workers, others):
+    """Drops all traffic between two groups of workers, and returns the function that heals that."""
+    name = f"cut{next(lab.serials)}"
+    addresses = ", ".join(f"10.9.0.{n + 1}" for n in others)
+    chains = " ".join(
+        f"chain {hook} {{ type filter hook {hook} priority 0; ip {field} {{ {addresses} }} drop; }};"
+        for hook, field in [("input", "saddr"), ("output", "daddr")]
+    )
+    for n in workers:
+        lab.cluster.inside(n, f'nft "table ip {name} {{ {chains} }}"')
+
+    def heal():
+        for n in workers:
+            lab.cluster.inside(n, f"nft delete table ip {name}")
+
+    return heal
+
+
+def erase(nemesis, workers):
+    nemesis.damaged = workers, nemesis.lab.now()
+    for n in workers:
+        shutil.rmtree(nemesis.lab.cluster.data(n))
+
+
+def readers(nemesis, client):
+    """Many clients read tables at once, with no fault."""
+
+    def read(reader):
+        reader.read("ledger", "rows")
+        reader.read("shipments", "job")
+        reader.read("ledger", "job")
+
+    clients = [Client(nemesis.lab, nemesis.reference, f"{client.name}-{n}", is_rough=False) for n in range(READERS)]
+    threads = [nemesis.lab.thread(read, reader) for reader in clients]
+    until(lambda: not any(thread.is_alive() for thread in threads), CALM_LIMIT_S)
+
+
+def crash_loop(nemesis, client):
+    """One worker restarts every 2 s, which is more often than a task ends. A job must do about as well as without that worker."""
+    lab = nemesis.lab
+
+    def restart_all(flags):
+        lab.extra_flags = flags
+        for n in nemesis.everyone:
+            nemesis.restart(nemesis.random, [n], "rolling")
+
+    def roll_up():
+        fields = {"tag": next(lab.tags), "query": "rollup-of-copies"}
+        sql = sql_of(QUERIES["rollup"], fields["tag"], scans="copies")
+        return client.call(fields, "run", sql, "--table", f"copies={copies}", printed=True)
+
+    copies = lab.scratch()
+    copies.mkdir()
+    for path in (lab.folder / "scans").iterdir():
+        for copy in range(nemesis.reference.copies):
+            os.link(path, copies / f"{copy}-{path.name}")
+    pause_clients(nemesis)
+    # At this rate, the shuffle takes about 15 s on a cluster of any size.
+    restart_all(["--network-rate", f"{max(20, lab.args.rows * 2 // 1000)}KB"])
+    victim = nemesis.random.choice([n for n in nemesis.everyone if n != lab.leader])
+    with stopped(nemesis, "kill", [victim]):
+        control = roll_up()
+    alone = control["end"] - control["start"]
+    limit = 2 * alone + 35
+    for _ in range(2):
+        with nemesis.fault("crash-loop", [victim]):
+            start, job = lab.now(), lab.thread(roll_up)
+            job.join(2)
+            while job.is_alive() and lab.now() - start < limit + STALL_MARGIN_S:
+                lab.stop(victim)
+                lab.start(victim)
+                job.join(2)
+            lab.record("crash-loop", start=start, end=lab.now(), alone=alone, limit=limit)
+        if job.is_alive():
+            job.join(CALM_LIMIT_S)
+            break
+    restart_all([])
+
+
+def founders(nemesis, client):
+    """The machine that founded the cluster is replaced. As founders, its workers have only each other as `--peers`."""
+    lab = nemesis.lab
+    workers = lab.machines[0]
+
+    def cluster_of(numbers):
+        addresses = ",".join(lab.cluster.addresses[n] for n in numbers)
+        result, out = lab.call("cluster", "status", "--json", "--cluster", addresses, "--leader-timeout", "3s", offline=True)
+        return json.loads(out)["cluster_id"] if result["exit"] == 0 else None
+
+    with nemesis.fault("founders", workers):
+        with stopped(nemesis, "empty-disk", workers):
+            erase(nemesis, workers)
+            # A founder can only learn of a cluster that has a leader.
+            cluster = until(lambda: cluster_of([n for n in nemesis.everyone if n not in workers]), REJOIN_LIMIT_S)
+            for n in workers:
+                lab.cluster.peers[n] = [lab.cluster.addresses[founder] for founder in workers]
+        clusters = [until(lambda: cluster_of([n]), REJOIN_LIMIT_S) for n in workers]
+        lab.record("founders", cluster=cluster, clusters=clusters)
+        for n in workers:
+            lab.cluster.peers[n] = lab.cluster.addresses
+        if set(clusters) != {cluster}:
+            # The promise is broken. Replace them again, so that the run can go on.
+            with stopped(nemesis, "empty-disk", workers):
+                erase(nemesis, workers)
+
+
+def moved_domain(nemesis, client):
+    """One of a file's two holders moves to the other's failure domain. After time for repair, that domain is lost."""
+    lab = nemesis.lab
+    if len(lab.machines[0]) + 1 > nemesis.minority or len(lab.machines) < 4:
+        return
+    fields, words = client.new(["entry"])
+    table = f"moved_{fields['tag']}"
+    saved = client.call(fields, "run", *words, "--save", table, "--replicas", 2)
+
+    def holders():
+        files = {}
+        for n in nemesis.everyone:
+            for name in listing(lab.cluster.data(n) / "files"):
+                if saved["job"] in name:
+                    files.setdefault(name, []).append(n)
+        return list(files.values())
+
+    def fewest_domains():
+        return min((len({lab.cluster.domains[n] for n in workers}) for workers in holders()), default=0)
+
+    if saved["exit"] == 0:
+        # Until they are collected, the files of abandoned attempts would pass for the table's.
+        until(lambda: all(len(workers) == 2 for workers in holders()), REJOIN_LIMIT_S)
+        host, guest = next(workers for workers in holders() if len(workers) >= 2)[:2]
+        home = lab.cluster.domains[guest]
+        with stopped(nemesis, "moved-domain", [guest]):
+            lab.cluster.domains[guest] = lab.cluster.domains[host]
+        pause_clients(nemesis)  # Running jobs take priority over repair.
+        until(lambda: fewest_domains() >= 2, REJOIN_LIMIT_S)
+        lab.record("moved-domain", domains=fewest_domains())
+        time.sleep(3)  # A new replica is on its disk before it is in the catalog.
+        with stopped(nemesis, "kill", [n for n in nemesis.everyone if lab.cluster.domains[n] == lab.cluster.domains[host]]):
+            client.call(fields, "run", f"SELECT * FROM {table}", printed=True)
+            lab.cluster.domains[guest] = home
+    client.call({}, "run", f"DROP TABLE IF EXISTS {table}")
+
+
+def ancient_disk(nemesis, client):
+    """A worker returns from a backup that is older than every other worker's disk, beside a minority that missed some saves."""
+    lab = nemesis.lab
+    old = nemesis.random.choice(nemesis.everyone)
+    others = [n for n in nemesis.everyone if n != old]
+    nemesis.back_up(old)
+    backup = nemesis.backups.pop(old)
+    for n in others:
+        with stopped(nemesis, "empty-disk", [n]):
+            erase(nemesis, [n])
+        if not nemesis.calm("empty-disk"):
+            return
+    nemesis.random.shuffle(others)
+    behind, ahead = others[: nemesis.minority], others[nemesis.minority :]
+    with nemesis.fault("split", behind):
+        heal_split = cut(lab, behind, ahead)
+        heal_old = cut(lab, [old], behind)
+        time.sleep(6)
+        client.write("ledger", "insert")
+        with nemesis.fault("ancient-disk", nemesis.everyone):
+            lab.stop(old)
+            erase(nemesis, [old])
+            backup.rename(lab.cluster.data(old))
+            lab.forget_marker(old)
+            heal_old()
+            time.sleep(8)
+            lab.start(old)
+            # The old disk hears from every address, and is then left with those that are behind.
+            time.sleep(0.4)
+            heal_old = cut(lab, [old], ahead)
+            time.sleep(15)
+            heal_old()
+            heal_split()
+
+
+EPISODES = {
+    "readers": readers,
+    "crash-loop": crash_loop,
+    "founders": founders,
+    "moved-domain": moved_domain,
+    "ancient-disk": ancient_disk,
+}
+
+
+def upgrade_from_old_release(nemesis):
+    """Upgrades, rolls back, upgrades again and finalizes. Returns whether the cluster is usable afterwards.
+
+    Before each step, both releases' clients make requests with ids. After each step, both repeat every request so far.
+    """
+    lab = nemesis.lab
+    client = Client(lab, nemesis.reference, "upgrade", is_rough=False)
+    nemesis.limit = min(2, nemesis.minority)
+
+    def make_requests():
+        out = lab.folder / "out"
+        for client.binary in lab.client_binaries:
+            fields, words = client.new(["depots-5"], table="depots", effect="replace")
+            client.request(fields, [*words, "--save", "depots"])
+            fields, (sql, *flags) = client.new(["entry"], table="ledger", effect="insert")
+            client.request(fields, [f"INSERT INTO ledger {sql}", *flags])
+            fields, words = client.new(["entry"], table="delta-ledger", effect="insert")
+            client.request(fields, [*words, "--output", out / "delta-ledger"])
+            fields, words = client.new(["days-23"], table="delta-days", effect="partitions")
+            client.request(fields, [*words, "--output", out / "delta-days", "--replace-partitions"])
+
+    def repeat_requests():
+        for client.binary in lab.client_binaries:
+            for fields, words in client.earlier:
+                client.call({**fields, "repeat": True}, *words)
+            for table in ("depots", "ledger"):
+                client.read(table, "rows")
+        for table in ("delta-ledger", "delta-days"):
+            client.read_export(table)
+
+    def format_version():
+        return (lab.ask("cluster", "status", timeout="30s")[1] or {}).get("format_version")
+
+    for step in ("upgrade", "rollback", "upgrade"):
+        make_requests()
+        thread = lab.thread(nemesis.upgrade, False)
+        nemesis.rage(nemesis.PASSING, 3, lambda: not thread.is_alive())
+        while nemesis.threads:
+            nemesis.threads.pop().join()
+        if not nemesis.calm(step):
+            return False
+        repeat_requests()
+    make_requests()
+    before = format_version()
+    result, _ = lab.call("cluster", "finalize", binary=lab.args.next)
+    lab.record("finalized", before=before, after=format_version(), **result)
+    nemesis.is_finalized = lab.has_fixes = True
+    make_requests()
+    repeat_requests()
+    return nemesis.calm("finalize")
