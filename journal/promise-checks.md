@@ -1,0 +1,99 @@
+# Checks of the promises
+
+[The history checker](../tools/history/README.md) records what clients send and get back while workers fail, and checks the record against
+[the promises of 0.2.0](../docs/promises-0.2.0.md). Each check is made by someone who did not write the code. Bugs have the numbers of the audit of `bdc434ae`.
+
+## 2027-01-02: `bdc434ae`, release 0.2.0
+
+Every worker had 64 MiB and one core. The machine had 32 cores, and builds kept its load as high as 189. It never stalled, and the load explains
+no violation below. **Every violation belongs to a known bug.**
+
+### The audit's checker, on new seeds
+
+| Seed | Workers | TLS | Seconds | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 270101 | 5 | No | 588 | 7,582 | 2,917 | 2,980 | 118 | 58.9 | B4, 1.8, 2.2, 4.1, 4.2, 5.3, 9.1, 10.2 |
+| 270102 | 15 | Yes | 418 | 3,443 | 1,373 | 1,204 | 91 | 51.8 | B4, 1.8, 2.2, 4.1, 4.2 |
+| 270103 | 3 | Yes | 386 | 2,421 | 920 | 952 | 47 | 50.7 | B2, B4, 4.2, 7.1, 7.2 |
+
+The second and third were given `--seconds 330` and `--seconds 300`, so neither met every episode.
+
+| What was broken | Seeds | Bug |
+|---|---|---|
+| A compaction erased two confirmed inserts | 270103 | 1 |
+| Ctrl-C gave exit code 1 after an insert or an export had been published, 3 times | 270101 | 27 |
+| 71 reads failed because workers closed their connections | 270101, 270102 | 29 |
+| 96 jobs were refused for a full queue | 270101, 270102 | 112 |
+| `recover` exited with 1 beside an old quarantine, 5 times | 270101, 270102 | 134 |
+| A bare majority stopped after a reboot | All | 137 |
+
+### The requests and faults that were added
+
+The checker then gained the requests and faults behind more of the known bugs. No check, limit or timing was loosened. Seed 270104 ran the five new episodes
+on 5 workers, with 1,760 calls, 650 compared answers, 565 confirmed writes and 26 faults.
+
+| Addition | What it found in `bdc434ae` | Bug |
+|---|---|---|
+| Compactions that add rows of their own | Confirmed inserts were erased | 1 |
+| `ancient-disk` | The old disk elected a worker that was behind. Three tables went back to older versions, and confirmed inserts and request ids were lost | 3 |
+| `moved-domain` | Both replicas stayed in one domain, and its loss made the table unreadable | 4 |
+| Late retries of `--replace-partitions` | Old partitions came back | 5 |
+| A closed pipe | 7 scripts exited with 0 and inserted nothing | 8 |
+| A reused request id in a Delta table | 9 appends exited with 0 and wrote nothing | 9 |
+| `min() OVER`, and ORDER BY under an outer LIMIT | All 12 answers were wrong | 13, 14 |
+| `job wait` and retries after an insert | The job's result had the inserted rows | 26 |
+| Ctrl-C near the commit | Exit code 1 after an insert | 27 |
+| `crash-loop` | A job of 15 s had not ended after 75 s. This was seed 270106: the first version, with a quarter of the input, missed the bug | 28 |
+| `readers` | 19 reads of a healthy cluster failed | 29 |
+| `founders` | The replaced founder made a second cluster | 35 |
+| Retries of an incremental rollup | 26 were refused with exit code 2, although their jobs had succeeded | 38 |
+| A request id that is reused after an insert into its input | 27 got the old answer | 44 |
+| A full disk as standard output | 5 inserts exited with 1, and were published | 45 |
+
+`--plant` found all 21 planted errors in that history, six of which are new.
+
+### Trials on unfinished builds of 0.2.1
+
+These show that the additions pass once their bugs are fixed. Each build had only some of the fixes, so they do not replace a check of the release.
+
+| Seed | Workers | Run | What held |
+|---|---|---|---|
+| 270105 | 5 | `--old` with `bdc434ae`, then `ancient-disk` | The upgrade, the rollback and `finalize` to format version 11. All 176 retries across them, from both releases' clients. Bugs 1, 3, 38 and 44 did not show |
+| 270107 | 3, TLS | The same, then `rolling` | The same upgrade and retries. Bugs 5, 8, 9, 27 and 45 did not show either |
+| 270108 | 5 | `crash-loop`, `readers` | Both. The jobs took 13 and 15 s, against 14 s without the worker |
+| 270109 | 7 | `founders`, `moved-domain` | Both. Bug 26 did not show |
+
+Each violation in them belongs to a known bug whose fix that build lacked.
+
+### Promises that the list lacks
+
+The list is frozen, so they are recorded here. Each was made at `bdc434ae`, and counts as much as those in the list. The checker covers those marked *.
+
+| Promise | Source | Bugs that break it |
+|---|---|---|
+| * Exit code 0 means that every statement ran and every write was published. The list has only the meaning of 1, 2 and 3 | using.md | 8, 9 |
+| * An export, `job wait` or a retry delivers the job's own rows | output.md | 26, 48 |
+| * A scheduler may retry freely: the retry of a finished request succeeds. The list says only that it does not publish twice | using.md, output.md | 38, 116 |
+| * The part of a statement that runs in the client is right: windows, subqueries, set operations, ORDER BY and LIMIT. B1 and 1.1 speak only of jobs | sql.md | 13, 14, 23, 24, 57, 59, 62 |
+| * Compaction keeps a table's rows | sql.md | 1 |
+| * The founders make one cluster, and a worker's command line changes only if every founder is retired | using.md | 35, 36 |
+| * A data folder may be restored, or moved to another machine | deploying.md | 3, 4, 136 |
+| Each aggregate and function has its documented value and type, and the listed forms are refused. `approx_count_distinct` is the same on every run | sql.md | 25, 64 |
+| Instants are read, printed and divided into days in the session's time zone | sql.md | 56, 83, 115 |
+| An insert matches columns by position and casts each value, and a saved table stays readable with its types | sql.md | 10, 11, 12, 58 |
+| Sorts and aggregations in the client spill, within half of `--planning-memory` | sql.md | 123 |
+| CSV follows RFC 4180, types are inferred as listed, and `@list.json` reads exactly its files | input.md | 79 |
+| Hive-style folders give their values and types as listed, and Spark's legacy calendar is rebased | storage.md | 19 |
+| Tidewater refuses an incomplete S3 folder of its own, and refuses `--replace-partitions` where folders cannot be swapped | output.md | 21 |
+| A Delta write deletes no replaced file | output.md, recovery.md | 6, 7 |
+| `recover` puts a newer, unconfirmed version in `unconfirmed/`, and its runs on separate machines accumulate in any order | recovery.md | 42 |
+| An unchanged Spark job behaves as it did, cancelling it cancels the Tidewater job, and its results are deleted. 10.6 covers only values | spark.md | 2, 85, 90 |
+| Flight SQL takes parameters, returns a result of any size, and deletes it once it is read or abandoned | clients.md | 22, 89, 132 |
+| Python returns the whole result as Arrow, pandas or Polars | python.md | 86, 87 |
+| After `finalize` the old release refuses to start, and workers may be upgraded in any order, several of one domain at once | upgrading.md | |
+| JSON fields are never renamed or removed, and only results go to standard output | formats.md, clients.md | |
+| A flag overrides its variable, which overrides the file, and an unknown setting gives exit code 2 | deploying.md | |
+| A failure domain with half of the workers causes a warning, and a deadline never stops a job | recovery.md, clients.md | |
+| The same query, input and cluster get the same plan, and `EXPLAIN` starts no workers | sizing.md | |
+| The page and `/healthz` work without a leader, and no request to them reaches the cluster | monitoring.md | |
+| Answers are the same without `io_uring`, and an older processor is refused with the reason | deploying.md, README.md | |
