@@ -62,6 +62,7 @@ These show that the additions pass once their bugs are fixed. Each build had onl
 | 270107 | 3, TLS | The same, then `rolling` | The same upgrade and retries. Bugs 5, 8, 9, 27 and 45 did not show either |
 | 270108 | 5 | `crash-loop`, `readers` | Both. The jobs took 13 and 15 s, against 14 s without the worker |
 | 270109 | 7 | `founders`, `moved-domain` | Both. Bug 26 did not show |
+| 270110 | 3 | `founders`, `ancient-disk` | Both |
 
 Each violation in them belongs to a known bug whose fix that build lacked.
 

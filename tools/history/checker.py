@@ -326,7 +326,7 @@ class Checker:
             return "no majority"
         if impaired >= 3 and call["exit"] == 1:
             return "three workers were away, and may have held every replica of a file"
-        is_upload = call["exit"] in (1, 4) and call.get("table") in TABLES and "upload" in call["message"]
+        is_upload = call["exit"] in (1, 4) and call.get("table") in TABLES and "upload" in call.get("message", "")
         if is_upload and (impaired >= 2 or self.during(start, call["end"], "partial")):
             return "an upload, which is not a job, lost two holders of a file"
 
