@@ -66,6 +66,7 @@ impl Checker<'_> {
             owner,
             table,
             expected,
+            replaced_input: None,
             sent: self.now,
             seen: None,
             version: None,
@@ -179,7 +180,8 @@ impl Checker<'_> {
 
     /// Whether the job replaces a table that it has read, and another change to that table may have come in between.
     fn may_have_lost_a_race(&self, id: JobId) -> bool {
-        self.history.jobs[&id].replaced_inputs.iter().any(|read| {
+        let own = self.history.changes.iter().filter(|change| change.owner == id);
+        own.filter_map(|change| change.replaced_input).any(|read| {
             let read = &self.history.changes[read.0];
             let is_rival =
                 |other: &&Change| other.table == read.table && ![id, read.owner].contains(&other.owner);

@@ -254,3 +254,8 @@ impl TableSummary {
         TableState { version: self.version.0, files: self.files }
     }
 }
+
+/// The refusal of a [`SaveMode::Create`]. Clients recognize its message, so that must stay the same in every release.
+pub fn table_exists(name: &str) -> Failure {
+    Failure::invalid(format!("the table \"{name}\" exists already"))
+}

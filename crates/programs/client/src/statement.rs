@@ -8,6 +8,7 @@
 //! Each cluster table is opened once, so all of a statement's jobs see the same version of it.
 
 use std::collections::HashMap;
+use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -18,11 +19,12 @@ use tidewater_control::protocol::{
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, IoLimits, JobId, Member, OutputDestination, QuorumRisk, SaveMode,
+    ByteCount, Failure, FailureKind, IoLimits, JobId, JobInput, Member, OutputDestination, QuorumRisk,
+    SaveMode, TableManifest,
 };
 use tokio::runtime::Handle;
 
-use crate::fingerprint::{FoundInput, fingerprint, fingerprint_statement, is_known_empty};
+use crate::fingerprint::{FoundInput, fingerprint, fingerprint_statement, is_known_empty, is_within};
 use crate::options::JobOptions;
 use crate::planner::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
@@ -62,6 +64,7 @@ pub enum QueryStep {
     /// The planner process computed the statement's rows, and they have been saved.
     Saved {
         rows: u64,
+        manifest: TableManifest,
         risk: Option<QuorumRisk>,
     },
     /// The statement needed no rows, as DROP TABLE does not. The text says what happened.
@@ -264,6 +267,12 @@ impl CheckedQuery {
         destination
     }
 
+    /// Whether this is a CREATE TABLE IF NOT EXISTS that has failed only because another client was faster. It has
+    /// then done what it was asked to.
+    pub fn was_created_meanwhile(&self, failure: &Failure) -> bool {
+        self.target.as_ref().is_some_and(|target| target.was_created_meanwhile(self.kind(), failure))
+    }
+
     pub fn has_jobs(&self) -> bool {
         self.bound().jobs > 0
     }
@@ -279,14 +288,30 @@ impl CheckedQuery {
     }
 
     pub fn fingerprint(&self, options: &JobOptions) -> RequestFingerprint {
+        self.fingerprint_with(&self.found_inputs(), options)
+    }
+
+    /// If the statement reads `output`, returns a fingerprint that does not depend on the files there.
+    pub fn fingerprint_without(&self, output: &Path, options: &JobOptions) -> Option<RequestFingerprint> {
+        let mut inputs = self.found_inputs();
+        let mut reads_output = false;
+        for (input, (_, path)) in inputs.iter_mut().zip(self.sources()) {
+            if path.is_some_and(|path| is_within(path, output)) {
+                *input = FoundInput::Other(InputFingerprint::Files { listed: 0, read: 0 });
+                reads_output = true;
+            }
+        }
+        reads_output.then(|| self.fingerprint_with(&inputs, options))
+    }
+
+    fn found_inputs(&self) -> Vec<FoundInput> {
         let found = |(table, &files): (&QueryTable, _)| match table.snapshot() {
             Some(table) => {
                 FoundInput::Cluster { name: table.name.clone().unwrap_or_default(), state: table.state() }
             }
             None => FoundInput::Other(files),
         };
-        let inputs = Vec::from_iter(self.tables.iter().zip(&self.bound().fingerprints).map(found));
-        self.fingerprint_with(&inputs, options)
+        Vec::from_iter(self.tables.iter().zip(&self.bound().fingerprints).map(found))
     }
 
     fn fingerprint_with(&self, inputs: &[FoundInput], options: &JobOptions) -> RequestFingerprint {
@@ -328,7 +353,7 @@ impl CheckedQuery {
                     (rows, destination) => {
                         let (manifest, risk) =
                             upload_rows(client, destination, rows.schema.clone(), rows.batches()).await?;
-                        QueryStep::Saved { rows: manifest.rows(), risk }
+                        QueryStep::Saved { rows: manifest.rows(), manifest, risk }
                     }
                 }
             }
@@ -337,9 +362,18 @@ impl CheckedQuery {
                     None => self.tables[table].snapshot(),
                     Some(result) => Some(&self.results[result]),
                 };
-                let reads = tables.iter().map(|&table| snapshot(table).map(|it| it.version));
-                let reads = Vec::from_iter(reads);
                 let mut plan = planned.plan;
+                // The leader takes a version without files as a request to list them, so an empty input names none.
+                let read = |(input, &table): (&JobInput, &usize)| {
+                    snapshot(table).filter(|_| !input.files.is_empty()).map(|it| it.version)
+                };
+                let mut reads = Vec::from_iter(plan.all_inputs().zip(&tables).map(read));
+                // The leader must still know that the job reads such a table, so its version follows the inputs'.
+                for version in tables.iter().filter_map(|&table| snapshot(table)).map(|it| Some(it.version)) {
+                    if !reads.contains(&version) {
+                        reads.push(version);
+                    }
+                }
                 // The leader can list a cluster table's files itself, which keeps the plan small. But it would
                 // include those of later inserts, and the jobs of one statement must all read the same rows.
                 if is_final && self.bound().jobs == 1 && self.local_scan_size().0 == 0 {

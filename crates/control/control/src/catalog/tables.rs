@@ -11,12 +11,13 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{
-    ByteCount, Failure, FileId, JobId, SaveMode, StoredFile, TableManifest, TableState, WorkerId,
+    ByteCount, Failure, FileId, JobId, OutputReport, SaveMode, StoredFile, TableManifest, TableState,
+    WorkerId,
 };
 
 use super::listing::{self, MAX_REPLICAS};
 use super::{Members, refusal};
-use crate::protocol::CatalogVersion;
+use crate::protocol::{CatalogVersion, table_exists};
 
 /// The limit on a table's encoded schema and list of files, which must fit in the reply that opens it. The rest of a
 /// message is left for the plan of a job that reads it. This is part of format version 11.
@@ -117,6 +118,20 @@ impl TableVersion {
         Self { made_by, status: TableStatus::Unnamed, replicas, schema, files }
     }
 
+    /// Returns how many files, from the first, have exactly the bytes and the rows of `output`.
+    pub(super) fn files_adding_up_to(&self, output: &OutputReport) -> Option<usize> {
+        let mut bytes = output.bytes.0;
+        let mut rows = output.rows;
+        let mut count = 0;
+        while bytes > 0 {
+            let file = self.files.get(count)?;
+            bytes = bytes.checked_sub(file.size.0)?;
+            rows = rows.checked_sub(file.rows)?;
+            count += 1;
+        }
+        (rows == 0).then_some(count)
+    }
+
     pub fn manifest(&self) -> TableManifest {
         TableManifest {
             schema: self.schema.clone(),
@@ -187,9 +202,7 @@ impl Tables {
     pub fn check_save(&self, name: Option<&str>, mode: SaveMode) -> Result<(), Failure> {
         let Some(name) = name else { return Ok(()) };
         match (mode, self.named(name)) {
-            (SaveMode::Create, Some(_)) => {
-                Err(Failure::invalid(format!("the table \"{name}\" exists already")))
-            }
+            (SaveMode::Create, Some(_)) => Err(table_exists(name)),
             (SaveMode::Append { version }, current) if current != Some(CatalogVersion(version)) => Err(
                 Failure::invalid(format!("the table \"{name}\" was dropped or replaced during the insert")),
             ),

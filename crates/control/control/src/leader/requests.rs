@@ -7,6 +7,7 @@
 
 use bytes::Bytes;
 use tidewater_consensus::ReadId;
+use tidewater_scheduler::JobScheduler;
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, MAX_FILE_SIZE, StoredFile, TableManifest,
@@ -16,11 +17,10 @@ use tidewater_types::{
 use super::jobs::JobManager;
 use super::leases::Leases;
 use super::placement::PlacementCache;
-use super::repair::DISK_RESERVE;
 use super::replica_check::ReplicaCheck;
 use super::sessions::Sessions;
 use super::{chunked_proposal, reports, upgrade};
-use crate::catalog::{CatalogCommand, MAX_REPLICAS, NewJob, listing, refusal};
+use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, listing, refusal};
 use crate::context::ControlContext;
 use crate::protocol::{
     CatalogVersion, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest,
@@ -168,14 +168,14 @@ impl RequestHandler<'_> {
         }
         // While an earlier try may still be accepted, this one must not be refused, because that would mean
         // that nothing ran.
+        match check_submission(&cx.catalog, submission) {
+            Err(_) if is_submitting => return Ok(RequestAction::Busy),
+            checked => checked?,
+        }
         if !is_submitting {
-            if let Some(table) = &plan.destination.table {
-                check_name(table)?;
+            if plan.destination.table.is_some() {
                 cx.catalog.members.check_failure_domains()?;
             }
-            check_replicas(plan.destination.replicas)?;
-            ensure_valid(!plan.inputs.is_empty(), "it has no input")?;
-            plan.all_inputs().try_for_each(JobInput::check)?;
             if !self.jobs.has_disk(cx, self.sessions, id, plan.peak_disk)? {
                 return Ok(RequestAction::Busy);
             }
@@ -272,9 +272,9 @@ impl RequestHandler<'_> {
         reader: ReaderId,
     ) -> Result<ClientReply, Failure> {
         let tables = &cx.catalog.tables;
-        let version = match what {
-            ReadTarget::Table(name) => tables.named(name),
-            ReadTarget::Result(job) => tables.made_by(*job),
+        let (version, own_files) = match what {
+            ReadTarget::Table(name) => (tables.named(name), None),
+            ReadTarget::Result(job) => cx.catalog.result_of(*job).unzip(),
         };
         let Some((version, table)) = version.and_then(|version| Some((version, tables.get(version)?))) else {
             return Ok(ClientReply::NotFound);
@@ -283,6 +283,9 @@ impl RequestHandler<'_> {
             return Ok(ClientReply::NotFound);
         }
         let mut manifest = table.manifest();
+        if let Some(count) = own_files {
+            manifest.files.truncate(count);
+        }
         for file in &mut manifest.files {
             file.holders.sort_by_key(|&holder| !self.sessions.has_replica(holder, file.id));
         }
@@ -306,7 +309,7 @@ impl RequestHandler<'_> {
         let usable = |worker| {
             self.sessions
                 .get(worker)
-                .is_some_and(|session| session.is_active() && session.resources.free_disk > DISK_RESERVE)
+                .is_some_and(|session| session.is_active() && session.room_for_replicas().0 > 0)
         };
         // Each upload starts at its own offset, so that small tables do not all land on the same workers.
         let serials = (0..u64::from(files.min(MAX_COPYSETS)))
@@ -366,6 +369,20 @@ pub(super) fn propose(
 
 fn listed(text: &str) -> String {
     text[..text.floor_char_boundary(MAX_LISTED_BYTES)].into()
+}
+
+/// Keeps a plan out of the log if it is malformed, or if applying its entry or scheduling it would take too much memory.
+fn check_submission(
+    catalog: &Catalog,
+    JobSubmission { plan, reads, .. }: &JobSubmission,
+) -> Result<(), Failure> {
+    plan.destination.table.as_deref().map(check_name).transpose()?;
+    check_replicas(plan.destination.replicas)?;
+    ensure_valid(!plan.inputs.is_empty(), "it has no input")?;
+    plan.all_inputs().try_for_each(JobInput::check)?;
+    // This bounds the number of inputs before they are copied.
+    JobScheduler::check_plan(plan, catalog.members.iter())?;
+    catalog.list_files(&mut plan.clone(), reads)
 }
 
 fn check_name(name: &str) -> Result<(), Failure> {

@@ -53,11 +53,9 @@ impl DeltaEngine {
 
     /// Returns the latest version, or `None` if the table has none.
     pub fn latest_snapshot(&self) -> Result<Option<SnapshotRef>, Failure> {
-        if self
-            .url
-            .to_file_path()
-            .is_ok_and(|path| self.s3.is_none() && !path.join(super::LOG_FOLDER).exists())
-        {
+        if self.url.to_file_path().is_ok_and(|path| {
+            self.s3.is_none() && path.join(super::LOG_FOLDER).try_exists().is_ok_and(|it| !it)
+        }) {
             return Ok(None);
         }
         match Snapshot::builder_for(self.url.as_str()).build(&*self.engine) {
@@ -85,6 +83,22 @@ impl DeltaEngine {
             self.name,
             snapshot.version()
         )))
+    }
+
+    /// Refuses a table in which one of these settings may be on, but is not spelled as the kernel requires. Spark
+    /// accepts any case, while the kernel takes such a setting for one that is absent.
+    pub fn check_settings(&self, snapshot: &Snapshot, keys: &[&str]) -> Result<(), Failure> {
+        let is_off = |value: &str| ["false", "none"].iter().any(|off| value.eq_ignore_ascii_case(off));
+        for (key, value) in snapshot.metadata_configuration() {
+            let is_parsed = keys.contains(&key.as_str()) && ["true", "name", "id"].contains(&value.as_str());
+            if keys.iter().any(|it| it.eq_ignore_ascii_case(key)) && !is_parsed && !is_off(value) {
+                return Err(Failure::invalid(format!(
+                    "the Delta table {} sets {key} to \"{value}\", which Tidewater cannot honor: set it in lower case",
+                    self.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the local path or the `s3://` location of a data file, whose path in the log is a URL reference.

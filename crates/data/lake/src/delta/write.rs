@@ -14,7 +14,6 @@ use arrow::array::{
     ArrayRef, Int64Array, MapBuilder, MapFieldNames, RecordBatch, StringArray, StringBuilder, StructArray,
 };
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
-use delta_kernel::committer::FileSystemCommitter;
 use delta_kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::engine_data::FilteredEngineData;
@@ -29,6 +28,7 @@ use delta_kernel::{KernelError, KernelResult};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tidewater_types::{Failure, FailureKind};
 
+use super::committer::CountingCommitter;
 use super::engine::DeltaEngine;
 
 const ENGINE_INFO: &str = concat!("Tidewater/", env!("CARGO_PKG_VERSION"));
@@ -37,6 +37,17 @@ const MAX_CONFLICTS: usize = 100;
 /// Each failure of the storage has already been retried by its client.
 const MAX_STORAGE_FAILURES: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The settings that change what any commit must contain.
+const COMMIT_SETTINGS: [&str; 6] = [
+    super::COLUMN_MAPPING_SETTING,
+    "delta.enableInCommitTimestamps",
+    "delta.enableRowTracking",
+    "delta.enableIcebergCompatV1",
+    "delta.enableIcebergCompatV2",
+    "delta.enableIcebergCompatV3",
+];
+/// The settings that forbid replacing partitions.
+const REMOVAL_SETTINGS: [&str; 2] = ["delta.appendOnly", "delta.enableChangeDataFeed"];
 /// A path in the log is a URI reference.
 const ESCAPED_IN_PATH: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'=').remove(b'-').remove(b'_').remove(b'.');
@@ -70,8 +81,8 @@ pub struct DeltaCommit<'a> {
 pub enum CommitOutcome {
     /// The table has the transaction id, and may refer to the commit's files.
     Committed,
-    /// The table already had the transaction id, so it does not refer to the commit's files.
-    Skipped,
+    /// The table already had the transaction id, with this version, so it does not refer to the commit's files.
+    Skipped { transaction_version: i64 },
 }
 
 #[derive(Debug)]
@@ -99,6 +110,10 @@ impl DeltaWriter {
     fn load(table: DeltaEngine, replaces_partitions: bool) -> Result<Self, Failure> {
         let writer = Self { snapshot: table.latest_snapshot()?, table, replaces_partitions };
         if let Some(snapshot) = &writer.snapshot {
+            writer.table.check_settings(snapshot, &COMMIT_SETTINGS)?;
+            if replaces_partitions {
+                writer.table.check_settings(snapshot, &REMOVAL_SETTINGS)?;
+            }
             let properties = snapshot.table_properties();
             if snapshot.table_configuration().column_mapping_mode() != ColumnMappingMode::None {
                 return Err(writer.refuse("uses column mapping, which Tidewater cannot write"));
@@ -108,7 +123,7 @@ impl DeltaWriter {
                 return Err(writer.refuse("has a change data feed, to which Tidewater can only append"));
             }
             writer
-                .begin_update(snapshot)
+                .begin_update(snapshot, &CountingCommitter::default())
                 .and_then(|update| update.write_state())
                 .map_err(|it| writer.table.failure(it))?;
         }
@@ -191,11 +206,15 @@ impl DeltaWriter {
         let mut conflicts = 0;
         let mut storage_failures = 0;
         // A put whose response was lost may look like a conflict, so any put may have succeeded.
-        let mut has_sent = false;
+        let committer = CountingCommitter::default();
         loop {
-            let was_sent = has_sent;
-            let failure = match self.try_commit(commit, &mut has_sent) {
-                Ok(Some(CommitOutcome::Skipped)) if was_sent => return Ok(CommitOutcome::Committed),
+            let earlier_puts = committer.puts();
+            let failure = match self.try_commit(commit, &committer) {
+                Ok(Some(CommitOutcome::Skipped { transaction_version }))
+                    if earlier_puts > 0 && transaction_version == commit.transaction_version =>
+                {
+                    return Ok(CommitOutcome::Committed);
+                }
                 Ok(Some(outcome)) => return Ok(outcome),
                 Ok(None) if conflicts < MAX_CONFLICTS => {
                     conflicts += 1;
@@ -208,8 +227,10 @@ impl DeltaWriter {
                 Err(failure) => failure,
             };
             storage_failures += 1;
-            if failure.kind != FailureKind::Faults || storage_failures == MAX_STORAGE_FAILURES {
-                return Err(if has_sent {
+            // However a put has failed, the log may show that it was stored.
+            let can_retry = failure.kind == FailureKind::Faults || committer.puts() > earlier_puts;
+            if !can_retry || storage_failures == MAX_STORAGE_FAILURES {
+                return Err(if committer.puts() > 0 {
                     CommitError::Unknown(failure)
                 } else {
                     CommitError::Failed(failure)
@@ -223,11 +244,11 @@ impl DeltaWriter {
     fn try_commit(
         &self,
         commit: &DeltaCommit,
-        has_sent: &mut bool,
+        committer: &CountingCommitter,
     ) -> Result<Option<CommitOutcome>, Failure> {
         let latest = Self::load(self.table.clone(), self.replaces_partitions)?;
-        if latest.transaction_version(commit.transaction_id)?.is_some() {
-            return Ok(Some(CommitOutcome::Skipped));
+        if let Some(transaction_version) = latest.transaction_version(commit.transaction_id)? {
+            return Ok(Some(CommitOutcome::Skipped { transaction_version }));
         }
         if latest.layout(&commit.layout.schema, &commit.layout.partition_by)? != *commit.layout {
             return Err(self.refuse("changed its columns or its partitioning while the job was running"));
@@ -235,23 +256,20 @@ impl DeltaWriter {
         let added = self.add_actions(commit)?;
         let failure = |error| self.table.failure(error);
         let sent = match &latest.snapshot {
-            None => match self.begin_create(commit.layout) {
+            None => match self.begin_create(commit.layout, committer) {
                 Ok(create) => self.send(create, commit, added),
                 Err(_) if self.table.latest_snapshot()?.is_some() => return Ok(None),
                 Err(error) => return Err(failure(error)),
             },
             Some(snapshot) => {
-                let mut update = self.begin_update(snapshot).map_err(failure)?;
+                let mut update = self.begin_update(snapshot, committer).map_err(failure)?;
                 if self.replaces_partitions {
                     self.remove_partitions(&mut update, snapshot, commit).map_err(failure)?;
                 }
                 self.send(update, commit, added)
             }
         };
-        // The kernel validates a commit before it sends it, and reports anything later as an error of the storage.
-        let sent = sent.map_err(failure);
-        *has_sent |= !sent.as_ref().is_err_and(|failure| failure.kind == FailureKind::Invalid);
-        sent
+        sent.map_err(failure)
     }
 
     fn send<STATE>(
@@ -270,21 +288,29 @@ impl DeltaWriter {
         }
     }
 
-    fn begin_create(&self, layout: &DeltaLayout) -> KernelResult<CreateTableTransaction> {
+    fn begin_create(
+        &self,
+        layout: &DeltaLayout,
+        committer: &CountingCommitter,
+    ) -> KernelResult<CreateTableTransaction> {
         let mut builder =
             create_table(&self.table.url, Arc::new(kernel_schema(&layout.schema)?), ENGINE_INFO, true);
         if !layout.partition_by.is_empty() {
             builder = builder.with_data_layout(DataLayout::partitioned(&layout.partition_by));
         }
-        builder.build(&*self.table.engine, Box::new(FileSystemCommitter::new()))
+        builder.build(&*self.table.engine, Box::new(committer.clone()))
     }
 
-    fn begin_update(&self, snapshot: &SnapshotRef) -> KernelResult<Transaction> {
+    fn begin_update(
+        &self,
+        snapshot: &SnapshotRef,
+        committer: &CountingCommitter,
+    ) -> KernelResult<Transaction> {
         let mut builder = snapshot.clone().update_table(UpdateTableOperation::Write, ENGINE_INFO, true);
         if !self.replaces_partitions {
             builder = builder.with_blind_append();
         }
-        builder.build(&*self.table.engine, Box::new(FileSystemCommitter::new()))
+        builder.build(&*self.table.engine, Box::new(committer.clone()))
     }
 
     /// Removes every file in the partitions that the commit has files for.

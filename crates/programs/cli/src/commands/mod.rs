@@ -22,10 +22,10 @@ use tidewater_types::{ByteCount, QuorumRisk};
 
 use crate::args::security::CredentialArgs;
 use crate::args::{ClusterArgs, ClusterIdArgs, LeaderTimeout};
-use crate::error::{Error, Result};
+use crate::error::{Error, PUBLICATION, Result};
 use crate::local::LocalCluster;
 use crate::terminal::rows::{Format, RowPrinter};
-use crate::terminal::{note, progress, screen_width};
+use crate::terminal::{ignore_closed_pipe, note, progress, screen_width};
 
 /// The cluster that `--cluster` names.
 enum ClusterLocation {
@@ -50,7 +50,7 @@ impl ClusterLocation {
         keys: &CredentialArgs,
         LeaderTimeout { leader_timeout }: LeaderTimeout,
     ) -> Result<Client> {
-        match self {
+        let client = match self {
             Self::Local(local) if local.is_stopped() => Err(Error::Unknown(
                 "no majority can be reached, as no worker is running: `tidewater cluster up` starts them"
                     .into(),
@@ -59,7 +59,8 @@ impl ClusterLocation {
             Self::Addresses(addresses) => {
                 Ok(Client::pinned(addresses.clone(), cluster_id, leader_timeout, keys.of_client()?))
             }
-        }
+        };
+        Ok(client?.recording_to(PUBLICATION.clone()))
     }
 }
 
@@ -113,5 +114,8 @@ async fn print_batches(
         }
         Ok(printer.finish()?)
     });
-    printing.await.map_err(io::Error::from)?
+    match printing.await.map_err(io::Error::from)? {
+        Err(Error::Io(error)) => Ok(ignore_closed_pipe(Err(error))?),
+        outcome => outcome,
+    }
 }

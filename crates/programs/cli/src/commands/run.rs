@@ -2,15 +2,15 @@
 
 use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, InputFingerprint, JobIdentity, JobOptions, LocalResult,
-    PlanOverrides, Planner, PlanningTarget, PreparedJob, QueryEnvironment, QueryStep, StatementKind,
-    check_table_names, split_script,
+    OutputRequest, PlanOverrides, Planner, PlanningTarget, PreparedJob, QueryEnvironment, QueryStep,
+    StatementKind, check_table_names, split_script,
 };
-use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, OutputDestination};
+use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, OutputDestination, TableManifest};
 
 use super::monitor::JobMonitor;
 use super::{ClusterLocation, warn_of_quorum_risk, warn_of_single_replica};
 use crate::args::{DeliveryArgs, PlanOverrideArgs, RunArgs};
-use crate::error::{Error, Result, invalid_path};
+use crate::error::{Error, PUBLICATION, Result, invalid_path};
 use crate::interrupt::Interrupts;
 use crate::local::{TemporaryCluster, hypothetical_members, size_for_one_query};
 use crate::terminal::progress::with_spinner;
@@ -92,6 +92,7 @@ impl QueryRun<'_> {
             let outcome = run.run(statement.to_string(), interrupts).await;
             self.time_zone = run.time_zone;
             run.monitor.finish(outcome)?;
+            PUBLICATION.start_statement();
         }
         self.run(last.to_string(), interrupts).await
     }
@@ -152,6 +153,12 @@ impl QueryRun<'_> {
         }
         if !query.has_jobs() && query.explain_mode() == ExplainMode::No {
             self.check_delivery(&query)?;
+            if self.name.repeatable {
+                if self.monitor.has_written_own_input(&query, &options) {
+                    return self.skip_published_request();
+                }
+                self.monitor.bind_to_request(OutputRequest::Local(query.fingerprint(&options)))?;
+            }
             let rows = interrupts.guard(query.start_without_cluster(&options)).await?;
             return interrupts.guard(self.deliver_rows(rows)).await;
         }
@@ -166,7 +173,14 @@ impl QueryRun<'_> {
         mut query: CheckedQuery,
         interrupts: &Interrupts,
     ) -> Result<()> {
-        let outcome = self.run_steps(client, &mut query, interrupts).await;
+        let outcome = match self.run_steps(client, &mut query, interrupts).await {
+            Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => {
+                note("Another client has just created the table, so nothing was saved.");
+                self.monitor.succeed_locally(None);
+                Ok(())
+            }
+            outcome => outcome,
+        };
         query.close().await;
         outcome
     }
@@ -194,9 +208,17 @@ impl QueryRun<'_> {
         self.check_delivery(query)?;
         self.save = query.destination(&options).table;
         if self.name.repeatable {
+            if self.monitor.has_written_own_input(query, &options) {
+                return self.skip_published_request();
+            }
             let fingerprint = query.fingerprint(&options);
             self.is_retry = interrupts.guard(client.recognize(self.name.id, fingerprint)).await?;
-            self.monitor.bind_to_request(fingerprint, !self.is_retry)?;
+            match self.is_retry {
+                true => {
+                    interrupts.guard(self.monitor.bind_to_accepted_job(client, Some(fingerprint))).await?
+                }
+                false => self.monitor.bind_to_request(OutputRequest::New(fingerprint))?,
+            }
         }
         while !self.is_retry {
             match interrupts.guard(with_spinner(PLANNING, query.advance(client, &options))).await? {
@@ -212,9 +234,9 @@ impl QueryRun<'_> {
                     return Ok(());
                 }
                 QueryStep::Rows(rows) => return interrupts.guard(self.deliver_rows(rows)).await,
-                QueryStep::Saved { rows, risk } => {
+                QueryStep::Saved { manifest, risk, .. } => {
                     warn_of_quorum_risk(risk);
-                    return interrupts.guard(self.deliver_saved(client, rows)).await;
+                    return self.deliver_saved(client, &manifest, interrupts).await;
                 }
                 QueryStep::Done(outcome) => {
                     note(outcome);
@@ -224,6 +246,20 @@ impl QueryRun<'_> {
             }
         }
         self.run_final_job(client, None, is_analyzing, interrupts).await
+    }
+
+    fn skip_published_request(&mut self) -> Result<()> {
+        PUBLICATION.record_published();
+        self.monitor.expect_no_final_job();
+        self.monitor.succeed_locally(None);
+        note("This request has written its output before, so nothing new runs.");
+        match self.monitor.format() {
+            Some(_) => {
+                Err(Failure::invalid("the rows cannot be printed again, since the query reads its output")
+                    .into())
+            }
+            None => Ok(()),
+        }
     }
 
     fn check_delivery(&mut self, query: &CheckedQuery) -> Result<()> {
@@ -290,12 +326,17 @@ impl QueryRun<'_> {
         self.monitor.deliver_rows(rows.schema.clone(), rows.batches()).await
     }
 
-    async fn deliver_saved(&mut self, client: &Client, rows: u64) -> Result<()> {
+    async fn deliver_saved(
+        &mut self,
+        client: &Client,
+        saved: &TableManifest,
+        interrupts: &Interrupts,
+    ) -> Result<()> {
         let table = self.save.as_ref().expect("the rows were saved to a table");
+        let rows = saved.rows();
         note(format!("Saved {} to {table}.", count(rows, "row")));
-        self.monitor.deliver_table(client, table).await?;
         self.monitor.succeed_locally(Some(rows));
-        Ok(())
+        self.monitor.deliver_table(client, table, saved, interrupts).await
     }
 
     /// `prepared` is `None` if the cluster has accepted this request before.
@@ -310,15 +351,15 @@ impl QueryRun<'_> {
         if self.is_retry {
             note(format!("This request was accepted before, as job {}, so nothing new runs.", self.name.id));
         }
+        if self.save.is_some() {
+            self.monitor.expect_save()?;
+        }
         if self.args.detach {
-            until_second_interrupt(submit(client, self.name, prepared), interrupts).await?;
+            interrupts.until_second(self.monitor.submit(client, self.name, prepared)).await?;
             return Ok(print(self.name.id)?);
         }
         if !is_analyzing && self.save.is_none() {
             self.monitor.print_unless_exported(Format::Table);
-        }
-        if self.save.is_some() {
-            self.monitor.expect_save();
         }
         run_job(client, self.name, prepared, &mut self.monitor, interrupts).await?;
         if is_analyzing {
@@ -366,7 +407,7 @@ impl QueryRun<'_> {
             }
             Err(error) => return Err(error.into()),
         }
-        self.monitor.bind_to_request(fingerprint, false)
+        self.monitor.bind_to_accepted_job(client, Some(fingerprint)).await
     }
 
     fn print_explanation(
@@ -422,40 +463,12 @@ pub async fn run_job(
 ) -> Result<()> {
     let running = async {
         // Ctrl-C never interrupts a submission, because the cancellation could then overtake it.
-        submit(client, name, prepared).await?;
+        monitor.submit(client, name, prepared).await?;
         tokio::select! {
             ended = monitor.watch(client) => ended,
             () = interrupts.wait_for(1) => monitor.cancel(client).await,
         }
     };
-    until_second_interrupt(running, interrupts).await?;
-    interrupts.guard(monitor.deliver(client)).await
-}
-
-async fn submit(client: &Client, name: JobIdentity, prepared: Option<PreparedJob>) -> Result<()> {
-    match prepared {
-        Some(prepared) => Ok(prepared.submit(client, name).await?),
-        None => Ok(()),
-    }
-}
-
-/// Runs work that survives the first Ctrl-C, and is abandoned at the second.
-async fn until_second_interrupt(
-    work: impl Future<Output = Result<()>>,
-    interrupts: &Interrupts,
-) -> Result<()> {
-    let abandoned = async {
-        interrupts.wait_for(1).await;
-        tokio::select! {
-            () = interrupts.wait_for(2) => {}
-            () = tokio::time::sleep(std::time::Duration::from_secs(1)) => {
-                note("Waiting for the cluster to confirm. Press Ctrl-C again to leave now.");
-                interrupts.wait_for(2).await;
-            }
-        }
-    };
-    tokio::select! {
-        outcome = work => outcome,
-        () = abandoned => Err(Error::Unknown("interrupted before the cluster had answered".into())),
-    }
+    interrupts.until_second(running).await?;
+    monitor.deliver(client, interrupts).await
 }

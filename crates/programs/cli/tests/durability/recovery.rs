@@ -325,6 +325,44 @@ fn a_version_whose_commit_no_log_records_is_kept_apart() {
 }
 
 #[test]
+fn an_insert_whose_commit_no_log_records_is_kept_apart() {
+    let mut machines = Machines::start(&["a"]);
+    machines.put("t", 10);
+    let run = ["run", "INSERT INTO t SELECT n + 10 FROM t GROUP BY 1", "--detach"];
+    let job = machines.run(&run).succeeded().stdout;
+    let show = || machines.run(&["job", "show", job.trim(), "--json"]).json();
+    eventually("the job's end", || (show()["state"] == "succeeded").then_some(()));
+    stop_all(&mut machines);
+    recover(&machines, &[0], "out").ended_with(0, "no log says whether it was committed");
+    assert_eq!(rows_in(&machines.path("out/tables/t")), 10);
+    assert_eq!(rows_in(&machines.path("out/unconfirmed/t")), 20);
+}
+
+#[test]
+fn a_log_that_was_damaged_counts_as_intact_once_its_worker_has_caught_up() {
+    let mut machines = Machines::start(&["a", "b", "c"]);
+    (0..4).for_each(|table| _ = machines.put(&format!("t{table}"), 10));
+    stop_all(&mut machines);
+    flip(&machines.data(0).join("log/log"), |length| length * 3 / 4);
+    machines.restart(0);
+    let has_quarantined = || {
+        let mut entries = fs::read_dir(machines.data(0).join("quarantine")).ok()?;
+        entries.find(|entry| entry.as_ref().unwrap().file_name().to_str().unwrap().starts_with("log-"))
+    };
+    eventually("the quarantine", has_quarantined).unwrap();
+    machines.kill(0);
+    recover(&machines, &[0, 1], "behind").ended_with(1, "a log is damaged");
+
+    (0..3).for_each(|worker| machines.restart(worker));
+    machines.await_all_up();
+    // This save can be confirmed only if the first worker votes again, and has fsynced its log since.
+    machines.kill(2);
+    save(&machines, "u", 5).succeeded();
+    stop_all(&mut machines);
+    assert_eq!(recover(&machines, &[0, 1], "healed").succeeded().json()["has_every_confirmed_save"], true);
+}
+
+#[test]
 fn a_lone_workers_tables_outlast_its_log() {
     let mut machines = Machines::start(&["a"]);
     machines.put("t", 10);

@@ -4,6 +4,7 @@
 //! what a killed client has left.
 
 use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use arrow::datatypes::Schema;
@@ -15,13 +16,14 @@ use tidewater_lake::delta::{
 use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::Failure;
 
+use super::owner::{Digests, OutputRequest, Owner};
 use super::tasks::OutputLayout;
-use crate::fingerprint::request_digests;
 use crate::{Error, Result};
 
 const DATA_FOLDER_PREFIX: &str = "tidewater-";
 /// A transaction's version holds this many bits of each of the request's two digests.
 const DIGEST_BITS: u32 = 31;
+const DIGEST_MASK: u64 = (1 << DIGEST_BITS) - 1;
 
 /// Every method blocks.
 #[derive(Clone)]
@@ -29,8 +31,7 @@ pub(super) struct DeltaTable {
     path: PathBuf,
     writer: DeltaWriter,
     transaction_id: String,
-    /// Identifies the request, if the owner is a job with a request id. Otherwise it is zero.
-    transaction_version: i64,
+    owner: Owner,
     /// The version with which the owner had already committed when the table was checked.
     committed_version: Option<i64>,
 }
@@ -38,8 +39,15 @@ pub(super) struct DeltaTable {
 /// Lists the names in a local folder or in S3, or at least the first of them. A missing folder has none.
 fn children(path: &Path) -> Result<Vec<String>, Failure> {
     let Some(url) = S3Url::parse(&path.to_string_lossy())? else {
-        let entries = fs::read_dir(path).into_iter().flatten().flatten();
-        return Ok(entries.map(|entry| entry.file_name().to_string_lossy().into()).collect());
+        return match fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
+            Ok(entries) => {
+                Ok(entries.iter().map(|entry| entry.file_name().to_string_lossy().into()).collect())
+            }
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                Ok(Vec::new())
+            }
+            Err(error) => Err(Failure::invalid(format!("{} cannot be used: {error}", path.display()))),
+        };
     };
     let prefix = if url.key().is_empty() { String::new() } else { format!("{}/", url.key()) };
     Ok(url.list_children(&prefix).map_err(S3Error::into_client_failure)?.names)
@@ -50,7 +58,7 @@ pub(super) fn is_table(path: &Path) -> Result<bool, Failure> {
 }
 
 impl DeltaTable {
-    pub fn check(path: &Path, owner: &str, replaces_partitions: bool) -> Result<Self, Failure> {
+    pub fn check(path: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self, Failure> {
         let writer = DeltaWriter::open(&path.to_string_lossy(), replaces_partitions)?;
         // An earlier attempt to create the table may have left its own folders.
         let is_ours = |name: &String| {
@@ -62,9 +70,9 @@ impl DeltaTable {
                 "the output folder {path} is not empty, and is not a Delta table"
             )));
         }
-        let transaction_id = format!("Tidewater {owner}");
+        let transaction_id = format!("Tidewater {}", owner.name);
         let committed_version = writer.transaction_version(&transaction_id)?;
-        Ok(Self { path: path.into(), writer, transaction_id, transaction_version: 0, committed_version })
+        Ok(Self { path: path.into(), writer, transaction_id, owner, committed_version })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -72,19 +80,29 @@ impl DeltaTable {
     }
 
     /// See [`super::OutputLocation::bind_to_request`].
-    pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<(), Failure> {
-        let mask = (1 << DIGEST_BITS) - 1;
-        let [high, low] = request_digests(fingerprint).map(|digest| digest as i64 & mask);
-        self.transaction_version = high << DIGEST_BITS | low;
-        match self.committed_version {
-            Some(version) if is_new && version >> DIGEST_BITS != high && version & mask != low => {
-                Err(Failure::invalid(format!(
-                    "the Delta table {} has a commit of a different request that had the same request id: use a new id",
-                    self.path.display()
-                )))
-            }
-            _ => Ok(()),
+    pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
+        self.owner.bind(request);
+        self.committed_version.map_or(Ok(()), |version| self.check_request(version))
+    }
+
+    /// See [`super::OutputLocation::bind_to_own_reader`].
+    pub fn bind_to_own_reader(&mut self, without_output: RequestFingerprint) -> bool {
+        self.owner.set_lasting_digest(without_output);
+        self.owner.has_lasting_digest(self.committed_version.and_then(digests_in), DIGEST_MASK)
+    }
+
+    /// Identifies the request, if the owner is a job with a request id. Otherwise it is zero.
+    fn transaction_version(&self) -> i64 {
+        let [high, low] = self.owner.digests().unwrap_or_default().map(|digest| digest & DIGEST_MASK);
+        (high << DIGEST_BITS | low) as i64
+    }
+
+    fn check_request(&self, transaction_version: i64) -> Result<()> {
+        let digests = digests_in(transaction_version);
+        if self.owner.has_lasting_digest(digests, DIGEST_MASK) {
+            return Ok(());
         }
+        self.owner.check_bits(&format_args!("the Delta table {}", self.path.display()), digests, DIGEST_MASK)
     }
 
     pub fn layout(&self, result: &Schema, partition_by: &[String]) -> Result<OutputLayout, Failure> {
@@ -108,19 +126,25 @@ impl DeltaTable {
         };
         let outcome = self.writer.commit(&DeltaCommit {
             transaction_id: &self.transaction_id,
-            transaction_version: self.transaction_version,
+            transaction_version: self.transaction_version(),
             layout: &DeltaLayout { schema: layout.schema.clone(), partition_by: layout.partition_names() },
             files: &files.iter().map(data_file).collect::<Vec<_>>(),
         });
-        if matches!(outcome, Ok(CommitOutcome::Skipped) | Err(CommitError::Failed(_))) {
+        if matches!(outcome, Ok(CommitOutcome::Skipped { .. }) | Err(CommitError::Failed(_))) {
             remove_folder(folder);
         }
         match outcome {
-            Ok(_) => Ok(()),
+            Ok(CommitOutcome::Committed) => Ok(()),
+            Ok(CommitOutcome::Skipped { transaction_version }) => self.check_request(transaction_version),
             Err(CommitError::Failed(failure)) => Err(failure.into()),
             Err(CommitError::Unknown(failure)) => Err(Error::CommitUnknown(failure.message)),
         }
     }
+}
+
+fn digests_in(transaction_version: i64) -> Option<Digests> {
+    let version = transaction_version as u64;
+    (version != 0).then_some([version >> DIGEST_BITS, version & DIGEST_MASK])
 }
 
 /// Errors are ignored, since no reader sees these files.

@@ -4,14 +4,15 @@ use std::path::Path;
 
 use tidewater_export::{StagedFile, StagingArea};
 use tidewater_s3::S3Url;
-use tidewater_types::{ByteCount, Failure};
+use tidewater_types::ByteCount;
 
 use super::dispatch::ExportDispatcher;
 use super::folder::{LocalFolder, StagingFolder};
+use super::owner::Owner;
 use super::partitions;
 use super::s3::S3Folder;
 use super::tasks::{ExportSources, OutputLayout};
-use crate::{Result, run_blocking};
+use crate::{PublicationRecord, Result, run_blocking};
 
 #[derive(Clone)]
 pub(super) enum FileOutput {
@@ -27,13 +28,13 @@ enum Staging {
 
 impl FileOutput {
     /// This blocks.
-    pub fn check(path: &Path, owner: String, replaces_partitions: bool) -> Result<Self, Failure> {
+    pub fn check(path: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self> {
         match S3Url::parse(&path.to_string_lossy())? {
             Some(url) if replaces_partitions => {
-                Err(partitions::not_atomic(&url, "S3 cannot rename a folder"))
+                Err(partitions::not_atomic(&url, "S3 cannot rename a folder").into())
             }
             Some(url) => S3Folder::check(url, owner).map(Self::S3),
-            None => LocalFolder::check(path, replaces_partitions).map(Self::Folder),
+            None => Ok(Self::Folder(LocalFolder::check(path, owner, replaces_partitions)?)),
         }
     }
 
@@ -44,6 +45,7 @@ impl FileOutput {
         layout: &OutputLayout,
         dispatcher: &ExportDispatcher<'_>,
         progress: &dyn Fn(ByteCount),
+        record: PublicationRecord,
     ) -> Result<Vec<StagedFile>> {
         let staging = run_blocking(move || match self {
             Self::Folder(folder) => folder.stage().map(Staging::Folder),
@@ -54,13 +56,17 @@ impl FileOutput {
             Staging::Folder(folder) => StagingArea::Folder(folder.path().into()),
             Staging::S3(folder) => StagingArea::S3(folder.url().to_string()),
         };
+        let columns = layout.partition_fields();
         let (files, outcome) = dispatcher.run(result.into_tasks(layout, &area), progress).await;
         run_blocking(move || {
             match staging {
                 // A staging folder is removed when it is dropped.
-                Staging::Folder(folder) => outcome.and_then(|()| folder.commit(&files))?,
+                Staging::Folder(folder) => {
+                    outcome.and_then(|()| record.publish(|| folder.commit(&files, &columns)))?
+                }
                 Staging::S3(folder) => {
-                    outcome.inspect_err(|_| folder.abort(&files)).and_then(|()| folder.commit(&files))?
+                    outcome.inspect_err(|_| folder.abort(&files))?;
+                    record.publish(|| folder.commit(&files))?
                 }
             }
             Ok(files)

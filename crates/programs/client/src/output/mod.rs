@@ -6,9 +6,13 @@
 
 mod delta;
 mod dispatch;
+mod fence;
 mod files;
 mod folder;
+mod owner;
+mod partition_key;
 mod partitions;
+mod receipts;
 mod s3;
 mod tasks;
 
@@ -26,8 +30,10 @@ use self::delta::DeltaTable;
 use self::dispatch::ExportDispatcher;
 pub use self::dispatch::ExportSummary;
 use self::files::FileOutput;
+pub use self::owner::OutputRequest;
+use self::owner::Owner;
 use self::tasks::{ExportSources, OutputLayout};
-use crate::{Result, TableSnapshot, run_blocking};
+use crate::{Error, PublicationRecord, Result, TableSnapshot, run_blocking};
 
 #[derive(Clone, Debug, Default)]
 pub struct OutputOptions {
@@ -46,6 +52,7 @@ pub struct OutputOptions {
 pub struct OutputLocation {
     storage: Storage,
     partition_by: Vec<String>,
+    record: PublicationRecord,
 }
 
 #[derive(Clone)]
@@ -56,16 +63,19 @@ enum Storage {
 
 impl OutputLocation {
     /// Checks that the place is available, and changes nothing. `owner` describes what will be written, such as
-    /// "job 7". The same owner may return to a folder in S3 or to a Delta table, and never writes there twice.
-    pub async fn check(options: OutputOptions, owner: String) -> Result<Self> {
+    /// "job 7". The same owner may return to the place, and never writes there twice.
+    pub async fn check(options: OutputOptions, owner: String, record: PublicationRecord) -> Result<Self> {
         let OutputOptions { path, is_delta, partition_by, replace_partitions } = options;
+        let owner = Owner::new(owner);
         run_blocking(move || {
             let files = FileOutput::check(&path, owner.clone(), replace_partitions);
             // A place that is free for a new folder is empty, so it cannot be a table.
-            let may_be_table =
-                replace_partitions || files.as_ref().is_err_and(|it| it.kind == FailureKind::Invalid);
+            let may_be_table = replace_partitions
+                || files
+                    .as_ref()
+                    .is_err_and(|it| matches!(it, Error::Failed(it) if it.kind == FailureKind::Invalid));
             let storage = if is_delta || may_be_table && delta::is_table(&path)? {
-                Storage::Delta(DeltaTable::check(&path, &owner, replace_partitions)?)
+                Storage::Delta(DeltaTable::check(&path, owner, replace_partitions)?)
             } else if replace_partitions && partition_by.is_empty() {
                 return Err(Failure::invalid(
                     "--replace-partitions needs --partition-by, except for a Delta table",
@@ -74,7 +84,7 @@ impl OutputLocation {
             } else {
                 Storage::Files(files?)
             };
-            Ok(Self { storage, partition_by })
+            Ok(Self { storage, partition_by, record })
         })
         .await
     }
@@ -84,20 +94,30 @@ impl OutputLocation {
         if self.is_complete() { Ok(()) } else { Ok(self.layout(schema).map(drop)?) }
     }
 
-    /// Records which request the owner's job serves. If the job `is_new`, this refuses a place that a different
-    /// request wrote to under the same request id, on another cluster or before this one forgot the id.
-    pub fn bind_to_request(&mut self, fingerprint: RequestFingerprint, is_new: bool) -> Result<()> {
+    /// Records which request the owner's job serves. This refuses a place that a different request wrote to under the
+    /// same request id, on another cluster or before this one forgot the id. The write itself checks that again.
+    pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
         match &mut self.storage {
-            Storage::Files(FileOutput::Folder(_)) => Ok(()),
-            Storage::Files(FileOutput::S3(folder)) => Ok(folder.bind_to_request(fingerprint, is_new)?),
-            Storage::Delta(table) => Ok(table.bind_to_request(fingerprint, is_new)?),
+            Storage::Files(FileOutput::Folder(folder)) => folder.bind_to_request(request),
+            Storage::Files(FileOutput::S3(folder)) => folder.bind_to_request(request),
+            Storage::Delta(table) => table.bind_to_request(request),
+        }
+    }
+
+    /// Call this before [`Self::bind_to_request`] if the request reads this output, whose files the write will change.
+    /// The fingerprint leaves those files out. Returns whether the request has been published here already.
+    pub fn bind_to_own_reader(&mut self, without_output: RequestFingerprint) -> bool {
+        match &mut self.storage {
+            Storage::Files(FileOutput::Folder(folder)) => folder.bind_to_own_reader(without_output),
+            Storage::Files(FileOutput::S3(_)) => false,
+            Storage::Delta(table) => table.bind_to_own_reader(without_output),
         }
     }
 
     /// Returns whether the owner has already written all of the output.
     pub fn is_complete(&self) -> bool {
         match &self.storage {
-            Storage::Files(FileOutput::Folder(_)) => false,
+            Storage::Files(FileOutput::Folder(folder)) => folder.is_complete(),
             Storage::Files(FileOutput::S3(folder)) => folder.is_complete,
             Storage::Delta(table) => table.is_complete(),
         }
@@ -120,17 +140,31 @@ impl OutputLocation {
         dispatcher: &ExportDispatcher<'_>,
         progress: &dyn Fn(ByteCount),
     ) -> Result<()> {
+        if self.is_complete() {
+            self.record.record_published();
+            return Ok(());
+        }
         let layout = self.layout(&result.schema)?;
+        let record = self.record.clone();
         match self.storage.clone() {
-            Storage::Files(output) => output.write(result, &layout, dispatcher, progress).await.map(drop),
+            Storage::Files(output) => {
+                output.write(result, &layout, dispatcher, progress, record).await.map(drop)
+            }
             Storage::Delta(table) => {
                 let folder = table.new_data_folder();
                 let path = folder.clone();
-                let output =
-                    run_blocking(move || Ok(FileOutput::check(&path, "a Delta commit".into(), false)?))
-                        .await?;
-                let files = output.write(result, &layout, dispatcher, progress).await?;
-                run_blocking(move || table.commit(&folder, &layout, &files)).await
+                let output = run_blocking(move || {
+                    FileOutput::check(&path, Owner::new("a Delta commit".into()), false)
+                })
+                .await?;
+                // No reader sees the data folder before the commit, so writing it publishes nothing.
+                let written =
+                    output.write(result, &layout, dispatcher, progress, PublicationRecord::default());
+                let files = written.await.map_err(|error| match error {
+                    Error::OutputUnknown(cause) => Failure::new(FailureKind::Faults, cause).into(),
+                    other => other,
+                })?;
+                run_blocking(move || record.publish(|| table.commit(&folder, &layout, &files))).await
             }
         }
     }
@@ -142,7 +176,7 @@ impl OutputLocation {
         let partition_columns = check_partition_columns(schema, &self.partition_by)?;
         let layout = OutputLayout { schema: schema.clone(), partition_columns };
         if let Storage::Files(FileOutput::Folder(folder)) = &self.storage {
-            folder.check_partitioning(&layout.partition_names())?;
+            folder.check_partitioning(&layout.partition_fields())?;
         }
         Ok(layout)
     }

@@ -3,6 +3,7 @@
 //! Every member either has a session, is still awaited, or is down. Only this module moves a worker between
 //! those states. It broadcasts the changes of one tick in one command.
 
+mod false_deaths;
 mod liveness;
 mod suspicion;
 
@@ -11,11 +12,14 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_memory::DiskReserve;
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{AttemptId, ByteCount, FileId, JobId, WorkerId};
 
+use self::false_deaths::FalseDeaths;
 use self::liveness::{DEATH_TIMEOUT, Liveness};
 use self::suspicion::{SUSPICION_TIMEOUT, Suspects};
+use super::repair::DISK_RESERVE;
 use super::slow::SlowWorkerDetector;
 use crate::channel::Channel;
 use crate::context::ControlContext;
@@ -41,6 +45,7 @@ pub(super) struct Sessions {
     pub slow: SlowWorkerDetector,
     /// The latest [`WorkerCommand::Silent`].
     silent: Arc<[WorkerId]>,
+    false_deaths: FalseDeaths,
     /// The workers to which a batch must be sent.
     due: BTreeSet<WorkerId>,
     sessions_opened: u64,
@@ -69,6 +74,7 @@ pub(super) struct Session {
     pub source_hash: Option<u64>,
     stop: Option<ShutdownUrgency>,
     pub resources: WorkerResources,
+    disk_reserve: DiskReserve,
     /// The attempts that were started in this session and have not ended.
     pub attempts: BTreeSet<(JobId, AttemptId)>,
     /// The cancelled attempts from an earlier session that still occupy slots.
@@ -108,6 +114,12 @@ impl Session {
     /// Whether the worker is ready and not stopping, so that it may be given new replicas.
     pub fn is_active(&self) -> bool {
         self.is_ready() && self.stop.is_none()
+    }
+
+    /// Returns the free space that the worker's store lets replicas take.
+    pub fn room_for_replicas(&self) -> ByteCount {
+        let reserve = self.disk_reserve.on_disk_of(self.resources.disk_size).max(DISK_RESERVE);
+        ByteCount(self.resources.free_disk.0.saturating_sub(reserve.0))
     }
 
     pub fn is_missing(&self, file: FileId) -> bool {
@@ -165,6 +177,12 @@ impl Sessions {
     pub fn incomplete_holders(&self) -> BTreeSet<WorkerId> {
         let with_missing = self.sessions.iter().filter(|(_, session)| !session.missing.is_empty());
         with_missing.map(|(&worker, _)| worker).chain(self.liveness.all_down()).collect()
+    }
+
+    /// Whether so many live workers have been declared dead that the cause is probably this leader's link.
+    pub fn is_own_link_unreliable(&self, cx: &ControlContext) -> bool {
+        let members = cx.catalog.members.iter().map(|member| member.id);
+        self.false_deaths.affect_most(members.filter(|&id| !self.liveness.is_reported_dead(id)), cx.uptime)
     }
 
     pub fn has_room_for_tasks(&self) -> bool {
@@ -297,12 +315,17 @@ impl Sessions {
     pub fn sync_membership(&mut self, cx: &ControlContext) -> Vec<(WorkerId, Session)> {
         let members = &cx.catalog.members;
         self.liveness.sync_membership(cx, |worker| self.sessions.contains_key(&worker));
+        self.false_deaths.retain_workers(|worker| members.get(worker).is_some());
         let left: Vec<_> = self.sessions.keys().copied().filter(|&id| members.get(id).is_none()).collect();
         left.into_iter().filter_map(|worker| Some((worker, self.close(worker)?))).collect()
     }
 
     /// Declares silent workers dead, and returning workers alive. Returns the sessions that have ended.
     pub fn tick(&mut self, cx: &ControlContext, elapsed: Duration) -> Vec<(WorkerId, Session)> {
+        // This worker sends no heartbeats until its record has its present build and resources, but it is not dead.
+        if cx.consensus.has_outdated_resources() {
+            self.liveness.extend_wait(cx.me, cx.uptime);
+        }
         let mut dead = self.liveness.take_overdue(cx.uptime);
         let counted = if mem::take(&mut self.has_backlog) { elapsed / BACKLOG_SLOWDOWN } else { elapsed };
         for (&worker, session) in &mut self.sessions {
@@ -312,6 +335,7 @@ impl Sessions {
             }
             if (cx.uptime - session.last_heartbeat_at).max(session.channel.stalled()) >= DEATH_TIMEOUT {
                 dead.push(worker);
+                self.false_deaths.record_death(worker, session.incarnation);
             }
         }
         let ended = dead.iter().filter_map(|&worker| Some((worker, self.close(worker)?))).collect();
@@ -319,6 +343,7 @@ impl Sessions {
         let deaths = dead.into_iter().map(|worker| (worker, false));
         self.declare(cx, deaths.chain(returning.keys().map(|&worker| (worker, true))).collect());
         for (worker, incarnation) in returning {
+            self.false_deaths.record_return(worker, incarnation, cx.uptime);
             self.open(cx, worker, incarnation, None);
         }
         ended
@@ -423,6 +448,7 @@ impl Sessions {
         previous_incarnation: Option<u64>,
     ) {
         self.sessions_opened += 1;
+        let cap = cx.catalog.members.get(worker).map(|member| member.memory).unwrap_or_default();
         let session = Session {
             session_id: SessionId { term: cx.term, serial: self.sessions_opened },
             incarnation,
@@ -437,6 +463,7 @@ impl Sessions {
             source_hash: None,
             stop: None,
             resources: WorkerResources::default(),
+            disk_reserve: DiskReserve::for_cap(cap),
             attempts: BTreeSet::new(),
             stopping: BTreeSet::new(),
             missing: Vec::new(),

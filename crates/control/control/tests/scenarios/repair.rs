@@ -1,0 +1,67 @@
+//! Tests of which files repair finds, and in which order.
+
+use tidewater_control::protocol::{ClientReply, ClientRequest};
+use tidewater_types::TableManifest;
+
+use crate::cluster::{FREE_DISK, SECOND, TestCluster};
+
+fn listed_replicas(cluster: &mut TestCluster, name: &str) -> u32 {
+    let ClientReply::Tables(tables) = cluster.request(ClientRequest::Tables) else { panic!() };
+    tables.iter().find(|table| table.name == name).unwrap().copies
+}
+
+/// Restarts the second holder of the table's first file in the failure domain of its first holder.
+fn move_holders_together(cluster: &mut TestCluster, table: &TableManifest) -> [usize; 2] {
+    let [host, guest] = [0, 1].map(|at| cluster.index_of(table.files[0].holders[at]));
+    cluster.machines[guest].disk.failure_domain = Some(format!("machine {host}"));
+    cluster.restart(guest);
+    [host, guest]
+}
+
+#[test]
+fn replicas_move_apart_when_their_holders_come_to_share_a_failure_domain() {
+    let mut cluster = TestCluster::new(5);
+    let table = cluster.put("scans", 20);
+    let moved = move_holders_together(&mut cluster, &table);
+    cluster.run_until(20 * SECOND, |cluster| {
+        assert!(table.files.iter().all(|file| cluster.replicas(file.id) >= 3));
+        let is_on_both = |id| moved.iter().all(|&at| cluster.machines[at].disk.files.contains_key(id));
+        !table.files.iter().any(|file| is_on_both(&file.id))
+    });
+    assert_eq!(listed_replicas(&mut cluster, "scans"), 3);
+}
+
+#[test]
+fn replicas_in_one_failure_domain_are_listed_as_one() {
+    let mut cluster = TestCluster::new(3);
+    let table = cluster.put("scans", 1);
+    move_holders_together(&mut cluster, &table);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(listed_replicas(&mut cluster, "scans"), 2);
+    assert!(cluster.is_fully_replicated(&table));
+}
+
+#[test]
+fn files_that_fit_on_no_disk_do_not_hold_up_the_repair_of_others() {
+    let mut cluster = TestCluster::new(4);
+    let (id, mut large) = cluster.upload(2000);
+    large.files.iter_mut().for_each(|file| file.size = FREE_DISK);
+    assert_eq!(cluster.publish(id, "large", large), ClientReply::Done);
+    let small = cluster.put("small", 20);
+    cluster.crash(cluster.follower());
+    cluster.run_until(20 * SECOND, |cluster| cluster.is_fully_replicated(&small));
+}
+
+#[test]
+fn moves_that_keep_failing_do_not_hold_up_the_repair_of_others() {
+    let mut cluster = TestCluster::new(4);
+    let corrupt = cluster.put("corrupt", 200);
+    let intact = cluster.put("intact", 20);
+    for machine in &mut cluster.machines {
+        for file in &corrupt.files {
+            machine.disk.files.entry(file.id).and_modify(|(_, is_intact)| *is_intact = false);
+        }
+    }
+    cluster.crash(cluster.follower());
+    cluster.run_until(30 * SECOND, |cluster| cluster.is_fully_replicated(&intact));
+}
