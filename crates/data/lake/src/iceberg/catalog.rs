@@ -29,6 +29,7 @@ pub(super) fn load_table(
     uri: &str,
     warehouse: Option<String>,
     name: &str,
+    reference: Option<&str>,
 ) -> Result<TableMetadataRef, Failure> {
     let (namespace, table) = name.rsplit_once('.').ok_or_else(|| {
         Failure::invalid(format!(
@@ -49,7 +50,7 @@ pub(super) fn load_table(
     })?;
     let failed = |error| Failure::invalid(format!("the catalog {database}: {error}"));
     match &find_in_sqlite(database, warehouse, namespace, table).map_err(failed)?[..] {
-        [location] => Ok(metadata_file::read(location)?.into()),
+        [location] => Ok(metadata_file::read(location, reference)?.into()),
         [] => Err(Failure::invalid(format!("the catalog {database} has no table {name}"))),
         _ => Err(Failure::invalid(format!(
             "{database} has {name} in several catalogs: choose one with warehouse=NAME"

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::fmt::Display;
 use std::io::Read;
 
-use iceberg::spec::TableMetadata;
+use iceberg::spec::{MAIN_BRANCH, TableMetadata};
 use serde_json::Value;
 use serde_json::value::RawValue;
 use tidewater_datasource::parallel_map_with;
@@ -130,10 +130,23 @@ fn version_of(name: &str) -> Option<u64> {
     stem.strip_prefix('v').or_else(numbered)?.parse().ok()
 }
 
-pub(super) fn read(location: &str) -> Result<TableMetadata, Failure> {
+/// `reference` is the tag or the branch that will be looked up, if any.
+pub(super) fn read(location: &str, reference: Option<&str>) -> Result<TableMetadata, Failure> {
     let json = read_json(location)?;
+    let json = reference.and_then(|reference| upgrade_for_reference(&json, reference)).unwrap_or(json);
     let parsed = serde_json::from_slice(&json).or_else(|_| parse_leniently(&json));
     parsed.map_err(|error| invalid(location, unsupported_in(&json).unwrap_or(error.to_string())))
+}
+
+/// The library ignores the tags and branches of format version 1, so a table that has this one is read as version 2.
+fn upgrade_for_reference(json: &[u8], reference: &str) -> Option<Vec<u8>> {
+    let mut metadata: Value = serde_json::from_slice(json).ok()?;
+    if metadata["format-version"] != 1 || reference == MAIN_BRANCH || metadata["refs"][reference].is_null() {
+        return None;
+    }
+    metadata["format-version"] = 2.into();
+    metadata["last-sequence-number"] = 0.into();
+    serde_json::to_vec(&metadata).ok()
 }
 
 fn read_json(location: &str) -> Result<Vec<u8>, Failure> {

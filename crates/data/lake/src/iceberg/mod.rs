@@ -30,8 +30,8 @@ pub(crate) fn open_table(mut spec: TableSpec, open: &Arc<dyn FileOpener>) -> Res
     let warehouse = catalog.as_ref().and_then(|_| spec.take("warehouse"));
     spec.finish("an Iceberg table")?;
     let metadata = match catalog {
-        Some(uri) => catalog::load_table(&uri, warehouse, &spec.path)?,
-        None => metadata_file::read(&metadata_file::find(&spec.path)?)?.into(),
+        Some(uri) => catalog::load_table(&uri, warehouse, &spec.path, reference.as_deref())?,
+        None => metadata_file::read(&metadata_file::find(&spec.path)?, reference.as_deref())?.into(),
     };
     let invalid = |error: iceberg::Error| spec.invalid(error.to_string());
     let (snapshot, schema) = match reference {

@@ -138,3 +138,8 @@ fn iceberg_partitions_of_floats_are_read_from_the_files_that_hold_them() {
 fn a_delta_partition_time_from_an_old_deltalake_is_in_utc() {
     check_case("a_delta_partition_time_from_an_old_deltalake_is_in_utc");
 }
+
+#[test]
+fn an_iceberg_table_of_format_version_1_has_tags_and_branches() {
+    check_case("an_iceberg_table_of_format_version_1_has_tags_and_branches");
+}

@@ -413,3 +413,17 @@ def a_delta_partition_time_from_an_old_deltalake_is_in_utc():
     for time, writer in [("2027-01-15 22:00:00", "delta-rs.py-0.25.5"), ("2027-01-15 22:00:00.000000", "another")]:
         write(time, writer)
         refused(by_hour, "t", "timestamps with no offset")
+
+
+def an_iceberg_table_of_format_version_1_has_tags_and_branches():
+    rows = pa.table({"price": [1], "corrected": [100]})
+    table = create("t", rows.schema, "corrected", **{"format-version": "1"})
+    table.append(rows)
+    id = table.current_snapshot().snapshot_id
+    table.manage_snapshots().create_branch(id, "audit").create_tag(id, "first").commit()
+    table.append(rows)
+    table.update_schema().delete_column("price").commit()
+    table.update_schema().rename_column("corrected", "price").commit()
+    for reference, price in [("main", 200), ("audit", 100), ("first", 1)]:
+        check("SELECT sum(price) FROM t", f"db/t#snapshot={reference}", [(price,)])
+        check("SELECT sum(price) FROM t", f"db.t#catalog=sqlite:catalog.db&snapshot={reference}", [(price,)])
