@@ -82,6 +82,7 @@ pub struct ExclusionTracker {
     current: BTreeMap<WorkerIdx, ExclusionInForce>,
     history: Vec<ExcludedWorkerReport>,
     has_pardoned: bool,
+    lost_while_excluded: BTreeSet<WorkerIdx>,
 }
 
 #[derive(Debug)]
@@ -226,6 +227,13 @@ impl ExclusionTracker {
         self.has_pardoned
     }
 
+    pub fn worker_lost(&mut self, worker: WorkerIdx) {
+        if self.is_excluded(worker) {
+            self.lost_while_excluded.insert(worker);
+        }
+        self.forget(worker);
+    }
+
     /// Gives a worker that has died, or whose exclusion is over, a clean record.
     pub fn forget(&mut self, worker: WorkerIdx) {
         self.current.remove(&worker);
@@ -235,6 +243,16 @@ impl ExclusionTracker {
 
     pub fn is_excluded(&self, worker: WorkerIdx) -> bool {
         self.current.contains_key(&worker)
+    }
+
+    /// Whether a worker is excluded only for its losses, and has not failed this job in any way since.
+    pub fn may_have_recovered(&self, workers: &Workers, worker: WorkerIdx) -> bool {
+        let info = &workers[worker];
+        self.current.get(&worker).is_some_and(|it| matches!(it.evidence, Evidence::RepeatedLosses { .. }))
+            && info.state().serves_runs()
+            && info.normal_state().takes_tasks()
+            && !self.lost_while_excluded.contains(&worker)
+            && !self.link_failures.iter().any(|failure| failure.peer == worker)
     }
 
     /// The exclusions that are in force, with when each ends.

@@ -187,7 +187,7 @@ impl FaultTracker {
 
     /// Forgets the failures that the death of a worker explains.
     pub fn worker_lost(&mut self, worker: WorkerIdx) {
-        self.exclusions.forget(worker);
+        self.exclusions.worker_lost(worker);
         self.retries.forget_link_failures(worker);
         self.retries.worker_lost(worker);
         self.holders_of_lost_inputs.values_mut().for_each(|holders| _ = holders.remove(&worker));

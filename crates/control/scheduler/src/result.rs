@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidewater_types::{Failure, FailureKind, OutputDestination, StoredFile, WorkerId};
 
+use crate::exclusion::ExclusionTracker;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::placement::ReplicaPlacement;
 use crate::workers::{WorkerInfo, Workers};
@@ -78,9 +79,15 @@ impl ResultTracker {
         has_enough
     }
 
-    /// Chooses the workers that get a replica besides the writer. It prefers usable workers, but if there are
-    /// none, any live worker takes the second replica.
-    pub fn choose_replicas(&mut self, workers: &Workers, writer: WorkerIdx) -> Vec<WorkerId> {
+    /// Chooses the workers that get a replica besides the writer. It prefers usable workers. If they are in too few
+    /// failure domains, workers that were excluded for restarting make up the number, and any live worker takes the second
+    /// replica.
+    pub fn choose_replicas(
+        &mut self,
+        workers: &Workers,
+        exclusions: &ExclusionTracker,
+        writer: WorkerIdx,
+    ) -> Vec<WorkerId> {
         // A worker takes its copysets in turn, so they hold equal shares and a retry gets another one.
         let attempts = self.attempts.entry(writer).or_default();
         let serial = u64::from(writer) + *attempts;
@@ -91,12 +98,13 @@ impl ResultTracker {
             )
         });
         let mut holders = vec![workers[writer].id];
-        let mut add = |replicas: usize, admits: fn(&WorkerInfo) -> bool| {
-            let usable = |id| workers.find(id).is_some_and(|worker| admits(&workers[worker]));
+        let mut add = |replicas: usize, admits: &dyn Fn(WorkerIdx) -> bool| {
+            let usable = |id| workers.find(id).is_some_and(admits);
             holders.extend(placement.choose(&holders, replicas, serial, usable));
         };
-        add(self.replicas_wanted, WorkerInfo::is_usable);
-        add(self.replicas_wanted.min(2), is_alive);
+        add(self.replicas_wanted, &|worker| workers[worker].is_usable());
+        add(self.replicas_wanted, &|worker| exclusions.may_have_recovered(workers, worker));
+        add(self.replicas_wanted.min(2), &|worker| is_alive(&workers[worker]));
         holders.split_off(1)
     }
 

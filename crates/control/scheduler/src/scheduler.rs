@@ -411,7 +411,7 @@ impl JobScheduler {
         let execution = &mut self.execution;
         let mut replicas = Vec::new();
         if execution.graph.writes_result(task) {
-            replicas = self.result.choose_replicas(&execution.workers, worker);
+            replicas = self.result.choose_replicas(&execution.workers, self.faults.exclusions(), worker);
         }
         let inputs = execution.inputs_of(task);
         self.metrics.connections.add(worker, &inputs.holders);

@@ -1,7 +1,7 @@
 //! Tests of workers that die, pause, join and leave.
 
 use tidewater_control::protocol::{ClientReply, ClientRequest, WorkerLiveness};
-use tidewater_types::TaskDescription;
+use tidewater_types::{JobState, TaskDescription};
 
 use crate::client::plan;
 use crate::cluster::{Disk, MS, SECOND, TestCluster};
@@ -251,6 +251,32 @@ fn a_worker_that_keeps_restarting_gets_no_tasks_until_it_has_stayed_up() {
     assert!(!is_used_by_next_job(&mut cluster));
     cluster.run_for(60 * SECOND);
     assert!(is_used_by_next_job(&mut cluster));
+}
+
+#[test]
+fn a_worker_that_is_excluded_for_earlier_restarts_still_takes_the_third_replica() {
+    let mut cluster = TestCluster::new(3);
+    cluster.cancels_at_once = true;
+    let index = cluster.follower();
+    let first = cluster.submit(plan(60, 500, Some("first")));
+    for _ in 0..2 {
+        cluster.run_for(2 * SECOND);
+        cluster.restart(index);
+    }
+    cluster.finish(first);
+    cluster.started.clear();
+    let next = cluster.submit(plan(4, 100, Some("next")));
+    assert_eq!(cluster.finish(next).excluded_workers.len(), 1);
+    let targets = cluster.started.iter().map(|task| task.replica_targets.len());
+    assert_eq!(Vec::from_iter(targets.filter(|&count| count > 0)), [2; 4]);
+
+    // If it goes on restarting, faster than a task can end, a job must do without it.
+    let last = cluster.submit(plan(4, 3000, Some("last")));
+    for _ in 0..15 {
+        cluster.run_for(2 * SECOND);
+        cluster.restart(index);
+    }
+    assert_eq!(cluster.report(ClientRequest::Job(last)).state, JobState::Succeeded);
 }
 
 /// Cuts the leader's link to each of these workers in turn, until it has declared that worker dead.
