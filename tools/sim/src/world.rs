@@ -454,6 +454,7 @@ impl World {
             ControlAction::DeleteFiles(files) => self.operations.push((pid, Operation::Delete(files))),
             ControlAction::SaveCrashNote(count) => self.machines[pid.at].disk.crash_note = count,
             ControlAction::UpdateFileLocations(holders) => process.relocated = holders,
+            ControlAction::UpdateQueries(_) => {}
             ControlAction::Liveness { worker, alive: true } => _ = process.dead.remove(&worker),
             ControlAction::Liveness { worker, alive: false } => {
                 process.dead.insert(worker);

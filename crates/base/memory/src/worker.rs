@@ -63,6 +63,11 @@ impl DiskReserve {
     pub fn on_disk_of(self, size: ByteCount) -> ByteCount {
         self.0.min(ByteCount(size.0 / 2))
     }
+
+    /// The results of queries may take a third, which is the share of the snapshot that is on the disk already.
+    pub fn left_by_queries(self, size: ByteCount) -> ByteCount {
+        ByteCount(self.on_disk_of(size).0 / 3 * 2)
+    }
 }
 
 /// The limit on inbound connections of each kind. [`WorkerBudget::process`] includes their memory.

@@ -1,6 +1,6 @@
 //! The inputs and the outputs of the control plane. The *driver* is the code that exchanges them with it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -127,6 +127,8 @@ pub enum ControlAction {
     /// The current holders of each input file of this worker's jobs that has moved since its job was planned.
     /// The plan itself cannot be updated, because its splits depend on the holders that it lists.
     UpdateFileLocations(BTreeMap<FileId, Vec<WorkerId>>),
+    /// The open jobs that save no table. Their results may be stored on a disk that is too full for tables.
+    UpdateQueries(BTreeSet<JobId>),
     /// The ids of this worker and of its cluster. This comes once, before any task or fetch.
     Joined {
         id: WorkerId,

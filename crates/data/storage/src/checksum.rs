@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_sys::{ALIGN, DirectFile, align_down, align_up};
-use tidewater_types::FileId;
+use tidewater_types::{FileId, JobId};
 
 use crate::reserve::SpaceGuard;
 
@@ -54,14 +54,15 @@ fn within_segment(offset: u64, bytes: usize) -> usize {
 pub(crate) struct ChecksumWriter {
     file: Arc<DirectFile>,
     id: FileId,
+    job: Option<JobId>,
     space: Arc<SpaceGuard>,
     size: u64,
     checksums: Box<ChecksumPage>,
 }
 
 impl ChecksumWriter {
-    pub fn new(file: Arc<DirectFile>, id: FileId, space: Arc<SpaceGuard>) -> Self {
-        Self { file, id, space, size: 0, checksums: ChecksumPage::new() }
+    pub fn new(file: Arc<DirectFile>, id: FileId, job: Option<JobId>, space: Arc<SpaceGuard>) -> Self {
+        Self { file, id, job, space, size: 0, checksums: ChecksumPage::new() }
     }
 
     /// Zeroes the rest of the page in which the first `bytes` end, so that no stale memory is written to disk.
@@ -76,7 +77,8 @@ impl ChecksumWriter {
         let mut offset = self.size;
         while !pages.is_empty() {
             let (piece, rest) = pages.split_at(within_segment(offset, pages.len()));
-            self.space.write(piece.len() as u64, || self.file.write(physical_offset(offset), piece))?;
+            self.space
+                .write(self.job, piece.len() as u64, || self.file.write(physical_offset(offset), piece))?;
             for page in piece.chunks(ALIGN) {
                 self.checksums.of_page(offset).copy_from_slice(&checksum(self.id, offset, page));
                 offset += PAGE;

@@ -129,11 +129,15 @@ impl ReplicaFolder {
         }
     }
 
-    /// Creates a temporary replica, which is invisible until it is committed.
-    pub fn create_temp(self: &Arc<Self>, id: FileId) -> io::Result<(TempReplica, ChecksumWriter)> {
+    /// Creates a temporary replica, which is invisible until it is committed. `job` is `None` for repair.
+    pub fn create_temp(
+        self: &Arc<Self>,
+        id: FileId,
+        job: Option<JobId>,
+    ) -> io::Result<(TempReplica, ChecksumWriter)> {
         let path = self.folder.join(format!("{:016x}.{TEMP_EXTENSION}", rand::random::<u64>()));
         let file = Arc::new(DirectFile::create(&path)?);
-        let writer = ChecksumWriter::new(file.clone(), id, self.space.clone());
+        let writer = ChecksumWriter::new(file.clone(), id, job, self.space.clone());
         Ok((TempReplica { replicas: self.clone(), path, file }, writer))
     }
 

@@ -1,7 +1,7 @@
 //! A worker's replica store. It serves replicas to peers and local tasks, fetches replicas for repair, and scrubs
 //! them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -136,6 +136,11 @@ impl ReplicaStore {
         *self.relocated.lock() = holders;
     }
 
+    /// Sets the open jobs that save no table. Their results may take a part of the disk's reserve.
+    pub fn set_queries(&self, queries: BTreeSet<JobId>) {
+        self.replicas.space.set_queries(queries);
+    }
+
     /// Creates a file of a job's result, on this worker and on each of `targets`. It blocks.
     pub fn create(
         &self,
@@ -178,7 +183,8 @@ impl ReplicaStore {
         let id = file.id;
         let not_stored = |error| not_stored(id, &error);
         let replicas = self.replicas.clone();
-        let (temp, mut writer) = run_blocking(move || replicas.create_temp(id)).await.map_err(not_stored)?;
+        let (temp, mut writer) =
+            run_blocking(move || replicas.create_temp(id, None)).await.map_err(not_stored)?;
         let mut buffer = PageBuffer::new(ASSEMBLY_BYTES);
         let mut offset = 0;
         let meta = loop {
@@ -207,7 +213,7 @@ impl ReplicaStore {
             let replicas = self.replicas.clone();
             let meta = ReplicaMeta { id: file.id, size: file.size, ..meta };
             let receiving = async {
-                let (temp, writer) = run_blocking(move || replicas.create_temp(meta.id)).await?;
+                let (temp, writer) = run_blocking(move || replicas.create_temp(meta.id, None)).await?;
                 commit_or_discard(
                     temp,
                     receive_into_replica(&mut connection, &self.incoming, writer, meta.size.0).await,
@@ -274,11 +280,12 @@ impl ReplicaStore {
     ) -> Result<(), TransferError> {
         let replicas = self.replicas.clone();
         let created = run_blocking(move || {
-            replicas.space.check(meta.size.0).and_then(|()| replicas.create_temp(meta.id))
+            let job = Some(meta.owner);
+            replicas.space.check(job, meta.size.0).and_then(|()| replicas.create_temp(meta.id, job))
         });
         let (temp, writer) =
             report_disk_error(connection, created.await.map_err(TransferError::Disk)).await?;
-        let received = self.receive_sections(connection, writer).await;
+        let received = self.receive_sections(connection, meta.owner, writer).await;
         report_disk_error(connection, commit_or_discard(temp, received, meta).await).await?;
         Ok(connection.send_message(&StoreResponse::Ok(())).await?)
     }
@@ -288,6 +295,7 @@ impl ReplicaStore {
     async fn receive_sections(
         &self,
         connection: &mut Connection,
+        owner: JobId,
         mut writer: ChecksumWriter,
     ) -> Result<ChecksumWriter, TransferError> {
         connection.send_message(&StoreResponse::Ok(())).await?;
@@ -298,7 +306,7 @@ impl ReplicaStore {
             }
             let _permit = self.permit().await?;
             let space = self.replicas.space.clone();
-            run_blocking(move || space.check(bytes)).await?;
+            run_blocking(move || space.check(Some(owner), bytes)).await?;
             writer = receive_into_replica(connection, &self.incoming, writer, bytes).await?;
             if is_last {
                 return Ok(writer);

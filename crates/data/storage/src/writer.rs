@@ -69,7 +69,7 @@ impl ReplicatedWriter {
         cancel: &CancellationToken,
     ) -> Result<Self, TaskError> {
         let meta = ReplicaMeta { id: FileId(rand::random()), owner, size: ByteCount(0) };
-        let (temp, replica) = replicas.create_temp(meta.id).map_err(local)?;
+        let (temp, replica) = replicas.create_temp(meta.id, Some(owner)).map_err(local)?;
         let (full, pieces) = mpsc::channel(BUFFERS);
         let (emptied, mut empty) = mpsc::channel(BUFFERS);
         let bytes = (align_down((memory / BUFFERS) as u64) as usize).clamp(ALIGN, MAX_BUFFER_BYTES);

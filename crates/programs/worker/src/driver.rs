@@ -168,6 +168,7 @@ impl Driver {
             }
             ControlAction::SaveCrashNote(note) => self.crash_notes.save(note),
             ControlAction::UpdateFileLocations(holders) => self.store.relocate(holders),
+            ControlAction::UpdateQueries(queries) => self.store.set_queries(queries),
             ControlAction::Membership(membership) => self.update_members(membership),
             ControlAction::Liveness { worker, alive } => self.dialer.set_dead(worker, !alive),
             ControlAction::Diverged => return Some(ExitReason::Diverged),

@@ -143,13 +143,14 @@ impl Worker {
 
     pub fn catalog_changed(&mut self, cx: &mut ControlContext, change: &CatalogChange) {
         match change {
-            CatalogChange::JobEnded(_) => self.attempts.drop_ended_jobs(cx),
+            CatalogChange::JobAccepted(_) => update_queries(cx),
+            CatalogChange::JobEnded(_) => {
+                self.attempts.drop_ended_jobs(cx);
+                update_queries(cx);
+            }
             CatalogChange::FileMoved { .. } => self.attempts.files_moved(),
             CatalogChange::Files => self.reconciler.mark_dirty(),
-            CatalogChange::Draining(_)
-            | CatalogChange::JobAccepted(_)
-            | CatalogChange::CrashLogged(_)
-            | CatalogChange::JobsAged => {}
+            CatalogChange::Draining(_) | CatalogChange::CrashLogged(_) | CatalogChange::JobsAged => {}
         }
     }
 
@@ -157,6 +158,7 @@ impl Worker {
         self.attempts.drop_ended_jobs(cx);
         self.attempts.files_moved();
         self.reconciler.mark_dirty();
+        update_queries(cx);
     }
 
     pub fn membership_changed(&mut self, cx: &ControlContext, membership: &Membership) {
@@ -260,4 +262,9 @@ impl Worker {
             cx.act(ControlAction::Liveness { worker, alive });
         }
     }
+}
+
+fn update_queries(cx: &mut ControlContext) {
+    let queries = cx.catalog.jobs.all_open().filter(|open| open.job.destination.table.is_none());
+    cx.act(ControlAction::UpdateQueries(queries.map(|open| open.job.id).collect()));
 }

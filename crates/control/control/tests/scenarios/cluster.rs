@@ -38,6 +38,7 @@ pub struct Machine {
     pub runs: BTreeSet<(JobId, AttemptId)>,
     pub known_dead: BTreeSet<WorkerId>,
     pub relocated: BTreeMap<FileId, Vec<WorkerId>>,
+    pub queries: BTreeSet<JobId>,
     pub removed: Option<bool>,
     /// The cluster version that made the process exit.
     pub unsupported: Option<FormatVersion>,
@@ -373,6 +374,7 @@ impl TestCluster {
                 files.into_iter().for_each(|file| self.inject(index, ControlEvent::FileDeleted(file)));
             }
             ControlAction::UpdateFileLocations(files) => machine.relocated = files,
+            ControlAction::UpdateQueries(queries) => machine.queries = queries,
             ControlAction::Joined { id, .. } => machine.id = Some(id),
             ControlAction::Liveness { worker, alive: true } => _ = machine.known_dead.remove(&worker),
             ControlAction::Liveness { worker, alive: false } => {

@@ -492,3 +492,17 @@ fn a_job_whose_report_is_forgotten_still_says_what_it_saved() {
     assert!(late.forgotten && !first.forgotten && first.output.copies == 3);
     assert_eq!((late.state, late.output), (first.state, first.output));
 }
+
+#[test]
+fn every_store_learns_which_open_jobs_save_no_table() {
+    let mut cluster = TestCluster::new(3);
+    let query = cluster.submit(plan(30, 500, None));
+    cluster.submit(plan(100, 500, Some("saved")));
+    let restarted = cluster.follower();
+    cluster.restart(restarted);
+    cluster.wait_until_up(3);
+    assert!(cluster.machines.iter().all(|machine| machine.queries == [query].into()));
+    cluster.finish(query);
+    cluster.run_for(SECOND);
+    assert!(cluster.machines.iter().all(|machine| machine.queries.is_empty()));
+}
