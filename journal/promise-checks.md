@@ -98,3 +98,33 @@ The list is frozen, so they are recorded here. Each was made at `bdc434ae`, and 
 | The same query, input and cluster get the same plan, and `EXPLAIN` starts no workers | sizing.md | |
 | The page and `/healthz` work without a leader, and no request to them reaches the cluster | monitoring.md | |
 | Answers are the same without `io_uring`, and an older processor is refused with the reason | deploying.md, README.md | |
+
+## 2027-01-02: `ee17876d`, with the fixes for 0.2.1
+
+Every worker had 64 MiB and one core. Other work kept the machine's load as high as 445, but it never stalled, and the load explains no violation below.
+Each seed ran once. **No data was lost, no answer was wrong, nothing hung, and no worker exceeded its cap.**
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 270201 | 5 | No | Every episode once | 6,454 | 1,959 | 2,368 | 126 | 57.5 | B4, 4.1, 4.2 |
+| 270202 | 15 | Yes | `--seconds 480` | 3,581 | 1,322 | 1,251 | 106 | 51.2 | B4, 2.2, 4.2 |
+| 270203 | 3 | Yes | `--seconds 480` | 3,045 | 1,033 | 984 | 55 | 53.1 | B4, 4.1, 4.2 |
+| 270204 | 5 | No | `--old` with `bdc434ae`, then `storm` | 3,157 | 1,003 | 1,181 | 49 | 52.3 | None |
+| 270205 | 5 | No | The audit's checker, unchanged | 3,539 | 1,324 | 1,299 | 108 | 57.3 | B4, 4.1, 4.2 |
+
+Seeds 270202 and 270203 did not meet every episode. `--plant` found all 21 planted errors in the history of 270201.
+
+| What was broken | Seeds | Bug |
+|---|---|---|
+| 283 jobs were refused for a full queue | 270201, 270203, 270205 | 112 |
+| `recover` exited with 1 beside an old quarantine, 3 times. Every table was whole | 270202 | 134, which was fixed only in part |
+| A bare majority stopped after a reboot | All but 270204 | 137 |
+
+**What remained of bug 134.** If the damage is near the start of a log, no usable state is left, and the worker joins again under a new id. `recover`
+trusts a current log only if it has the identity of each quarantined one and a later epoch, so it never trusts this one. To see it, flip a bit in byte 60 of one of
+three workers' `log/log`, let that worker rejoin, save a table while a second is down, and run `recover` without the second. It exits with 1, and with 0 once `quarantine/` is moved away.
+
+**A new bug, which no check covers: `table list` counts replicas that a restored worker has yet to fetch.** A holder fetches its missing replicas by itself,
+and tells the leader only if that fails. In seed 270201 `table list` showed three replicas of everything after `ancient-disk`, while the restored worker still lacked over a hundred.
+Two other workers were then paused, and two reads failed with "it holds no replica". The checker excused them, because a third worker was stopped meanwhile.
+To see it, back up one of three workers, make 400 inserts, and restore the backup: `table list` shows three replicas of 401 files at once, when that worker has one of them. `bdc434ae` does the same.
