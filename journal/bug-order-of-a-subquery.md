@@ -10,6 +10,9 @@ Bug 14 of the audit of `bdc434ae`.
 aggregations above them still run on the workers.
 A window function without an ORDER BY also sees its subquery's order.
 
+A filter or a projection with a subquery runs as a join, and at first still lost the order. The sort's keys are now carried up as further columns, and
+the rows are sorted above that join.
+
 **Test.** `subqueries` in `crates/programs/cli/tests/slt`.
 
 **Cost.** A statement that returns the rows of an ordered subquery now sorts them. Below such a window, that sort cannot spill.

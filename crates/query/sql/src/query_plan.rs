@@ -51,7 +51,7 @@ impl QueryPlan {
                 };
             };
             let mut names = bind::bind(&context, &mut query)?;
-            let mut plan = sorts::drop_unneeded(deferred::expand(context.plan_query(query)?)?)?;
+            let mut plan = sorts::drop_unneeded(&context, deferred::expand(context.plan_query(query)?)?)?;
             if let StatementKind::Insert { name, columns } = &summary.kind {
                 let table = &context.table(name)?.schema;
                 plan = insert::conform(plan, table, columns)?;
