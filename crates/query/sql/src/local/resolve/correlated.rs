@@ -7,7 +7,9 @@
 use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion_common::{Result, not_impl_err};
 use datafusion_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
-use datafusion_expr::{Expr, LogicalPlan, Projection, Subquery, binary_expr, lit, when};
+use datafusion_expr::{
+    Distinct, Expr, FetchType, Limit, LogicalPlan, Projection, SkipType, Subquery, binary_expr, lit, when,
+};
 
 use super::Columns;
 use crate::lower::check_size;
@@ -29,7 +31,8 @@ pub(super) fn rewrite(node: &Expr, enclosing: &Columns) -> Result<Option<Expr>> 
     else {
         return Ok(None);
     };
-    if !has_tested_aggregate(&subquery.subquery, matches!(node, Expr::SetComparison(_)))? {
+    let is_compared = matches!(node, Expr::InSubquery(_) | Expr::SetComparison(_));
+    if !has_tested_aggregate(&subquery.subquery, is_compared)? {
         return Ok(None);
     }
     let OptionalRow { mut columns, conditions } = optional_row(&subquery.subquery, subquery, enclosing)?;
@@ -50,13 +53,19 @@ pub(super) fn rewrite(node: &Expr, enclosing: &Columns) -> Result<Option<Expr>> 
     }))
 }
 
-/// Whether a condition applies to a correlated aggregate without GROUP BY. `is_tested` says whether one lies above `plan`.
+/// Whether a correlated aggregate without GROUP BY lies below a condition, or below another node that DataFusion cannot
+/// move above its join. `is_tested` says whether one lies above `plan`.
 fn has_tested_aggregate(plan: &LogicalPlan, is_tested: bool) -> Result<bool> {
     if is_tested && has_no_keys(plan)? && has_outer_reference(plan)? {
         return Ok(true);
     }
+    let is_test = match plan {
+        LogicalPlan::Filter(_) | LogicalPlan::Limit(_) | LogicalPlan::Distinct(_) => true,
+        LogicalPlan::Projection(_) => plan.contains_outer_reference(),
+        _ => false,
+    };
     for input in plan.inputs() {
-        if has_tested_aggregate(input, is_tested || matches!(plan, LogicalPlan::Filter(_)))? {
+        if has_tested_aggregate(input, is_tested || is_test)? {
             return Ok(true);
         }
     }
@@ -68,10 +77,21 @@ fn has_no_keys(plan: &LogicalPlan) -> Result<bool> {
     Ok(GroupingKeys::of(aggregate)?.sets == [Vec::<usize>::new()])
 }
 
+fn keeps_first_row(limit: &Limit) -> Result<bool> {
+    Ok(matches!(limit.get_skip_type()?, SkipType::Literal(0))
+        && matches!(limit.get_fetch_type()?, FetchType::Literal(None | Some(1..))))
+}
+
 fn optional_row(plan: &LogicalPlan, whole: &Subquery, enclosing: &Columns) -> Result<OptionalRow> {
     let unsupported = || not_impl_err!("this form of condition on a correlated aggregate without GROUP BY");
     let input = match plan {
-        LogicalPlan::SubqueryAlias(alias) => return optional_row(&alias.input, whole, enclosing),
+        // None of these changes a single row.
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Sort(_) | LogicalPlan::Distinct(Distinct::All(_)) => {
+            return optional_row(plan.inputs()[0], whole, enclosing);
+        }
+        LogicalPlan::Limit(limit) if keeps_first_row(limit)? => {
+            return optional_row(&limit.input, whole, enclosing);
+        }
         LogicalPlan::Projection(Projection { input, .. }) => input,
         LogicalPlan::Filter(filter) => &filter.input,
         _ if has_no_keys(plan)? && !has_tested_aggregate(plan, false)? => {
