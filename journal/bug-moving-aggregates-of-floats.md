@@ -8,10 +8,9 @@ repeated prices gave a standard deviation of NaN.
 **Cause.** DataFusion's sliding accumulators subtract the value that leaves the frame from a rounded sum.
 
 **Fix.** The client keeps these sums as long integers, with counts of the values that are not finite, so a row can be removed exactly. The moments
-share their formulas with the workers. Only windows and `corr` use them:
-for every grouped average in the client, they took ten times as long.
+share their formulas with the workers. [Grouped aggregates](bug-rounded-sums-in-the-client.md) in the client use them too.
 
 **Test.** `windows` in `crates/programs/cli/tests/slt`.
 
-**Cost.** These windows, and `corr` in the client, take long-integer arithmetic for each row. In one run on a busy machine, a moving average of 3
+**Cost.** These windows take long-integer arithmetic for each row. In one run on a busy machine, a moving average of 3
 million rows took 6.1 s in place of 1.7 s. The workers' arithmetic is unchanged.

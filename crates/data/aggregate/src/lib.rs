@@ -37,6 +37,7 @@ pub use function::registry::{AggregateExpr, AggregateFunctionRef, DistinctEffect
 pub use grouping::{EncodedInput, Grouping, InputEncoder, RecordKind};
 pub use key::KeyDictionary;
 pub use state_layout::StateSize;
+pub use sum::decimal_mean;
 pub use tidewater_record::{
     BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId, WordDictionary,
     hash_vectors, random_seed,

@@ -317,10 +317,19 @@ impl Limbs {
         {
             return sum as i64 as f64 / divisor as i64 as f64;
         }
-        let (sum, count) = (self.big(row, 0), BigUint::from(count as u64));
-        let power = BigUint::from(10u8).pow(scale.unsigned_abs().into());
-        if scale < 0 { divide(sum * BigInt::from(power), count, 0) } else { divide(sum, count * power, 0) }
+        mean_of_units(self.big(row, 0), count as u64, scale)
     }
+}
+
+/// The double nearest to the mean of `count` decimals that have this sum and this scale.
+pub fn decimal_mean(sum: arrow::datatypes::i256, count: u64, scale: i8) -> f64 {
+    mean_of_units(BigInt::from_signed_bytes_le(&sum.to_le_bytes()), count, scale)
+}
+
+fn mean_of_units(sum: BigInt, count: u64, scale: i8) -> f64 {
+    let count = BigUint::from(count);
+    let power = BigUint::from(10u8).pow(scale.unsigned_abs().into());
+    if scale < 0 { divide(sum * BigInt::from(power), count, 0) } else { divide(sum, count * power, 0) }
 }
 
 /// Equivalent to `integer as f64`, which is slower because it calls a function with many branches.

@@ -27,14 +27,13 @@ AGGREGATES = {
     **{name: [*NUMBERS, "b"] for name in ["sum", "avg", "var_samp", "var_pop", "stddev_samp", "stddev_pop"]},
     **{name: ["i, f", "f, flat", "d, odd"] for name in ["covar_samp", "covar_pop", "corr"]},
     **{name: ["b"] for name in ["bool_and", "bool_or", "count_if"]},
-    "approx_count_distinct": ["i", "s"],
+    "approx_count_distinct": ["i", "s", "odd"],
     "median": NUMBERS,
     "percentile": ["i, 0.95", "f, 0.123456789"],
 }
 TAKE_DISTINCT = ["min", "max", "count", "sum", "avg", "median"]
 # The first and the last row of each frame, relative to the current one. None is unbounded.
 FRAMES = [(None, None), (None, 0), (0, None), (-1, 0), (-2, 1), (2, 3)]
-NEED_A_FIXED_START = ("approx_count_distinct", "sum(DISTINCT i", "sum(DISTINCT d", "sum(DISTINCT b")
 WINDOW_FUNCTIONS = [
     *[f"{name}() OVER (PARTITION BY part ORDER BY i)" for name in ["rank", "dense_rank", "percent_rank", "cume_dist"]],
     *[f"{call} OVER (PARTITION BY part ORDER BY f DESC, id)" for call in ["row_number()", "ntile(3)"]],
@@ -90,12 +89,9 @@ def check_groups(calls):
     return wrong
 
 
-def check_frames(all_calls):
+def check_frames(calls):
     wrong = []
     for first, last in FRAMES:
-        calls = [call for call in all_calls if first is None or not call.startswith(NEED_A_FIXED_START)]
-        if not calls:
-            continue
         offsets = f"{-100 if first is None else first} AND {100 if last is None else last}"
         join = f"(SELECT id AS here, part FROM t) c LEFT JOIN t ON c.part = t.part AND id - here BETWEEN {offsets}"
         expected = run(f"SELECT {', '.join(calls)} FROM {join} GROUP BY here ORDER BY here")

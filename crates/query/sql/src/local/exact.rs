@@ -1,7 +1,7 @@
 //! Sums, averages and moments of doubles in a local plan, with the exact arithmetic of the workers.
 //!
-//! DataFusion's own subtract a value that leaves a window's frame from a rounded sum. One NaN or one large value
-//! would then spoil every later frame.
+//! DataFusion's own round at each step, and subtract a value that leaves a window's frame from that rounded sum. One NaN
+//! or one large value would then spoil every later frame.
 
 use std::collections::HashMap;
 use std::sync::Arc;

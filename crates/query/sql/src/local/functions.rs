@@ -1,17 +1,16 @@
 //! Aggregate and window functions in a local plan. DataFusion computes them, apart from those in
-//! [`exact`] and [`percentile`], and they get the result types that they have on the workers.
+//! [`exact`], [`decimals`] and [`percentile`], and they get the result types that they have on the workers.
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
-use datafusion::functions_aggregate::{
-    approx_distinct, average, count, covariance, grouping, min_max, stddev, sum, variance,
-};
+use arrow::datatypes::DataType;
+use datafusion::functions_aggregate::{approx_distinct, count, grouping, min_max, sum};
 use datafusion_common::{Result, ScalarValue, not_impl_datafusion_err, not_impl_err, plan_err};
 use datafusion_expr::{AggregateUDF, Expr, WindowUDF, cast, lit, when};
 use tidewater_aggregate::{AggregateFunctionRef, DistinctEffect};
 use tidewater_expr::types;
 
+use super::decimals::{self, Function};
 use super::scalar::{Operands, Value};
 use super::{exact, percentile};
 use crate::coerce;
@@ -30,22 +29,12 @@ pub struct TypedCall {
 fn implementation_of(name: &str) -> Option<Arc<AggregateUDF>> {
     Some(match name {
         "approx_count_distinct" => approx_distinct::approx_distinct_udaf(),
-        "avg" => average::avg_udaf(),
         "count" => count::count_udaf(),
-        "covar_pop" => covariance::covar_pop_udaf(),
-        "covar_samp" => covariance::covar_samp_udaf(),
         // DataFusion's own bool_and and bool_or cannot follow a moving frame.
         "max" | "bool_or" => min_max::max_udaf(),
         "min" | "bool_and" => min_max::min_udaf(),
-        "stddev_pop" => stddev::stddev_pop_udaf(),
-        "stddev_samp" => stddev::stddev_udaf(),
-        "sum" => sum::sum_udaf(),
-        "var_pop" => variance::var_pop_udaf(),
-        "var_samp" => variance::var_samp_udaf(),
         GROUPING => grouping::grouping_udaf(),
-        // DataFusion's formula for grouped rows can cancel every digit.
-        "corr" => return exact::function(name),
-        _ => return None,
+        _ => return exact::function(name),
     })
 }
 
@@ -91,26 +80,50 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
     let nominal_arguments = Vec::from_iter(arguments.iter().zip(&coerced).map(nominal_of));
     let nominal =
         function.nominal_type(&nominal_arguments).unwrap_or_else(|| crate::rules::nominal_type(&storage));
+    let (implementation, input_type) = match (name, coerced.first().and_then(exact_scale)) {
+        // DataFusion's sums wrap. In 256 bits they cannot, and the cast of the result reports an overflow.
+        ("sum", Some(scale)) => (sum::sum_udaf(), Some(decimals::wide(scale))),
+        ("avg", Some(scale)) => (decimals::function(Function::Average, scale), Some(decimals::wide(scale))),
+        // DataFusion's estimate takes no floats, but each float has a text of its own.
+        ("approx_count_distinct", _) if coerced[0].is_floating() => (implementation, Some(DataType::Utf8)),
+        _ => (implementation, (storage == DataType::Float64).then_some(DataType::Float64)),
+    };
     let prepare = |(argument, to): (&Value, &DataType)| {
         let argument = argument.map(|value| value.cast(to)?.comparable())?.expr;
-        Ok(match (name, &storage) {
-            // DataFusion's sums wrap. In 256 bits they cannot, and the cast of the result reports an overflow.
-            ("sum", DataType::Decimal128(_, scale)) => {
-                cast(argument, DataType::Decimal256(DECIMAL256_MAX_PRECISION, *scale))
-            }
-            (_, DataType::Float64) => cast(argument, DataType::Float64),
-            _ => argument,
+        Ok(match &input_type {
+            Some(input_type) => cast(argument, input_type.clone()),
+            None => argument,
         })
     };
     let arguments = arguments.iter().zip(&coerced).map(prepare).collect::<Result<_>>()?;
     Ok((implementation, TypedCall { arguments, storage, nominal }))
 }
 
-/// Like [`aggregate`], for a window. Rows can leave its frame, which a rounded sum of floats could not follow.
-pub fn aggregate_over_frames(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, TypedCall)> {
+/// The decimal places of an integer or a decimal.
+fn exact_scale(data_type: &DataType) -> Option<i8> {
+    match data_type {
+        DataType::Decimal128(_, scale) => Some(*scale),
+        _ => data_type.is_integer().then_some(0),
+    }
+}
+
+/// Like [`aggregate`], for a window, whose frame rows can also leave. It may set `is_distinct`.
+pub fn aggregate_over_frames(
+    name: &str,
+    arguments: &[Value],
+    is_distinct: &mut bool,
+) -> Result<(Arc<AggregateUDF>, TypedCall)> {
     let (implementation, call) = aggregate(name, arguments)?;
-    let exact = exact::function(name).filter(|_| call.storage == DataType::Float64);
-    Ok((exact.unwrap_or(implementation), call))
+    let implementation = match (name, &call.storage) {
+        ("sum", DataType::Decimal128(_, scale)) if *is_distinct => decimals::function(Function::Sum, *scale),
+        // An estimate cannot forget a value. The partition is in memory, so its values can be counted.
+        ("approx_count_distinct", _) => {
+            *is_distinct = true;
+            count::count_udaf()
+        }
+        _ => implementation,
+    };
+    Ok((implementation, call))
 }
 
 /// Whether a call with DISTINCT must remove duplicates. It refuses the functions that the workers refuse.

@@ -410,17 +410,18 @@ impl<'a> Resolver<'a> {
             };
             let WindowFunction { fun, mut params } = *call;
             let arguments = self.values(&params.args, &columns)?;
+            params.distinct = params.distinct && functions::removes_duplicates(fun.name(), &arguments)?;
             let (function, typed) = match &fun {
                 WindowFunctionDefinition::WindowUDF(function) => {
                     (fun.clone(), functions::window(function, arguments.clone())?)
                 }
                 WindowFunctionDefinition::AggregateUDF(function) => {
-                    let (function, typed) = functions::aggregate_over_frames(function.name(), &arguments)?;
+                    let (function, typed) =
+                        functions::aggregate_over_frames(function.name(), &arguments, &mut params.distinct)?;
                     (function.into(), typed)
                 }
             };
             params.args = typed.arguments.clone();
-            params.distinct = params.distinct && functions::removes_duplicates(fun.name(), &arguments)?;
             params.partition_by =
                 self.keys(&params.partition_by, &columns)?.into_iter().map(|key| key.expr).collect();
             let mut order = self.keys(params.order_by.iter().map(|key| &key.expr), &columns)?;

@@ -1,0 +1,17 @@
+# Sums of floats and averages in the client were rounded at each step
+
+Found while checking the fixes for 0.2.1.
+
+**How it showed.** In the client, the sum of 1e20, 3 and -1e20 was 0, the average of 0.1, 0.2 and -0.3 was not 0, and `avg(DISTINCT x)` merged
+integers above 2^53. `sum(DISTINCT x)` and `approx_count_distinct` failed over a frame whose start moves, and the latter failed for floats.
+
+**Cause.** DataFusion's functions add doubles one at a time, and its `avg` converts every value to a double first. Some of its accumulators cannot
+remove a row.
+
+**Fix.** Floats use the exact accumulator that windows have. Averages of integers and decimals, and their distinct sums over windows, use a sum of 256
+bits, which is divided once. Over a window, `approx_count_distinct` counts exactly.
+
+**Test.** `windows` in `crates/programs/cli/tests/slt`.
+
+**Cost.** Grouped averages, variances and sums of floats in the client take up to about ten times as long, and a few hundred bytes for each group. The
+workers are unchanged.
