@@ -10,6 +10,9 @@ integer key could not hold was unbounded.
 **Fix.** The resolver types each offset. A number is days beside a date, and is refused beside a timestamp. The key is widened until the offset can be
 added to it exactly.
 
+That includes a BIGINT, since a bound that overflowed was unbounded and took in the rows whose key is NULL. A huge offset of GROUPS, which crashed the
+planner, is capped, and an interval needs no quotes, as in `INTERVAL 7 DAY PRECEDING`.
+
 **Test.** `windows` in `crates/programs/cli/tests/slt`.
 
-**Cost.** A number as the offset beside a timestamp, and a negative interval, are refused.
+**Cost.** A number as the offset beside a timestamp, and a negative interval, are refused. Integer keys are sorted and compared as decimals.

@@ -15,6 +15,9 @@ const AMBIGUOUS_TRIM: &str = "Spark and DuckDB take the two arguments of trim, l
 
 /// Checks and rewrites a node before its children are bound, while it is still as the user wrote it.
 pub fn before_binding(expr: &mut ast::Expr) -> Result<()> {
+    if let ast::Expr::Function(ast::Function { over: Some(ast::WindowType::WindowSpec(window)), .. }) = expr {
+        quote_offsets(window);
+    }
     match expr {
         ast::Expr::BinaryOp { op: ast::BinaryOperator::BitwiseXor, .. } => {
             plan_err!("^ is XOR in Spark and a power in DuckDB: write xor(a, b) or power(a, b) for {expr}")
@@ -37,6 +40,21 @@ pub fn before_binding(expr: &mut ast::Expr) -> Result<()> {
             Ok(())
         }
         _ => Ok(()),
+    }
+}
+
+/// In a frame, DataFusion reads `INTERVAL '7' DAY` but not `INTERVAL 7 DAY`.
+pub fn quote_offsets(window: &mut ast::WindowSpec) {
+    use ast::WindowFrameBound::{Following, Preceding};
+    let Some(frame) = &mut window.window_frame else { return };
+    for bound in std::iter::once(&mut frame.start_bound).chain(&mut frame.end_bound) {
+        if let Preceding(Some(offset)) | Following(Some(offset)) = bound
+            && let ast::Expr::Interval(interval) = &mut **offset
+            && let ast::Expr::Value(length) = &mut *interval.value
+            && let ast::Value::Number(digits, _) = &length.value
+        {
+            length.value = ast::Value::SingleQuotedString(digits.clone());
+        }
     }
 }
 

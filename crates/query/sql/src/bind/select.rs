@@ -209,6 +209,7 @@ impl<'a> SelectBinder<'a> {
     fn named_windows(&self, select: &mut ast::Select) -> Result<()> {
         for ast::NamedWindowDefinition(_, window) in &mut select.named_window {
             let ast::NamedWindowExpr::WindowSpec(window) = window else { continue };
+            super::rewrite::quote_offsets(window);
             for key in
                 window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr))
             {

@@ -14,14 +14,20 @@ use super::scalar::Value;
 use crate::coerce;
 use crate::rules::TIMESTAMP;
 
+/// No partition has this many rows or groups. DataFusion overflows when it adds a position to a far larger offset.
+const MAX_COUNT: u64 = 1 << 62;
+
 /// Types the offsets of a frame, and returns its key in a type to which they can be added exactly.
 pub fn type_offsets(frame: &mut WindowFrame, key: &Value) -> Result<Value> {
     let mut offsets = Vec::new();
     for bound in [&mut frame.start_bound, &mut frame.end_bound] {
-        if let WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) = bound
-            && let ScalarValue::Utf8(Some(text)) = offset.clone()
-        {
-            offsets.push((offset, text));
+        let (WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset)) = bound else {
+            continue;
+        };
+        match offset.clone() {
+            ScalarValue::Utf8(Some(text)) => offsets.push((offset, text)),
+            ScalarValue::UInt64(Some(count)) => *offset = count.min(MAX_COUNT).into(),
+            _ => {}
         }
     }
     match key.storage {
@@ -41,10 +47,9 @@ pub fn type_offsets(frame: &mut WindowFrame, key: &Value) -> Result<Value> {
         _ if key.storage.is_integer() || key.storage.is_decimal() => {
             let places = offsets.iter().map(|(_, text)| decimal_places(text)).collect::<Result<Vec<_>>>()?;
             let own_places = if let DataType::Decimal128(_, scale) = key.storage { scale } else { 0 };
-            let wide = match places.into_iter().fold(own_places, i8::max) {
-                0 if key.storage.is_integer() && key.storage != DataType::UInt64 => DataType::Int64,
-                scale => DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale),
-            };
+            // DataFusion takes a bound that overflows to be unbounded, so even a BIGINT is widened.
+            let wide =
+                DataType::Decimal128(DECIMAL128_MAX_PRECISION, places.into_iter().fold(own_places, i8::max));
             key.map(|key| key.cast(&wide))
         }
         _ => Ok(key.clone()),
