@@ -67,11 +67,12 @@ pub fn has_fixed_length(length: &TypedExpr) -> bool {
     }
 }
 
-/// Whether a length of time has days that the session's calendar may make longer or shorter than 24 hours.
+/// Whether a length of time has days that the session's calendar may make longer or shorter than 24 hours. As in Spark,
+/// every 24 hours of an interval are such a day.
 pub fn has_calendar_days(length: &TypedExpr) -> bool {
     !time_zone::is_utc()
         && match length.value() {
-            Some(ScalarValue::IntervalMonthDayNano(Some(interval))) => interval.days != 0,
+            Some(ScalarValue::IntervalMonthDayNano(Some(_))) => length.nominal != DURATION,
             _ => length.is_days() || length.nominal == CALENDAR_DURATION,
         }
 }

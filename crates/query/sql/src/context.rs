@@ -51,7 +51,7 @@ const SYNONYMS: [(&str, &str); 9] = [
 
 /// The functions that only `dialect` implements, so that nothing but their names matters here. They include the
 /// unary operators, and the suffix of `1L`.
-const LOWERED_FUNCTIONS: [&str; 9] = [
+const LOWERED_FUNCTIONS: [&str; 10] = [
     "not",
     "negative",
     "positive",
@@ -59,6 +59,7 @@ const LOWERED_FUNCTIONS: [&str; 9] = [
     "date_add",
     "pmod",
     "time_argument",
+    "as_written",
     "tuple",
     "tuple_without_nulls",
 ];

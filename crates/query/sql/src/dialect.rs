@@ -54,6 +54,8 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
             coerce::cast(time.clone(), &TIMESTAMP, OnFailure::Error)
         }
         ("time_argument", [time]) => Ok(time.clone()),
+        // Unlike those of an interval, the hours of `timestampadd` never become days.
+        ("as_written", [interval]) => Ok(interval.clone().with_nominal(crate::typed::DURATION)),
         ("tuple", [_, _, ..]) => tuple(args),
         ("tuple_without_nulls", [_, _, ..]) => tuple_without_nulls(args),
         ("strftime_pattern", [pattern]) => rewrite_text(kernels::STRFTIME_PATTERN, pattern.clone()),

@@ -241,6 +241,11 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
         (Timestamp(_, Some(_)), Plus | Minus, Duration(_)) if has_calendar_days(&right) => {
             add_by_calendar(left, operator, right)
         }
+        (Timestamp(_, Some(_)), Plus | Minus, Interval(_))
+            if has_calendar_days(&right) && has_fixed_length(&right) && has_unbalanced_days(&right) =>
+        {
+            add_by_calendar(left, operator, right)
+        }
         (Timestamp(..), Plus | Minus, length) if is_length_of_time(length) => {
             let nominal = left.nominal.clone();
             Ok(with_datafusion_coercion(left, operator, right)?.with_nominal(nominal))
@@ -275,6 +280,13 @@ fn add_by_calendar(instant: TypedExpr, operator: Operator, duration: TypedExpr) 
     let days = TypedExpr::call(kernels::INTERVAL_OF.name(), vec![TypedExpr::constant("day")?, days])?;
     let rest = total.binary(Modulo, per_day)?.cast(&DURATION)?;
     time_arithmetic(time_arithmetic(instant, operator, days)?, operator, rest)
+}
+
+/// Whether an interval's field of days is not its number of whole days, as in 24 hours, or a day less an hour.
+fn has_unbalanced_days(length: &TypedExpr) -> bool {
+    let Some(ScalarValue::IntervalMonthDayNano(Some(interval))) = length.value() else { return false };
+    let microseconds = interval.nanoseconds / 1_000;
+    microseconds.abs() >= coerce::MICROSECONDS_PER_DAY || microseconds.signum() * i64::from(interval.days) < 0
 }
 
 fn since_midnight(time: TypedExpr) -> Result<TypedExpr> {

@@ -60,7 +60,7 @@ const MACROS: &[Macro] = &[
     (&["date_sub"], 2, "date_add($1, -$2)"),
     (&["dateadd"], 2, "date_add($1, $2)"),
     (&["add_months"], 2, "CAST(CAST(CAST($1 AS DATE) AS TIMESTAMP_NTZ) + interval_of('month', $2) AS DATE)"),
-    (&["date_add", "dateadd", "timestampadd"], 3, "time_argument($3) + interval_of($1, $2)"),
+    (&["date_add", "dateadd", "timestampadd"], 3, "time_argument($3) + as_written(interval_of($1, $2))"),
     (
         &["timestampdiff", "timediff"],
         3,

@@ -1,0 +1,14 @@
+# `INTERVAL 24 HOURS` was an hour off Spark's value when the clocks change
+
+Found while checking the fixes for 0.2.1.
+
+**How it showed.** In Oslo, noon before the change plus `INTERVAL 24 HOURS` was 13:00. Spark gives noon.
+
+**Cause.** Spark keeps one length for an interval, and adds its whole days by the calendar. Here only the field of days was added in that way.
+
+**Fix.** Outside UTC, the whole days of any interval without months are added by the calendar. `timestampadd` and differences of instants still count
+elapsed time.
+
+**Test.** `dates` in `crates/programs/cli/tests/slt`.
+
+**Cost.** None.
