@@ -8,10 +8,10 @@ partition. `INTERVAL 1 DAY * 2` and a difference of dates were added as multiple
 **Cause.** Arrow gives up on a local time that is missing or ambiguous, and a duration did not record that it was made from days.
 
 **Fix.** The evaluator adds an interval to an instant itself, and resolves such a time as Spark does. Outside UTC, a duration that comes from days has
-a nominal type of its own, and its whole days are added as an interval. A RANGE frame of days or months over instants in a named zone is refused,
-since DataFusion computes its bounds.
+a nominal type of its own, and its whole days are added as an interval. For a RANGE frame of days or months over instants in a named zone,
+the bounds are computed by that same addition, and a window function of our own finds the frames and applies the original function to them.
 
 **Test.** `dates` in `crates/programs/cli/tests/slt`.
 
-**Cost.** Those frames are refused. Plans have no new operation, so a worker of 0.2.0 runs them, and still fails on a skipped or repeated time. A
+**Cost.** Such a window holds each whole partition in memory. Plans have no new operation, so a worker of 0.2.0 runs them, and still fails on a skipped or repeated time. A
 duration that was saved in a table is elapsed time.

@@ -7,7 +7,7 @@ use arrow::compute::kernels::cast_utils::{
     IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config,
 };
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalMonthDayNano};
-use datafusion_common::{Result, ScalarValue, not_impl_err, plan_err};
+use datafusion_common::{Result, ScalarValue, plan_err};
 use datafusion_expr::{WindowFrame, WindowFrameBound};
 
 use super::scalar::Value;
@@ -66,15 +66,6 @@ fn interval_of(text: &str, key: &DataType) -> Result<IntervalMonthDayNano> {
     let interval = parse_interval_month_day_nano_config(text, IntervalParseConfig::new(unit))?;
     if interval.months < 0 || interval.days < 0 || interval.nanoseconds < 0 {
         return plan_err!("the offset {text} of a RANGE frame is negative");
-    }
-    // DataFusion takes a bound that falls on a skipped or repeated local time to be unbounded.
-    if let DataType::Timestamp(_, Some(zone)) = key
-        && !(&**zone == "UTC" || zone.starts_with(['+', '-']))
-        && (interval.months != 0 || interval.days != 0)
-    {
-        return not_impl_err!(
-            "a RANGE frame of days or months over instants in {zone}: give hours, or CAST the key to TIMESTAMP_NTZ"
-        );
     }
     Ok(interval)
 }

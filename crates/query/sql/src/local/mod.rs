@@ -6,6 +6,7 @@
 //! limit. Sorts and aggregations spill to the temporary folder, and other operators fail if they do not fit.
 //! If the inputs are large, they are read, sorted, joined and aggregated on several threads.
 
+mod calendar_frames;
 mod decimals;
 mod exact;
 mod frames;

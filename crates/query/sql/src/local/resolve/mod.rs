@@ -25,10 +25,10 @@ use tidewater_expr::ScalarExpr;
 
 use self::expressions::comparable;
 use super::LocalPlan;
-use super::frames;
 use super::functions::{self, TypedCall};
 use super::input::{InputId, InputProvider};
 use super::scalar::Value;
+use super::{calendar_frames, frames};
 use crate::context::Context;
 use crate::lower::{self, ExprLowerer};
 use crate::names::{UniqueNames, column};
@@ -428,16 +428,15 @@ impl<'a> Resolver<'a> {
             if let Some(key) = order.first_mut() {
                 *key = frames::type_offsets(&mut params.window_frame, key)?;
             }
-            for (key, value) in params.order_by.iter_mut().zip(order) {
-                key.expr = value.expr;
+            for (key, value) in params.order_by.iter_mut().zip(&order) {
+                key.expr = value.expr.clone();
             }
             params.filter = self.call_filter(params.filter.as_deref(), &columns)?;
-            calls.push(call_value(
-                WindowFunction { fun: function, params }.into(),
-                fun.name(),
-                &arguments,
-                typed,
-            ));
+            let mut call = WindowFunction { fun: function, params };
+            if let Some(key) = order.first() {
+                call = calendar_frames::rewrite(call, key)?;
+            }
+            calls.push(call_value(call.into(), fun.name(), &arguments, typed));
         }
         let (exprs, results) = self.new_columns(calls);
         let plan = LogicalPlanBuilder::window_plan(input.plan, exprs)?;
