@@ -51,7 +51,7 @@ const SYNONYMS: [(&str, &str); 9] = [
 
 /// The functions that only `dialect` implements, so that nothing but their names matters here. They include the
 /// unary operators, and the suffix of `1L`.
-const LOWERED_FUNCTIONS: [&str; 10] = [
+const LOWERED_FUNCTIONS: [&str; 11] = [
     "not",
     "negative",
     "positive",
@@ -60,6 +60,7 @@ const LOWERED_FUNCTIONS: [&str; 10] = [
     "pmod",
     "time_argument",
     "as_written",
+    "local_as_utc",
     "tuple",
     "tuple_without_nulls",
 ];

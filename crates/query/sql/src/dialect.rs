@@ -56,6 +56,11 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
         ("time_argument", [time]) => Ok(time.clone()),
         // Unlike those of an interval, the hours of `timestampadd` never become days.
         ("as_written", [interval]) => Ok(interval.clone().with_nominal(crate::typed::DURATION)),
+        // Spark counts the seconds of a timestamp without a zone from 1970 on that same clock.
+        ("local_as_utc", [time]) => match time.storage {
+            DataType::Timestamp(unit, None) => time.clone().cast(&crate::time_zone::utc(unit)),
+            _ => Ok(time.clone()),
+        },
         ("tuple", [_, _, ..]) => tuple(args),
         ("tuple_without_nulls", [_, _, ..]) => tuple_without_nulls(args),
         ("strftime_pattern", [pattern]) => rewrite_text(kernels::STRFTIME_PATTERN, pattern.clone()),
