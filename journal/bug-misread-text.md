@@ -9,7 +9,7 @@ FLOAT(53) had 24 bits, TIMESTAMP WITHOUT TIME ZONE had a zone, and a ROLLUP of t
 by their expressions.
 
 **Fix.** The tokenizer treats every comment as one, and the two types are mapped. An interval without a unit, a number that runs into a name, two
-strings in a row and such a pair of keys are refused.
+strings in a row and such a pair of keys are refused. The pair is accepted if each set has both or neither.
 
 **Test.** `literals` in `crates/programs/cli/tests/slt`.
 

@@ -291,10 +291,16 @@ impl TypePlanner for TypeNames {
         use ast::TimezoneInfo::{Tz, WithTimeZone, WithoutTimeZone};
         let data_type = match name {
             ast::DataType::Timestamp(None, Tz | WithTimeZone) => instant(TimeUnit::Microsecond),
-            ast::DataType::Timestamp(None | Some(6), WithoutTimeZone) | ast::DataType::TimestampNtz(None) => {
-                return Ok(Some(Arc::new(Field::new(WITHOUT_ZONE, crate::rules::TIMESTAMP, true))));
+            ast::DataType::Timestamp(digits, WithoutTimeZone) | ast::DataType::TimestampNtz(digits) => {
+                let unit = match digits {
+                    Some(0) => TimeUnit::Second,
+                    Some(3) => TimeUnit::Millisecond,
+                    None | Some(6) => TimeUnit::Microsecond,
+                    Some(9) => TimeUnit::Nanosecond,
+                    _ => return not_impl_err!("the type {name}"),
+                };
+                return Ok(Some(Arc::new(Field::new(WITHOUT_ZONE, DataType::Timestamp(unit, None), true))));
             }
-            ast::DataType::Timestamp(_, WithoutTimeZone) => return not_impl_err!("the type {name}"),
             ast::DataType::Timestamp(None, _) | ast::DataType::Datetime(None) => {
                 DataType::Timestamp(TimeUnit::Microsecond, None)
             }

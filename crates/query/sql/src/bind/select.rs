@@ -1,6 +1,6 @@
 //! Binds the clauses of one SELECT, other than FROM.
 
-use std::cell::RefCell;
+use std::collections::{BTreeSet, HashMap};
 
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::{
@@ -156,11 +156,23 @@ impl<'a> SelectBinder<'a> {
     }
 
     /// Keys are identified by their expressions, so a grouping set cannot have just one of two equal items.
-    fn refuse_equal_items(&self, positions: &[usize]) -> Result<()> {
-        let mut first_positions = std::collections::HashMap::new();
-        for &position in positions {
+    fn refuse_parted_items(
+        &self,
+        entries: &[ast::Expr],
+        modifiers: &[ast::GroupByWithModifier],
+    ) -> Result<()> {
+        let position_as_key = |entry: &ast::Expr| {
+            let position = self.item_named_by(entry, &self.entry(entry)?);
+            Ok(position.map_or(ast::Expr::value(ast::Value::Null), |at| super::number(&at.to_string())))
+        };
+        let positions =
+            |set: Vec<ast::Expr>| set.iter().filter_map(|key| key.to_string().parse().ok()).collect();
+        let sets = grouping_sets::expand(entries, modifiers, &position_as_key)?;
+        let sets: Vec<BTreeSet<usize>> = sets.into_iter().map(positions).collect();
+        let mut first_positions = HashMap::new();
+        for &position in BTreeSet::from_iter(sets.iter().flatten()) {
             let first = *first_positions.entry(&self.items[position].expr).or_insert(position);
-            if first != position {
+            if sets.iter().any(|set| set.contains(&first) != set.contains(&position)) {
                 let [one, other] = [first, position].map(|at| &self.items[at].name);
                 return plan_err!(
                     "the keys {one} and {other} of the grouping sets are the same expression: name them in a subquery"
@@ -179,14 +191,9 @@ impl<'a> SelectBinder<'a> {
                 return Ok(());
             }
             GroupByExpr::Expressions(entries, modifiers) => {
-                let named = RefCell::new(Vec::new());
-                let sets = grouping_sets::expand(entries, modifiers, &|entry| {
-                    let key = self.entry(entry)?;
-                    named.borrow_mut().extend(self.item_named_by(entry, &key));
-                    finish(key)
-                })?;
+                let sets = grouping_sets::expand(entries, modifiers, &|entry| finish(self.entry(entry)?))?;
                 if sets.len() > 1 {
-                    self.refuse_equal_items(&named.into_inner())?;
+                    self.refuse_parted_items(entries, modifiers)?;
                 }
                 sets
             }
