@@ -149,6 +149,12 @@ impl Binder<'_> {
         order_by: Option<&mut ast::OrderBy>,
     ) -> Result<Vec<OutputColumn>> {
         let mut scope = Scope::default();
+        if select.from.iter().skip(1).flat_map(|from| &from.joins).any(keeps_right_rows) {
+            return plan_err!(
+                "Spark and DuckDB group a comma differently before a RIGHT or FULL JOIN: write CROSS JOIN in its place, \
+                 or put the join in parentheses"
+            );
+        }
         for from in &mut select.from {
             scope.columns.extend(self.joined_tables(from)?.columns);
         }
@@ -255,6 +261,11 @@ enum JoinOutput {
     Either,
     OnlyLeft,
     OnlyRight,
+}
+
+fn keeps_right_rows(join: &ast::Join) -> bool {
+    use JoinOperator::*;
+    matches!(join.join_operator, Right(_) | RightOuter(_) | FullOuter(_) | RightSemi(_) | RightAnti(_))
 }
 
 /// Returns the positions on both sides of the columns that USING or NATURAL joins on.
