@@ -155,7 +155,9 @@ fn gives_utc(name: &str, args: &[TypedExpr]) -> bool {
     let reads_offset =
         |pattern: String| ["%z", "%:z", "%#z", "%+", "%s"].iter().any(|field| pattern.contains(field));
     (name == "from_unixtime" || name.starts_with("to_timestamp"))
-        && (args[0].storage.is_numeric() || args[1..].iter().filter_map(TypedExpr::text).any(reads_offset))
+        && (args[0].storage.is_numeric()
+            || matches!(args[0].storage, DataType::Timestamp(_, Some(_)))
+            || args[1..].iter().filter_map(TypedExpr::text).any(reads_offset))
 }
 
 fn has_nanoseconds(data_type: &DataType) -> bool {
