@@ -13,5 +13,6 @@ bits, which is divided once. Over a window, `approx_count_distinct` counts exact
 
 **Test.** `windows` in `crates/programs/cli/tests/slt`.
 
-**Cost.** Grouped averages, variances and sums of floats in the client take up to about ten times as long, and a few hundred bytes for each group. The
-workers are unchanged.
+**Cost.** Grouped averages, variances and sums of floats in the client are slower, and take a few hundred bytes for each group. In single runs over 2.5
+million groups of one row, an average of integers took 2.0 s in place of 0.3 s, and a sum of floats with a deviation 13 s in place of 0.4 s. With
+1,000 groups, two averages took 2.4 s in place of 0.8 s. The workers are unchanged.
