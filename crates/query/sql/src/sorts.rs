@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion_common::{DFSchema, Result};
+use datafusion_common::{DFSchema, DFSchemaRef, Result};
 use datafusion_expr::expr::{Exists, InSubquery, SetComparison, Sort};
-use datafusion_expr::{Expr, LogicalPlan, Projection, SubqueryAlias};
+use datafusion_expr::{Distinct, Expr, LogicalPlan, Projection, SubqueryAlias};
 
 use crate::context::Context;
 use crate::deferred::rewrite_expressions;
@@ -78,6 +78,14 @@ fn with_sort_keys(context: &Context, plan: &LogicalPlan) -> Result<Option<(Logic
         let keys = sort.expr.iter().map(|key| key.expr.clone()).collect();
         return Ok(Some((with_columns(context, all, keys)?, sort.expr.clone())));
     }
+    if let LogicalPlan::Distinct(Distinct::On(distinct)) = plan
+        && let Some(order) = &distinct.sort_expr
+    {
+        let mut keyed = distinct.clone();
+        let keys = order.iter().map(|key| key.expr.clone()).collect();
+        add_columns(context, &mut keyed.select_expr, &mut keyed.schema, keys)?;
+        return Ok(Some((LogicalPlan::Distinct(Distinct::On(keyed)), order.clone())));
+    }
     let mut keyed = plan.clone();
     let input = match &mut keyed {
         LogicalPlan::Projection(projection) => &mut projection.input,
@@ -100,14 +108,24 @@ fn with_sort_keys(context: &Context, plan: &LogicalPlan) -> Result<Option<(Logic
 }
 
 fn with_columns(context: &Context, mut projection: Projection, keys: Vec<Expr>) -> Result<LogicalPlan> {
+    add_columns(context, &mut projection.expr, &mut projection.schema, keys)?;
+    Ok(LogicalPlan::Projection(projection))
+}
+
+fn add_columns(
+    context: &Context,
+    exprs: &mut Vec<Expr>,
+    schema: &mut DFSchemaRef,
+    keys: Vec<Expr>,
+) -> Result<()> {
     let mut fields = Vec::new();
     for key in keys {
         let id = context.new_id("key");
-        projection.expr.push(key.alias(&id));
+        exprs.push(key.alias(&id));
         fields.push(Field::new(id, DataType::Null, true));
     }
-    projection.schema = projection.schema.join(&DFSchema::try_from(Schema::new(fields))?)?.into();
-    Ok(LogicalPlan::Projection(projection))
+    *schema = schema.join(&DFSchema::try_from(Schema::new(fields))?)?.into();
+    Ok(())
 }
 
 fn last_columns(plan: &LogicalPlan, count: usize) -> Vec<Expr> {
