@@ -8,6 +8,8 @@ Bug 62 of the audit of `bdc434ae`.
 
 **Fix.** A projection that follows a limit first appends the old columns to the order.
 
+Those keys at first put NULLs last, whereas the workers put them first when they break a tie, so two uses could still differ. Both now put them first.
+
 **Test.** `subqueries` in `crates/programs/cli/tests/slt`.
 
 **Cost.** Such a job also computes and sorts by the columns that the outer query leaves out.

@@ -159,7 +159,8 @@ impl Groups {
         }
         for column in old {
             if column.any_column_refs() && self.order.iter().all(|key| key.expr != column) {
-                self.order.push(column.sort(true, false));
+                // The workers put NULLs first when they break a tie.
+                self.order.push(column.sort(true, true));
             }
         }
     }
