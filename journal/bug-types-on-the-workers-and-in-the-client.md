@@ -10,6 +10,8 @@ key. The client took an aggregate's nominal type before it had coerced the argum
 
 **Fix.** An inlined integer has its column's type, a bare NULL is written out wherever it is read, and the client coerces first.
 
+A constant with a suffix, such as `3L`, is treated in the same way.
+
 **Test.** `subqueries` in `crates/programs/cli/tests/slt`.
 
 **Cost.** A decimal quotient by a constant column of a subquery now has Spark's scale on the workers too, which changes the type of such a result.

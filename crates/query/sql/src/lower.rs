@@ -235,6 +235,12 @@ pub fn as_column(definition: &Expr) -> Result<Expr> {
         Expr::Literal(value @ ScalarValue::Int64(Some(_)), None) => {
             Ok(typed_literal(value.clone(), &literal(value)?.nominal))
         }
+        Expr::ScalarFunction(call)
+            if call.name() == "long_literal"
+                && let [Expr::Literal(value @ ScalarValue::Int64(_), None)] = &call.args[..] =>
+        {
+            Ok(typed_literal(value.clone(), &DataType::Int64))
+        }
         _ => Ok(definition.clone()),
     }
 }
