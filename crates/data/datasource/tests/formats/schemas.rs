@@ -238,11 +238,38 @@ fn a_field_cannot_be_read_if_its_struct_is_something_else_in_another_file() {
     write(&at("a.parquet"), &[("s", Arc::new(with_field))]);
     for other in [Arc::new(list), value("{}", &DataType::Utf8)] {
         write(&at("b.parquet"), &[("s", other)]);
-        for path in ["", "#schema_files=1"] {
+        for path in ["", "#schema_files=1", "#types=s.x:BIGINT"] {
             let message = read_field(path).unwrap_err();
             assert!(message.contains("disagree") && message.contains("b.parquet"), "{message}");
         }
     }
     write(&at("a.parquet"), &[("s", numbers(0..1)), ("s.x", numbers(0..1))]);
     assert_eq!([read_field(""), read_field("#schema_files=1")], [Ok(()), Ok(())]);
+}
+
+#[test]
+fn a_column_with_no_values_in_text_files_has_the_type_of_its_folders() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    for name in ["day=10", "day=9"] {
+        fs::create_dir(at(name)).unwrap();
+    }
+    fs::write(at("day=10/a.csv"), "n,m\n0,0\n").unwrap();
+    fs::write(at("day=9/a.csv"), "n,day\n1,\n").unwrap();
+    check_table(&at("*/*.csv"), &["n Int64: 0|1", "m Int64: 0|NULL", "day Int64: 10|NULL"]);
+    fs::write(at("day=10/a.json"), r#"{"n": 0}"#).unwrap();
+    fs::write(at("day=9/a.json"), r#"{"n": 1, "day": null}"#).unwrap();
+    check_table(&at("*/*.json"), &["n Int64: 0|1", "day Int64: 10|NULL"]);
+}
+
+#[test]
+fn two_spellings_in_an_explicit_list_affect_no_other_column() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    write(&at("a.parquet"), &[("N", numbers(1..2)), ("X", numbers(7..8))]);
+    let columns = ["n", "x", "X"].map(|name| json!({"name": name, "type": "BIGINT"}));
+    let list = json!({"columns": columns, "files": [{"path": at("a.parquet")}]});
+    fs::write(at("list.json"), list.to_string()).unwrap();
+    let path = format!("@{}", at("list.json").display());
+    check_table(Path::new(&path), &["n Int64: 1", "x Int64: NULL", "X Int64: 7"]);
 }

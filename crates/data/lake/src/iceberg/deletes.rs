@@ -19,8 +19,8 @@ use super::manifests::{LiveFile, Manifests, parquet_file};
 use super::schema::IcebergColumns;
 use crate::storage;
 
-/// The memory of each scan of a position delete file.
-const SCAN_BYTES: usize = 8 << 20;
+/// The memory of each scan that the client makes while it opens a table.
+pub(super) const SCAN_BYTES: usize = 8 << 20;
 const DELETION_VECTOR_MAGIC: [u8; 4] = [0xD1, 0xD3, 0x39, 0x64];
 
 #[derive(Default)]
@@ -98,9 +98,9 @@ impl DeleteIndex {
                     "{name} has equality deletes on a dropped column, which are not supported"
                 ))
             })?;
-            if let Some(column) =
-                columns.iter().find(|it| it.has_initial_default && field_ids.contains(&it.id))
-            {
+            let mut defaulted =
+                columns.iter().filter(|it| it.has_initial_default && field_ids.contains(&it.id));
+            if let Some(column) = defaulted.find(|column| !column.has_statistics_in(&data.file)) {
                 return Err(Failure::invalid(format!(
                     "{} has equality deletes on column \"{}\", whose initial default value is not supported",
                     files[0].name(),

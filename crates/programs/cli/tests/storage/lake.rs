@@ -109,9 +109,37 @@ fn a_uuid_column_is_not_compared_with_the_bytes_of_its_text() {
     check_case("a_uuid_column_is_not_compared_with_the_bytes_of_its_text");
 }
 
-/// This is a known issue, and is expected to fail.
 #[test]
-#[should_panic(expected = "AssertionError: a UUID differs from its text")]
 fn a_uuid_column_equals_a_column_of_its_text_or_is_refused() {
     check_case("a_uuid_column_equals_a_column_of_its_text_or_is_refused");
+}
+
+#[test]
+fn an_iceberg_manifest_list_that_is_cut_short_is_refused() {
+    check_case("an_iceberg_manifest_list_that_is_cut_short_is_refused");
+}
+
+#[test]
+fn an_iceberg_folder_whose_last_version_is_certain_is_read() {
+    check_case("an_iceberg_folder_whose_last_version_is_certain_is_read");
+}
+
+#[test]
+fn equality_deletes_apply_to_a_key_with_a_default_that_the_files_hold() {
+    check_case("equality_deletes_apply_to_a_key_with_a_default_that_the_files_hold");
+}
+
+#[test]
+fn iceberg_partitions_of_floats_are_read_from_the_files_that_hold_them() {
+    check_case("iceberg_partitions_of_floats_are_read_from_the_files_that_hold_them");
+}
+
+#[test]
+fn a_delta_partition_time_from_an_old_deltalake_is_in_utc() {
+    check_case("a_delta_partition_time_from_an_old_deltalake_is_in_utc");
+}
+
+#[test]
+fn an_iceberg_table_of_format_version_1_has_tags_and_branches() {
+    check_case("an_iceberg_table_of_format_version_1_has_tags_and_branches");
 }

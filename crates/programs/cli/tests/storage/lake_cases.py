@@ -4,12 +4,10 @@ import datetime
 import decimal
 import json
 import os
-import subprocess
 import uuid
 from pathlib import Path
 
 import deltalake
-import harness
 import pyarrow as pa
 import pyarrow.parquet as pq
 from lake_checks import refused, run
@@ -252,6 +250,8 @@ def imported_iceberg_partitions_of_floats_and_bytes_have_their_values():
         for value in values:
             import_file(table, pa.table({"id": [1]}), value)
         check("SELECT p, count(*) FROM t GROUP BY 1", f"db/t{number}", [(value, 1) for value in values])
+    import_file(table, pa.table({"id": [1], "p": [b"\xfe"]}), b"\xfe")
+    check("SELECT max(p) FROM t", "db/t2", [(b"\xfe",)])
     import_file(table, pa.table({"id": [1]}), b"\xff")
     refused("SELECT count(p) FROM t", "db/t2", "may be an imported file")
 
@@ -300,13 +300,130 @@ def a_uuid_column_is_not_compared_with_the_bytes_of_its_text():
     create("t", rows.schema).append(rows)
     for path in ["a.parquet", "db/t"]:
         for condition in [f"id = '{id}'", f"'{id}' <> id", f"id IN ('{id}', NULL)", f"id BETWEEN '{id}' AND '{id}'"]:
-            refused(f"{COUNT} WHERE {condition}", path, f"write X'{id.hex}'")
+            refused(f"{COUNT} WHERE {condition}", path, f"write X'{id.hex}'", code=1)
         check(f"{COUNT} WHERE id = X'{id.hex}' AND label = CAST('{id}' AS BINARY)", path, [(1,)])
+        check(f"{COUNT} WHERE label = '{id}' AND id <> 'none'", path, [(1,)])
 
 
 def a_uuid_column_equals_a_column_of_its_text_or_is_refused():
     id = uuid.UUID("1571effb-facd-42a3-90e9-0af522e9b6c2")
-    pq.write_table(pa.table({"id": pa.array([id.bytes], pa.uuid()), "label": [str(id)]}), "a.parquet")
-    command = [harness.BINARY, "run", f"{COUNT} WHERE id = label", "--table", "t=a.parquet", "--format", "csv"]
-    done = subprocess.run(command, capture_output=True, text=True)
-    assert done.returncode == 2 or done.stdout.split()[-1] == "1", "a UUID differs from its text"
+    rows = pa.table({"id": pa.array([id.bytes], pa.uuid()), "label": [str(id)], "bytes": [str(id).encode()]})
+    pq.write_table(rows, "a.parquet")
+    queries = [
+        "SELECT count(*) FROM t WHERE {0} = label",
+        "SELECT count(*) FROM t WHERE {0} IN (SELECT label FROM t)",
+        "SELECT count(*) FROM t a JOIN t b ON a.{0} = b.label",
+        "SELECT count(*) FROM t a JOIN t b ON a.label = b.{0}",
+        "SELECT count(*) FROM (SELECT {0} FROM t INTERSECT SELECT label FROM t)",
+    ]
+    for sql in queries:
+        refused(sql.format("id"), "a.parquet", "may be a UUID", code=1)
+        check(sql.format("bytes"), "a.parquet", [(1,)])
+    check(f"{COUNT} WHERE id = decode(replace(label, '-', ''), 'hex')", "a.parquet", [(1,)])
+    check(f"{COUNT} WHERE id = CAST(label AS BINARY)", "a.parquet", [(0,)])
+
+
+def an_iceberg_manifest_list_that_is_cut_short_is_refused():
+    row = pa.table({"n": [1]})
+    for version in "12":
+        table = create(f"v{version}", row.schema, **{"format-version": version})
+        table.append(row)
+        table.append(row)
+        # Totals that an earlier commit miscounted are no sign of damage.
+        metadata = json.loads(Path(table.metadata_location.removeprefix("file://")).read_text())
+        for snapshot in metadata["snapshots"]:
+            snapshot["summary"]["total-data-files"] = str(int(snapshot["summary"]["total-data-files"]) + 5)
+        Path("miscounted.metadata.json").write_text(json.dumps(metadata))
+        check(COUNT, "miscounted.metadata.json", [(2,)])
+
+        metadata["snapshots"][-1]["summary"]["total-delete-files"] = "1"
+        Path("no-deletes.metadata.json").write_text(json.dumps(metadata))
+        refused(COUNT, "no-deletes.metadata.json", "may be truncated", code=1)
+
+        path = Path(table.current_snapshot().manifest_list.removeprefix("file://"))
+        content = path.read_bytes()
+        marker = content[-16:]
+        path.write_bytes(content[: content.rindex(marker, 0, -16)] + marker)
+        refused(COUNT, f"db/v{version}", "may be truncated", code=1)
+
+
+def an_iceberg_folder_whose_last_version_is_certain_is_read():
+    row = pa.table({"n": [1]})
+
+    def grow(table, commits):
+        for _ in range(commits):
+            table.append(row)
+        return Path(table.metadata_location.removeprefix("file://"))
+
+    grow(create("skewed", row.schema), 1)
+    first = min(Path("db/skewed/metadata").glob("*.metadata.json"))
+    metadata = json.loads(first.read_text())
+    first.write_text(json.dumps({**metadata, "last-updated-ms": metadata["last-updated-ms"] + 3_600_000}))
+    check(COUNT, "db/skewed", [(1,)])
+
+    grow(create("moved", row.schema), 1)
+    catalog.drop_table("db.moved")
+    for path in list(Path("db/moved/metadata").glob("*.metadata.json")):
+        path.rename(path.with_name(f"v{int(path.name[:5]) + 1}.metadata.json"))
+    grow(catalog.register_table("db.moved", os.path.abspath("db/moved/metadata/v2.metadata.json")), 4)
+    check(COUNT, "db/moved", [(5,)])
+
+    keeps_two = {"write.metadata.delete-after-commit.enabled": "true", "write.metadata.previous-versions-max": "1"}
+    grow(create("again", row.schema, **keeps_two), 3)
+    catalog.rename_table("db.again", "db.renamed")
+    grow(create("again", row.schema), 7)
+    check(COUNT, "db/again", [(7,)])
+    grow(catalog.load_table("db.renamed"), 1)
+    refused(COUNT, "db/again", "current version is not certain")
+
+
+def equality_deletes_apply_to_a_key_with_a_default_that_the_files_hold():
+    rows = pa.table({"id": [1, 2], "n": [10, 20]})
+    table = create("t", rows.schema)
+    table.append(rows)
+    delete_by_equality(table, pa.table({"id": [1]}))
+    metadata = json.loads(Path(table.metadata_location.removeprefix("file://")).read_text())
+    metadata["schemas"][0]["fields"][0]["initial-default"] = 1
+    Path("default.metadata.json").write_text(json.dumps({**metadata, "format-version": 3, "next-row-id": 0}))
+    check("SELECT sum(n) FROM t", "default.metadata.json", [(20,)])
+
+
+def iceberg_partitions_of_floats_are_read_from_the_files_that_hold_them():
+    """Otherwise the table would have another fingerprint than in 0.2.0. A wrong value in the manifest shows which is used."""
+    rows = pa.table({"p": [0.5]})
+    table = create("t", rows.schema, "p")
+    pq.write_table(rows.cast(pa.schema([rows.field(0).with_metadata({"PARQUET:field_id": "1"})])), "a.parquet")
+    with table.transaction() as change, change.update_snapshot().fast_append() as append:
+        append.append_data_file(listed_file(table, "a.parquet", [1.5], null_value_counts={1: 0}))
+    check("SELECT max(p) FROM t", "db/t", [(0.5,)])
+
+
+def a_delta_partition_time_from_an_old_deltalake_is_in_utc():
+    os.mkdir("t")
+    pq.write_table(pa.table({"n": [1]}), "t/a.parquet")
+    by_hour = "SET TIME ZONE 'Europe/Oslo'; SELECT hour(seen), sum(n) FROM t GROUP BY 1"
+
+    def write(time, writer):
+        write_delta_log([("n", "long", {}), ("seen", "timestamp", {})], {"a.parquet": {"seen": time}}, ["seen"])
+        with open(f"t/_delta_log/{0:020}.json", "a") as commit:
+            commit.write(json.dumps({"commitInfo": {"clientVersion": writer}}))
+
+    write("2027-01-15 22:00:00.000000", "delta-rs.py-0.25.5")
+    check(by_hour, "t", [(23, 1)])
+    for time, writer in [("2027-01-15 22:00:00", "delta-rs.py-0.25.5"), ("2027-01-15 22:00:00.000000", "another")]:
+        write(time, writer)
+        refused(by_hour, "t", "timestamps with no offset")
+
+
+def an_iceberg_table_of_format_version_1_has_tags_and_branches():
+    rows = pa.table({"price": [1], "corrected": [100]})
+    table = create("t", rows.schema, "corrected", **{"format-version": "1"})
+    table.append(rows)
+    id = table.current_snapshot().snapshot_id
+    table.manage_snapshots().create_branch(id, "audit").create_tag(id, "first").commit()
+    table.append(rows)
+    table.update_schema().delete_column("price").commit()
+    table.update_schema().rename_column("corrected", "price").commit()
+    for reference, price in [("main", 200), ("audit", 100), ("first", 1)]:
+        check("SELECT sum(price) FROM t", f"db/t#snapshot={reference}", [(price,)])
+        check("SELECT sum(price) FROM t", f"db.t#catalog=sqlite:catalog.db&snapshot={reference}", [(price,)])
