@@ -51,7 +51,7 @@ const SYNONYMS: [(&str, &str); 9] = [
 
 /// The functions that only `dialect` implements, so that nothing but their names matters here. They include the
 /// unary operators, and the suffix of `1L`.
-const LOWERED_FUNCTIONS: [&str; 9] = [
+const LOWERED_FUNCTIONS: [&str; 11] = [
     "not",
     "negative",
     "positive",
@@ -59,6 +59,8 @@ const LOWERED_FUNCTIONS: [&str; 9] = [
     "date_add",
     "pmod",
     "time_argument",
+    "as_written",
+    "local_as_utc",
     "tuple",
     "tuple_without_nulls",
 ];
@@ -289,10 +291,16 @@ impl TypePlanner for TypeNames {
         use ast::TimezoneInfo::{Tz, WithTimeZone, WithoutTimeZone};
         let data_type = match name {
             ast::DataType::Timestamp(None, Tz | WithTimeZone) => instant(TimeUnit::Microsecond),
-            ast::DataType::Timestamp(None | Some(6), WithoutTimeZone) | ast::DataType::TimestampNtz(None) => {
-                return Ok(Some(Arc::new(Field::new(WITHOUT_ZONE, crate::rules::TIMESTAMP, true))));
+            ast::DataType::Timestamp(digits, WithoutTimeZone) | ast::DataType::TimestampNtz(digits) => {
+                let unit = match digits {
+                    Some(0) => TimeUnit::Second,
+                    Some(3) => TimeUnit::Millisecond,
+                    None | Some(6) => TimeUnit::Microsecond,
+                    Some(9) => TimeUnit::Nanosecond,
+                    _ => return not_impl_err!("the type {name}"),
+                };
+                return Ok(Some(Arc::new(Field::new(WITHOUT_ZONE, DataType::Timestamp(unit, None), true))));
             }
-            ast::DataType::Timestamp(_, WithoutTimeZone) => return not_impl_err!("the type {name}"),
             ast::DataType::Timestamp(None, _) | ast::DataType::Datetime(None) => {
                 DataType::Timestamp(TimeUnit::Microsecond, None)
             }

@@ -54,6 +54,13 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
             coerce::cast(time.clone(), &TIMESTAMP, OnFailure::Error)
         }
         ("time_argument", [time]) => Ok(time.clone()),
+        // Unlike those of an interval, the hours of `timestampadd` never become days.
+        ("as_written", [interval]) => Ok(interval.clone().with_nominal(crate::typed::DURATION)),
+        // Spark counts the seconds of a timestamp without a zone from 1970 on that same clock.
+        ("local_as_utc", [time]) => match time.storage {
+            DataType::Timestamp(unit, None) => time.clone().cast(&crate::time_zone::utc(unit)),
+            _ => Ok(time.clone()),
+        },
         ("tuple", [_, _, ..]) => tuple(args),
         ("tuple_without_nulls", [_, _, ..]) => tuple_without_nulls(args),
         ("strftime_pattern", [pattern]) => rewrite_text(kernels::STRFTIME_PATTERN, pattern.clone()),
@@ -148,7 +155,9 @@ fn gives_utc(name: &str, args: &[TypedExpr]) -> bool {
     let reads_offset =
         |pattern: String| ["%z", "%:z", "%#z", "%+", "%s"].iter().any(|field| pattern.contains(field));
     (name == "from_unixtime" || name.starts_with("to_timestamp"))
-        && (args[0].storage.is_numeric() || args[1..].iter().filter_map(TypedExpr::text).any(reads_offset))
+        && (args[0].storage.is_numeric()
+            || matches!(args[0].storage, DataType::Timestamp(_, Some(_)))
+            || args[1..].iter().filter_map(TypedExpr::text).any(reads_offset))
 }
 
 fn has_nanoseconds(data_type: &DataType) -> bool {

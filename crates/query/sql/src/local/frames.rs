@@ -7,21 +7,27 @@ use arrow::compute::kernels::cast_utils::{
     IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config,
 };
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalMonthDayNano};
-use datafusion_common::{Result, ScalarValue, not_impl_err, plan_err};
+use datafusion_common::{Result, ScalarValue, plan_err};
 use datafusion_expr::{WindowFrame, WindowFrameBound};
 
 use super::scalar::Value;
 use crate::coerce;
 use crate::rules::TIMESTAMP;
 
+/// No partition has this many rows or groups. DataFusion overflows when it adds a position to a far larger offset.
+const MAX_COUNT: u64 = 1 << 62;
+
 /// Types the offsets of a frame, and returns its key in a type to which they can be added exactly.
 pub fn type_offsets(frame: &mut WindowFrame, key: &Value) -> Result<Value> {
     let mut offsets = Vec::new();
     for bound in [&mut frame.start_bound, &mut frame.end_bound] {
-        if let WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) = bound
-            && let ScalarValue::Utf8(Some(text)) = offset.clone()
-        {
-            offsets.push((offset, text));
+        let (WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset)) = bound else {
+            continue;
+        };
+        match offset.clone() {
+            ScalarValue::Utf8(Some(text)) => offsets.push((offset, text)),
+            ScalarValue::UInt64(Some(count)) => *offset = count.min(MAX_COUNT).into(),
+            _ => {}
         }
     }
     match key.storage {
@@ -41,10 +47,9 @@ pub fn type_offsets(frame: &mut WindowFrame, key: &Value) -> Result<Value> {
         _ if key.storage.is_integer() || key.storage.is_decimal() => {
             let places = offsets.iter().map(|(_, text)| decimal_places(text)).collect::<Result<Vec<_>>>()?;
             let own_places = if let DataType::Decimal128(_, scale) = key.storage { scale } else { 0 };
-            let wide = match places.into_iter().fold(own_places, i8::max) {
-                0 if key.storage.is_integer() && key.storage != DataType::UInt64 => DataType::Int64,
-                scale => DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale),
-            };
+            // DataFusion takes a bound that overflows to be unbounded, so even a BIGINT is widened.
+            let wide =
+                DataType::Decimal128(DECIMAL128_MAX_PRECISION, places.into_iter().fold(own_places, i8::max));
             key.map(|key| key.cast(&wide))
         }
         _ => Ok(key.clone()),
@@ -61,15 +66,6 @@ fn interval_of(text: &str, key: &DataType) -> Result<IntervalMonthDayNano> {
     let interval = parse_interval_month_day_nano_config(text, IntervalParseConfig::new(unit))?;
     if interval.months < 0 || interval.days < 0 || interval.nanoseconds < 0 {
         return plan_err!("the offset {text} of a RANGE frame is negative");
-    }
-    // DataFusion takes a bound that falls on a skipped or repeated local time to be unbounded.
-    if let DataType::Timestamp(_, Some(zone)) = key
-        && !(&**zone == "UTC" || zone.starts_with(['+', '-']))
-        && (interval.months != 0 || interval.days != 0)
-    {
-        return not_impl_err!(
-            "a RANGE frame of days or months over instants in {zone}: give hours, or CAST the key to TIMESTAMP_NTZ"
-        );
     }
     Ok(interval)
 }
