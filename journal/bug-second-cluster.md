@@ -22,3 +22,8 @@ in `crates/control/consensus/tests/log/membership.rs`, and `a_local_cluster_grow
 **Cost.** Founding a cluster with `tidewater node` takes 5 s longer. To found a new one at the addresses of an old one, stop all the old
 workers first. A `cluster-id` in the shared part of a settings file, or `TIDEWATER_CLUSTER_ID`, now applies to workers too, and must be
 removed to found a new cluster.
+
+**Drained founders.** A cluster does not call a worker that has left. So founders that were drained and then restarted, as by a reboot,
+still founded a second cluster. A folder that records a drain now only joins, and is refused if it has no peer to ask. To found a cluster
+with it, empty it first. The test is `a_drained_founder_never_founds_another_cluster` in `crates/control/data-folder/src/startup.rs`.
+If every founder was retired and also gets an empty folder, nothing but `--cluster-id` shows that the cluster exists.

@@ -179,7 +179,7 @@ impl Bootstrap {
     }
 
     fn may_found(&self, now: Duration) -> bool {
-        self.caller.is_none() && now >= self.started + self.config.founding_delay
+        self.caller.is_none() && now >= self.started.saturating_add(self.config.founding_delay)
     }
 
     fn record_call(&mut self, cluster: ClusterId, caller: &str) {

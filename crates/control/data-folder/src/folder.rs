@@ -47,6 +47,10 @@ impl DataFolderLayout {
         Self { root: root.into() }
     }
 
+    pub(crate) fn departure_marker(&self) -> PathBuf {
+        departure_marker(&self.root)
+    }
+
     pub fn log(&self) -> PathBuf {
         self.log_folder().join("log")
     }
@@ -155,7 +159,6 @@ impl DataFolder {
         let folder = Self { layout, _lock: lock };
         // In a new folder, this also makes the ownership marker durable.
         create_dir_durably(&folder.files()).map_err(unusable)?;
-        let _ = fs::remove_file(departure_marker(root));
         Ok(folder)
     }
 

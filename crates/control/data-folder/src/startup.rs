@@ -16,6 +16,7 @@ use std::cell::OnceCell;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use tidewater_consensus::{ConsensusConfig, LogWrite, PersistentState};
 use tidewater_storage::{ReplicaName, list_replicas};
@@ -32,6 +33,8 @@ pub struct MarkedLog {
     runtime_dir: PathBuf,
     /// The marker is opened once the worker has an id. The inner value is `None` if there is no safe place for it.
     marker: OnceCell<Option<RestartMarker>>,
+    /// The first write removes this file, because the log then names the worker's cluster.
+    departure_marker: Option<PathBuf>,
 }
 
 impl MarkedLog {
@@ -42,6 +45,9 @@ impl MarkedLog {
         marker.iter().for_each(|marker| marker.set_pending(write.id()));
         self.file.write(write)?;
         marker.iter().for_each(|marker| marker.set_durable(write.id()));
+        if let Some(path) = self.departure_marker.take() {
+            let _ = fs::remove_file(path);
+        }
         Ok(())
     }
 }
@@ -61,8 +67,13 @@ pub fn open_log(
     if let Some((own, pinned)) = cluster.zip(config.former_cluster).filter(|(own, pinned)| own != pinned) {
         return Err(io::Error::other(format!("it belongs to cluster {own}, and --cluster-id is {pinned}")));
     }
-    if let (None, Some(pinned)) = (cluster, config.former_cluster) {
-        tracing::info!(cluster = %pinned, "this worker waits to join. To found a new cluster, remove --cluster-id");
+    let departure_marker = Some(layout.departure_marker()).filter(|path| path.exists());
+    match (cluster, config.former_cluster) {
+        (None, Some(pinned)) => {
+            tracing::warn!(cluster = %pinned, "this worker waits to join. To found a new cluster, remove --cluster-id")
+        }
+        (None, None) if departure_marker.is_some() => forbid_founding(config)?,
+        _ => {}
     }
     let was_discarded = layout.discarded_log_marker().exists();
     let is_lost = contents.is_damaged || (contents.saved.is_none() && cluster.is_some() && !was_discarded);
@@ -93,7 +104,7 @@ pub fn open_log(
         );
     }
     let file = LogFile::resume(layout, &contents)?;
-    let log = MarkedLog { file, runtime_dir: runtime_dir.into(), marker: OnceCell::new() };
+    let log = MarkedLog { file, runtime_dir: runtime_dir.into(), marker: OnceCell::new(), departure_marker };
     if let Some(saved) = &contents.saved {
         let marker = log.marker.get_or_init(|| RestartMarker::open(runtime_dir, saved.cluster(), saved.id()));
         config.is_log_current =
@@ -105,6 +116,22 @@ pub fn open_log(
         }
     }
     Ok((log, contents.saved))
+}
+
+/// A cluster no longer calls the address of a worker that it has drained. If that worker was a founder, and is restarted
+/// with its usual peers, then only its folder shows that the cluster exists.
+fn forbid_founding(config: &mut ConsensusConfig) -> io::Result<()> {
+    if config.peers.iter().all(|peer| *peer == config.me.address) {
+        return Err(io::Error::other(
+            "its worker was drained from a cluster. To join again, name running workers with --peers. To found a new \
+             cluster, use an empty folder",
+        ));
+    }
+    tracing::warn!(
+        "this worker was drained, so it waits to join its peers. To found a new cluster, use an empty folder"
+    );
+    config.founding_delay = Duration::MAX;
+    Ok(())
 }
 
 /// Returns the cluster that the log, the folder's marker and the replicas name. It fails if they disagree.
@@ -163,4 +190,37 @@ fn quarantine(
         LogImage::read(&layout.log())?.copy_to(&folder, QUARANTINED_LOG_PREFIX)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::{ByteCount, Member, WorkerId};
+
+    use super::*;
+    use crate::DataFolder;
+
+    /// Opens the folder of a drained worker at the address "a", and returns how long it would wait to found a cluster.
+    fn founding_delay_after_a_drain(peers: &[&str]) -> io::Result<Duration> {
+        let data = tempfile::tempdir()?;
+        DataFolder::lock(data.path()).unwrap().mark_departure().unwrap();
+        let folder = DataFolder::lock(data.path()).unwrap();
+        let me = Member {
+            id: WorkerId(0),
+            address: "a".into(),
+            failure_domain: "rack".into(),
+            memory: ByteCount::mib(64),
+            cores: 1,
+        };
+        let mut config = ConsensusConfig::new(me, peers.iter().map(|&peer| peer.into()).collect(), 1);
+        open_log(&folder.layout, data.path(), &mut config)?;
+        assert!(folder.layout.departure_marker().exists(), "a further restart must find it too");
+        Ok(config.founding_delay)
+    }
+
+    #[test]
+    fn a_drained_founder_never_founds_another_cluster() {
+        assert_eq!(founding_delay_after_a_drain(&["a", "b"]).unwrap(), Duration::MAX);
+        let refusal = founding_delay_after_a_drain(&["a"]).unwrap_err();
+        assert!(refusal.to_string().contains("was drained"), "{refusal}");
+    }
 }
