@@ -15,3 +15,8 @@ job, which also protects followers that still run 0.2.0.
 `a_query_that_is_refused_takes_no_worker_over_its_cap` in `tools/reproductions/security.py`.
 
 **Cost.** The leader lists a job's table files once more, when it is submitted.
+
+**The list of pinned versions.** A request of 20 KB could still pin one table 10,000 times for a single input. To find the files that had
+moved, every worker copied the table's list once for each pin, which took 90 MiB for 1,000 files. That search now drops repeated versions
+and files, also for a job that is already in the log, and the leader refuses more pins than a client can need. The test is
+`a_job_that_pins_far_more_versions_than_it_has_inputs_is_refused`, in the same file.

@@ -11,6 +11,7 @@ pub(crate) mod listing;
 mod members;
 mod tables;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -161,12 +162,15 @@ impl Catalog {
     }
 
     /// Returns the input files of an open job that have holders which its plan does not list.
-    pub fn moved_input(&self, job: JobId, plan: &JobPlan) -> Vec<(FileId, Vec<WorkerId>)> {
-        let versions = self.jobs.open(job).into_iter().flat_map(|open| open.job.reads.iter().flatten());
-        let tables = versions.filter_map(|&version| self.tables.get(version));
+    ///
+    /// A plan may name a table or a file any number of times, so this drops each repetition as soon as it meets it.
+    pub fn moved_input(&self, job: JobId, plan: &JobPlan) -> BTreeMap<FileId, Vec<WorkerId>> {
+        let mut versions = BTreeSet::<CatalogVersion>::new();
+        versions.extend(self.jobs.open(job).into_iter().flat_map(|open| open.job.reads.iter().flatten()));
+        let tables = versions.into_iter().filter_map(|version| self.tables.get(version));
         let mut files: Vec<&TableFile> = tables.flat_map(|table| &table.files).collect();
         if files.is_empty() {
-            return Vec::new();
+            return BTreeMap::new();
         }
         files.sort_unstable_by_key(|file| file.id);
         let moved = |input: InputFile| {
@@ -174,7 +178,9 @@ impl Catalog {
             let file = files[files.binary_search_by_key(id, |file| file.id).ok()?];
             file.holders().any(|holder| !holders.contains(&holder)).then(|| (*id, file.holders().collect()))
         };
-        plan.all_inputs().flat_map(|input| input.files.iter()).filter_map(moved).collect()
+        let mut holders = BTreeMap::new();
+        holders.extend(plan.all_inputs().flat_map(|input| input.files.iter()).filter_map(moved));
+        holders
     }
 
     /// Refuses if the tables would exceed their budget on the worker with the smallest memory cap.

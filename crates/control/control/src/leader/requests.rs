@@ -380,6 +380,8 @@ fn check_submission(
     check_replicas(plan.destination.replicas)?;
     ensure_valid(!plan.inputs.is_empty(), "it has no input")?;
     plan.all_inputs().try_for_each(JobInput::check)?;
+    // An input may pin its table and its stored list of files, and the job may pin the table that it replaces.
+    ensure_valid(reads.len() <= 2 * plan.all_inputs().count() + 1, "it reads too many tables")?;
     // This bounds the number of inputs before they are copied.
     JobScheduler::check_plan(plan, catalog.members.iter())?;
     catalog.list_files(&mut plan.clone(), reads)

@@ -272,8 +272,8 @@ impl LocalAttempts {
     }
 
     fn relocate(&mut self, cx: &mut ControlContext) {
-        let moved: BTreeMap<_, _> =
-            self.jobs.iter().flat_map(|(&id, job)| cx.catalog.moved_input(id, &job.plan)).collect();
+        let mut moved = BTreeMap::new();
+        moved.extend(self.jobs.iter().flat_map(|(&id, job)| cx.catalog.moved_input(id, &job.plan)));
         if mem::replace(&mut self.has_relocations, !moved.is_empty()) || !moved.is_empty() {
             cx.act(ControlAction::UpdateFileLocations(moved));
         }

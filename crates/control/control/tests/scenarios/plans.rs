@@ -26,6 +26,15 @@ fn a_plan_that_names_a_table_too_often_is_refused() {
 }
 
 #[test]
+fn a_job_that_pins_far_more_versions_than_it_has_inputs_is_refused() {
+    let mut cluster = TestCluster::new(3);
+    cluster.put("scans", 1);
+    let mut submission = cluster.submission(plan(1, 1, None));
+    submission.reads = vec![Some(cluster.open("scans").unwrap().0); 10_000];
+    check_refused_before_the_log(&mut cluster, submission, "too many tables");
+}
+
+#[test]
 fn a_plan_whose_shape_would_not_fit_a_leader_is_refused() {
     let mut cluster = TestCluster::new(3);
     let mut many_parts = cluster.submission(plan(1, 1, None));
