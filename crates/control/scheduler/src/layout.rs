@@ -8,10 +8,10 @@
 //! Every exchange starts from the same order of workers, so exchanges of the same shape share their
 //! connections.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_types::{FileId, FileLocation, HashRanges, InputFile, WorkerId};
+use tidewater_types::{FileId, FileLocation, HashRanges, InputFile, JobPlan, WorkerId};
 
 use crate::adoption::Adoption;
 use crate::containers::splitmix64;
@@ -54,8 +54,7 @@ impl GridLayout {
         adoption: &Adoption,
         now: Duration,
     ) {
-        self.max_map_groups =
-            MIN_MAP_GROUP_LIMIT.max(MAP_GROUPS_PER_MEMBER * execution.workers.members().count());
+        self.max_map_groups = max_map_groups(execution.workers.members().count());
         let mut spans = Vec::new();
         for (split, file) in job.splits.starts(&job.plan.inputs) {
             let group = self.map_group(execution, file.as_ref().map_or(&[], InputFile::holders), now);
@@ -155,6 +154,24 @@ impl GridLayout {
         self.map_groups.insert(holders, group as u32);
         group as u32
     }
+}
+
+fn max_map_groups(members: usize) -> usize {
+    MIN_MAP_GROUP_LIMIT.max(MAP_GROUPS_PER_MEMBER * members)
+}
+
+/// Returns about how many groups a plan's map stage gets. A holder that is not a member gets a worker's record, and
+/// counts as two groups.
+pub fn count_map_groups(plan: &JobPlan, members: usize) -> usize {
+    let mut sets = BTreeSet::new();
+    for file in plan.inputs.iter().flat_map(|input| input.files.iter()) {
+        sets.insert(BTreeSet::from_iter(file.holders().iter().take(MAX_HOLDERS).copied()));
+        if sets.len() == max_map_groups(members) {
+            break;
+        }
+    }
+    let holders = BTreeSet::from_iter(sets.iter().flatten());
+    sets.len() + 2 * holders.len().saturating_sub(members)
 }
 
 /// Puts a worker into the smallest row and column of each exchange in which it has none yet.

@@ -90,6 +90,15 @@ impl JobScheduler {
         StageShape::from_plan(plan, splits, &Vec::from_iter(members)).map(drop)
     }
 
+    /// Estimates the memory that a job's scheduler takes, with its decoded plan. It is zero if the job would fail at once.
+    pub fn estimate_memory<'a>(plan: &JobPlan, members: impl IntoIterator<Item = &'a Member>) -> ByteCount {
+        let members = Vec::from_iter(members);
+        let splits = JobSplits::new(&plan.inputs).count();
+        let Ok(shapes) = StageShape::from_plan(plan, splits, &members) else { return ByteCount(0) };
+        let map_groups = layout::count_map_groups(plan, members.len());
+        StageShape::estimate_memory(plan, &shapes, members.len(), map_groups)
+    }
+
     /// Returns the time after which the scheduler fails the job: 15 minutes, plus one second for each MiB of
     /// input per worker and grouping set.
     pub fn time_bound(&self) -> Duration {

@@ -1,10 +1,10 @@
 //! Tests of plans that are short, and would take much memory. None of them may enter the log.
 
 use tidewater_control::protocol::{ClientReply, ClientRequest, JobSubmission};
-use tidewater_types::MergeLevel;
+use tidewater_types::{JobState, MergeLevel};
 
 use crate::client::plan;
-use crate::cluster::TestCluster;
+use crate::cluster::{SECOND, TestCluster};
 
 #[track_caller]
 fn check_refused_before_the_log(cluster: &mut TestCluster, submission: JobSubmission, words: &str) {
@@ -60,4 +60,22 @@ fn a_plan_is_checked_although_an_earlier_try_of_its_job_is_pending() {
     for call in calls {
         assert_ne!(cluster.reply(call), ClientReply::Done);
     }
+}
+
+#[test]
+fn a_job_waits_until_its_tasks_fit_in_the_leader_and_a_small_one_overtakes_it() {
+    let mut cluster = TestCluster::new(3);
+    let large = [(); 3].map(|()| cluster.submit(plan(500_000, 1000, None)));
+    let states = |cluster: &mut TestCluster| large.map(|job| cluster.report(ClientRequest::Job(job)).state);
+    let small = cluster.submit(plan(3, 10, None));
+    cluster.finish(small);
+    assert_eq!(states(&mut cluster), [JobState::Running, JobState::Queued, JobState::Queued]);
+
+    cluster.restart(cluster.leader().unwrap());
+    cluster.run_for(5 * SECOND);
+    assert_eq!(states(&mut cluster), [JobState::Running, JobState::Queued, JobState::Queued]);
+
+    cluster.request(ClientRequest::Cancel(large[0]));
+    cluster.run_for(SECOND);
+    assert_eq!(states(&mut cluster), [JobState::Failed, JobState::Running, JobState::Queued]);
 }

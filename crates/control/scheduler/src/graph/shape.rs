@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_memory::WorkerBudget;
 use tidewater_types::{
-    ByteCount, Exchange, Failure, HashRanges, JobPlan, Member, MergeLevel, StageKind, ensure_valid,
+    ByteCount, Exchange, Failure, HashRanges, JobInput, JobPlan, Member, MergeLevel, StageKind, ensure_valid,
 };
 
 use crate::ids::WorkerIdx;
@@ -23,6 +23,8 @@ const LAYOUT_SHARE_OF_CAP: u64 = 8;
 const BYTES_PER_INPUT: u64 = 512;
 const BYTES_PER_GROUP: u64 = 512;
 const BYTES_PER_GROUP_MEMBER: u64 = 96;
+/// A task's records take about this much, and so does an input file, or a name in one of an input's lists.
+const BYTES_PER_ENTRY: u64 = 32;
 /// A report has a copy of an exchange's name for each of its stages.
 const MAX_NAME_BYTES: usize = 255;
 const MAX_SOURCE_SETS: u32 = 256;
@@ -87,6 +89,13 @@ impl StageShape {
         }
         check_layout_size(plan, &shapes, members.len(), cap)?;
         Ok(shapes)
+    }
+
+    /// Estimates the memory of a job's inputs, tasks and locality groups, given the `shapes` of all its stages.
+    pub fn estimate_memory(plan: &JobPlan, shapes: &[Self], workers: usize, map_groups: usize) -> ByteCount {
+        let entries = count_tasks(plan, shapes[0].pieces) + plan.all_inputs().map(count_entries).sum::<u64>();
+        let groups = layout_bytes(plan, shapes, workers) + map_groups as u64 * BYTES_PER_GROUP;
+        ByteCount(entries * BYTES_PER_ENTRY + groups)
     }
 
     fn new(kind: StageKind, ranges: u32, pieces: u32, parts: u32, parts_before: u32) -> Self {
@@ -176,7 +185,14 @@ impl StageShape {
     }
 }
 
-fn check_task_count(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), Failure> {
+fn count_entries(JobInput { files, partition_columns, options, .. }: &JobInput) -> u64 {
+    let physical_names =
+        options.column_mapping.iter().flat_map(|column| column.physical_names.iter().flatten());
+    let names = partition_columns.names.len() + options.stated_columns.len() + options.csv.column_names.len();
+    (files.len() + names + 2 * options.column_mapping.len() + physical_names.count()) as u64
+}
+
+fn count_tasks(plan: &JobPlan, splits: u32) -> u64 {
     let mut tasks = u64::from(splits);
     let mut pieces = u64::from(splits);
     for exchange_plan in &plan.exchanges {
@@ -185,6 +201,11 @@ fn check_task_count(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), F
         tasks += exchange_plan.merges.iter().map(merges).sum::<u64>() + u64::from(exchange_plan.ranges);
         pieces = exchange_plan.ranges.into();
     }
+    tasks
+}
+
+fn check_task_count(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), Failure> {
+    let tasks = count_tasks(plan, splits);
     let limit = cap.0 / CAP_BYTES_PER_TASK;
     if tasks > limit {
         return Err(Failure::invalid(format!(
@@ -196,12 +217,7 @@ fn check_task_count(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), F
 
 /// Counts the groups that [`crate::layout`] would form. Each part of a level has a subgrid in the next stage, with
 /// one member from each row.
-fn check_layout_size(
-    plan: &JobPlan,
-    shapes: &[StageShape],
-    workers: usize,
-    cap: ByteCount,
-) -> Result<(), Failure> {
+fn layout_bytes(plan: &JobPlan, shapes: &[StageShape], workers: usize) -> u64 {
     let mut bytes = plan.all_inputs().count() as u64 * BYTES_PER_INPUT;
     let mut subgrid_size = workers;
     for shape in &shapes[1..] {
@@ -210,7 +226,16 @@ fn check_layout_size(
         bytes += u64::from(shape.parts_before()) * per_subgrid;
         subgrid_size = if shape.is_merge() { rows } else { workers };
     }
-    if bytes > cap.0 / LAYOUT_SHARE_OF_CAP {
+    bytes
+}
+
+fn check_layout_size(
+    plan: &JobPlan,
+    shapes: &[StageShape],
+    workers: usize,
+    cap: ByteCount,
+) -> Result<(), Failure> {
+    if layout_bytes(plan, shapes, workers) > cap.0 / LAYOUT_SHARE_OF_CAP {
         return Err(Failure::invalid(format!(
             "the plan has too many parts or inputs for {workers} workers and a leader of {cap}"
         )));

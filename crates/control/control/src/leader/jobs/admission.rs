@@ -2,11 +2,12 @@
 //! open.
 //!
 //! Admission depends on free disk. Space that running jobs and recently ended jobs hold counts as available,
-//! because they will release it.
+//! because they will release it. It also depends on the memory that the jobs' schedulers take on the leader.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidewater_scheduler::JobScheduler;
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, Failure, FailureKind, JobId};
 
@@ -17,6 +18,10 @@ use crate::leader::sessions::Sessions;
 use crate::protocol::CatalogVersion;
 
 const MAX_RUNNING: usize = 32;
+/// The schedulers of the large jobs may together take this fraction of the smallest memory cap.
+const LARGE_JOBS_SHARE_OF_CAP: u64 = 3;
+/// A job is small if its scheduler takes at most this fraction. [`MAX_RUNNING`] of those take an eighth.
+const SMALL_JOB_SHARE_OF_CAP: u64 = 256;
 /// A job that has been queued this long, and has never started, fails.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The start of a job is logged only once it is this old, so that a short job costs no further entry.
@@ -39,6 +44,8 @@ pub(super) struct Admission {
     short_of_disk: BTreeMap<JobId, Duration>,
     /// When a job last ended, and the disk space that will be free once its runs are deleted.
     last_cleanup: Option<(Duration, ByteCount)>,
+    /// The estimated memory of each open job's scheduler.
+    scheduler_memory: BTreeMap<JobId, ByteCount>,
     /// The position of the latest [`CatalogCommand::RecordAges`].
     ages_logged_at: CatalogVersion,
     /// The position of the latest [`CatalogCommand::RecordStarts`].
@@ -92,6 +99,53 @@ impl Admission {
         Ok(())
     }
 
+    /// Returns the queued jobs that fit beside the running ones. A small job may overtake a large one, but the oldest
+    /// job always runs, so none starves.
+    pub fn startable<'a>(
+        &mut self,
+        cx: &'a ControlContext,
+        sessions: &Sessions,
+        running: &RunningJobs,
+    ) -> Vec<&'a OpenJob> {
+        let mut open: Vec<&OpenJob> = cx.catalog.jobs.all_open().collect();
+        if open.len() == running.len() {
+            return Vec::new();
+        }
+        open.sort_by_key(|open| open.accepted);
+        if open.len() > 1 {
+            self.keep_those_with_memory(cx, &mut open);
+        }
+        let reserved = running.values().map(|job| job.disk.0 as f64 * (1.0 - job.schedule.progress()));
+        let mut free = sessions.free_disk(cx).0.saturating_sub(reserved.sum::<f64>() as u64);
+        let mut admitted = Vec::new();
+        for (rank, open) in open.into_iter().enumerate() {
+            let fits = rank == 0 || (open.job.disk.0 <= free && running.len() + admitted.len() < MAX_RUNNING);
+            if fits && !running.contains_key(&open.job.id) {
+                free = free.saturating_sub(open.job.disk.0);
+                admitted.push(open);
+            }
+        }
+        admitted
+    }
+
+    /// Keeps the small jobs, and the oldest large jobs that fit in the leader's memory together. An older job counts even
+    /// if it is queued, so that no younger one has taken its memory when its turn comes.
+    fn keep_those_with_memory(&mut self, cx: &ControlContext, oldest_first: &mut Vec<&OpenJob>) {
+        self.scheduler_memory.retain(|&id, _| cx.catalog.jobs.open(id).is_some());
+        let cap = cx.catalog.members.smallest_cap();
+        let mut total = 0;
+        oldest_first.retain(|open| {
+            let estimate = || JobScheduler::estimate_memory(&open.plan(), cx.catalog.members.iter());
+            let ByteCount(bytes) = *self.scheduler_memory.entry(open.job.id).or_insert_with(estimate);
+            if bytes <= cap.0 / SMALL_JOB_SHARE_OF_CAP {
+                return true;
+            }
+            let is_first = total == 0;
+            total += bytes;
+            is_first || total <= cap.0 / LARGE_JOBS_SHARE_OF_CAP
+        });
+    }
+
     /// Remembers how much disk an ending job will release. Call it while the job is still in `running`.
     pub fn job_ended(&mut self, cx: &ControlContext, sessions: &Sessions, running: &RunningJobs) {
         let room = reclaimable_disk(cx, sessions, running);
@@ -131,8 +185,13 @@ impl Admission {
         let age = cx.age(open.job.id);
         let Some(bound) = running.get(&open.job.id).map(max_age).or(open.max_age) else {
             let queued = self.queue_timed_from.map_or(age, |since| age.min(cx.now - since));
-            let message =
-                || format!("the job waited {} s for {} of free disk", queued.as_secs(), open.job.disk);
+            let message = || {
+                let seconds = queued.as_secs();
+                format!(
+                    "the job waited {seconds} s for {} of free disk, or for other jobs to end",
+                    open.job.disk
+                )
+            };
             return (queued > QUEUE_TIMEOUT).then(|| refusal(message()));
         };
         let message = || format!("the job had not ended after {} s, under several leaders", bound.as_secs());
@@ -144,31 +203,6 @@ impl Admission {
             .filter(|(ended, _)| cx.uptime < *ended + CLEANUP_PERIOD)
             .map_or(ByteCount(0), |(_, room)| room)
     }
-}
-
-/// Returns the queued jobs that fit beside the running ones. A small job may overtake a large one, but the oldest job
-/// always runs, so none starves.
-pub(super) fn startable<'a>(
-    cx: &'a ControlContext,
-    sessions: &Sessions,
-    running: &RunningJobs,
-) -> Vec<&'a OpenJob> {
-    let mut open: Vec<&OpenJob> = cx.catalog.jobs.all_open().collect();
-    if open.len() == running.len() {
-        return Vec::new();
-    }
-    open.sort_by_key(|open| open.accepted);
-    let reserved = running.values().map(|job| job.disk.0 as f64 * (1.0 - job.schedule.progress()));
-    let mut free = sessions.free_disk(cx).0.saturating_sub(reserved.sum::<f64>() as u64);
-    let mut admitted = Vec::new();
-    for (rank, open) in open.into_iter().enumerate() {
-        let fits = rank == 0 || (open.job.disk.0 <= free && running.len() + admitted.len() < MAX_RUNNING);
-        if fits && !running.contains_key(&open.job.id) {
-            free = free.saturating_sub(open.job.disk.0);
-            admitted.push(open);
-        }
-    }
-    admitted
 }
 
 fn max_age(job: &RunningJob) -> Duration {

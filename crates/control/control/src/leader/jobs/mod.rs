@@ -337,7 +337,7 @@ impl JobManager {
     }
 
     fn admit(&mut self, cx: &ControlContext, sessions: &Sessions) {
-        for open in admission::startable(cx, sessions, &self.running) {
+        for open in self.admission.startable(cx, sessions, &self.running) {
             self.start(cx, sessions, open);
         }
     }
