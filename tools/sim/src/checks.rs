@@ -165,8 +165,9 @@ impl Checker<'_> {
             }
             FailureKind::Data
                 if failure.message.contains("after this statement read it")
-                    && self.may_have_lost_a_race(id) =>
+                    && self.may_have_lost_a_race(id, self.now) =>
             {
+                self.history.lost_races.push((id, self.now));
                 self.recorder.count("jobs whose table changed after they read it", failure)
             }
             FailureKind::Internal => {
@@ -178,16 +179,29 @@ impl Checker<'_> {
         }
     }
 
-    /// Whether the job replaces a table that it has read, and another change to that table may have come in between.
-    fn may_have_lost_a_race(&self, id: JobId) -> bool {
+    /// Whether the job replaces a table that it has read, and another change to that table may have come between
+    /// that read and the job's failure.
+    fn may_have_lost_a_race(&self, id: JobId, failed: Duration) -> bool {
         let own = self.history.changes.iter().filter(|change| change.owner == id);
         own.filter_map(|change| change.replaced_input).any(|read| {
             let read = &self.history.changes[read.0];
             let is_rival =
                 |other: &&Change| other.table == read.table && ![id, read.owner].contains(&other.owner);
             let mut rivals = self.history.changes.iter().filter(is_rival);
-            rivals.any(|other| other.rejected_because.is_none() && !other.is_surely_before(read))
+            rivals.any(|other| {
+                other.sent <= failed && other.rejected_because.is_none() && !other.is_surely_before(read)
+            })
         })
+    }
+
+    /// A rival that was still open when a job failed may since have failed too. Call this once every job has ended.
+    pub fn check_lost_races(&mut self) {
+        for &(id, failed) in &self.history.lost_races {
+            if !self.may_have_lost_a_race(id, failed) {
+                self.recorder
+                    .violate(Invariant::Ends, format!("job {id} failed for a change that never took effect"));
+            }
+        }
     }
 
     /// Checks a job that was failed for crashing workers. Only a poisoned job may be.

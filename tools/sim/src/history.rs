@@ -16,6 +16,8 @@ pub struct History {
     pub files: BTreeMap<FileId, FileRecord>,
     pub jobs: BTreeMap<JobId, JobRecord>,
     pub changes: Vec<Change>,
+    /// The jobs that failed because their table had changed, with the time at which that was first seen.
+    pub lost_races: Vec<(JobId, Duration)>,
     /// The inserts and compactions, which have their own table and their own checks.
     pub writes: BTreeMap<JobId, Write>,
 }
