@@ -5,7 +5,7 @@ import java.nio.channels.Channels
 import java.nio.file.{Files, Path}
 import java.util.UUID
 
-import org.apache.spark.util.Utils
+import org.apache.spark.util.{ThreadUtils, Utils}
 
 /** What the plug-in needs from Spark that only Spark's own package can reach. */
 object TidewaterInternals {
@@ -26,6 +26,9 @@ object TidewaterInternals {
 
   /** Opens a file below a URL that [[serve]] has returned. */
   def fetch(url: String): InputStream = Channels.newInputStream(SparkEnv.get.rpcEnv.openChannel(url))
+
+  def mapInParallel[A, B](inputs: Seq[A], threads: Int)(work: A => B): Seq[B] =
+    ThreadUtils.parmap(inputs, "tidewater", threads)(work)
 
   def deleteRecursively(folder: Path): Unit = Utils.deleteRecursively(folder.toFile)
 }

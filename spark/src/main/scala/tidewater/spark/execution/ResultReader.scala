@@ -6,7 +6,10 @@ import scala.util.Using
 
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
-import org.apache.spark.{TaskContext, TidewaterInternals}
+import org.apache.parquet.HadoopReadOptions
+import org.apache.parquet.hadoop.ParquetFileReader
+import org.apache.parquet.hadoop.util.HadoopInputFile
+import org.apache.spark.{SparkException, TaskContext, TidewaterInternals}
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
@@ -18,6 +21,8 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.sources.Filter
 import org.apache.spark.sql.types.StructType
 
+import tidewater.spark.TidewaterException
+
 /** Makes the plan by which Spark's tasks read a job's result. */
 private object ResultReader {
 
@@ -27,15 +32,32 @@ private object ResultReader {
     "ignoreMissingFiles" -> "false",
     "ignoreCorruptFiles" -> "false",
     DataSource.GLOB_PATHS_KEY -> "false")
+  private val FooterThreads = 16
 
-  def plan(session: SparkSession, folder: JobFolder, result: Path, columns: Seq[Attribute]): LogicalPlan = {
+  /** @param rows the number of rows that the job has reported */
+  def plan(session: SparkSession, folder: JobFolder, result: Path, columns: Seq[Attribute], rows: Long): LogicalPlan = {
     val reader = session.read.schema(DataTypeUtils.fromAttributes(columns)).options(Options)
     def url = folder.urlOf(folder.local.resolve(result.getName))
     val source =
       if (folder.shared.nonEmpty) reader.format("parquet")
       else reader.format(classOf[ParquetOnDriver].getName).option("url", url)
-    val files = source.load(result.toString).queryExecution.analyzed
+    val frame = source.load(result.toString)
+    // A listing may be stale on a shared file system, or be narrowed by the application's path filter.
+    val found = countRows(frame.inputFiles.toSeq, session.sessionState.newHadoopConf())
+    if (found != rows) throw new TidewaterException(s"Spark finds $found of the result's $rows rows in $result")
+    val files = frame.queryExecution.analyzed
     Project(files.output.zip(columns).map { case (read, column) => Alias(read, column.name)(column.exprId) }, files)
+  }
+
+  private def countRows(files: Seq[String], hadoop: Configuration): Long = {
+    def rowsIn(file: String) = {
+      val input = HadoopInputFile.fromPath(SparkPath.fromUrlString(file).toPath, hadoop)
+      Using.resource(ParquetFileReader.open(input, HadoopReadOptions.builder(hadoop).build()))(_.getRecordCount)
+    }
+    try TidewaterInternals.mapInParallel(files, FooterThreads)(rowsIn).sum
+    catch {
+      case error: SparkException => throw new TidewaterException(s"Spark cannot read the result: ${error.getCause}", error)
+    }
   }
 }
 

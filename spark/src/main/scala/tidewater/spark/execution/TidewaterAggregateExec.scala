@@ -45,7 +45,8 @@ final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: 
       JobFolder.using(sparkContext, Settings(session).stagingDir) { folder =>
         val (result, report) = new JobRunner(session, job, folder).run()
         post(ReportedMetrics.map(metric => metric.key -> metric.read(report)))
-        toRdd(job.finish(ResultReader.plan(session, folder, result, job.resultColumns)))
+        val rows = report.at("/output/rows").asLong
+        toRdd(job.finish(ResultReader.plan(session, folder, result, job.resultColumns, rows)))
       }
     } catch {
       case error @ (_: IOException | _: Unsupported) =>

@@ -1,0 +1,34 @@
+"""Spark's settings for where and how it keeps data must hold with the plug-in, and must not change a result."""
+
+import pytest
+
+from harness import check, configured, rows_of
+
+COUNT = "SELECT id % 3, count(*) FROM parquet.`{}` GROUP BY 1"
+
+
+@pytest.fixture
+def start(start_spark, cluster, tmp_path):
+    """Returns a function that starts a session, and writes ten rows to the folder `input`."""
+    sessions = []
+
+    def start(settings):
+        sessions.append(start_spark("local[2]", cluster.settings | settings))
+        sessions[0].range(10).write.parquet(str(tmp_path / "input"))
+        return sessions[0]
+
+    yield start
+    sessions[0].stop()
+
+
+def test_a_result_is_not_used_if_spark_does_not_find_all_of_it(start, cluster, tmp_path):
+    # Spark's listing lacks the result's files, as a stale one on a shared file system may.
+    binary = tmp_path / "tidewater"
+    binary.write_text(f"#!/bin/sh\n'{cluster.binary}' \"$@\" && rm '{tmp_path}'/staging/*/result-1/*.parquet\n")
+    binary.chmod(0o755)
+    spark = start({"spark.tidewater.binary": str(binary), "spark.tidewater.stagingDir": str(tmp_path / "staging")})
+    query = COUNT.format(tmp_path / "input")
+    with configured(spark, {"spark.tidewater.fallback": "true"}):
+        check(spark, query)
+    with pytest.raises(Exception, match="Spark finds 0 of the result's 3 rows"):
+        rows_of(spark.sql(query))
