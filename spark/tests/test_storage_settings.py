@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import check, configured, rows_of
+from harness import check, configured, plan_of, rows_of
 
 COUNT = "SELECT id % 3, count(*) FROM parquet.`{}` GROUP BY 1"
 
@@ -32,3 +32,24 @@ def test_a_result_is_not_used_if_spark_does_not_find_all_of_it(start, cluster, t
         check(spark, query)
     with pytest.raises(Exception, match="Spark finds 0 of the result's 3 rows"):
         rows_of(spark.sql(query))
+
+
+def test_a_bucket_that_spark_finds_at_another_endpoint_stays_in_spark(start, tmp_path):
+    # Spark's bucket `lake` is a view of a local folder.
+    hadoop = {
+        "fs.s3a.impl": "org.apache.hadoop.fs.viewfs.ViewFileSystemOverloadScheme",
+        "fs.viewfs.mounttable.lake.link./data": tmp_path.as_uri(),
+        "fs.s3a.endpoint": "127.0.0.1:1",
+    }
+    spark = start({f"spark.hadoop.{name}": value for name, value in hadoop.items()})
+    query = COUNT.format("s3a://lake/data/input")
+    for name in ["bucket.lake.endpoint", "bucket.lake.accesspoint.arn", "endpoint"]:
+        with configured(spark, {f"fs.s3a.{name}": "127.0.0.1:2"}):
+            check(spark, query, declined="the bucket lake")
+    for name, endpoint in [("bucket.other.endpoint", "127.0.0.1:2"), ("bucket.lake.endpoint", "https://127.0.0.1:1/")]:
+        with configured(spark, {f"fs.s3a.{name}": endpoint}):
+            assert "TidewaterAggregate" in plan_of(spark.sql(query))
+
+    staging = {"spark.tidewater.stagingDir": "s3a://lake/data/staging", "fs.s3a.bucket.lake.endpoint": "127.0.0.1:2"}
+    with configured(spark, staging), pytest.raises(Exception, match="the bucket lake"):
+        rows_of(spark.sql(COUNT.format(tmp_path / "input")))

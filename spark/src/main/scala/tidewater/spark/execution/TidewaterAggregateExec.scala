@@ -5,6 +5,7 @@ import java.io.IOException
 import scala.jdk.CollectionConverters._
 
 import com.fasterxml.jackson.databind.JsonNode
+import org.apache.hadoop.fs.Path
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -14,6 +15,7 @@ import org.apache.spark.sql.execution.metric.{SQLMetric, SQLMetrics}
 
 import tidewater.spark.{Settings, TidewaterException, Unsupported}
 import tidewater.spark.plan.{AggregationJob, PushDownAggregates}
+import tidewater.spark.scan.Buckets
 
 /** Runs a job when an action first needs its rows. Spark's tasks then read the result in parallel. */
 final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: AggregationJob) extends LeafExecNode {
@@ -42,7 +44,9 @@ final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: 
   private def run(): RDD[InternalRow] =
     try {
       job.scan.findTypeConflict().foreach(conflict => throw Unsupported(conflict))
-      JobFolder.using(sparkContext, Settings(session).stagingDir) { folder =>
+      val stagingDir = Settings(session).stagingDir
+      Buckets.requireSameStore(stagingDir.map(new Path(_)).toSeq, sparkContext.getConf, session.sessionState.newHadoopConf())
+      JobFolder.using(sparkContext, stagingDir) { folder =>
         val (result, report) = new JobRunner(session, job, folder).run()
         post(ReportedMetrics.map(metric => metric.key -> metric.read(report)))
         val rows = report.at("/output/rows").asLong

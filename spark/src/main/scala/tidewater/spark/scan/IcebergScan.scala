@@ -2,7 +2,9 @@ package tidewater.spark.scan
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
+import org.apache.hadoop.conf.Configurable
 import org.apache.hadoop.fs.Path
 import org.apache.iceberg.{BaseTable, FileFormat, FileScanTask, ScanTaskGroup, Table, TableProperties}
 import org.apache.iceberg.types.Type.TypeID
@@ -55,6 +57,7 @@ private final class IcebergScan(scan: BatchScanExec) extends TableScan {
       case _ => throw Unsupported("it reads an Iceberg table's changes")
     }
     Unsupported.when(tasks.exists(!_.deletes.isEmpty), "the Iceberg table has delete files or deletion vectors")
+    requireSameStore(tasks.map(_.file.location).distinct.map(new Path(_)))
     // Iceberg divides a large file among several tasks, which together cover all of its rows.
     val files = tasks.groupBy(_.file.location).toSeq.sortBy(_._1).map { case (location, parts) =>
       val file = parts.head.file
@@ -72,6 +75,14 @@ private final class IcebergScan(scan: BatchScanExec) extends TableScan {
 
   /** Iceberg allows only widenings, which both engines make alike. */
   override def findTypeConflict(): Option[String] = None
+
+  private def requireSameStore(paths: Seq[Path]): Unit = {
+    val ownSettings = Some(table.io).collect { case io: Configurable if io.getConf != null => io.getConf }
+    val hadoop = ownSettings.getOrElse(scan.session.sessionState.newHadoopConf())
+    // Not every implementation reveals its properties.
+    val endpoint = Try(table.io.properties.get("s3.endpoint")).toOption.flatMap(Option(_))
+    Buckets.requireSameStore(paths, scan.session.sparkContext.getConf, hadoop, endpoint)
+  }
 }
 
 private object IcebergScan {

@@ -18,6 +18,7 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
   /** The columns by their index in the partition schema. */
   private val partitioned = mutable.LinkedHashMap.empty[Int, Column]
   private lazy val listing = relation.location.listFiles(scan.partitionFilters, scan.dataFilters)
+  private def hadoop = relation.sparkSession.sessionState.newHadoopConfWithOptions(relation.options)
 
   checkFormat()
 
@@ -35,6 +36,7 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
   }
 
   override def fileList: FileList = {
+    Buckets.requireSameStore(listing.flatMap(_.files).map(_.getPath), relation.sparkSession.sparkContext.getConf, hadoop)
     val files = listing.flatMap { partition =>
       val values = partitioned.keys.toSeq.map(partitionValue(partition.values, _))
       partition.files.map { file =>
@@ -49,7 +51,6 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
 
   override def findTypeConflict(): Option[String] = {
     val session = relation.sparkSession
-    val hadoop = session.sessionState.newHadoopConfWithOptions(relation.options)
     val files = listing.flatMap(_.files).map(_.getPath.toUri)
     if (stored.isEmpty) None else FileTypes.findConflict(session.sparkContext, hadoop, files, stored.values.toSeq)
   }
