@@ -53,3 +53,8 @@ def test_a_bucket_that_spark_finds_at_another_endpoint_stays_in_spark(start, tmp
     staging = {"spark.tidewater.stagingDir": "s3a://lake/data/staging", "fs.s3a.bucket.lake.endpoint": "127.0.0.1:2"}
     with configured(spark, staging), pytest.raises(Exception, match="the bucket lake"):
         rows_of(spark.sql(COUNT.format(tmp_path / "input")))
+
+
+def test_an_application_that_encrypts_its_temporary_files_stays_in_spark(start, tmp_path):
+    spark = start({"spark.io.encryption.enabled": "true"})
+    check(spark, COUNT.format(tmp_path / "input"), declined="spark.io.encryption.enabled")

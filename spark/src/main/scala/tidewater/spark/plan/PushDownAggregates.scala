@@ -75,6 +75,9 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
   /** Only the keys and the functions are pushed down. Spark computes any expression over them, in a projection. */
   private def pushDown(aggregate: Aggregate): LogicalPlan = {
     Cluster.checkConfigured(session)
+    Unsupported.when(
+      session.sparkContext.getConf.getBoolean("spark.io.encryption.enabled", defaultValue = false),
+      "spark.io.encryption.enabled is on, and the job's temporary files would not be encrypted")
     val Some((namedKeys, calls, results, child)) = PhysicalAggregation.unapply(aggregate): @unchecked
     val keys = namedKeys.map {
       case alias: Alias => alias.child
