@@ -51,6 +51,22 @@ def test_a_subquery_is_not_given_a_delta_snapshot_of_its_own(spark):
     assert plan_of(spark.sql(sql)).count("TidewaterAggregate") == 1
 
 
+def test_scans_that_delta_does_not_pin_are_not_given_snapshots_of_their_own(spark):
+    spark.sql(f"CREATE TABLE unpinned USING delta AS {ROWS}")
+    spark.sql("CREATE TABLE ice.totals (a BIGINT, b BIGINT) USING iceberg")
+    twice = "SELECT * FROM (SELECT sum(id) FROM unpinned), (SELECT day FROM unpinned)"
+
+    def plan_of_insert(query):
+        return spark.sql(f"EXPLAIN INSERT INTO ice.totals {query}").first()[0]
+
+    assert "TidewaterAggregate" not in plan_of_insert(twice)
+    assert "TidewaterAggregate" not in plan_of_insert("SELECT sum(id), (SELECT sum(day) FROM unpinned) FROM unpinned")
+    assert "TidewaterAggregate" in plan_of_insert("SELECT sum(id), sum(day) FROM unpinned")
+    check(spark, twice)
+    with configured(spark, {"spark.databricks.delta.stats.skipping": "false"}):
+        assert "TidewaterAggregate" not in plan_of(spark.sql(twice))
+
+
 def test_a_delta_table_with_column_mapping_stays_in_spark(spark):
     spark.sql(f"CREATE TABLE mapped USING delta TBLPROPERTIES (delta.columnMapping.mode = 'name') AS {ROWS}")
     check(spark, QUERY.format("mapped"), declined="column mapping")

@@ -11,7 +11,7 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.trees.TreePattern.AGGREGATE
-import org.apache.spark.sql.execution.datasources.LogicalRelation
+import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation, LogicalRelationWithTable}
 
 import tidewater.spark.{Settings, Unsupported}
 import tidewater.spark.cluster.Cluster
@@ -33,10 +33,13 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
     case _ if !Settings(session).isEnabled => plan
     case _ =>
       val asksForInputFile = plan.exists(_.expressions.exists(_.exists(describesInputFile)))
-      pinDeltaSnapshots(plan).transformUpWithPruning(_.containsPattern(AGGREGATE)) { case aggregate: Aggregate =>
+      val pinned = pinDeltaSnapshots(plan)
+      val mayMixSnapshots = countUnpinnedDeltaScans(pinned) > 1
+      pinned.transformUpWithPruning(_.containsPattern(AGGREGATE)) { case aggregate: Aggregate =>
         try {
           Unsupported.when(asksForInputFile, "the query asks which file it reads")
           Unsupported.when(plan.isInstanceOf[Subquery] && readsDelta(aggregate), "it reads a Delta table in a subquery")
+          Unsupported.when(mayMixSnapshots && readsDelta(aggregate), "Delta has not chosen one snapshot for the query's scans")
           pushDown(aggregate)
         } catch {
           case Unsupported(reason) => decline(aggregate, reason)
@@ -63,6 +66,15 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
   private def readsDelta(plan: LogicalPlan): Boolean = plan.exists {
     case table: LogicalRelation => TableScan.isDelta(table.relation)
     case _ => false
+  }
+
+  /**
+   * Delta pins nothing below a write to another format's catalog, or with data skipping off. Spark then lists the files
+   * of each scan as the query starts, which may be long after this rule would.
+   */
+  private def countUnpinnedDeltaScans(plan: LogicalPlan): Int = {
+    val indexes = plan.collectWithSubqueries { case LogicalRelationWithTable(files: HadoopFsRelation, _) => files.location }
+    indexes.count(_.getClass.getName == "org.apache.spark.sql.delta.files.TahoeLogFileIndex")
   }
 
   private def decline(aggregate: Aggregate, reason: String): Aggregate = {
