@@ -11,6 +11,9 @@ from its legacy calendar by the schema's type. The plug-in gave other values for
 listed widening. A strict mode in the workers would save that pass, but needs a new field in the plan, which a cluster of 0.2.0 could not
 honour.
 
+The first list of allowed widenings lacked those from an integer to a decimal, which Delta makes. Such a table fell back, or failed with the
+fallback off. `test_integers_that_delta_has_widened_to_decimals_need_no_fallback` in `spark/tests/test_table_formats.py` covers them.
+
 **Test.** `test_a_file_that_contradicts_the_schema_is_read_as_spark_reads_it` in `spark/tests/test_answers.py`.
 
 **Cost.** A job on Parquet or Delta is preceded by a Spark job that reads every footer. For 100 local files that was lost in the noise of a

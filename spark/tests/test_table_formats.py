@@ -67,6 +67,14 @@ def test_scans_that_delta_does_not_pin_are_not_given_snapshots_of_their_own(spar
         assert "TidewaterAggregate" not in plan_of(spark.sql(twice))
 
 
+def test_integers_that_delta_has_widened_to_decimals_need_no_fallback(spark):
+    spark.sql("CREATE TABLE widened (s SMALLINT, i INT, l BIGINT) USING delta TBLPROPERTIES (delta.enableTypeWidening = true)")
+    spark.sql(f"INSERT INTO widened VALUES (1, 2, 3), (-32768, {-(2**31)}, {2**63 - 1}), (NULL, NULL, NULL)")
+    for column, kind in [("s", "DECIMAL(10, 0)"), ("i", "DECIMAL(12, 2)"), ("l", "DECIMAL(22, 2)")]:
+        spark.sql(f"ALTER TABLE widened ALTER COLUMN {column} TYPE {kind}")
+    check(spark, "SELECT DISTINCT * FROM widened")
+
+
 def test_a_delta_table_with_column_mapping_stays_in_spark(spark):
     spark.sql(f"CREATE TABLE mapped USING delta TBLPROPERTIES (delta.columnMapping.mode = 'name') AS {ROWS}")
     check(spark, QUERY.format("mapped"), declined="column mapping")

@@ -29,6 +29,10 @@ import org.apache.spark.util.SerializableConfiguration
  */
 private object FileTypes {
 
+  /** Spark widens an integer to a decimal that has at least this many digits before the point. */
+  private val IntDigits = 10
+  private val LongDigits = 20
+
   /** Reads the footers in a Spark job, and describes a file that the engines might read differently, if there is one. */
   def findConflict(context: SparkContext, hadoop: Configuration, files: Seq[URI], columns: Seq[StructField]): Option[String] = {
     val settings = new SerializableConfiguration(hadoop)
@@ -57,6 +61,8 @@ private object FileTypes {
       case _ if stored == wanted => true
       case (ByteType | ShortType | IntegerType, ByteType | ShortType | IntegerType | LongType | DoubleType) => true
       case (FloatType, DoubleType) | (BinaryType, StringType) | (StringType, BinaryType) => true
+      case (ByteType | ShortType | IntegerType, to: DecimalType) => to.precision - to.scale >= IntDigits
+      case (LongType, to: DecimalType) => to.precision - to.scale >= LongDigits
       case (from: DecimalType, to: DecimalType) => to.scale >= from.scale && to.precision - to.scale >= from.precision - from.scale
       // Spark decides by the table's type whether to convert from its legacy calendar, and Tidewater by the file's.
       case (TimestampType, TimestampNTZType) | (TimestampNTZType, TimestampType) | (DateType, TimestampNTZType) =>
