@@ -11,7 +11,7 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.trees.TreePattern.AGGREGATE
-import org.apache.spark.sql.execution.datasources.LogicalRelation
+import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation, LogicalRelationWithTable}
 
 import tidewater.spark.{Settings, Unsupported}
 import tidewater.spark.cluster.Cluster
@@ -33,10 +33,13 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
     case _ if !Settings(session).isEnabled => plan
     case _ =>
       val asksForInputFile = plan.exists(_.expressions.exists(_.exists(describesInputFile)))
-      pinDeltaSnapshots(plan).transformUpWithPruning(_.containsPattern(AGGREGATE)) { case aggregate: Aggregate =>
+      val pinned = pinDeltaSnapshots(plan)
+      val mayMixSnapshots = countUnpinnedDeltaScans(pinned) > 1
+      pinned.transformUpWithPruning(_.containsPattern(AGGREGATE)) { case aggregate: Aggregate =>
         try {
           Unsupported.when(asksForInputFile, "the query asks which file it reads")
           Unsupported.when(plan.isInstanceOf[Subquery] && readsDelta(aggregate), "it reads a Delta table in a subquery")
+          Unsupported.when(mayMixSnapshots && readsDelta(aggregate), "Delta has not chosen one snapshot for the query's scans")
           pushDown(aggregate)
         } catch {
           case Unsupported(reason) => decline(aggregate, reason)
@@ -65,6 +68,15 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
     case _ => false
   }
 
+  /**
+   * Delta pins nothing below a write to another format's catalog, or with data skipping off. Spark then lists the files
+   * of each scan as the query starts, which may be long after this rule would.
+   */
+  private def countUnpinnedDeltaScans(plan: LogicalPlan): Int = {
+    val indexes = plan.collectWithSubqueries { case LogicalRelationWithTable(files: HadoopFsRelation, _) => files.location }
+    indexes.count(_.getClass.getName == "org.apache.spark.sql.delta.files.TahoeLogFileIndex")
+  }
+
   private def decline(aggregate: Aggregate, reason: String): Aggregate = {
     val tagged = aggregate.copy()
     tagged.copyTagsFrom(aggregate)
@@ -75,6 +87,9 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
   /** Only the keys and the functions are pushed down. Spark computes any expression over them, in a projection. */
   private def pushDown(aggregate: Aggregate): LogicalPlan = {
     Cluster.checkConfigured(session)
+    Unsupported.when(
+      session.sparkContext.getConf.getBoolean("spark.io.encryption.enabled", defaultValue = false),
+      "spark.io.encryption.enabled is on, and the job's temporary files would not be encrypted")
     val Some((namedKeys, calls, results, child)) = PhysicalAggregation.unapply(aggregate): @unchecked
     val keys = namedKeys.map {
       case alias: Alias => alias.child

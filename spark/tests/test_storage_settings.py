@@ -1,0 +1,60 @@
+"""Spark's settings for where and how it keeps data must hold with the plug-in, and must not change a result."""
+
+import pytest
+
+from harness import check, configured, plan_of, rows_of
+
+COUNT = "SELECT id % 3, count(*) FROM parquet.`{}` GROUP BY 1"
+
+
+@pytest.fixture
+def start(start_spark, cluster, tmp_path):
+    """Returns a function that starts a session, and writes ten rows to the folder `input`."""
+    sessions = []
+
+    def start(settings):
+        sessions.append(start_spark("local[2]", cluster.settings | settings))
+        sessions[0].range(10).write.parquet(str(tmp_path / "input"))
+        return sessions[0]
+
+    yield start
+    sessions[0].stop()
+
+
+def test_a_result_is_not_used_if_spark_does_not_find_all_of_it(start, cluster, tmp_path):
+    # Spark's listing lacks the result's files, as a stale one on a shared file system may.
+    binary = tmp_path / "tidewater"
+    binary.write_text(f"#!/bin/sh\n'{cluster.binary}' \"$@\" && rm '{tmp_path}'/staging/*/result-1/*.parquet\n")
+    binary.chmod(0o755)
+    spark = start({"spark.tidewater.binary": str(binary), "spark.tidewater.stagingDir": str(tmp_path / "staging")})
+    query = COUNT.format(tmp_path / "input")
+    with configured(spark, {"spark.tidewater.fallback": "true"}):
+        check(spark, query)
+    with pytest.raises(Exception, match="Spark finds 0 of the result's 3 rows"):
+        rows_of(spark.sql(query))
+
+
+def test_a_bucket_that_spark_finds_at_another_endpoint_stays_in_spark(start, tmp_path):
+    # Spark's bucket `lake` is a view of a local folder.
+    hadoop = {
+        "fs.s3a.impl": "org.apache.hadoop.fs.viewfs.ViewFileSystemOverloadScheme",
+        "fs.viewfs.mounttable.lake.link./data": tmp_path.as_uri(),
+        "fs.s3a.endpoint": "127.0.0.1:1",
+    }
+    spark = start({f"spark.hadoop.{name}": value for name, value in hadoop.items()})
+    query = COUNT.format("s3a://lake/data/input")
+    for name in ["bucket.lake.endpoint", "bucket.lake.accesspoint.arn", "endpoint"]:
+        with configured(spark, {f"fs.s3a.{name}": "127.0.0.1:2"}):
+            check(spark, query, declined="the bucket lake")
+    for name, endpoint in [("bucket.other.endpoint", "127.0.0.1:2"), ("bucket.lake.endpoint", "https://127.0.0.1:1/")]:
+        with configured(spark, {f"fs.s3a.{name}": endpoint}):
+            assert "TidewaterAggregate" in plan_of(spark.sql(query))
+
+    staging = {"spark.tidewater.stagingDir": "s3a://lake/data/staging", "fs.s3a.bucket.lake.endpoint": "127.0.0.1:2"}
+    with configured(spark, staging), pytest.raises(Exception, match="the bucket lake"):
+        rows_of(spark.sql(COUNT.format(tmp_path / "input")))
+
+
+def test_an_application_that_encrypts_its_temporary_files_stays_in_spark(start, tmp_path):
+    spark = start({"spark.io.encryption.enabled": "true"})
+    check(spark, COUNT.format(tmp_path / "input"), declined="spark.io.encryption.enabled")
