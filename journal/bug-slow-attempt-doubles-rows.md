@@ -16,4 +16,5 @@ while it was current. A result that was superseded cannot come back, because a s
 
 **Cost.** An export to S3 with `--request-id` makes about eight more requests, and needs `If-Match` on writes. `_STARTED` has more lines, which 0.2.0
 ignores. A running client of 0.2.0 cannot be fenced. If two attempts with different results were both killed, a retry with the first of them is
-refused until the folder is removed.
+refused until the folder is removed. With `--request-id`, S3 reports `_SUCCESS` as a completed multipart upload, so a notification that
+waits for it must match `s3:ObjectCreated:*`, and not only `Put`.

@@ -380,3 +380,22 @@ for column in range(3):
         assert 'CRC' in str(error), error"#,
     );
 }
+
+#[test]
+fn a_slow_export_leaves_a_folder_in_s3_alone_once_another_job_has_it() {
+    let writer = Writer::new();
+    for (name, flags, is_finished) in [("a", "", true), ("b", "", false), ("c", "--request-id slow", true)] {
+        let output = format!("s3://lake/{name}");
+        let (slow, release) =
+            writer.hold(|head| head.starts_with("POST"), || writer.start(TOTALS, &output, flags));
+        fs::remove_file(writer.server.path(&format!("buckets/lake/{name}/_STARTED"))).unwrap();
+        writer.write(&one_row("2", 7), &output, "").succeeded();
+        if !is_finished {
+            fs::remove_file(writer.server.path(&format!("buckets/lake/{name}/_SUCCESS"))).unwrap();
+        }
+        let before = writer.server.names(name);
+        release.wait();
+        slow.wait().ended_with(1, "output of job");
+        assert_eq!(writer.server.names(name), before);
+    }
+}

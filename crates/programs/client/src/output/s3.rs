@@ -102,7 +102,8 @@ impl S3Folder {
         }
         self.abort(files);
         // The attempt that has overtaken this one may have finished the folder.
-        if fence.is_some() && self.folder.join(SUCCESS_MARKER).head().is_ok() { Ok(()) } else { outcome }
+        let is_finished = || self.folder.join(SUCCESS_MARKER).head().is_ok() && self.check_claim().is_ok();
+        if fence.is_some() && is_finished() { Ok(()) } else { outcome }
     }
 
     /// Leaves exactly the wanted files in the folder, unless it returns that another attempt has finished it.
@@ -112,11 +113,11 @@ impl S3Folder {
         wanted: &BTreeSet<String>,
         fence: Option<&Fence>,
     ) -> Result<bool> {
-        let mut existing = self.list()?;
+        let mut existing = self.list_claimed()?;
         if let Some(fence) = fence.filter(|_| !existing.contains(SUCCESS_MARKER)) {
             let upload = |file: &StagedFile| Ok((upload_of(file)?.0.clone(), file.path.clone()));
             fence.take_over(&files.iter().map(upload).collect::<Result<Vec<_>>>()?)?;
-            existing = self.list()?;
+            existing = self.list_claimed()?;
             fence.check()?;
         }
         if existing.contains(SUCCESS_MARKER) {
@@ -127,7 +128,7 @@ impl S3Folder {
         for_each_concurrently(&stale, |path| Ok(self.folder.join_path(path)?.delete()?))?;
         for_each_concurrently(files, |file| self.end_upload(file, !existing.contains(&file.path)))?;
 
-        let mut published = self.list()?;
+        let mut published = self.list_claimed()?;
         if published.contains(SUCCESS_MARKER) {
             return Ok(true);
         }
@@ -142,7 +143,9 @@ impl S3Folder {
     fn create_success_marker(&self, paths: &str, fence: Option<&Fence>) -> Result<()> {
         let marker = self.folder.join(SUCCESS_MARKER);
         let unknown = |error: S3Error| Error::OutputUnknown(error.to_string());
-        let Some(fence) = fence else { return marker.create(paths).map(drop).map_err(unknown) };
+        let Some(fence) = fence else {
+            return if marker.create(paths).map_err(unknown)? == paths { Ok(()) } else { self.check_claim() };
+        };
         let mut upload = marker.start_upload()?;
         upload.append(paths.as_bytes())?;
         let (id, parts) = upload.finish()?;
@@ -189,6 +192,16 @@ impl S3Folder {
             (!path.is_empty()).then(|| path.into())
         };
         Ok(self.folder.list()?.into_iter().filter_map(path).collect())
+    }
+
+    /// Like [`Self::list`], but fails if the folder has been removed since it was claimed. It may be another job's by now.
+    fn list_claimed(&self) -> Result<BTreeSet<String>> {
+        let paths = self.list()?;
+        self.check_claim().map(|()| paths)
+    }
+
+    fn check_claim(&self) -> Result<()> {
+        self.check_owner(&self.folder.join(STARTED_MARKER).read_version()?.0)
     }
 
     fn check_owner(&self, started: &str) -> Result<()> {
