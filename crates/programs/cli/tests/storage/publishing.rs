@@ -399,3 +399,13 @@ fn a_slow_export_leaves_a_folder_in_s3_alone_once_another_job_has_it() {
         assert_eq!(writer.server.names(name), before);
     }
 }
+
+#[test]
+fn replacing_partitions_leaves_no_file_but_those_of_the_rows() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    for _ in 0..2 {
+        writer.write(TOTALS, &output, REPLACE_DAYS).succeeded();
+        assert_eq!(duckdb(&format!("SELECT day, n FROM read_parquet('{output}/**')")), ["1,10"]);
+    }
+}

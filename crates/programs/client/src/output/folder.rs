@@ -184,10 +184,8 @@ impl StagingFolder {
             }
         }
         let LocalFolder { owner, replaces_partitions, .. } = &self.target;
-        if *replaces_partitions {
+        if *replaces_partitions || owner.digests().is_some() {
             receipts::create_finished(&output, owner)?;
-        } else if owner.digests().is_some() {
-            receipts::create_finished_folder(&output, owner)?;
         }
         folders.iter().try_for_each(|folder| sync_folder(folder))?;
         Ok(output)

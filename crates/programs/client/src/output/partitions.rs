@@ -40,7 +40,7 @@ pub(super) fn probe_exchange(parent: &Path) -> io::Result<()> {
     rename(folder()?.path(), folder()?.path(), RenameFlags::EXCHANGE)
 }
 
-fn rename(from: &Path, to: &Path, flags: RenameFlags) -> io::Result<()> {
+pub(super) fn rename(from: &Path, to: &Path, flags: RenameFlags) -> io::Result<()> {
     Ok(renameat_with(CWD, from, CWD, to, flags)?)
 }
 
@@ -172,7 +172,7 @@ pub(super) fn replace(
     swaps.iter().try_for_each(|swap| check_replaceable(&swap.to))?;
     progress.write(&pending, staged).map_err(failed)?;
     swap_all(table, &swaps)?;
-    receipts.finish(owner).map_err(|error| Error::unknown(table, error))?;
+    receipts.finish(owner, staged).map_err(|error| Error::unknown(table, error))?;
     drop(lock);
     if swaps.iter().any(|swap| swap.flags == RenameFlags::EXCHANGE) {
         std::thread::sleep(DELETION_DELAY);
@@ -268,6 +268,7 @@ mod tests {
         }
         let pending = Receipts::list(&table).unwrap().pending_path(&Owner::new("killed".into()));
         progress.write(&pending, root.path()).unwrap();
+        assert!(pending.is_dir(), "some readers would take a hidden file for Parquet");
 
         replace_as(root.path(), "later", &["1", "2"]);
         replace_as(root.path(), "killed", &["1", "2"]);

@@ -1,30 +1,34 @@
-//! Hidden files in the root of an output folder, which say what each job has published there.
+//! Hidden folders in the root of an output folder, which say what each job has published there.
 //!
 //! ```text
-//! .tidewater-written-by-job-ID[.DIGEST-DIGEST]           empty: the job's export has finished
-//! .tidewater-written-by-job-ID[.DIGEST-DIGEST].pending   the job's [`SwapProgress`], until then
+//! .tidewater-written-by-job-ID[.DIGEST-DIGEST]/           empty: the job's export has finished
+//! .tidewater-written-by-job-ID[.DIGEST-DIGEST].pending/   the job's [`SwapProgress`], until then
+//!     intended/PARTITION/FILE/
+//!     finished/PARTITION/FILE/
 //! ```
 //!
-//! A finished receipt is empty because some readers skip empty files, but not hidden ones. In an output that does not
-//! replace partitions it is an empty folder, because such an output is often read by a glob of all its files.
+//! They hold no files, because Polars and DuckDB's globs take even a hidden file for Parquet.
 //!
 //! A client records the swaps that it intends before it makes any. If it is killed, the next client to lock the folder
 //! finds out which of them were made, before it can replace their files. So a partition counts as finished exactly if
 //! its swap has happened.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, DirEntry};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Serialize};
+use rustix::fs::RenameFlags;
 use tidewater_sys::sync_folder;
 
 use super::owner::{Digests, Owner, format_digests, parse_digests};
+use super::partitions::rename;
 use crate::{Error, Result};
 
 const PREFIX: &str = ".tidewater-written-by-";
 const PENDING_SUFFIX: &str = ".pending";
+const INTENDED: &str = "intended";
+const FINISHED: &str = "finished";
 
 #[derive(Clone, Debug)]
 struct Receipt {
@@ -44,7 +48,7 @@ pub(super) struct Receipts {
 }
 
 /// Each map goes from a partition's folder, relative to the table, to the name of one of the job's files in it.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(super) struct SwapProgress {
     finished: BTreeMap<PathBuf, PathBuf>,
     intended: BTreeMap<PathBuf, PathBuf>,
@@ -69,11 +73,6 @@ fn finished_name(owner: &Owner) -> String {
 
 /// Creates the receipt of a finished export. The caller syncs the folder.
 pub(super) fn create_finished(folder: &Path, owner: &Owner) -> io::Result<()> {
-    File::create(folder.join(finished_name(owner)))?.sync_all()
-}
-
-/// Like [`create_finished`], for an output that does not replace partitions.
-pub(super) fn create_finished_folder(folder: &Path, owner: &Owner) -> io::Result<()> {
     fs::create_dir(folder.join(finished_name(owner)))
 }
 
@@ -81,12 +80,8 @@ impl Receipts {
     /// A missing folder has none.
     pub fn list(folder: &Path) -> io::Result<Self> {
         let mut found = Self { folder: folder.into(), receipts: Vec::new(), has_contents: false };
-        let entries = match fs::read_dir(folder) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(found),
-            entries => entries?,
-        };
-        for entry in entries {
-            let receipt = Receipt::parse(entry?.path());
+        for entry in entries_of(folder)? {
+            let receipt = Receipt::parse(entry.path());
             found.has_contents |= !receipt.as_ref().is_some_and(|it| it.is_finished);
             found.receipts.extend(receipt);
         }
@@ -118,7 +113,8 @@ impl Receipts {
 
     /// Removes the receipts of a folder whose files have been deleted, so that a new folder can take its place.
     pub fn remove_if_alone(&self) -> io::Result<()> {
-        if self.has_contents { Ok(()) } else { self.receipts.iter().try_for_each(|it| remove(&it.path)) }
+        let remove = |receipt: &Receipt| ignore_missing(fs::remove_dir(&receipt.path));
+        if self.has_contents { Ok(()) } else { self.receipts.iter().try_for_each(remove) }
     }
 
     /// Records which of the intended swaps of any job have happened. The caller holds the folder's lock, so their
@@ -135,14 +131,14 @@ impl Receipts {
                     progress.finished.insert(partition, file);
                 }
             }
-            if progress.finished.is_empty() { remove(path) } else { progress.write(path, scratch) }
+            if progress.finished.is_empty() { discard(path, scratch) } else { progress.write(path, scratch) }
         };
         let mut pending = self.receipts.iter().filter(|receipt| !receipt.is_finished);
         pending
             .try_for_each(|receipt| settle(&receipt.path).map_err(|error| Error::local(&receipt.path, error)))
     }
 
-    /// The file that has the owner's [`SwapProgress`]. It need not exist.
+    /// The folder that has the owner's [`SwapProgress`]. It need not exist.
     pub fn pending_path(&self, owner: &Owner) -> PathBuf {
         match self.of(owner).find(|receipt| !receipt.is_finished) {
             Some(receipt) => receipt.path.clone(),
@@ -151,28 +147,33 @@ impl Receipts {
     }
 
     /// Records that all of the owner's swaps are durable.
-    pub fn finish(&self, owner: &Owner) -> io::Result<()> {
+    pub fn finish(&self, owner: &Owner, scratch: &Path) -> io::Result<()> {
         create_finished(&self.folder, owner)?;
         sync_folder(&self.folder)?;
-        remove(&self.pending_path(owner))
+        discard(&self.pending_path(owner), scratch)
     }
 }
 
 impl SwapProgress {
     pub fn read(path: &Path) -> io::Result<Self> {
-        match fs::read(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
-            bytes => Ok(serde_json::from_slice(&bytes?)?),
-        }
+        Ok(Self { finished: read_swaps(&path.join(FINISHED))?, intended: read_swaps(&path.join(INTENDED))? })
     }
 
-    /// Replaces the file atomically and durably.
+    /// Replaces the folder atomically and durably.
     pub fn write(&self, path: &Path, scratch: &Path) -> io::Result<()> {
-        let temporary = scratch.join(PENDING_SUFFIX);
-        let mut file = File::create(&temporary)?;
-        file.write_all(&serde_json::to_vec(self)?)?;
-        file.sync_all()?;
-        fs::rename(temporary, path)?;
+        let temporary = unused_path(scratch);
+        let mut folders = BTreeSet::from([temporary.clone()]);
+        for (name, swaps) in [(FINISHED, &self.finished), (INTENDED, &self.intended)] {
+            for (partition, file) in swaps {
+                let swap = temporary.join(name).join(partition).join(file);
+                folders.extend(swap.ancestors().take_while(|it| *it != temporary).map(PathBuf::from));
+            }
+        }
+        // A folder sorts before those in it.
+        folders.iter().try_for_each(fs::create_dir)?;
+        folders.iter().try_for_each(|folder| sync_folder(folder))?;
+        let flags = if path.try_exists()? { RenameFlags::EXCHANGE } else { RenameFlags::NOREPLACE };
+        rename(&temporary, path, flags)?;
         sync_folder(path.parent().expect("it is in the table"))
     }
 
@@ -187,7 +188,36 @@ impl SwapProgress {
     }
 }
 
-fn remove(path: &Path) -> io::Result<()> {
-    let removed = if path.is_dir() { fs::remove_dir(path) } else { fs::remove_file(path) };
-    removed.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+/// Reads the folders `PARTITION/FILE` below `root`.
+fn read_swaps(root: &Path) -> io::Result<BTreeMap<PathBuf, PathBuf>> {
+    let mut swaps = BTreeMap::new();
+    let mut unvisited = vec![PathBuf::new()];
+    while let Some(folder) = unvisited.pop() {
+        let entries = entries_of(&root.join(&folder))?;
+        if entries.is_empty()
+            && let (Some(partition), Some(file)) = (folder.parent(), folder.file_name())
+        {
+            swaps.insert(partition.into(), file.into());
+        }
+        unvisited.extend(entries.iter().map(|entry| folder.join(entry.file_name())));
+    }
+    Ok(swaps)
+}
+
+/// A missing folder has none.
+fn entries_of(folder: &Path) -> io::Result<Vec<DirEntry>> {
+    ignore_missing(fs::read_dir(folder).and_then(Iterator::collect))
+}
+
+/// Removes a receipt in one step, by moving it to `scratch`.
+fn discard(path: &Path, scratch: &Path) -> io::Result<()> {
+    ignore_missing(fs::rename(path, unused_path(scratch)))
+}
+
+fn unused_path(scratch: &Path) -> PathBuf {
+    scratch.join(format!(".{:016x}", rand::random::<u64>()))
+}
+
+fn ignore_missing<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
 }
