@@ -20,3 +20,7 @@ a plain folder too. An export by 0.2.0 left no receipt, so its retry still repla
 **Receipts were files at first.** DuckDB's `out/**` then failed on any folder whose partitions had been replaced, and Polars failed on the record
 of a killed client, which stays if that job is never retried. Both read hidden files, so a receipt is now made of folders alone. The test is
 `replacing_partitions_leaves_no_file_but_those_of_the_rows` in `crates/programs/cli/tests/storage/publishing.rs`.
+
+**Receipts outlived the rows.** `rm -r out/*` leaves hidden names, so every rerun of a backfill then exited with 0 and left the folder empty. Receipts
+now count only while the folder has something that readers see, and a command that skips its write says so. A partition that was deleted from among
+others stays deleted, as a table that was dropped does. The test is `a_folder_that_was_emptied_is_written_again`.

@@ -258,7 +258,10 @@ impl JobMonitor {
                 let message = "a query that ends in the client cannot have both --output and --format";
                 return Err(Failure::invalid(message).into());
             }
-            (Some(output), None) => output.write_batches(schema, batches).await?,
+            (Some(output), None) => {
+                self.note_earlier_write();
+                output.write_batches(schema, batches).await?
+            }
             (None, format) => {
                 print_batches(schema, batches, format.unwrap_or(Format::Table), usize::MAX).await?
             }
@@ -267,14 +270,20 @@ impl JobMonitor {
         Ok(())
     }
 
+    /// Tells the user if the export will be skipped, since they may have deleted some of it and want it back.
+    fn note_earlier_write(&self) {
+        if self.output.as_ref().is_some_and(OutputLocation::is_complete) {
+            PUBLICATION.record_published();
+            note("The output records that this job has written it before, so nothing is written again.");
+        }
+    }
+
     async fn deliver_stored(
         &self,
         open: impl Future<Output = tidewater_client::Result<TableSnapshot>>,
         interrupts: &Interrupts,
     ) -> Result<()> {
-        if self.output.as_ref().is_some_and(OutputLocation::is_complete) {
-            PUBLICATION.record_published();
-        }
+        self.note_earlier_write();
         let output = self.output.as_ref().filter(|output| !output.is_complete());
         if output.is_none() && self.delivery.format.is_none() {
             return Ok(());

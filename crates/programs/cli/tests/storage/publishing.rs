@@ -409,3 +409,25 @@ fn replacing_partitions_leaves_no_file_but_those_of_the_rows() {
         assert_eq!(duckdb(&format!("SELECT day, n FROM read_parquet('{output}/**')")), ["1,10"]);
     }
 }
+
+#[test]
+fn a_folder_that_was_emptied_is_written_again() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    let write = |day| writer.write(&one_row(day, 7), &output, &format!("{REPLACE_DAYS} --request-id {day}"));
+    let remove = |day| fs::remove_dir_all(format!("{output}/day={day}")).unwrap();
+    for _ in 0..2 {
+        write("1").succeeded();
+        write("2").succeeded();
+        assert_eq!(writer.totals(&output), ["1,7", "2,7"]);
+        fs::write(format!("{output}/_SUCCESS"), "").unwrap();
+        remove("1");
+        write("1").ended_with(0, "nothing is written again");
+        remove("2");
+    }
+
+    let flat = writer.server.path("flat");
+    writer.write(TOTALS, &flat, "--request-id flat").succeeded();
+    fs::rename(format!("{flat}/{}", names_in(&flat).pop().unwrap()), format!("{flat}/_moved")).unwrap();
+    writer.write(TOTALS, &flat, "--request-id flat").ended_with(2, "is not empty");
+}

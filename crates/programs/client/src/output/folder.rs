@@ -59,7 +59,7 @@ impl LocalFolder {
         // A rename would replace a symbolic link instead of the folder that it points to.
         let path = given.canonicalize().or_else(|_| path::absolute(given)).map_err(unusable)?;
         let receipts = Receipts::list(&path).map_err(unusable)?;
-        if receipts.has_contents && !replaces_partitions && !receipts.has_finished(&owner) {
+        if receipts.has_contents && !replaces_partitions && !receipts.is_complete(&owner) {
             return Err(refuse("is not empty: remove it, or choose another"));
         }
         let parent = path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&path);
@@ -79,19 +79,14 @@ impl LocalFolder {
         Ok(Self { path, owner, replaces_partitions, receipts })
     }
 
-    /// A new folder whose files have all been deleted is written again.
     pub fn is_complete(&self) -> bool {
-        self.receipts.has_finished(&self.owner) && (self.replaces_partitions || self.receipts.has_contents)
+        self.receipts.is_complete(&self.owner)
     }
 
     /// See [`super::OutputLocation::bind_to_request`].
     pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
         self.owner.bind(request);
-        if self.replaces_partitions || self.is_complete() {
-            self.receipts.check_request(&self.owner)
-        } else {
-            Ok(())
-        }
+        if self.receipts.has_data { self.receipts.check_request(&self.owner) } else { Ok(()) }
     }
 
     /// See [`super::OutputLocation::bind_to_own_reader`].
@@ -151,7 +146,9 @@ impl StagingFolder {
             Err(error) if !output.exists() => Err(Error::unknown(target, error)),
             Err(error) => match Receipts::list(target) {
                 // Another attempt at the same job was quicker.
-                Ok(receipts) if receipts.has_finished(owner) => receipts.check_request(owner),
+                Ok(receipts) if receipts.has_finished(owner) && (receipts.has_data || files.is_empty()) => {
+                    receipts.check_request(owner)
+                }
                 _ => Err(failed(error)),
             },
         }

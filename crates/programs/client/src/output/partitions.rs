@@ -150,7 +150,8 @@ pub(super) fn replace(
     // Two clients must not interleave their swaps.
     let lock = File::open(table).map_err(failed)?;
     lock.lock().map_err(failed)?;
-    let receipts = Receipts::list(table).map_err(failed)?;
+    let mut receipts = Receipts::list(table).map_err(failed)?;
+    receipts.discard_if_emptied(staged).map_err(failed)?;
     receipts.check_request(owner)?;
     if receipts.has_finished(owner) {
         return Ok(());

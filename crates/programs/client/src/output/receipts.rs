@@ -45,6 +45,8 @@ pub(super) struct Receipts {
     receipts: Vec<Receipt>,
     /// Whether it had anything but finished receipts.
     pub has_contents: bool,
+    /// Whether it had anything that readers do not skip. Otherwise the rows that its receipts describe are gone.
+    pub has_data: bool,
 }
 
 /// Each map goes from a partition's folder, relative to the table, to the name of one of the job's files in it.
@@ -79,10 +81,12 @@ pub(super) fn create_finished(folder: &Path, owner: &Owner) -> io::Result<()> {
 impl Receipts {
     /// A missing folder has none.
     pub fn list(folder: &Path) -> io::Result<Self> {
-        let mut found = Self { folder: folder.into(), receipts: Vec::new(), has_contents: false };
+        let mut found =
+            Self { folder: folder.into(), receipts: Vec::new(), has_contents: false, has_data: false };
         for entry in entries_of(folder)? {
             let receipt = Receipt::parse(entry.path());
             found.has_contents |= !receipt.as_ref().is_some_and(|it| it.is_finished);
+            found.has_data |= !entry.file_name().to_string_lossy().starts_with(['.', '_']);
             found.receipts.extend(receipt);
         }
         Ok(found)
@@ -94,6 +98,11 @@ impl Receipts {
 
     pub fn has_finished(&self, owner: &Owner) -> bool {
         self.of(owner).any(|receipt| receipt.is_finished)
+    }
+
+    /// Like [`Self::has_finished`], but a folder whose files have all been deleted is written again.
+    pub fn is_complete(&self, owner: &Owner) -> bool {
+        self.has_data && self.has_finished(owner)
     }
 
     /// Refuses a folder that a different request has written to under the owner's name.
@@ -115,6 +124,15 @@ impl Receipts {
     pub fn remove_if_alone(&self) -> io::Result<()> {
         let remove = |receipt: &Receipt| ignore_missing(fs::remove_dir(&receipt.path));
         if self.has_contents { Ok(()) } else { self.receipts.iter().try_for_each(remove) }
+    }
+
+    /// Removes the receipts of a folder whose partitions have all been deleted, so that each job can write its own
+    /// again. The caller holds the folder's lock.
+    pub fn discard_if_emptied(&mut self, scratch: &Path) -> io::Result<()> {
+        if self.has_data {
+            return Ok(());
+        }
+        self.receipts.drain(..).try_for_each(|receipt| discard(&receipt.path, scratch))
     }
 
     /// Records which of the intended swaps of any job have happened. The caller holds the folder's lock, so their
