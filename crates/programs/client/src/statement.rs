@@ -89,7 +89,12 @@ impl LocalResult {
         while let Some(batch) = self.next().await? {
             rows += batch.num_rows();
         }
-        Ok(format!("Rows from the client's part: {rows}, in {:.2} s", started.elapsed().as_secs_f64()))
+        Ok(Self::analysis(rows as u64, started))
+    }
+
+    /// The line that EXPLAIN ANALYZE prints for rows that have just been computed.
+    pub fn analysis(rows: u64, started: std::time::Instant) -> String {
+        format!("Rows from the client's part: {rows}, in {:.2} s", started.elapsed().as_secs_f64())
     }
 
     /// The iterator blocks, so it must be driven outside the runtime's own threads.

@@ -1,5 +1,7 @@
 //! `tidewater run`, which checks a query, plans it, submits it, follows the job and fetches the result.
 
+use std::time::Instant;
+
 use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, InputFingerprint, JobIdentity, JobOptions, LocalResult,
     OutputRequest, PlanOverrides, Planner, PlanningTarget, PreparedJob, QueryEnvironment, QueryStep,
@@ -227,6 +229,12 @@ impl QueryRun<'_> {
                 }
                 QueryStep::FinalJob(job) => {
                     return self.run_final_job(client, Some(job), is_analyzing, interrupts).await;
+                }
+                QueryStep::Rows(rows) if is_analyzing && self.monitor.has_output() => {
+                    let started = Instant::now();
+                    interrupts.guard(self.deliver_rows(rows)).await?;
+                    let analysis = LocalResult::analysis(self.monitor.report().output.rows, started);
+                    return Ok(print(format!("\n{analysis}"))?);
                 }
                 QueryStep::Rows(rows) if is_analyzing => {
                     print(format!("\n{}", interrupts.guard(rows.analyze()).await?))?;

@@ -431,3 +431,15 @@ fn a_folder_that_was_emptied_is_written_again() {
     fs::rename(format!("{flat}/{}", names_in(&flat).pop().unwrap()), format!("{flat}/_moved")).unwrap();
     writer.write(TOTALS, &flat, "--request-id flat").ended_with(2, "is not empty");
 }
+
+#[test]
+fn explain_analyze_writes_its_output_wherever_the_statement_ends() {
+    let writer = Writer::new();
+    let ranked = "SELECT day, sum(n) AS n, rank() OVER (ORDER BY day) AS place FROM t GROUP BY day";
+    for (number, sql) in [TOTALS, ranked, "SELECT * FROM t"].into_iter().enumerate() {
+        let output = writer.server.path(&number.to_string());
+        let stdout = writer.write(&format!("EXPLAIN ANALYZE {sql}"), &output, "").succeeded().stdout;
+        assert_eq!(stdout.contains("Rows from the client's part: 1,"), sql != TOTALS, "{stdout}");
+        assert_eq!(writer.totals(&output), ["1,10"]);
+    }
+}
