@@ -17,3 +17,6 @@ outcome too.
 
 **Cost.** The first Ctrl-C waits for a commit that has begun, which in S3 includes completing the uploads. Some failures that had exit code 1 or 2 now
 have 4.
+
+**`job wait` was missed at first.** It left at the first Ctrl-C, with exit code 4, even between the swaps of two partitions. Its delivery now handles
+Ctrl-C as that of `run` does. The test is `ctrl_c_in_job_wait_also_waits_for_a_commit_that_has_been_sent`.

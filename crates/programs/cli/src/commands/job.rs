@@ -50,13 +50,17 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
             Some(_) => {}
             None => monitor.expect_possible_save(),
         }
-        monitor.watch(&client).await?;
-        monitor.deliver(&client, &interrupts).await.map(|()| note(summary(monitor.report())))
+        monitor.watch(&client).await.map(|()| client)
     };
-    let outcome = tokio::select! {
+    let followed = tokio::select! {
         biased;
         () = interrupts.wait_for(1) => Err(Error::Unknown("no longer waiting, but the job goes on".into())),
-        outcome = following => outcome,
+        followed = following => followed,
+    };
+    // The delivery handles Ctrl-C itself, because it must not be dropped while it publishes.
+    let outcome = match followed {
+        Ok(client) => monitor.deliver(&client, &interrupts).await.map(|()| note(summary(monitor.report()))),
+        Err(error) => Err(error),
     };
     let printed = print_if(target.json && monitor.report().state.has_ended(), monitor.report());
     monitor.finish(outcome.and(printed))

@@ -443,3 +443,17 @@ fn explain_analyze_writes_its_output_wherever_the_statement_ends() {
         assert_eq!(writer.totals(&output), ["1,10"]);
     }
 }
+
+#[test]
+fn ctrl_c_in_job_wait_also_waits_for_a_commit_that_has_been_sent() {
+    let writer = Writer::new();
+    let cluster = writer.server.cluster(1);
+    let job = cluster.run(&["run", TOTALS, "--table", &writer.table, "--detach"]).succeeded().stdout;
+    let wait = ["job", "wait", job.trim(), "--output", "s3://lake/t", "--output-format", "delta"];
+    let (client, release) = writer.hold(is_delta_commit, || cluster.spawn(&wait));
+    signal(client.pid(), Signal::INT);
+    std::thread::sleep(Duration::from_secs(2));
+    release.wait();
+    client.wait().succeeded();
+    assert_eq!(writer.totals("s3://lake/t"), ["1,10"]);
+}
