@@ -30,7 +30,7 @@ use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError, ens
 
 pub use crate::partition::{PartitionValues, check_partition_columns};
 use crate::staging::Stager;
-pub use crate::staging::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagingArea};
+pub use crate::staging::{ATTEMPT_PREFIX, CHECKSUMMED_SUFFIX, STAGING_PREFIX, StagedData, StagingArea};
 
 /// The limit on an encoded [`ExportTask`], which a worker must hold while the task waits for a slot.
 pub const MAX_TASK_BYTES: usize = 256 << 10;

@@ -7,17 +7,22 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use rustix::fs::{Advice, Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::STARTED_MARKER;
 use tidewater_s3::{MultipartWriter, S3Url};
 use tidewater_types::{ByteCount, Failure, TaskError};
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::{ExportContext, PartitionValues, StagedFile};
 
 /// The start of the name of a staging folder.
 pub const STAGING_PREFIX: &str = ".tidewater-staged-";
+/// The end of the name of a staging folder whose client verifies checksums. Each finished file then gets an empty one
+/// beside it, whose name has its checksum.
+pub const CHECKSUMMED_SUFFIX: &str = "-checksummed";
 /// The start of the name of a file in a staging folder.
 pub const ATTEMPT_PREFIX: &str = "attempt-";
 /// Dirty pages count against a worker's cgroup, so a file is flushed each time they reach its memory divided by this.
@@ -44,11 +49,21 @@ impl StagedData {
     pub fn file_name(attempt: u64) -> String {
         format!("{ATTEMPT_PREFIX}{attempt:016x}")
     }
+
+    fn checksum_name(attempt: u64, checksum: u64) -> String {
+        format!("{}.{checksum:016x}", Self::file_name(attempt))
+    }
+
+    /// If this name in a staging folder records a checksum, returns the attempt and the XXH3 hash of its file.
+    pub fn parse_checksum_name(name: &str) -> Option<(u64, u64)> {
+        let (attempt, checksum) = name.strip_prefix(ATTEMPT_PREFIX)?.split_once('.')?;
+        Some((u64::from_str_radix(attempt, 16).ok()?, u64::from_str_radix(checksum, 16).ok()?))
+    }
 }
 
 /// A staging area that this process may write to.
 pub(crate) enum Stager {
-    Folder { folder: File, max_dirty_bytes: u64 },
+    Folder { folder: Arc<File>, max_dirty_bytes: u64, has_checksums: bool },
     S3(S3Url),
 }
 
@@ -63,7 +78,8 @@ impl Stager {
                 let (folder, real_path) = context.allowed.open_folder(path).ok_or_else(unusable)?;
                 let name = real_path.file_name().unwrap_or_default().to_string_lossy();
                 let max_dirty_bytes = context.memory.0 / MEMORY_PER_DIRTY_BYTE;
-                let stager = Self::Folder { folder, max_dirty_bytes };
+                let has_checksums = name.ends_with(CHECKSUMMED_SUFFIX);
+                let stager = Self::Folder { folder: Arc::new(folder), max_dirty_bytes, has_checksums };
                 name.starts_with(STAGING_PREFIX).then_some(stager).ok_or_else(unusable)
             }
             StagingArea::S3(url) => {
@@ -80,13 +96,16 @@ impl Stager {
     /// Starts the file that is to be published at `path` within the output.
     pub fn create(&self, path: String) -> Result<StagedWriter, TaskError> {
         let sink = match self {
-            Self::Folder { folder, max_dirty_bytes } => {
+            Self::Folder { folder, max_dirty_bytes, has_checksums } => {
                 let attempt = rand::random();
-                let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-                let file =
-                    rustix::fs::openat(folder, StagedData::file_name(attempt), flags, Mode::from(0o666));
-                let file = file.map_err(|error| write_error(error.into()))?.into();
-                Sink::File(StagingFile { file, attempt, dirty_bytes: 0, max_dirty_bytes: *max_dirty_bytes })
+                Sink::File(StagingFile {
+                    folder: folder.clone(),
+                    file: create_new(folder, &StagedData::file_name(attempt)).map_err(write_error)?,
+                    attempt,
+                    hasher: has_checksums.then(Box::default),
+                    dirty_bytes: 0,
+                    max_dirty_bytes: *max_dirty_bytes,
+                })
             }
             Self::S3(folder) => Sink::Upload(folder.join_path(&path)?.start_upload()?),
         };
@@ -106,14 +125,19 @@ enum Sink {
 }
 
 struct StagingFile {
+    folder: Arc<File>,
     file: File,
     attempt: u64,
+    hasher: Option<Box<Xxh3>>,
     dirty_bytes: u64,
     max_dirty_bytes: u64,
 }
 
 impl StagingFile {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if let Some(hasher) = &mut self.hasher {
+            hasher.update(bytes);
+        }
         self.file.write_all(bytes)?;
         self.dirty_bytes += bytes.len() as u64;
         if self.dirty_bytes >= self.max_dirty_bytes {
@@ -122,6 +146,14 @@ impl StagingFile {
             self.dirty_bytes = 0;
         }
         Ok(())
+    }
+
+    fn finish(self) -> io::Result<StagedData> {
+        self.file.sync_all()?;
+        if let Some(hasher) = self.hasher {
+            create_new(&self.folder, &StagedData::checksum_name(self.attempt, hasher.digest()))?;
+        }
+        Ok(StagedData::File { attempt: self.attempt })
     }
 }
 
@@ -136,10 +168,7 @@ impl StagedWriter {
 
     pub fn finish(self, partition: PartitionValues, rows: u64) -> Result<StagedFile, TaskError> {
         let data = match self.sink {
-            Sink::File(StagingFile { file, attempt, .. }) => {
-                file.sync_all().map_err(write_error)?;
-                StagedData::File { attempt }
-            }
+            Sink::File(file) => file.finish().map_err(write_error)?,
             Sink::Upload(upload) => {
                 let (id, parts) = upload.finish()?;
                 StagedData::Upload { id, parts }
@@ -157,6 +186,11 @@ impl Write for StagedWriter {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+fn create_new(folder: &File, name: &str) -> io::Result<File> {
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    Ok(rustix::fs::openat(folder, name, flags, Mode::from(0o666))?.into())
 }
 
 fn write_error(error: io::Error) -> TaskError {

@@ -9,9 +9,9 @@ use tidewater_types::ByteCount;
 use super::dispatch::ExportDispatcher;
 use super::folder::{LocalFolder, StagingFolder};
 use super::owner::Owner;
-use super::partitions;
 use super::s3::S3Folder;
 use super::tasks::{ExportSources, OutputLayout};
+use super::{checksums, partitions};
 use crate::{PublicationRecord, Result, run_blocking};
 
 #[derive(Clone)]
@@ -58,6 +58,10 @@ impl FileOutput {
         };
         let columns = layout.partition_fields();
         let (files, outcome) = dispatcher.run(result.into_tasks(layout, &area), progress).await;
+        if let (StagingArea::Folder(folder), Ok(())) = (area, &outcome) {
+            let files = files.clone();
+            run_blocking(move || checksums::verify(&folder, &files)).await?;
+        }
         run_blocking(move || {
             match staging {
                 // A staging folder is removed when it is dropped.

@@ -1,7 +1,7 @@
 //! Output to a local or shared folder, which is staged under a hidden name and published by an atomic rename.
 //!
 //! ```text
-//! PARENT/.tidewater-staged-XXXXXX/attempt-…   the files of all attempts
+//! PARENT/.tidewater-staged-XXXXXX/attempt-…   the files of all attempts, and their checksums
 //! PARENT/.tidewater-staged-XXXXXX/output/     those of the accepted attempts, moved here just before the rename
 //! ```
 
@@ -16,7 +16,7 @@ use std::time::{Duration, SystemTime};
 use arrow::datatypes::Field;
 use tempfile::TempDir;
 use tidewater_control::protocol::RequestFingerprint;
-use tidewater_export::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagedFile};
+use tidewater_export::{ATTEMPT_PREFIX, CHECKSUMMED_SUFFIX, STAGING_PREFIX, StagedData, StagedFile};
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
@@ -109,6 +109,7 @@ impl LocalFolder {
             let permissions = fs::Permissions::from_mode(0o777);
             let folder = tempfile::Builder::new()
                 .prefix(STAGING_PREFIX)
+                .suffix(CHECKSUMMED_SUFFIX)
                 .permissions(permissions)
                 .tempdir_in(&parent)?;
             let lock = File::open(folder.path())?;

@@ -4,6 +4,7 @@
 //! (`dispatch`), and publishes their files in the way that the storage allows (`folder`, `partitions` and `s3`).
 //! For a Delta table, a commit follows (`delta`).
 
+mod checksums;
 mod delta;
 mod dispatch;
 mod fence;
@@ -192,5 +193,47 @@ impl TableSnapshot {
         let dispatcher = ExportDispatcher::for_snapshot(self).await?;
         output.write(ExportSources::of_snapshot(self), &dispatcher, &progress).await?;
         Ok(dispatcher.into_summary())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use arrow::array::Int64Array;
+
+    use super::*;
+
+    /// Exports three rows, and calls `damage` with the bytes of the staged file before it is published.
+    async fn export(damage: fn(&mut [u8])) -> Result<()> {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("out");
+        let options = OutputOptions { path: path.clone(), ..OutputOptions::default() };
+        let output = OutputLocation::check(options, "job 1".into(), PublicationRecord::default()).await?;
+        let batch =
+            RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from(vec![1, 2, 3])) as _)]).unwrap();
+        let (_spooled, result) = ExportSources::spool(batch.schema(), [Ok(batch)].into_iter())?;
+        let after_staging = |_| {
+            let staging = fs::read_dir(root.path()).unwrap().next().unwrap().unwrap().path();
+            let files = fs::read_dir(staging).unwrap().map(|entry| entry.unwrap().path());
+            let staged = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap();
+            let mut bytes = fs::read(&staged).unwrap();
+            damage(&mut bytes);
+            fs::write(staged, bytes).unwrap();
+        };
+        let dispatcher = ExportDispatcher::local(Arc::new(PathOpener));
+        let outcome = output.write(result, &dispatcher, &after_staging).await;
+        assert_eq!(path.exists(), outcome.is_ok());
+        outcome
+    }
+
+    #[tokio::test]
+    async fn a_staged_file_that_has_changed_anywhere_is_not_published() {
+        export(|_| {}).await.unwrap();
+        let in_a_page_header: fn(&mut [u8]) = |bytes| bytes[5] ^= 1;
+        let in_the_footer: fn(&mut [u8]) = |bytes| bytes[bytes.len() - 20] ^= 1;
+        for damage in [in_a_page_header, in_the_footer] {
+            assert!(export(damage).await.unwrap_err().to_string().contains("damaged"));
+        }
     }
 }
