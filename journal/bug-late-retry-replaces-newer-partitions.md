@@ -7,15 +7,14 @@ Bug 5 of the audit of `bdc434ae`.
 **Cause.** A plain folder did not record who had written it, so every retry exported its result again.
 
 **Fix.** A receipt in the folder's root names the job and the request's digests. It is renamed into place with a new folder. For swaps, the intent is
-recorded first, and whoever locks the folder next settles it by looking for the job's files. It
-also lets the retry of a finished new folder succeed, which is half of bug 116.
+recorded first, and whoever locks the folder next settles it by looking for the job's files. It also lets the retry of a finished
+new folder succeed, which is half of bug 116.
 
 **Test.** `a_late_retry_leaves_newer_partitions_alone` in `crates/programs/cli/tests/storage/publishing.rs`, and
 `the_retry_of_a_killed_client_makes_only_the_swaps_that_it_had_not_made` in `crates/programs/client/src/output/partitions.rs`.
 
 **Cost.** One hidden folder for each export with `--request-id` or `--replace-partitions`, which stays, and two more fsyncs for each partition that is swapped.
-A reused request id is now refused for
-a plain folder too. An export by 0.2.0 left no receipt, so its retry still replaces its partitions, once.
+A reused request id is now refused for a plain folder too. An export by 0.2.0 left no receipt, so its retry still replaces its partitions, once.
 
 **Receipts were files at first.** DuckDB's `out/**` then failed on any folder whose partitions had been replaced, and Polars failed on the record
 of a killed client, which stays if that job is never retried. Both read hidden files, so a receipt is now made of folders alone. The test is

@@ -15,3 +15,4 @@ files out, and a retry that finds it on a finished write runs nothing. The secon
 `crates/programs/cli/tests/storage/publishing.rs`.
 
 **Cost.** Such a retry has a report without figures. If the first write was made by 0.2.0 or by `job wait`, its retry is still refused.
+So is the retry of a query that reads a folder above its output, because the digest can leave out only a whole table.
