@@ -22,4 +22,5 @@ of a killed client, which stays if that job is never retried. Both read hidden f
 
 **Receipts outlived the rows.** `rm -r out/*` leaves hidden names, so every rerun of a backfill then exited with 0 and left the folder empty. Receipts
 now count only while the folder has something that readers see, and a command that skips its write says so. A partition that was deleted from among
-others stays deleted, as a table that was dropped does. The test is `a_folder_that_was_emptied_is_written_again`.
+others stays deleted, as a table that was dropped does. The tests are `a_folder_that_was_emptied_is_written_again` and
+`clients_that_fill_an_emptied_folder_take_turns`.

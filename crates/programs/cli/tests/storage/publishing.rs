@@ -457,3 +457,20 @@ fn ctrl_c_in_job_wait_also_waits_for_a_commit_that_has_been_sent() {
     client.wait().succeeded();
     assert_eq!(writer.totals("s3://lake/t"), ["1,10"]);
 }
+
+#[test]
+fn clients_that_fill_an_emptied_folder_take_turns() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    for round in 0..10 {
+        let start = |n| {
+            let sql = format!("SELECT day, CAST({n} AS BIGINT) AS n FROM t");
+            writer.start(&sql, &output, &format!("{REPLACE_DAYS} --request-id {n}"))
+        };
+        for client in [1, 2, 3, 1, 2, 3].map(start) {
+            client.wait().succeeded();
+        }
+        assert_eq!(names_in(&output).len(), 4, "three receipts and the partition, in round {round}");
+        fs::remove_dir_all(format!("{output}/day=1")).unwrap();
+    }
+}

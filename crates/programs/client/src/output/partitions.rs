@@ -151,7 +151,7 @@ pub(super) fn replace(
     let lock = File::open(table).map_err(failed)?;
     lock.lock().map_err(failed)?;
     let mut receipts = Receipts::list(table).map_err(failed)?;
-    receipts.discard_if_emptied(staged).map_err(failed)?;
+    receipts.discard_if_emptied(owner, staged).map_err(failed)?;
     receipts.check_request(owner)?;
     if receipts.has_finished(owner) {
         return Ok(());

@@ -128,11 +128,15 @@ impl Receipts {
 
     /// Removes the receipts of a folder whose partitions have all been deleted, so that each job can write its own
     /// again. The caller holds the folder's lock.
-    pub fn discard_if_emptied(&mut self, scratch: &Path) -> io::Result<()> {
+    pub fn discard_if_emptied(&mut self, owner: &Owner, scratch: &Path) -> io::Result<()> {
         if self.has_data {
             return Ok(());
         }
-        self.receipts.drain(..).try_for_each(|receipt| discard(&receipt.path, scratch))
+        let stale = std::mem::take(&mut self.receipts);
+        // If the folder became empty, another client could rename a new one over it, and so get past the lock.
+        let pending = self.pending_path(owner);
+        SwapProgress::default().write(&pending, scratch)?;
+        stale.iter().filter(|it| it.path != pending).try_for_each(|it| discard(&it.path, scratch))
     }
 
     /// Records which of the intended swaps of any job have happened. The caller holds the folder's lock, so their
