@@ -380,3 +380,97 @@ for column in range(3):
         assert 'CRC' in str(error), error"#,
     );
 }
+
+#[test]
+fn a_slow_export_leaves_a_folder_in_s3_alone_once_another_job_has_it() {
+    let writer = Writer::new();
+    for (name, flags, is_finished) in [("a", "", true), ("b", "", false), ("c", "--request-id slow", true)] {
+        let output = format!("s3://lake/{name}");
+        let (slow, release) =
+            writer.hold(|head| head.starts_with("POST"), || writer.start(TOTALS, &output, flags));
+        fs::remove_file(writer.server.path(&format!("buckets/lake/{name}/_STARTED"))).unwrap();
+        writer.write(&one_row("2", 7), &output, "").succeeded();
+        if !is_finished {
+            fs::remove_file(writer.server.path(&format!("buckets/lake/{name}/_SUCCESS"))).unwrap();
+        }
+        let before = writer.server.names(name);
+        release.wait();
+        slow.wait().ended_with(1, "output of job");
+        assert_eq!(writer.server.names(name), before);
+    }
+}
+
+#[test]
+fn replacing_partitions_leaves_no_file_but_those_of_the_rows() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    for _ in 0..2 {
+        writer.write(TOTALS, &output, REPLACE_DAYS).succeeded();
+        assert_eq!(duckdb(&format!("SELECT day, n FROM read_parquet('{output}/**')")), ["1,10"]);
+    }
+}
+
+#[test]
+fn a_folder_that_was_emptied_is_written_again() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    let write = |day| writer.write(&one_row(day, 7), &output, &format!("{REPLACE_DAYS} --request-id {day}"));
+    let remove = |day| fs::remove_dir_all(format!("{output}/day={day}")).unwrap();
+    for _ in 0..2 {
+        write("1").succeeded();
+        write("2").succeeded();
+        assert_eq!(writer.totals(&output), ["1,7", "2,7"]);
+        fs::write(format!("{output}/_SUCCESS"), "").unwrap();
+        remove("1");
+        write("1").ended_with(0, "nothing is written again");
+        remove("2");
+    }
+
+    let flat = writer.server.path("flat");
+    writer.write(TOTALS, &flat, "--request-id flat").succeeded();
+    fs::rename(format!("{flat}/{}", names_in(&flat).pop().unwrap()), format!("{flat}/_moved")).unwrap();
+    writer.write(TOTALS, &flat, "--request-id flat").ended_with(2, "is not empty");
+}
+
+#[test]
+fn explain_analyze_writes_its_output_wherever_the_statement_ends() {
+    let writer = Writer::new();
+    let ranked = "SELECT day, sum(n) AS n, rank() OVER (ORDER BY day) AS place FROM t GROUP BY day";
+    for (number, sql) in [TOTALS, ranked, "SELECT * FROM t"].into_iter().enumerate() {
+        let output = writer.server.path(&number.to_string());
+        let stdout = writer.write(&format!("EXPLAIN ANALYZE {sql}"), &output, "").succeeded().stdout;
+        assert_eq!(stdout.contains("Rows from the client's part: 1,"), sql != TOTALS, "{stdout}");
+        assert_eq!(writer.totals(&output), ["1,10"]);
+    }
+}
+
+#[test]
+fn ctrl_c_in_job_wait_also_waits_for_a_commit_that_has_been_sent() {
+    let writer = Writer::new();
+    let cluster = writer.server.cluster(1);
+    let job = cluster.run(&["run", TOTALS, "--table", &writer.table, "--detach"]).succeeded().stdout;
+    let wait = ["job", "wait", job.trim(), "--output", "s3://lake/t", "--output-format", "delta"];
+    let (client, release) = writer.hold(is_delta_commit, || cluster.spawn(&wait));
+    signal(client.pid(), Signal::INT);
+    std::thread::sleep(Duration::from_secs(2));
+    release.wait();
+    client.wait().succeeded();
+    assert_eq!(writer.totals("s3://lake/t"), ["1,10"]);
+}
+
+#[test]
+fn clients_that_fill_an_emptied_folder_take_turns() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    for round in 0..10 {
+        let start = |n| {
+            let sql = format!("SELECT day, CAST({n} AS BIGINT) AS n FROM t");
+            writer.start(&sql, &output, &format!("{REPLACE_DAYS} --request-id {n}"))
+        };
+        for client in [1, 2, 3, 1, 2, 3].map(start) {
+            client.wait().succeeded();
+        }
+        assert_eq!(names_in(&output).len(), 4, "three receipts and the partition, in round {round}");
+        fs::remove_dir_all(format!("{output}/day=1")).unwrap();
+    }
+}

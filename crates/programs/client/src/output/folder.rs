@@ -1,7 +1,7 @@
 //! Output to a local or shared folder, which is staged under a hidden name and published by an atomic rename.
 //!
 //! ```text
-//! PARENT/.tidewater-staged-XXXXXX/attempt-…   the files of all attempts
+//! PARENT/.tidewater-staged-XXXXXX/attempt-…   the files of all attempts, and their checksums
 //! PARENT/.tidewater-staged-XXXXXX/output/     those of the accepted attempts, moved here just before the rename
 //! ```
 
@@ -16,7 +16,7 @@ use std::time::{Duration, SystemTime};
 use arrow::datatypes::Field;
 use tempfile::TempDir;
 use tidewater_control::protocol::RequestFingerprint;
-use tidewater_export::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagedFile};
+use tidewater_export::{ATTEMPT_PREFIX, CHECKSUMMED_SUFFIX, STAGING_PREFIX, StagedData, StagedFile};
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
@@ -59,7 +59,7 @@ impl LocalFolder {
         // A rename would replace a symbolic link instead of the folder that it points to.
         let path = given.canonicalize().or_else(|_| path::absolute(given)).map_err(unusable)?;
         let receipts = Receipts::list(&path).map_err(unusable)?;
-        if receipts.has_contents && !replaces_partitions && !receipts.has_finished(&owner) {
+        if receipts.has_contents && !replaces_partitions && !receipts.is_complete(&owner) {
             return Err(refuse("is not empty: remove it, or choose another"));
         }
         let parent = path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&path);
@@ -79,19 +79,14 @@ impl LocalFolder {
         Ok(Self { path, owner, replaces_partitions, receipts })
     }
 
-    /// A new folder whose files have all been deleted is written again.
     pub fn is_complete(&self) -> bool {
-        self.receipts.has_finished(&self.owner) && (self.replaces_partitions || self.receipts.has_contents)
+        self.receipts.is_complete(&self.owner)
     }
 
     /// See [`super::OutputLocation::bind_to_request`].
     pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
         self.owner.bind(request);
-        if self.replaces_partitions || self.is_complete() {
-            self.receipts.check_request(&self.owner)
-        } else {
-            Ok(())
-        }
+        if self.receipts.has_data { self.receipts.check_request(&self.owner) } else { Ok(()) }
     }
 
     /// See [`super::OutputLocation::bind_to_own_reader`].
@@ -114,6 +109,7 @@ impl LocalFolder {
             let permissions = fs::Permissions::from_mode(0o777);
             let folder = tempfile::Builder::new()
                 .prefix(STAGING_PREFIX)
+                .suffix(CHECKSUMMED_SUFFIX)
                 .permissions(permissions)
                 .tempdir_in(&parent)?;
             let lock = File::open(folder.path())?;
@@ -151,7 +147,9 @@ impl StagingFolder {
             Err(error) if !output.exists() => Err(Error::unknown(target, error)),
             Err(error) => match Receipts::list(target) {
                 // Another attempt at the same job was quicker.
-                Ok(receipts) if receipts.has_finished(owner) => receipts.check_request(owner),
+                Ok(receipts) if receipts.has_finished(owner) && (receipts.has_data || files.is_empty()) => {
+                    receipts.check_request(owner)
+                }
                 _ => Err(failed(error)),
             },
         }
@@ -184,10 +182,8 @@ impl StagingFolder {
             }
         }
         let LocalFolder { owner, replaces_partitions, .. } = &self.target;
-        if *replaces_partitions {
+        if *replaces_partitions || owner.digests().is_some() {
             receipts::create_finished(&output, owner)?;
-        } else if owner.digests().is_some() {
-            receipts::create_finished_folder(&output, owner)?;
         }
         folders.iter().try_for_each(|folder| sync_folder(folder))?;
         Ok(output)
