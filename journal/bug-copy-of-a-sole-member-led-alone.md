@@ -13,9 +13,13 @@ not, so it waits and then catches up from their leader. It tolerates as many sil
 to one still comes back. A sole leader that hears from a member that its log never admitted quarantines its log and its replicas, and starts again as
 a new worker.
 
-**Test.** `a_copy_of_a_sole_member_waits_for_its_seeds` and `a_copy_of_a_sole_member_that_has_no_seeds_stops_when_it_hears_from_the_cluster` in
+Two gaps were found later. A copy that had been told how far the real log goes, and was then cut off, ran a round of its own without asking anyone, and
+led. And a copy with no `--peers` led at once although the cluster was calling it, so a cluster of two lost its majority for good. Now every such round asks
+the peers, the worker first listens for 5 s as a founder does, and it does not lead after it has heard from a member that it never admitted.
+
+**Test.** The tests whose names start with `a_copy_of_a_sole_member` in
 `crates/control/consensus/tests/log/restarts.rs`.
 
-**Cost.** No format changes. After a reboot, a cluster of one whose `--peers` name workers that never ran waits for them, or for `--trust-disk`. A
-copy that has nobody to ask, or whose cluster had shrunk to one before, still leads until a member reaches it: it cannot be told from a cluster of one
+**Cost.** No format changes. After a reboot, a cluster of one takes at least 5 s to lead. If its `--peers` name workers that never ran, it waits for them, or for `--trust-disk`. A
+copy that nobody calls in that time, and that has nobody to ask or whose cluster had shrunk to one before, still leads until a member reaches it: it cannot be told from a cluster of one
 that has rebooted. What it saved meanwhile is only in its quarantine folder.

@@ -56,7 +56,8 @@ pub struct ConsensusConfig {
     /// worker joins only that cluster, and never takes part in founding one.
     pub former_cluster: Option<ClusterId>,
     /// How long a worker with an empty disk listens for a cluster that calls its address, before it takes part in
-    /// founding one. It must be [`FOUNDING_DELAY`] unless the caller knows that no such cluster exists.
+    /// founding one. It must be [`FOUNDING_DELAY`] unless the caller knows that no such cluster exists. A sole member
+    /// with no restart marker listens for as long.
     pub founding_delay: Duration,
     /// The random seed. It must differ at every start, because it is also the id of this incarnation.
     pub seed: u64,

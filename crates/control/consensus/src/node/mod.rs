@@ -267,6 +267,7 @@ impl RaftNode {
 
     fn handle_peer_message(&mut self, from: WorkerId, reply_to: String, payload: PeerMessage) {
         self.cx.remember_address(from, reply_to);
+        self.recovery.newest_caller = self.recovery.newest_caller.max(from);
         match payload {
             PeerMessage::Removed if !self.is_removed => {
                 self.is_removed = true;

@@ -20,7 +20,8 @@
 //! empty disk will do), or until the operator passes `--trust-disk`.
 //!
 //! A log with one member may be a copy from before the cluster grew. Without a claim, that worker also asks its
-//! `--peers`, and waits for those that were never members to answer that they have empty disks.
+//! `--peers`, and waits for those that were never members to answer that they have empty disks. It also listens for as
+//! long as a founder does, and leaves its recovery to any member that it hears from and has never admitted.
 //!
 //! One coordinator serves all requesters. It is the leader if there is one, and otherwise the worker whose
 //! election timer fires first. So recovery from a power cut costs a few messages per worker, not per pair of
@@ -60,6 +61,8 @@ pub(super) struct Recovery {
     pub crash_vector: CrashVector,
     /// When this process started, or last stopped leading.
     pub following_since: Duration,
+    /// The greatest id of a member that has sent this process a message.
+    pub newest_caller: WorkerId,
     /// The requests that arrived after the current round began, and so must wait for the next.
     waiting: BTreeMap<WorkerId, Requester>,
     round: Option<RecoveryRound>,
@@ -79,6 +82,8 @@ struct RecoveryRound {
     answers: BTreeMap<WorkerId, Option<RecoveryResponse>>,
     /// Whether any responder may have been the leader since the round began.
     may_have_leader: bool,
+    /// Whether a sole member coordinates its own recovery, and so may be a copy from before the cluster grew.
+    may_be_sole_copy: bool,
     /// The placeholder ids of the seeds that a sole member has asked, and that have not answered.
     silent_seeds: BTreeSet<WorkerId>,
 }
@@ -98,6 +103,7 @@ impl Recovery {
             eligibility,
             crash_vector,
             following_since: now,
+            newest_caller: WorkerId(0),
             waiting: BTreeMap::new(),
             round: None,
             next_request_at: Duration::ZERO,
@@ -175,11 +181,11 @@ impl Recovery {
             new_epochs: encoded,
             crash_vector_checksum: self.crash_vector.checksum(),
         };
-        let silent_seeds = match new_epochs.contains_key(&cx.id()) && cx.is_sole_member() {
-            true => query_seeds(cx, &query),
-            false => BTreeSet::new(),
-        };
+        let has_no_claim = |own: &Requester| !matches!(own.status, RecoveryStatus::Claimed(_));
+        let may_be_sole_copy = cx.is_sole_member() && requesters.get(&cx.id()).is_some_and(has_no_claim);
+        let silent_seeds = if may_be_sole_copy { query_seeds(cx, &query) } else { BTreeSet::new() };
         self.round = Some(RecoveryRound {
+            may_be_sole_copy,
             silent_seeds,
             id: query.round,
             began: cx.now,
@@ -260,7 +266,7 @@ impl Recovery {
             let records = || cx.membership.records().map(|record| record.member.id);
             let is_complete = round.answers.len() >= records().len()
                 && records().all(|id| round.answers.contains_key(&id))
-                && round.silent_seeds.len() <= cx.membership.removed_count();
+                && (!round.may_be_sole_copy || self.seems_alone(cx, &round));
             if !is_complete && cx.now < round.decide_at {
                 self.round = Some(round);
             } else if !self.decide_round(cx, election, &mut round, is_complete)
@@ -273,6 +279,17 @@ impl Recovery {
         if self.round.is_none() && !self.waiting.is_empty() && !cx.membership.is_empty() {
             self.begin_round(cx, false);
         }
+    }
+
+    /// Whether a sole member has waited long enough, and has had no sign that its cluster has grown.
+    fn seems_alone(&self, cx: &RaftContext, round: &RecoveryRound) -> bool {
+        // This worker may have admitted the caller, and have restarted before it recorded the commit.
+        let mut unapplied = cx.raw_node.store().entries_from(cx.applied.index + 1);
+        let may_know_callers = self.newest_caller <= cx.membership.last_id()
+            || unapplied.any(|entry| entry.is_membership_change);
+        may_know_callers
+            && cx.now >= self.following_since + cx.config.founding_delay
+            && round.silent_seeds.len() <= cx.membership.removed_count()
     }
 
     /// Sends the results that the responses allow. Returns whether the round is over.

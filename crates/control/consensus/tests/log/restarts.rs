@@ -1,5 +1,6 @@
 //! Tests of workers that restart with their own disk, an old copy of it, or an empty one.
 
+use tidewater_consensus::FOUNDING_DELAY;
 use tidewater_types::format::{Build, FormatVersion, VersionRange};
 
 use crate::cluster::{RaftCluster, ms};
@@ -358,4 +359,55 @@ fn five_of_nine_elect_a_leader_if_the_longest_logs_die_just_after_a_restart() {
     four_of_nine_die_before_the_election(with_markers(9), 4);
     // After a reboot, an entry that four hold may have been committed with the help of an old disk.
     four_of_nine_die_before_the_election(RaftCluster::bootstrap(9, 1), 3);
+}
+
+#[test]
+fn a_copy_of_a_sole_member_does_not_lead_if_it_is_cut_off_before_it_has_caught_up() {
+    for founders in [1, 2] {
+        let mut cluster = RaftCluster::bootstrap(1, 1);
+        let old = cluster.machines[0].disk.clone();
+        cluster.add();
+        cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
+        cluster.commit(ms(100));
+        cluster.kill(0);
+        cluster.run(ms(10_000));
+        (cluster.founders, cluster.founding_delay) = (founders, FOUNDING_DELAY);
+        cluster.restart_with(0, old);
+        cluster.run_until("answered", ms(15_000), |cluster| !cluster.process(0).is_recovering());
+        cluster.isolate(0);
+        cluster.kill(1);
+        cluster.run(ms(30_000));
+        assert_eq!(cluster.process(0).leader(), None);
+        cluster.cuts.clear();
+        cluster.start(1);
+        cluster.commit(ms(15_000));
+    }
+}
+
+#[test]
+fn a_copy_of_a_sole_member_that_has_no_seeds_catches_up_if_the_cluster_calls_it() {
+    for size in 2..=4 {
+        let mut cluster = RaftCluster::bootstrap(1, 1);
+        let old = cluster.machines[0].disk.clone();
+        (1..size).for_each(|_| _ = cluster.add());
+        cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
+        cluster.commit(ms(100));
+        cluster.founding_delay = FOUNDING_DELAY;
+        cluster.restart_with(0, old);
+        cluster.run(ms(15_000));
+        assert!(cluster.is_healthy() && !cluster.machines[0].has_diverged);
+    }
+}
+
+#[test]
+fn a_sole_member_comes_back_from_a_reboot_at_any_point_of_an_admission() {
+    for delay in 0..40 {
+        let mut cluster = RaftCluster::bootstrap(1, delay);
+        cluster.add();
+        cluster.run(ms(5 * delay));
+        cluster.founding_delay = FOUNDING_DELAY;
+        cluster.start(0);
+        cluster.run_until("healthy", ms(20_000), RaftCluster::is_healthy);
+        assert!(!cluster.machines[0].has_diverged);
+    }
 }
