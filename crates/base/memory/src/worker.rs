@@ -95,6 +95,10 @@ impl WorkerBudget {
     /// The catalog must fit one snapshot message, whatever the cap. This is about 1.5 million files.
     pub const MAX_CATALOG_SIZE: ByteCount = ByteCount::mib(56);
 
+    /// A plan is held in the log, in the catalog and by its tasks, and twice more during a snapshot.
+    const PLAN_COPIES: u64 = 5;
+    /// What a held replica takes in the store's inventory and in the reconciler, besides its entry in the catalog.
+    const REPLICA_BYTES: u64 = 160;
     /// The code of TLS, and the keys of all connections.
     const TLS_BYTES: u64 = 8 << 20;
     /// This is enough for four connections with each of 1,000 workers.
@@ -135,13 +139,16 @@ impl WorkerBudget {
 
     /// Moves the memory for the open jobs' plans out of the tasks' budgets. A plan is large if it lists many files.
     pub fn reserve_for_plans(self, plans: ByteCount) -> Self {
-        /// A plan is held in the log, in the catalog and by its tasks, and twice more during a snapshot.
-        const COPIES: u64 = 5;
         /// The `process` budget includes this much for plans. The rest is charged in steps, so the budgets rarely
         /// change.
         const FREE_BYTES: u64 = 1 << 20;
         const STEP: u64 = 256 << 10;
-        self.take_from_tasks((COPIES * plans.0).saturating_sub(FREE_BYTES).next_multiple_of(STEP))
+        self.take_from_tasks((Self::PLAN_COPIES * plans.0).saturating_sub(FREE_BYTES).next_multiple_of(STEP))
+    }
+
+    /// Returns the size of the plans that would take as much memory as this many held replicas do.
+    pub fn replicas_as_plans(replicas: usize) -> ByteCount {
+        ByteCount(replicas as u64 * Self::REPLICA_BYTES / Self::PLAN_COPIES)
     }
 
     /// Moves the memory for TLS out of the tasks' budgets, if it is in use. It covers the code and each

@@ -94,7 +94,8 @@ pub enum ControlAction {
     /// Run an attempt now. The number of running attempts never exceeds the worker's slots.
     StartAttempt {
         plan: Arc<JobPlan>,
-        /// The total size of the plans that this worker holds. The attempt must leave that much memory free.
+        /// The total size of the plans that this worker holds, and of those that would take as much memory as its
+        /// replicas do. The attempt must leave that much memory free.
         plans: ByteCount,
         task: TaskDescription,
     },

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::sync::Arc;
 
+use tidewater_memory::WorkerBudget;
 use tidewater_types::{
     AttemptId, JobId, JobPlan, RunRedirect, TaskDescription, TaskError, TaskKey, TaskOutput,
 };
@@ -112,6 +113,7 @@ impl LocalAttempts {
         &mut self,
         cx: &mut ControlContext,
         events: &mut Channel<WorkerEvent>,
+        replicas: usize,
     ) -> Vec<ControlAction> {
         let mut starting = Vec::new();
         while self.running.len() < self.slots
@@ -126,7 +128,7 @@ impl LocalAttempts {
                     self.jobs
                         .entry(task.job)
                         .and_modify(|job| job.timeline.record_activity(task.stage, cx.age(task.job)));
-                    let plans = cx.catalog.jobs.plan_bytes();
+                    let plans = cx.catalog.jobs.plan_bytes() + WorkerBudget::replicas_as_plans(replicas);
                     starting.push(ControlAction::StartAttempt {
                         plan,
                         plans,

@@ -209,7 +209,7 @@ impl Worker {
 
     /// Starts the attempts that can start, and sends a heartbeat if one is due or there are new events.
     pub fn flush(&mut self, cx: &mut ControlContext) {
-        let starting = self.attempts.start(cx, &mut self.channel);
+        let starting = self.attempts.start(cx, &mut self.channel, self.reconciler.replica_count());
         self.crashes.update(cx, self.attempts.suspects());
         cx.actions.extend(starting);
         self.reconciler.fetch_next(cx, &self.down);

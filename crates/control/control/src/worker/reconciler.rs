@@ -104,6 +104,10 @@ impl ReplicaReconciler {
         self.has_changed = true;
     }
 
+    pub(super) fn replica_count(&self) -> usize {
+        self.files.len()
+    }
+
     pub fn damaged(&mut self, file: FileId) {
         self.files.entry(file).and_modify(|local| local.is_intact = false);
         self.has_changed = true;

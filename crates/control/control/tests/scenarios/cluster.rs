@@ -72,6 +72,8 @@ pub struct TestCluster {
     pub fetch_delay: Duration,
     /// Whether a cancelled attempt stops at once. Otherwise it runs to its end.
     pub cancels_at_once: bool,
+    /// The size of the plans for which the latest attempt had to leave room.
+    pub reserved_for_plans: ByteCount,
     pub bytes_sent: usize,
     /// How long each byte occupies its sender's link. The next field is the longest wait of any message for a
     /// link.
@@ -342,9 +344,10 @@ impl TestCluster {
             }
             ControlAction::WriteLog(write) => self.schedule(index, MS, Pending::LogWrite(write)),
             ControlAction::Reply { call_id, reply } => assert!(self.replies.insert(call_id, reply).is_none()),
-            ControlAction::StartAttempt { plan, task, .. } => {
+            ControlAction::StartAttempt { plan, plans, task } => {
                 assert!(!machine.due.values().any(|due| matches!(due, Pending::Attempt(..))), "one slot");
                 self.started.push(task.clone());
+                self.reserved_for_plans = plans;
                 let stage = plan.stage(task.stage);
                 self.schedule(index, task_time(&plan), Pending::Attempt(task, stage, plan.is_last(stage)));
             }

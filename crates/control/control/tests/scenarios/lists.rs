@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidewater_control::protocol::{
     ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, MAX_MESSAGE_BYTES, ReadTarget,
 };
+use tidewater_memory::WorkerBudget;
 use tidewater_types::format::encode_oldest;
 use tidewater_types::{ByteCount, FileLocation, InputFile, SaveMode};
 
@@ -134,6 +135,19 @@ fn plans_are_refused_before_they_take_the_memory_that_an_open_job_needs() {
     assert_eq!(cluster.request(ClientRequest::Submit(long)), ClientReply::Done);
     let again = cluster.submission(tight.plan);
     assert!(is_full(cluster.request(ClientRequest::Submit(again))));
+}
+
+#[test]
+fn tasks_leave_room_for_the_replicas_that_their_worker_holds() {
+    let mut cluster = TestCluster::new(3);
+    let task_memory = |cluster: &mut TestCluster| {
+        let job = cluster.submit(plan(1, 10, None));
+        cluster.finish(job);
+        WorkerBudget::new(ByteCount::mib(64), 1).reserve_for_plans(cluster.reserved_for_plans).task
+    };
+    let idle = task_memory(&mut cluster);
+    (0..8).for_each(|table| _ = cluster.put(&table.to_string(), 4096));
+    assert!(task_memory(&mut cluster) + ByteCount::mib(4) <= idle);
 }
 
 /// A nightly insert on 800 workers adds thousands of files, and the catalog's budget allows 1.5 million. Long before
