@@ -23,8 +23,8 @@ pub struct RequestFingerprint {
     pub path: u32,
     /// All the inputs together, as release 0.2.0 compared them.
     pub input: InputFingerprint,
-    /// Two fingerprints that both have this are compared by it. The digests in the markers of exports leave it out,
-    /// so they are the same in every release.
+    /// Two fingerprints that both have this are compared by it. One digest in the markers of exports leaves it out,
+    /// and so is the same in every release.
     #[serde(with = "OptionalSince::<11>")]
     pub details: Option<InputDetails>,
 }
@@ -36,8 +36,8 @@ pub struct InputDetails {
     pub destination: Option<CatalogVersion>,
     /// The other inputs together.
     pub others: InputFingerprint,
-    /// The number of files in the other cluster tables, which every insert raises. Inserts into the destination are
-    /// left out. The job may have made them, and its retry saves nothing whoever did.
+    /// The number of the other cluster tables plus that of their files, which every insert raises. Inserts into the
+    /// destination are left out. The job may have made them, and its retry saves nothing whoever did.
     pub other_files: u32,
 }
 

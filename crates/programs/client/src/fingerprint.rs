@@ -47,8 +47,9 @@ pub(crate) enum FoundInput {
 }
 
 impl FoundInput {
+    /// An empty table counts too, so that zero means that no cluster table is read.
     fn stored_files(&self) -> u32 {
-        if let Self::Cluster { state, .. } = self { state.files } else { 0 }
+        if let Self::Cluster { state, .. } = self { 1 + state.files } else { 0 }
     }
 
     fn fingerprint(&self) -> InputFingerprint {

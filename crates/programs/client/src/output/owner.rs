@@ -2,6 +2,9 @@
 //!
 //! A job's id comes from its request id, and a cluster refuses a reused one only while it remembers it. So an output
 //! records two digests of the request beside the id, and a write is skipped only if one of them matches.
+//!
+//! An insert into a cluster table changes neither digest. So a request that reads such tables records, in place of the
+//! first, the second with an *insert mark* in its lowest bits. Release 0.2.0 still recognizes the second.
 
 use std::fmt::Display;
 
@@ -12,6 +15,9 @@ use crate::fingerprint::request_digests;
 use crate::{Error, Result};
 
 pub(super) type Digests = [u64; 2];
+
+/// An insert mark is from 1 to this, and depends on the number of files in the tables.
+const MAX_INSERT_MARK: u64 = (1 << 20) - 1;
 
 /// What is known of the request that an output is written for.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +44,8 @@ pub(super) struct Owner {
     /// If the request reads its own output, a digest that leaves that input out, and so outlasts the write. It is
     /// recorded in place of the first digest.
     lasting_digest: Option<u64>,
+    /// Present if the request reads cluster tables, and the cluster has not compared it with an earlier attempt.
+    insert_mark: Option<u64>,
     mismatch: Mismatch,
     /// Whether a record without digests counts as this request's. A job without a request id leaves such a record, and
     /// in release 0.2.0 so did `job wait` and a statement that ran without any cluster.
@@ -59,6 +67,7 @@ impl Owner {
             name,
             digests: Vec::new(),
             lasting_digest: None,
+            insert_mark: None,
             mismatch: Mismatch::Ignored,
             accepts_no_digests: true,
         }
@@ -67,6 +76,7 @@ impl Owner {
     pub fn bind(&mut self, request: OutputRequest) {
         self.accepts_no_digests = !matches!(request, OutputRequest::New(_));
         self.mismatch = Mismatch::DifferentRequest;
+        self.insert_mark = if let OutputRequest::New(new) = request { insert_mark(new) } else { None };
         let fingerprints = match request {
             OutputRequest::New(fingerprint) | OutputRequest::Local(fingerprint) => vec![fingerprint],
             OutputRequest::Accepted { original, retry } => {
@@ -86,11 +96,14 @@ impl Owner {
 
     /// The digests to record, if there is a request id.
     pub fn digests(&self) -> Option<Digests> {
-        self.digests.first().map(|&[first, second]| [self.lasting_digest.unwrap_or(first), second])
+        let &[first, second] = self.digests.first()?;
+        let marked = self.insert_mark.map(|mark| second ^ mark);
+        Some([self.lasting_digest.or(marked).unwrap_or(first), second])
     }
 
     pub fn set_lasting_digest(&mut self, without_output: RequestFingerprint) {
-        self.lasting_digest = Some(request_digests(without_output)[0]);
+        self.lasting_digest =
+            Some(request_digests(without_output)[0] ^ insert_mark(without_output).unwrap_or(0));
     }
 
     /// Returns whether a finished write, of whose digests these bits were kept, was made by this request from an
@@ -107,7 +120,12 @@ impl Owner {
     /// Like [`Self::check`], for a place that keeps only these bits of each digest.
     pub fn check_bits(&self, place: &dyn Display, recorded: Option<Digests>, mask: u64) -> Result<()> {
         let is_same = recorded.map_or(self.accepts_no_digests, |[first, second]| {
-            self.digests.iter().any(|own| own[0] & mask == first || own[1] & mask == second)
+            let mark = first ^ second;
+            let has_had_insert =
+                (1..=MAX_INSERT_MARK).contains(&mark) && self.insert_mark.is_some_and(|own| own != mark);
+            self.digests
+                .iter()
+                .any(|own| own[0] & mask == first || (own[1] & mask == second && !has_had_insert))
         });
         match self.mismatch {
             _ if is_same => Ok(()),
@@ -125,6 +143,11 @@ impl Owner {
     }
 }
 
+fn insert_mark(request: RequestFingerprint) -> Option<u64> {
+    let files = request.details?.other_files.checked_sub(1)?;
+    Some(1 + u64::from(files) % MAX_INSERT_MARK)
+}
+
 pub(super) fn format_digests([first, second]: Digests, separator: char) -> String {
     format!("{first:016x}{separator}{second:016x}")
 }
@@ -132,4 +155,47 @@ pub(super) fn format_digests([first, second]: Digests, separator: char) -> Strin
 pub(super) fn parse_digests(text: &str, separator: char) -> Option<Digests> {
     let (first, second) = text.split_once(separator)?;
     Some([u64::from_str_radix(first, 16).ok()?, u64::from_str_radix(second, 16).ok()?])
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_planner::PlanOverrides;
+    use tidewater_types::{OutputDestination, TableState};
+
+    use super::*;
+    use crate::JobOptions;
+    use crate::fingerprint::{FoundInput, fingerprint_statement};
+
+    fn request(files: u32, joined: Option<InputFingerprint>) -> RequestFingerprint {
+        let destination = OutputDestination::new(None, 1);
+        let options = JobOptions { destination, overrides: PlanOverrides::default() };
+        let table = FoundInput::Cluster { name: "t".into(), state: TableState { version: 7, files } };
+        let inputs = Vec::from_iter([table].into_iter().chain(joined.map(FoundInput::Other)));
+        fingerprint_statement("SELECT 1", &[], &inputs, None, &options)
+    }
+
+    fn owner(request: OutputRequest) -> Owner {
+        let mut owner = Owner::new("job 1".into());
+        owner.bind(request);
+        owner
+    }
+
+    #[test]
+    fn an_output_is_not_that_of_a_request_whose_input_has_had_an_insert_since() {
+        let inputs = [None, Some(InputFingerprint::Files { listed: 1, read: 2 })];
+        for (joined, mask) in inputs.into_iter().flat_map(|it| [(it, u64::MAX), (it, (1 << 31) - 1)]) {
+            let accepts = |request, recorded: Digests| {
+                owner(request).check_bits(&"out", Some(recorded.map(|it| it & mask)), mask).is_ok()
+            };
+            let [first, later] = [0, 1].map(|files| request(files, joined));
+            let recorded = owner(OutputRequest::New(first)).digests().unwrap();
+            assert!(accepts(OutputRequest::New(first), recorded));
+            assert!(!accepts(OutputRequest::New(later), recorded));
+            assert!(accepts(OutputRequest::Accepted { original: None, retry: Some(later) }, recorded));
+
+            // Release 0.2.0 recognizes this record, and its own records are still recognized.
+            assert_eq!(recorded[1], request_digests(first)[1]);
+            assert!(accepts(OutputRequest::New(first), request_digests(first)));
+        }
+    }
 }
