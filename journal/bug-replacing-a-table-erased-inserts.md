@@ -11,10 +11,21 @@ gone. So did any statement or `--save` that replaced a table which it read.
 number of files that were read. The catalog checks both when it accepts the job, and in the entry that publishes. All of a statement's tables are
 opened in one place, so this covers subqueries, other spellings, several jobs and statements that end in the client.
 
-**Test.** `a_table_is_not_replaced_by_what_was_computed_before_an_insert` and `a_job_without_a_condition_does_not_replace_its_input_after_an_insert`
+At first that left gaps before `cluster finalize` and for clients of 0.2.0, through which a loop of compactions still erased inserts. Now:
+
+- Before finalization, a client sends the mode to any leader of this release. The leader waits until it has applied every entry that it proposed for
+  that table, checks the condition, and logs a plain replacement. It ends a job in the same way. If a snapshot of version 10 has lost the state that
+  the job read, the job's plan gives the number of files, or else the job fails.
+- A client of 0.2.0 keeps its table open until the save, on the same connections. The leader gives such a save the condition itself.
+
+**Test.** `a_table_is_not_replaced_by_what_was_computed_before_an_insert` and the five tests after it
 in `crates/control/control/tests/scenarios/tables.rs`, and `compacting_a_table_keeps_a_confirmed_insert` in `tools/reproductions/saved.py`.
 
 **Cost.** Format version 11. Such a statement now fails if the table changes while it runs, so a table is compacted only in a pause of its inserts.
-The catalog decides only after `cluster finalize`. Before that, the client checks the table just before it publishes or submits, and a leader of this
-release checks it again before it ends a job. Those checks miss an insert that commits in the same instant, and a leader that has restored the job
-from a snapshot of version 10 cannot make its own. A client of 0.2.0 gets only the leader's check, and only if its last job reads the table.
+What remains needs a program of 0.2.0, or its log:
+
+- A leader of 0.2.0 checks nothing. The client checks just before it publishes or submits, and misses the inserts after that.
+- A client of 0.2.0 is protected only against inserts, and only if the leader can match its save with its reader. A new leader cannot know what the reader
+  saw, and misses the inserts from before it first hears from it. A gateway of 0.2.0 shares its connections between statements, so it can be refused a
+  replacement that did not read the table, while another statement has had that table open since before an insert.
+- Before finalization, a leader that has restored a job from a snapshot notices an insert, but not that the table was replaced or dropped.

@@ -7,7 +7,7 @@ has one new version. [Upgrading a cluster](../docs/upgrading.md#from-020-to-021)
 
 | Where | What | Is used | For |
 |---|---|---|---|
-| Requests, plans and the log | `SaveMode::ReplaceUnchanged`, with the version and the number of files that were read | After finalization | [Compaction](bug-replacing-a-table-erased-inserts.md) |
+| Requests, plans and the log | `SaveMode::ReplaceUnchanged`, with the version and the number of files that were read | In requests to a leader of this release, and in the log after finalization | [Compaction](bug-replacing-a-table-erased-inserts.md) |
 | Snapshots | `OpenJob::replaced_input`, which only the leader reads | Always. A snapshot of version 10 drops it | The same, for a client or a log that has no such mode |
 | The effect of `End` and `Publish` | They fail if the table would be too long to open | After finalization | [Long tables](bug-table-too-long-to-open.md) |
 | The log and snapshots | `RecordStarts`, and `OpenJob::max_age` | After finalization | [Old jobs](bug-old-job-failed-at-a-new-leader.md) |
@@ -20,7 +20,8 @@ has one new version. [Upgrading a cluster](../docs/upgrading.md#from-020-to-021)
 Two existing entries have a new effect. Both depend on the cluster version at the entry's position in the log, which is the same on every worker, and no
 build of version 10 applies an entry beyond the finalization.
 
-The digests in `_STARTED` and in Delta commits are unchanged. They are computed in the oldest version that can hold a fingerprint, which leaves out its details.
+The digests in `_STARTED` and in Delta commits are computed in the oldest version that can hold a fingerprint, which leaves out its details. For a request that
+reads cluster tables, the first of the two is now [the second with a mark](bug-request-id-ignored-inserts.md).
 
 ## What needed no format
 

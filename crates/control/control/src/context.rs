@@ -35,6 +35,8 @@ pub(crate) struct ControlContext {
     /// Wall clocks are not trusted, so every worker times every open job. Any later leader then knows the
     /// job's age.
     job_clocks: BTreeMap<JobId, JobClock>,
+    /// For each table, the position of the latest entry that this leader has proposed and that may change it.
+    pub table_changes: BTreeMap<String, CatalogVersion>,
     pub actions: VecDeque<ControlAction>,
     /// Messages between the leader role and the worker role of this process.
     pub loopback: VecDeque<Envelope>,
@@ -60,6 +62,7 @@ impl ControlContext {
             consensus,
             catalog: Catalog::default(),
             job_clocks: BTreeMap::new(),
+            table_changes: BTreeMap::new(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
         }
@@ -99,11 +102,22 @@ impl ControlContext {
     /// Returns the version at which the command will be applied, unless the leader changes first. Returns
     /// `None` if the log is busy.
     pub fn propose(&mut self, command: &CatalogCommand) -> Option<CatalogVersion> {
-        self.propose_encoded(crate::encode_for_log(self.consensus.cluster_version(), command))
+        self.propose_encoded(command, crate::encode_for_log(self.consensus.cluster_version(), command))
     }
 
-    pub fn propose_encoded(&mut self, command: Bytes) -> Option<CatalogVersion> {
-        self.consensus.propose(self.now, command).ok().map(CatalogVersion)
+    pub fn propose_encoded(&mut self, command: &CatalogCommand, encoded: Bytes) -> Option<CatalogVersion> {
+        let at = self.consensus.propose(self.now, encoded).ok().map(CatalogVersion)?;
+        if let Some(table) = self.catalog.table_changed_by(command) {
+            self.table_changes.retain(|_, at| *at > self.catalog.version);
+            self.table_changes.insert(table.into(), at);
+        }
+        Some(at)
+    }
+
+    /// Whether a change to the table has been proposed and not applied. If not, the next entry that this leader
+    /// proposes finds the table as it is now, so the leader can check a condition that the log cannot hold.
+    pub fn has_pending_change(&self, table: &str) -> bool {
+        self.table_changes.get(table).is_some_and(|&at| at > self.catalog.version)
     }
 
     /// Encodes for the log what a client has asked for. A client may be newer than the cluster version.

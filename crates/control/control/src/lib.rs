@@ -40,7 +40,7 @@ use tidewater_types::format::{self, FormatVersion};
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
 pub use crate::crash::CrashCause;
-pub use crate::event::{CallId, ControlAction, ControlEvent};
+pub use crate::event::{CallId, ConnectionId, ControlAction, ControlEvent};
 use crate::leader::Leader;
 pub use crate::message::{ControlMessage, WorkerResources};
 use crate::message::{Envelope, MessageKind, SessionMessage};
@@ -95,6 +95,10 @@ impl ControlPlane {
             ControlEvent::LogWritten => cx.consensus.handle_written(cx.now),
             ControlEvent::Request { call_id, request } => match &mut self.leader {
                 Some(leader) => leader.handle_request(cx, call_id, request),
+                None => cx.redirect(call_id),
+            },
+            ControlEvent::OldClientRequest { call_id, connection, request } => match &mut self.leader {
+                Some(leader) => leader.handle_old_client_request(cx, call_id, connection, request),
                 None => cx.redirect(call_id),
             },
             ControlEvent::AttemptEnded { job, attempt, result } => {
@@ -295,6 +299,7 @@ impl ControlPlane {
         (cx.term, cx.leader) = (term, leader);
         if let Some(deposed) = self.leader.take() {
             deposed.step_down(cx);
+            cx.table_changes.clear();
         }
         if leader == Some(cx.me) {
             tracing::info!(term, "leading");

@@ -140,6 +140,20 @@ pub struct JobSubmission {
     pub metadata: JobMetadata,
 }
 
+impl JobSubmission {
+    /// Returns this submission without [`SaveMode::ReplaceUnchanged`], which format version 10 lacks. The job then
+    /// lists the replaced table as read, so that a leader of a later version watches it.
+    pub fn without_condition(&self) -> Self {
+        let mut submission = self.clone();
+        if let SaveMode::ReplaceUnchanged(read) = self.plan.destination.mode {
+            submission.plan.destination.mode = SaveMode::Replace;
+            submission.reads.resize(self.plan.all_inputs().count().max(self.reads.len()), None);
+            submission.reads.push(Some(CatalogVersion(read.version)));
+        }
+        submission
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadTarget {
     Table(String),

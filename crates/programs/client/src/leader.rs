@@ -23,7 +23,7 @@ use tidewater_control::protocol::{
 };
 use tidewater_rpc::{Connection, Credentials, Dialer, NO_WORKER, NetError, NetErrorKind, PeerIdentity};
 use tidewater_types::format::FormatVersion;
-use tidewater_types::{ByteCount, ClusterId, Failure, FailureKind};
+use tidewater_types::{ByteCount, ClusterId, Failure, FailureKind, SaveMode};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -349,8 +349,9 @@ impl LeaderClient {
         if matches!(request, ClientRequest::Fingerprint(_)) && connection.version() < FormatVersion::V11 {
             return Ok(ClientReply::NotFound);
         }
+        let older = (connection.version() < FormatVersion::V11).then(|| without_condition(request)).flatten();
         *was_sent = true;
-        connection.send_message(request).await?;
+        connection.send_message(older.as_ref().unwrap_or(request)).await?;
         let reply = connection.receive_message(MAX_MESSAGE_BYTES).await?;
         let idle = &mut self.state.lock().idle;
         if idle.len() == MAX_IDLE_CONNECTIONS {
@@ -413,5 +414,17 @@ impl LeaderClient {
                 state.addresses.push(member.address.clone());
             }
         }
+    }
+}
+
+/// Returns what a leader of format version 10 is sent in place of a save that has a condition.
+fn without_condition(request: &ClientRequest) -> Option<ClientRequest> {
+    match request {
+        ClientRequest::Submit(submission) => Some(ClientRequest::Submit(submission.without_condition())),
+        ClientRequest::Publish { id, name, manifest, mode: SaveMode::ReplaceUnchanged(_) } => {
+            let manifest = manifest.clone();
+            Some(ClientRequest::Publish { id: *id, name: name.clone(), manifest, mode: SaveMode::Replace })
+        }
+        _ => None,
     }
 }

@@ -6,7 +6,7 @@ use tidewater_control::protocol::{
     CatalogVersion, ClientRequest, InputFingerprint, JobSubmission, RequestFingerprint,
 };
 use tidewater_planner::PlanOverrides;
-use tidewater_types::{JobId, JobMetadata, JobPlan, SaveMode};
+use tidewater_types::{JobId, JobMetadata, JobPlan};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fingerprint::fingerprint;
@@ -75,13 +75,6 @@ impl PreparedJob {
             Err(_) if name.repeatable && client.recognize(name.id, fingerprint).await? => return Ok(()),
             Err(error) => return Err(error),
         };
-        // Without the condition, the leader watches a replaced table only if the job lists it as read.
-        if let SaveMode::ReplaceUnchanged(read) = wanted
-            && plan.destination.table.is_some()
-            && plan.destination.mode != wanted
-        {
-            reads.push(Some(CatalogVersion(read.version)));
-        }
         let fingerprint = name.repeatable.then(|| fingerprint.into());
         let metadata = JobMetadata { submitted_ms: unix_ms(SystemTime::now()), ..metadata };
         let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan, metadata };

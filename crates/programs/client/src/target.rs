@@ -75,8 +75,8 @@ impl TargetTable {
 
 /// Returns the mode to send with a save of `table`. Call it just before the save is sent.
 ///
-/// The log of a cluster that is not finalized cannot hold [`SaveMode::ReplaceUnchanged`]. The client then checks the
-/// table itself, which misses a change that commits between this call and the save.
+/// Until the cluster is finalized, its leader may be of format version 10, which is not sent the condition of
+/// [`SaveMode::ReplaceUnchanged`]. So the client checks the table too, which misses a change that commits after this call.
 pub(crate) async fn supported_mode(client: &Client, table: Option<&str>, mode: SaveMode) -> Result<SaveMode> {
     let (Some(name), SaveMode::ReplaceUnchanged(read)) = (table, mode) else {
         return Ok(if table.is_some() { mode } else { SaveMode::Replace });
@@ -86,5 +86,5 @@ pub(crate) async fn supported_mode(client: &Client, table: Option<&str>, mode: S
     }
     let current = client.tables().await?.into_iter().find(|table| table.name == name);
     read.check_unchanged(name, current.map(|table| table.state()))?;
-    Ok(SaveMode::Replace)
+    Ok(mode)
 }

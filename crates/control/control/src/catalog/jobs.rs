@@ -96,6 +96,14 @@ impl OpenJob {
     pub fn plan(&self) -> Arc<JobPlan> {
         Arc::new(crate::decode_from_log(&self.job.plan))
     }
+
+    /// Returns the state in which the plan reads this version of a table, if one of its inputs does.
+    pub(super) fn listed_state(&self, version: u64) -> Option<TableState> {
+        let plan = self.plan();
+        let mut inputs = plan.all_inputs().zip(&self.job.reads);
+        let (input, _) = inputs.find(|&(_, &read)| read == Some(CatalogVersion(version)))?;
+        Some(TableState { version, files: input.files.len() as u32 })
+    }
 }
 
 impl Jobs {

@@ -277,15 +277,35 @@ impl Catalog {
         self.tables.state_of(name).filter(|state| job.reads.contains(&Some(CatalogVersion(state.version))))
     }
 
+    /// Returns the table that an open job both reads and replaces, if the job's mode has no condition.
+    pub fn table_to_watch(&self, id: JobId) -> Option<&str> {
+        let open = self.jobs.open(id)?;
+        open.replaced_input.or_else(|| self.replaced_input(&open.job))?;
+        open.job.destination.table.as_deref()
+    }
+
     /// The leader's stand-in for [`SaveMode::ReplaceUnchanged`], which a client or a log of version 10 cannot state.
-    /// It misses a change that has been proposed and is not applied yet.
     pub fn check_replaced_input(&self, id: JobId) -> Result<(), Failure> {
-        let Some(open) = self.jobs.open(id) else { return Ok(()) };
-        let Some((name, read)) = open.job.destination.table.as_deref().zip(open.replaced_input) else {
-            return Ok(());
+        let Some((name, open)) = self.table_to_watch(id).zip(self.jobs.open(id)) else { return Ok(()) };
+        let current = self.tables.state_of(name);
+        // A snapshot of version 10 has lost the state, but the plan lists the files of each table that it reads.
+        let Some(read) = open.replaced_input.or_else(|| open.listed_state(current?.version)) else {
+            return Err(Failure::data(format!(
+                "a new leader cannot tell whether the table \"{name}\" changed after this statement read it. Nothing \
+                 was saved: run the statement again"
+            )));
         };
-        let unchanged = read.check_unchanged(name, self.tables.state_of(name));
-        unchanged.map_err(|conflict| Failure::data(conflict.message))
+        read.check_unchanged(name, current).map_err(|conflict| Failure::data(conflict.message))
+    }
+
+    /// Returns the table whose rows a command may change.
+    pub fn table_changed_by<'a>(&'a self, command: &'a CatalogCommand) -> Option<&'a str> {
+        match command {
+            CatalogCommand::End { id, .. } => self.jobs.open(*id)?.job.destination.table.as_deref(),
+            CatalogCommand::Publish { name, .. } => name.as_deref(),
+            CatalogCommand::Drop { name, .. } => Some(name),
+            _ => None,
+        }
     }
 
     /// Only the first end of a job has any effect, so a result is never published twice or after a

@@ -13,12 +13,14 @@ mod confirm_save;
 mod graceful_shutdown;
 mod jobs;
 mod leases;
+mod old_clients;
 mod placement;
 mod rebalance;
 mod repair;
 mod replica_check;
 mod reports;
 mod requests;
+mod save_condition;
 mod sessions;
 mod slow;
 mod upgrade;
@@ -35,6 +37,7 @@ use tidewater_types::WorkerId;
 
 use self::jobs::JobManager;
 use self::leases::Leases;
+use self::old_clients::OldClients;
 use self::placement::PlacementCache;
 use self::repair::Repair;
 use self::requests::RequestHandler;
@@ -42,7 +45,7 @@ use self::sessions::{HeartbeatOutcome, Sessions};
 use self::waiting::PendingRequests;
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
-use crate::event::CallId;
+use crate::event::{CallId, ConnectionId};
 use crate::message::{Heartbeat, SessionId, WorkerCommand, WorkerEvent};
 use crate::protocol::{CatalogVersion, ClientReply, ClientRequest};
 
@@ -58,6 +61,7 @@ pub(crate) struct Leader {
     sessions: Sessions,
     jobs: JobManager,
     leases: Leases,
+    old_clients: OldClients,
     repair: Repair,
     waiting: PendingRequests,
     placement: PlacementCache,
@@ -91,6 +95,7 @@ impl Leader {
             sessions: Sessions::new(cx, sync_deadline, down, silent),
             jobs: JobManager::new(cx),
             leases: Leases::new(cx),
+            old_clients: OldClients::default(),
             repair: Repair::new(),
             waiting: PendingRequests::default(),
 
@@ -125,6 +130,17 @@ impl Leader {
 
     pub fn handle_request(&mut self, cx: &mut ControlContext, call_id: CallId, request: ClientRequest) {
         self.waiting.add(cx, call_id, request);
+    }
+
+    pub fn handle_old_client_request(
+        &mut self,
+        cx: &mut ControlContext,
+        call_id: CallId,
+        connection: ConnectionId,
+        mut request: ClientRequest,
+    ) {
+        self.old_clients.amend(cx, connection, &mut request);
+        self.handle_request(cx, call_id, request);
     }
 
     /// Whether requests wait for the next step.

@@ -18,6 +18,7 @@ use super::jobs::JobManager;
 use super::leases::Leases;
 use super::placement::PlacementCache;
 use super::replica_check::ReplicaCheck;
+use super::save_condition::mode_to_log;
 use super::sessions::Sessions;
 use super::{chunked_proposal, reports, upgrade};
 use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, listing, refusal};
@@ -134,6 +135,7 @@ impl RequestHandler<'_> {
                         &manifest.schema,
                         manifest.files.iter(),
                     )?;
+                    mode_to_log(cx, name.as_deref(), *mode)?;
                 }
                 self.publish(cx, *id, manifest, request)?
             }
@@ -168,6 +170,20 @@ impl RequestHandler<'_> {
         }
         // While an earlier try may still be accepted, this one must not be refused, because that would mean
         // that nothing ran.
+        let wanted = plan.destination.mode;
+        match mode_to_log(cx, plan.destination.table.as_deref(), wanted) {
+            Ok(Some(mode)) if mode == wanted => {}
+            Ok(Some(_)) => {
+                let mut action = self.submit(cx, &submission.without_condition(), is_submitting)?;
+                // The condition must be checked again for the entry that accepts a long plan.
+                if let RequestAction::Wait(WaitFor::Entry { then: Some(next), .. }) = &mut action {
+                    **next = ClientRequest::Submit(submission.clone());
+                }
+                return Ok(action);
+            }
+            Err(conflict) if !is_submitting => return Err(conflict),
+            Ok(None) | Err(_) => return Ok(RequestAction::Busy),
+        }
         match check_submission(&cx.catalog, submission) {
             Err(_) if is_submitting => return Ok(RequestAction::Busy),
             checked => checked?,
@@ -362,7 +378,7 @@ pub(super) fn propose(
         Ok(encoded) => encoded,
         Err(failure) => return RequestAction::IfCurrent(ClientReply::Refused(failure)),
     };
-    cx.propose_encoded(encoded).map_or(RequestAction::Busy, |at| {
+    cx.propose_encoded(command, encoded).map_or(RequestAction::Busy, |at| {
         RequestAction::Wait(WaitFor::Entry { at, submits, then: then.map(Box::new) })
     })
 }

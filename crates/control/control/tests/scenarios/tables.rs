@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_control::ControlEvent;
 use tidewater_control::protocol::{
-    ClientReply, ClientRequest, LEASE_DURATION, UploadRequest, WorkerLiveness,
+    ClientReply, ClientRequest, LEASE_DURATION, ReadTarget, ReaderId, UploadRequest, WorkerLiveness,
 };
+use tidewater_control::{CallId, ConnectionId, ControlEvent};
 use tidewater_types::{ByteCount, JobId, SaveMode, TableManifest, TableState};
 
 use crate::client::{READER, plan};
@@ -394,6 +394,107 @@ fn a_job_without_a_condition_does_not_replace_its_input_after_an_insert() {
         assert_eq!(upload_in_mode(&mut cluster, SaveMode::Append { version: version.0 }), ClientReply::Done);
         check_fails_with(&mut cluster, submission.id, "had rows inserted");
         assert_eq!(state_of_totals(&mut cluster), TableState { version: version.0, files: 3 });
+    }
+}
+
+fn publish_request(cluster: &mut TestCluster, mode: SaveMode) -> ClientRequest {
+    let (id, manifest) = cluster.upload(1);
+    ClientRequest::Publish { id, name: Some("totals".into()), manifest, mode }
+}
+
+#[test]
+fn an_upload_and_an_insert_of_the_same_instant_do_not_both_succeed_before_finalization() {
+    let mut cluster = TestCluster::unfinalized(3);
+    cluster.put("totals", 2);
+    let read = state_of_totals(&mut cluster);
+    let insert = publish_request(&mut cluster, SaveMode::Append { version: read.version });
+    let compaction = publish_request(&mut cluster, SaveMode::ReplaceUnchanged(read));
+    let leader = cluster.leader().unwrap();
+    let calls = [insert, compaction.clone()].map(|request| cluster.send_request(leader, request));
+    assert_eq!(cluster.reply(calls[0]), ClientReply::Done);
+    assert_ne!(cluster.reply(calls[1]), ClientReply::Done);
+    let refusal = cluster.request(compaction);
+    assert!(matches!(&refusal, ClientReply::Refused(it) if it.message.contains("inserted")), "{refusal:?}");
+
+    let read = state_of_totals(&mut cluster);
+    let compaction = publish_request(&mut cluster, SaveMode::ReplaceUnchanged(read));
+    (0..2).for_each(|_| assert_eq!(cluster.request(compaction.clone()), ClientReply::Done));
+    let read = state_of_totals(&mut cluster);
+    let job = submit_in_mode(&mut cluster, 10, SaveMode::ReplaceUnchanged(read));
+    cluster.finish(job);
+}
+
+#[test]
+fn a_job_and_an_insert_of_the_same_instant_do_not_both_succeed_before_finalization() {
+    let mut cluster = TestCluster::unfinalized(3);
+    for delay in 0..150 {
+        cluster.put("totals", 2);
+        let (version, _) = cluster.open("totals").unwrap();
+        let insert = publish_request(&mut cluster, SaveMode::Append { version: version.0 });
+        let mut submission = cluster.submission(plan(2, 10, Some("totals")));
+        submission.reads = vec![None, Some(version)];
+        assert_eq!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
+        cluster.run_for(delay * MS);
+        let is_inserted = cluster.request(insert) == ClientReply::Done;
+        cluster.run_for(SECOND);
+        let is_replaced = cluster.report(ClientRequest::Job(submission.id)).error.is_none();
+        assert_ne!(is_inserted, is_replaced, "after {delay} ms");
+    }
+}
+
+#[test]
+fn a_leader_that_restores_a_job_from_a_snapshot_of_version_10_still_keeps_an_insert() {
+    for inserts in [false, true] {
+        let mut cluster = TestCluster::unfinalized(3);
+        cluster.put("totals", 2);
+        let (version, _) = cluster.open("totals").unwrap();
+        let mut submission = cluster.submission(plan(1, 20_000, Some("totals")));
+        submission.plan.inputs[0].files = Default::default();
+        submission.reads = vec![Some(version)];
+        assert_eq!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
+        if inserts {
+            assert_eq!(
+                upload_in_mode(&mut cluster, SaveMode::Append { version: version.0 }),
+                ClientReply::Done
+            );
+        }
+        (0..40).for_each(|_| _ = cluster.put("other", 1));
+        (0..3).for_each(|index| cluster.restart(index));
+        match inserts {
+            true => check_fails_with(&mut cluster, submission.id, "had rows inserted"),
+            false => _ = cluster.finish(submission.id),
+        }
+    }
+}
+
+fn old_client_request(cluster: &mut TestCluster, connection: u64, request: ClientRequest) -> ClientReply {
+    let call_id = CallId(cluster.next_id());
+    let event = ControlEvent::OldClientRequest { call_id, connection: ConnectionId(connection), request };
+    cluster.inject(cluster.leader().unwrap(), event);
+    cluster.reply(call_id)
+}
+
+#[test]
+fn an_old_client_does_not_replace_a_table_that_it_opened_before_an_insert() {
+    for mut cluster in [TestCluster::new(3), TestCluster::unfinalized(3)] {
+        cluster.put("totals", 2);
+        let version = state_of_totals(&mut cluster).version;
+        let open = ClientRequest::Open { what: ReadTarget::Table("totals".into()), reader: ReaderId(77) };
+        old_client_request(&mut cluster, 1, open);
+        // This is the last job of a statement whose earlier job read the table.
+        let last_job = cluster.submission(plan(2, 10_000, Some("totals")));
+        assert_eq!(
+            old_client_request(&mut cluster, 1, ClientRequest::Submit(last_job.clone())),
+            ClientReply::Done
+        );
+        assert_eq!(upload_in_mode(&mut cluster, SaveMode::Append { version }), ClientReply::Done);
+        let replace = publish_request(&mut cluster, SaveMode::Replace);
+        assert!(matches!(old_client_request(&mut cluster, 1, replace), ClientReply::Refused(_)));
+        check_fails_with(&mut cluster, last_job.id, "had rows inserted");
+
+        // Another client has not read the table.
+        let replace = publish_request(&mut cluster, SaveMode::Replace);
+        assert_eq!(old_client_request(&mut cluster, 2, replace), ClientReply::Done);
     }
 }
 

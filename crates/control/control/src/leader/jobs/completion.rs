@@ -82,6 +82,12 @@ pub(super) fn build(
     JobCompletion { result, progress, seconds, output, report }
 }
 
+/// Whether [`check_save`] would pass now, but may fail once the entries that have been proposed are applied.
+pub(super) fn awaits_table_change(cx: &ControlContext, id: JobId) -> bool {
+    cx.catalog.table_to_watch(id).is_some_and(|table| cx.has_pending_change(table))
+        && cx.catalog.check_replaced_input(id).is_ok()
+}
+
 /// Makes the checks of a save that a log or a client of format version 10 cannot leave to the catalog.
 pub(super) fn check_save(
     cx: &ControlContext,

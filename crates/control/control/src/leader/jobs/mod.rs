@@ -332,7 +332,9 @@ impl JobManager {
         let done: Vec<_> =
             undecided.filter_map(|(&id, job)| Some((id, job.outcome(cx, sessions, id)?))).collect();
         for (id, outcome) in done {
-            self.end(cx, sessions, id, outcome);
+            if outcome.is_err() || !completion::awaits_table_change(cx, id) {
+                self.end(cx, sessions, id, outcome);
+            }
         }
     }
 
