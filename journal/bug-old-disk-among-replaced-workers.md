@@ -17,4 +17,4 @@ the coordinator loses nothing by waiting.
 `crates/control/consensus/tests/log/restarts.rs`.
 
 **Cost.** No format changes, so it needs no `cluster finalize`. After a reboot of most workers, a member whose address another member has taken now
-counts as silent, and not as an empty disk.
+counts as silent, and not as an empty disk, [until it is heard from](bug-moved-worker-could-not-recover.md).

@@ -46,6 +46,14 @@ pub(crate) struct RaftContext {
     pub outbox: Vec<Transmit>,
     pub events: Vec<ConsensusEvent>,
     unknown_peers: BTreeMap<WorkerId, String>,
+    /// The members whose latest message came from another address than their record has. Only a leader can correct a
+    /// record, and its election may need those members.
+    moved_peers: BTreeMap<WorkerId, AddressChange>,
+}
+
+struct AddressChange {
+    recorded: String,
+    current: String,
 }
 
 impl RaftContext {
@@ -89,6 +97,7 @@ impl RaftContext {
             outbox: Vec::new(),
             events: vec![ConsensusEvent::Joined(identity.id)],
             unknown_peers: BTreeMap::new(),
+            moved_peers: BTreeMap::new(),
         }
     }
 
@@ -176,13 +185,20 @@ impl RaftContext {
         self.membership.cluster_version().max(self.config.build.formats.oldest)
     }
 
-    /// Keeps the address of a sender that the membership does not list, so that it can be answered.
+    /// Keeps the address of a sender that the membership does not list there, so that it can be answered.
     pub fn remember_address(&mut self, peer: WorkerId, address: String) {
-        if self.membership.record(peer).is_none() {
-            if self.unknown_peers.len() >= MAX_UNKNOWN_PEERS {
-                self.unknown_peers.pop_first();
+        match self.membership.record(peer).map(|record| &record.member.address) {
+            Some(recorded) if *recorded == address => _ = self.moved_peers.remove(&peer),
+            Some(recorded) => {
+                self.moved_peers.retain(|&id, _| self.membership.record(id).is_some());
+                self.moved_peers.insert(peer, AddressChange { recorded: recorded.clone(), current: address });
             }
-            self.unknown_peers.insert(peer, address);
+            None => {
+                if self.unknown_peers.len() >= MAX_UNKNOWN_PEERS {
+                    self.unknown_peers.pop_first();
+                }
+                self.unknown_peers.insert(peer, address);
+            }
         }
     }
 
@@ -210,11 +226,9 @@ impl RaftContext {
     }
 
     pub fn address(&self, to: WorkerId, payload: PeerMessage) -> Option<Transmit> {
-        let address = self
-            .membership
-            .record(to)
-            .map(|record| &record.member.address)
-            .or(self.unknown_peers.get(&to))?;
+        let recorded = self.membership.record(to).map(|record| &record.member.address);
+        let moved = self.moved_peers.get(&to).filter(|change| Some(&change.recorded) == recorded);
+        let address = moved.map(|change| &change.current).or(recorded).or(self.unknown_peers.get(&to))?;
         Some(self.transmit(address.clone(), self.body(to, payload)))
     }
 

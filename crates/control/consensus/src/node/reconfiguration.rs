@@ -165,6 +165,10 @@ impl RecordUpdater {
     pub fn handle_timeout(&mut self, cx: &mut RaftContext) {
         if self.poll_timeout(cx).is_some_and(|at| at <= cx.now) {
             self.next_request_at = cx.now + ELECTION_TIMEOUT / 2;
+            // The others would redirect a leader that has moved to its old address.
+            if cx.is_leading() {
+                return send_join_request(cx, cx.config.me.address.clone(), None);
+            }
             let member_addresses = cx.membership.members().map(|member| &member.address);
             if let Some(seed_address) = member_addresses.chain(&cx.config.peers).choose(&mut cx.random) {
                 send_join_request(cx, seed_address.clone(), None);

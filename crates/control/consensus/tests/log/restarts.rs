@@ -228,6 +228,28 @@ fn a_copy_of_a_sole_member_that_has_no_seeds_stops_when_it_hears_from_the_cluste
 }
 
 #[test]
+fn a_cluster_comes_back_from_a_power_cut_in_which_a_minority_changed_addresses() {
+    // Two workers of five swap their addresses, or one of three gets an unused one.
+    for ((size, other), seed) in [(5, 1), (3, 3)].into_iter().cycle().zip(0..20) {
+        let mut cluster = RaftCluster::bootstrap(size, seed);
+        cluster.commit(ms(100));
+        cut_power(&mut cluster);
+        cluster.machines.resize_with(size.max(other + 1), Default::default);
+        cluster.machines.swap(0, other);
+        for index in 0..cluster.machines.len() {
+            if cluster.machines[index].disk.is_some() {
+                cluster.start(index);
+            }
+        }
+        cluster.commit(ms(20_000));
+        cluster.run(ms(15_000));
+        assert!(cluster.is_healthy());
+        let moved = cluster.process(other).membership().member(cluster.id(other));
+        assert_eq!(moved.unwrap().address, other.to_string());
+    }
+}
+
+#[test]
 fn a_joiner_with_the_longest_log_does_not_hold_up_an_election() {
     let mut cluster = RaftCluster::bootstrap(3, 1);
     let joiner = cluster.add();
