@@ -43,6 +43,7 @@ const _: () = assert!(
         <= MAX_CONSENSUS_MESSAGE_BYTES as u64
 );
 
+#[allow(clippy::large_enum_variant, reason = "it is boxed in the queue")]
 pub(crate) enum Inbound {
     /// A peer's message, and the memory reservation that lasts until the driver has handled it.
     Peer(ControlMessage, SemaphorePermit<'static>),
