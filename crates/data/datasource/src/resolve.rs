@@ -71,7 +71,9 @@ pub fn open_files(mut spec: TableSpec, open: &dyn FileOpener) -> Result<InputTab
     if are_values_listed {
         inferred.fields.retain(|field| !has(&partition_fields, field));
     } else {
-        for field in inferred.fields.iter_mut().filter(|field| field.data_type().is_null()) {
+        let untyped = &inferred.checks.untyped_columns;
+        let has_no_type = |field: &Field| field.data_type().is_null() || untyped.contains(field.name());
+        for field in inferred.fields.iter_mut().filter(|field| has_no_type(field)) {
             let folder = partition_fields.iter().find(|it| it.name().eq_ignore_ascii_case(field.name()));
             if let Some(folder) = folder {
                 field.set_data_type(folder.data_type().clone());
@@ -123,14 +125,23 @@ struct InferredSchema {
 
 impl InferredSchema {
     fn declared(fields: Vec<Field>) -> Self {
-        let names: HashSet<String> = fields.iter().map(|field| field.name().to_lowercase()).collect();
-        let options = ReadOptions { ignores_case: names.len() == fields.len(), ..ReadOptions::default() };
+        let mut merger = SchemaMerger::new();
+        merger.add("", &Vec::from_iter(fields.iter().map(|it| (it.name().clone(), it.data_type().clone()))));
+        let (columns, ignores_case) = merger.finish();
+        let options = name_matching(&columns, ignores_case);
         Self { fields, options, ..Self::default() }
     }
 
     fn add<T: ColumnType>(&mut self, column: MergedColumn<T>) {
         self.fields.push(Field::new(&column.name, column.column_type.data_type(), true));
         self.checks.conflicts.extend(column.conflict.map(|failure| (column.name, failure)));
+    }
+
+    fn is_in_conflicting_struct(&self, name: &str) -> bool {
+        let conflicts = &self.checks.conflicts;
+        let Some((_, own)) = conflicts.iter().find(|(column, _)| column == name) else { return false };
+        // A field has a copy of its struct's failure.
+        conflicts.iter().any(|(column, failure)| column != name && failure.message == own.message)
     }
 
     fn apply_stated_types(
@@ -152,7 +163,10 @@ impl InferredSchema {
                     return Err(spec.invalid(format!("it has no column \"{}\" to give a type", field.name())));
                 }
             };
-            self.checks.conflicts.retain(|(conflicting, _)| *conflicting != name);
+            // No type of a field helps where its struct is something else.
+            if !self.is_in_conflicting_struct(&name) {
+                self.checks.conflicts.retain(|(conflicting, _)| *conflicting != name);
+            }
             self.checks.untyped_columns.retain(|untyped| *untyped != name);
             self.options.has_declared_types = true;
             if format != InputFormat::Parquet {

@@ -30,8 +30,8 @@ pub(crate) fn open_table(mut spec: TableSpec, open: &Arc<dyn FileOpener>) -> Res
     let warehouse = catalog.as_ref().and_then(|_| spec.take("warehouse"));
     spec.finish("an Iceberg table")?;
     let metadata = match catalog {
-        Some(uri) => catalog::load_table(&uri, warehouse, &spec.path)?,
-        None => metadata_file::read(&metadata_file::find(&spec.path)?)?.into(),
+        Some(uri) => catalog::load_table(&uri, warehouse, &spec.path, reference.as_deref())?,
+        None => metadata_file::read(&metadata_file::find(&spec.path)?, reference.as_deref())?.into(),
     };
     let invalid = |error: iceberg::Error| spec.invalid(error.to_string());
     let (snapshot, schema) = match reference {
@@ -96,9 +96,11 @@ fn list_files(manifests: &Manifests, open: &Arc<dyn FileOpener>) -> Result<Vec<I
             return Err(Failure::data(format!("{} is listed as data, but holds deletes", entry.file.path)));
         }
         Ok(Some(InputFile {
-            partition_values: encode_partition_values(
-                &manifests.columns.partition_values(entry.spec, &entry.file)?,
-            ),
+            partition_values: encode_partition_values(&manifests.columns.partition_values(
+                entry.spec,
+                &entry.file,
+                open,
+            )?),
             deletes: deletes.for_file(&entry, &manifests.columns)?,
             ..parquet_file(&entry.file)?
         }))
