@@ -334,7 +334,21 @@ See also [format version 11](format-version-11.md) and [the checks of the promis
 | 134 | [`recover` exited with 1 long after a damaged log had healed](bug-recover-after-a-healed-log.md) |
 | 135 | [A death took over 5 s to be declared across a change of leader](bug-silence-forgotten-with-the-leader.md) |
 | 137 | [A bare majority stops after one machine reboots](bug-bare-majority-reboot.md) |
+|  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |
 |  | [A command exited with 1 or 2 after it had published](bug-exit-code-after-publishing.md) |
 |  | [A leader that had just been upgraded could declare itself dead](bug-upgraded-leader-declares-itself-dead.md) |
+|  | [A slow export to S3 took another job's folder for its own](bug-slow-export-to-a-removed-folder.md) |
+|  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |
 |  | [An upload failed if two holders of one file died before its commit](bug-upload-fails-when-holders-die.md) |
+|  | [Jobs that each fitted in the leader together took it over its cap](bug-running-jobs-add-up.md) |
+|  | [Sums of floats and averages in the client were rounded at each step](bug-rounded-sums-in-the-client.md) |
+|  | [The plug-in read a bucket at another store than Spark did](bug-spark-bucket-endpoints.md) |
+|  | [The plug-in took whatever files Spark found for a job's whole result](bug-spark-incomplete-result.md) |
+|  | [The plug-in wrote unencrypted temporary files for an application that encrypts its own](bug-spark-io-encryption.md) |
+|  | [The tags and branches of an Iceberg table of format version 1 were not found](bug-references-of-iceberg-version-1.md) |
+|  | [`EXPLAIN ANALYZE` with `--output` wrote nothing for a statement that ends in the client](bug-explain-analyze-without-output.md) |
+|  | [`FROM a, b RIGHT JOIN c` silently differed from Spark](bug-comma-before-an-outer-join.md) |
+|  | [`INTERVAL 24 HOURS` was an hour off Spark's value when the clocks change](bug-hours-of-an-interval.md) |
 |  | [`bool_and` and `bool_or` failed over a moving frame](bug-boolean-aggregates-over-moving-frames.md) |
+|  | [`unix_timestamp(t, pattern)` moved an instant by the zone's offset](bug-instants-converted-again.md) |
+|  | [`unix_timestamp` read a timestamp without a zone in the session's zone](bug-seconds-of-a-local-time.md) |
