@@ -11,6 +11,8 @@ timestamp without a zone for a TIMESTAMP_NTZ.
 **Fix.** Each value of a VALUES list is cast by itself. A table does not record which of the two timestamp types was declared, so a string for which
 they differ fails the insert.
 
+That holds below LIMIT and ORDER BY too. A sorted list keeps a second copy of each value as it was written, for the sort to compare.
+
 **Test.** `tables` in `crates/programs/cli/tests/slt`.
 
 **Cost.** A string with an offset other than zero needs an explicit cast before it goes into a timestamp column without a zone. Other strings are

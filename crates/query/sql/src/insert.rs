@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, FieldRef, SchemaRef};
-use datafusion_common::{DFSchema, Result, ScalarValue, plan_err};
-use datafusion_expr::{Cast, Expr, LogicalPlan, Operator, Projection, lit};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use datafusion_common::{Column, DFSchema, Result, ScalarValue, plan_err};
+use datafusion_expr::{Cast, Expr, LogicalPlan, Operator, Projection, Values, lit};
 use tidewater_expr::Operation;
 
 use crate::coerce::{self, OnFailure};
@@ -24,15 +24,13 @@ pub fn conform(mut query: LogicalPlan, table: &SchemaRef, named: &[String]) -> R
     if named.is_empty() {
         targets.extend(0..table.fields().len());
     }
-    let sources = query.schema().columns();
+    let mut sources = query.schema().columns();
     if sources.len() != targets.len() {
         return plan_err!("INSERT needs {} columns, but its query has {}", targets.len(), sources.len());
     }
-    // The rows of VALUES would otherwise be cast to a common type first, which may not hold all of them.
-    if let LogicalPlan::Values(list) = &mut query {
-        for (value, &target) in list.values.iter_mut().flat_map(|row| row.iter_mut().zip(&targets)) {
-            *value = cast_to_column(std::mem::take(value), table.field(target));
-        }
+    if let Some((list, is_sorted)) = list_of_values(&mut query) {
+        let columns = Vec::from_iter(targets.iter().map(|&target| table.field(target)));
+        sources = cast_each_value(list, &columns, is_sorted)?;
     }
     let mut values = vec![None; table.fields().len()];
     for (target, source) in targets.into_iter().zip(sources) {
@@ -46,6 +44,32 @@ pub fn conform(mut query: LogicalPlan, table: &SchemaRef, named: &[String]) -> R
     let exprs = values.into_iter().zip(table.fields()).map(cast).collect();
     let schema = Arc::new(DFSchema::try_from(table.clone())?);
     Ok(LogicalPlan::Projection(Projection::try_new_with_schema(exprs, query.into(), schema)?))
+}
+
+/// If a plan is a list of VALUES that is at most limited and sorted, returns the list and whether it is sorted.
+fn list_of_values(plan: &mut LogicalPlan) -> Option<(&mut Values, bool)> {
+    match plan {
+        LogicalPlan::Values(list) => Some((list, false)),
+        LogicalPlan::Limit(limit) => list_of_values(Arc::make_mut(&mut limit.input)),
+        LogicalPlan::Sort(sort) => Some((list_of_values(Arc::make_mut(&mut sort.input))?.0, true)),
+        _ => None,
+    }
+}
+
+/// Casts each value by itself, since the common type of the rows may not hold all of them, and returns the columns of
+/// the results. A sort must still compare the values as they were written, so a sorted list keeps those too.
+fn cast_each_value(list: &mut Values, columns: &[&Field], is_sorted: bool) -> Result<Vec<Column>> {
+    for row in &mut list.values {
+        let values = if is_sorted { row.clone() } else { std::mem::take(row) };
+        row.extend(values.into_iter().zip(columns).map(|(value, column)| cast_to_column(value, column)));
+    }
+    if !is_sorted {
+        return Ok(list.schema.columns());
+    }
+    let field = |position| Field::new(format!("inserted{position}"), DataType::Null, true);
+    let added = DFSchema::try_from(Schema::new(Vec::from_iter((0..columns.len()).map(field))))?;
+    list.schema = list.schema.join(&added)?.into();
+    Ok(added.columns())
 }
 
 fn cast_to_column(value: Expr, column: &Field) -> Expr {
