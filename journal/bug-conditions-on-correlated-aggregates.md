@@ -9,9 +9,9 @@ with no payment.
 it.
 
 **Fix.** Each aggregate becomes a scalar subquery with no condition above it, and the enclosing query computes the HAVING and the comparison. A
-subquery with anything but filters, projections, DISTINCT and a LIMIT that keeps the row above such a tested aggregate is refused. The same rewrite
+subquery with anything but filters, projections, DISTINCT and a constant LIMIT or OFFSET above such a tested aggregate is refused. The same rewrite
 answers IN of such an aggregate, and one that is combined with an outer column, which failed with an internal message.
 
 **Test.** `subqueries` in `crates/programs/cli/tests/slt`.
 
-**Cost.** The subquery's input is read once for each use of an aggregate. A join or an OFFSET above a tested aggregate is refused.
+**Cost.** The subquery's input is read once for each use of an aggregate. A join above a tested aggregate is refused.

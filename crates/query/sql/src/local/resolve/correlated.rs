@@ -82,6 +82,11 @@ fn keeps_first_row(limit: &Limit) -> Result<bool> {
         && matches!(limit.get_fetch_type()?, FetchType::Literal(None | Some(1..))))
 }
 
+fn drops_first_row(limit: &Limit) -> Result<bool> {
+    Ok(matches!(limit.get_skip_type()?, SkipType::Literal(1..))
+        || matches!(limit.get_fetch_type()?, FetchType::Literal(Some(0))))
+}
+
 fn optional_row(plan: &LogicalPlan, whole: &Subquery, enclosing: &Columns) -> Result<OptionalRow> {
     let unsupported = || not_impl_err!("this form of condition on a correlated aggregate without GROUP BY");
     let input = match plan {
@@ -91,6 +96,11 @@ fn optional_row(plan: &LogicalPlan, whole: &Subquery, enclosing: &Columns) -> Re
         }
         LogicalPlan::Limit(limit) if keeps_first_row(limit)? => {
             return optional_row(&limit.input, whole, enclosing);
+        }
+        LogicalPlan::Limit(limit) if drops_first_row(limit)? => {
+            let mut row = optional_row(&limit.input, whole, enclosing)?;
+            row.conditions.push(lit(false));
+            return Ok(row);
         }
         LogicalPlan::Projection(Projection { input, .. }) => input,
         LogicalPlan::Filter(filter) => &filter.input,
