@@ -14,4 +14,6 @@ a BIGINT are read as before. An insert converts a difference of dates or an inte
 **Test.** `tables` in `crates/programs/cli/tests/slt`.
 
 **Cost.** Inferring a schema reads the whole footer, and not just its start, of each sampled file from Arrow's Rust library that has a BIGINT column.
-A query that used such a duration as a number must now state `types=COLUMN:BIGINT`.
+A query that used such a duration as a number must now state `types=COLUMN:BIGINT`. If 0.2.0 turned a table's column of durations into a BIGINT
+and then inserted into it, its files have both types. Reading its export from `table get` now fails with "the files' schemas disagree", and the
+same option, such as `#types=w:BIGINT`, reads it.
