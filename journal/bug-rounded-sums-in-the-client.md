@@ -11,8 +11,14 @@ remove a row.
 **Fix.** Floats use the exact accumulator that windows have. Averages of integers and decimals, and their distinct sums over windows, use a sum of 256
 bits, which is divided once. Over a window, `approx_count_distinct` counts exactly.
 
-**Test.** `windows` in `crates/programs/cli/tests/slt`.
+These accumulators report over twice their size. To spill, DataFusion copies their states without reserving memory, so with their true size an
+aggregation of millions of groups reached the process's limit and failed. With several threads it still did, so a plan that has them with GROUP BY
+runs on one.
+
+**Test.** `windows` in `crates/programs/cli/tests/slt`, and `exact_averages_that_do_not_fit_spill` in
+`crates/programs/cli/tests/commands/client_memory.rs`.
 
 **Cost.** Grouped averages, variances and sums of floats in the client are slower, and take a few hundred bytes for each group. In single runs over 2.5
 million groups of one row, an average of integers took 2.0 s in place of 0.3 s, and a sum of floats with a deviation 13 s in place of 0.4 s. With
-1,000 groups, two averages took 2.4 s in place of 0.8 s. The workers are unchanged.
+1,000 groups, two averages took 2.4 s in place of 0.8 s. Those runs could use several threads, and the client's part of such a statement now
+has one. The workers are unchanged.

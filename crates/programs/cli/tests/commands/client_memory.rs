@@ -35,3 +35,19 @@ fn a_join_that_does_not_fit_is_refused() {
     let sql = "SELECT a.i, b.s FROM t AS a FULL JOIN t AS b ON a.s = b.s";
     run_in_little_memory(&cluster, sql).ended_with(3, "raise --planning-memory");
 }
+
+#[test]
+fn exact_averages_that_do_not_fit_spill() {
+    let cluster = Cluster::start(1);
+    let input = cluster.path("rows.parquet");
+    duckdb(&format!("COPY (SELECT i FROM range(1000000) AS r(i)) TO '{input}'"));
+    let table = format!("--table=t={input}");
+    for (name, value) in [("integers", "avg(i)"), ("both", "(avg(i) + sum(i * 1e0)) / 2")] {
+        // The LIMIT leaves the aggregation to the client.
+        let sql = format!("SELECT i, {value} AS mean FROM (SELECT i FROM t LIMIT 1000000) GROUP BY i");
+        let output = cluster.path(name);
+        cluster.run(&["run", &sql, &table, "--output", &output, "--planning-memory=128MiB"]).succeeded();
+        let right = format!("SELECT count(*) FROM '{output}/*.parquet' WHERE mean = i");
+        assert_eq!(duckdb(&right), duckdb("SELECT 1000000"));
+    }
+}

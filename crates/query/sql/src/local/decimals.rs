@@ -12,6 +12,8 @@ use datafusion_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
 use tidewater_aggregate::decimal_mean;
 
+use super::exact::bytes_to_reserve;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Function {
     Sum,
@@ -29,7 +31,7 @@ pub fn function(function: Function, scale: i8) -> Arc<AggregateUDF> {
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct DecimalFunction {
+pub struct DecimalFunction {
     function: Function,
     scale: i8,
     signature: Signature,
@@ -157,6 +159,7 @@ impl Accumulator for DecimalSum {
     }
 
     fn size(&self) -> usize {
-        size_of::<Self>() + self.occurrences.as_ref().map_or(0, HashMap::capacity) * size_of::<(i256, u64)>()
+        let values = self.occurrences.as_ref().map_or(0, HashMap::capacity);
+        bytes_to_reserve(size_of::<Self>()) + values * size_of::<(i256, u64)>()
     }
 }

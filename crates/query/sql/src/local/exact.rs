@@ -22,7 +22,7 @@ pub fn function(name: &str) -> Option<Arc<AggregateUDF>> {
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct ExactFunction {
+pub struct ExactFunction {
     name: String,
     function: String,
     signature: Signature,
@@ -82,6 +82,14 @@ impl ExactAccumulator {
     }
 }
 
+/// The memory to report for an accumulator of this size.
+///
+/// To spill, DataFusion turns the state of each group into a scalar, and copies those into an array. It reserves nothing
+/// for either, so the process would reach its limit before the spill had freed anything.
+pub fn bytes_to_reserve(accumulator_bytes: usize) -> usize {
+    2 * accumulator_bytes + size_of::<ScalarValue>()
+}
+
 /// Visits the rows that have no NULL.
 fn for_each_row(arguments: &[ArrayRef], mut visit: impl FnMut(&[f64])) {
     let columns = Vec::from_iter(arguments.iter().map(|column| column.as_primitive::<Float64Type>()));
@@ -133,6 +141,6 @@ impl Accumulator for ExactAccumulator {
 
     fn size(&self) -> usize {
         let values = self.occurrences.as_ref().map_or(0, HashMap::capacity);
-        size_of::<Self>() + self.aggregate.heap_bytes() + values * size_of::<(u64, u64)>()
+        bytes_to_reserve(size_of::<Self>() + self.aggregate.heap_bytes()) + values * size_of::<(u64, u64)>()
     }
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::functions_aggregate::{approx_distinct, count, grouping, min_max, sum};
+use datafusion_common::tree_node::TreeNodeRecursion;
 use datafusion_common::{Result, ScalarValue, not_impl_datafusion_err, not_impl_err, plan_err};
-use datafusion_expr::{AggregateUDF, Expr, WindowUDF, cast, lit, when};
+use datafusion_expr::{AggregateUDF, Expr, LogicalPlan, WindowUDF, cast, lit, when};
 use tidewater_aggregate::{AggregateFunctionRef, DistinctEffect};
 use tidewater_expr::types;
 
@@ -97,6 +98,26 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
     };
     let arguments = arguments.iter().zip(&coerced).map(prepare).collect::<Result<_>>()?;
     Ok((implementation, TypedCall { arguments, storage, nominal }))
+}
+
+/// Whether a plan has an exact sum with GROUP BY, which makes small allocations for each group.
+pub fn has_exact_sums_by_group(plan: &LogicalPlan) -> bool {
+    let is_exact_sum = |call: &Expr| match call.clone().unalias() {
+        Expr::AggregateFunction(call) => {
+            call.func.inner().is::<exact::ExactFunction>()
+                || call.func.inner().is::<decimals::DecimalFunction>()
+        }
+        _ => false,
+    };
+    let mut is_found = false;
+    let visit = |node: &LogicalPlan| {
+        if let LogicalPlan::Aggregate(aggregate) = node {
+            is_found |= !aggregate.group_expr.is_empty() && aggregate.aggr_expr.iter().any(is_exact_sum);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(visit).expect("the visit cannot fail");
+    is_found
 }
 
 /// The decimal places of an integer or a decimal.

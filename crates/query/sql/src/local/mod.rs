@@ -98,6 +98,10 @@ impl LocalPlan {
     }
 
     fn threads(&self, inputs: &dyn LocalInputs, memory: ByteCount) -> usize {
+        // With several threads, millions of small allocations take the process past its limit although the operators spill.
+        if functions::has_exact_sums_by_group(&self.plan) {
+            return 1;
+        }
         let tables = self.tables.iter().filter_map(|&table| inputs.size(InputId::Table(table)));
         let results = (0..).map_while(|job| inputs.size(InputId::JobResult(job)));
         let input: ByteCount = tables.chain(results).sum();
