@@ -14,3 +14,7 @@ that the client has not seen. A column whose own name has a dot is not affected.
 **Cost.** Such queries now fail, as docs/input.md says.
 
 Stating the field's type with `types` does not remove that conflict.
+
+The `columns` of an explicit list at first escaped the check, because the client reads no footer for them. The plan now names them in its existing
+list of stated columns, and the workers check every file. If a listed column has a dot of its own, as `price.usd`, and a file has only `price`, the
+query fails unless `price` is listed too. The test is `a_field_of_an_explicit_list_cannot_be_read_if_its_struct_is_something_else`.

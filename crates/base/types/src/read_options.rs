@@ -11,6 +11,7 @@ pub struct ReadOptions {
     /// decides whether a timestamp is an instant or a local time, whatever the file says.
     pub has_declared_types: bool,
     /// The columns of a text file whose types the user has stated. Their numbers may have leading zeros.
+    /// For Parquet, these are the columns of an explicit list, if one of them may be a struct's field.
     pub stated_columns: Vec<String>,
     pub csv: CsvOptions,
     /// How a table's columns are found in its files. A column that is not here is found by its name.

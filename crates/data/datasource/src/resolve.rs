@@ -128,7 +128,11 @@ impl InferredSchema {
         let mut merger = SchemaMerger::new();
         merger.add("", &Vec::from_iter(fields.iter().map(|it| (it.name().clone(), it.data_type().clone()))));
         let (columns, ignores_case) = merger.finish();
-        let options = name_matching(&columns, ignores_case);
+        let mut options = name_matching(&columns, ignores_case);
+        if fields.iter().any(|field| field.name().contains('.')) {
+            // The workers tell a struct's field by these names.
+            options.stated_columns = fields.iter().map(|field| field.name().clone()).collect();
+        }
         Self { fields, options, ..Self::default() }
     }
 

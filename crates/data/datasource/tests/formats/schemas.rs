@@ -273,3 +273,26 @@ fn two_spellings_in_an_explicit_list_affect_no_other_column() {
     let path = format!("@{}", at("list.json").display());
     check_table(Path::new(&path), &["n Int64: 1", "x Int64: NULL", "X Int64: 7"]);
 }
+
+#[test]
+fn a_field_of_an_explicit_list_cannot_be_read_if_its_struct_is_something_else() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    let read = |names: &[&str]| {
+        let columns = Vec::from_iter(names.iter().map(|name| json!({"name": name, "type": "BIGINT"})));
+        let list = json!({"columns": columns, "files": [{"path": at("a.parquet")}]});
+        fs::write(at("list.json"), list.to_string()).unwrap();
+        let table = resolve_table(&format!("@{}", at("list.json").display())).unwrap();
+        let mut batches = scan_file(&table, table.files[0].clone(), MEMORY, Arc::new(PathOpener));
+        batches.try_for_each(|batch| batch.map(drop).map_err(|error| error.to_string()))
+    };
+    write(&at("a.parquet"), &[("s", numbers(0..1))]);
+    for name in ["s.x", "S.x", "s.x.y"] {
+        let message = read(&[name]).unwrap_err();
+        assert!(message.contains("disagree") && message.contains("a.parquet"), "{message}");
+    }
+    // Beside a column `s`, the dot is part of the name. A file may also lack the whole struct.
+    assert_eq!([read(&["s", "s.x"]), read(&["S", "s.x"]), read(&["other.x"])], [Ok(()), Ok(()), Ok(())]);
+    write(&at("a.parquet"), &[("s", numbers(0..1)), ("s.x", numbers(0..1))]);
+    assert_eq!(read(&["s.x"]), Ok(()));
+}

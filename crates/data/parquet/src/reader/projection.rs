@@ -86,13 +86,12 @@ fn check_related(columns: &[FileColumn], table_columns: &[String]) -> Result<()>
 
 /// Refuses a file in which the struct around a wanted field is something else. Otherwise the field would be NULL.
 fn check_structs(columns: &[FileColumn], wanted: &Schema, options: &ReadOptions) -> Result<()> {
-    let table_columns = &options.csv.column_names;
-    if table_columns.is_empty() {
-        return Ok(());
-    }
+    let lists = [&options.csv.column_names, &options.stated_columns];
+    let Some(table_columns) = lists.into_iter().find(|names| !names.is_empty()) else { return Ok(()) };
+    let is_column = |name| options.find_column(table_columns.iter().map(String::as_str), name).is_some();
     for name in wanted.fields().iter().map(|field| field.name()) {
         // A name may also have a dot of its own, as `price.usd` has beside a column `price`.
-        for parent in parents(name).filter(|parent| !table_columns.iter().any(|it| it == parent)) {
+        for parent in parents(name).filter(|parent| !is_column(parent)) {
             if let Some(column) = find_file_column(columns, parent, options)?
                 && !matches!(column.logical, DataType::Struct(_) | DataType::Null)
                 && find_file_column(columns, name, options)?.is_none()
