@@ -57,7 +57,8 @@ pub struct ConsensusConfig {
     pub former_cluster: Option<ClusterId>,
     /// How long a worker with an empty disk listens for a cluster that calls its address, before it takes part in
     /// founding one. It must be at least [`FOUNDING_DELAY`] unless the caller knows that no such cluster exists.
-    /// With [`Duration::MAX`], the worker only joins.
+    /// With [`Duration::MAX`], the worker only joins. A sole member with no restart marker listens for as long, up to
+    /// [`FOUNDING_DELAY`].
     pub founding_delay: Duration,
     /// The random seed. It must differ at every start, because it is also the id of this incarnation.
     pub seed: u64,
