@@ -39,13 +39,13 @@ use super::context::{QUORUM_TIMEOUT, RaftContext};
 use super::election::ElectionTimer;
 use super::eligibility::VotingEligibility;
 use super::raft_internals::RaftInternals;
+use crate::ClaimCheck;
 use crate::epoch::{CrashVector, RecoveryEpoch};
 use crate::membership::{IncarnationId, Membership};
 use crate::message::{
     MessageBody, PeerMessage, RecoveryQuery, RecoveryResponse, RecoveryResult, RecoveryStatus, Requester,
 };
 use crate::state::{ContinuityClaim, LogPosition};
-use crate::{ClaimCheck, FOUNDING_DELAY};
 
 /// How many responders may themselves have old disks. Each response beyond the quorum tolerates one more.
 const TOLERATED_STALE_DISKS: usize = 1;
@@ -288,7 +288,7 @@ impl Recovery {
         let may_know_callers = self.newest_caller <= cx.membership.last_id()
             || unapplied.any(|entry| entry.is_membership_change);
         may_know_callers
-            && cx.now >= self.following_since + cx.config.founding_delay.min(FOUNDING_DELAY)
+            && cx.now >= self.following_since + cx.config.founding_delay.min(crate::FOUNDING_DELAY)
             && round.silent_seeds.len() <= cx.membership.removed_count()
     }
 
