@@ -15,10 +15,11 @@ At first that left gaps before `cluster finalize` and for clients of 0.2.0, thro
 
 - Before finalization, a client sends the mode to any leader of this release. The leader waits until it has applied every entry that it proposed for
   that table, checks the condition, and logs a plain replacement. It ends a job in the same way. If a snapshot of version 10 has lost the state that
-  the job read, the job's plan gives the number of files, or else the job fails.
+  the job read, the job's plan gives the number of files, or else the job fails. The job also fails if the version that it pins after
+  those of its inputs is retired and its table is newer than the job, because another save has then replaced that table.
 - A client of 0.2.0 keeps its table open until the save, on the same connections. The leader gives such a save the condition itself.
 
-**Test.** `a_table_is_not_replaced_by_what_was_computed_before_an_insert` and the five tests after it
+**Test.** `a_table_is_not_replaced_by_what_was_computed_before_an_insert` and the six tests after it
 in `crates/control/control/tests/scenarios/tables.rs`, and `compacting_a_table_keeps_a_confirmed_insert` in `tools/reproductions/saved.py`.
 
 **Cost.** Format version 11. Such a statement now fails if the table changes while it runs, so a table is compacted only in a pause of its inserts.
@@ -28,4 +29,5 @@ What remains needs a program of 0.2.0, or its log:
 - A client of 0.2.0 is protected only against inserts, and only if the leader can match its save with its reader. A new leader cannot know what the reader
   saw, and misses the inserts from before it first hears from it. A gateway of 0.2.0 shares its connections between statements, so it can be refused a
   replacement that did not read the table, while another statement has had that table open since before an insert.
-- Before finalization, a leader that has restored a job from a snapshot notices an insert, but not that the table was replaced or dropped.
+- A leader that has restored a job from a snapshot of version 10 does not notice that the table was dropped, and creates it again. It notices a
+  replacement only until finalization. Until then, a plain replacement also fails if it reads an empty table, and both tables are replaced while it runs.

@@ -304,6 +304,26 @@ impl Catalog {
         read.check_unchanged(name, current).map_err(|conflict| Failure::data(conflict.message))
     }
 
+    /// Fails if another save has replaced the table that a job both reads and replaces. A snapshot of version 10 keeps
+    /// only the version that [`crate::protocol::JobSubmission::without_condition`] lists after those of the inputs.
+    pub fn check_not_superseded(&self, open: &OpenJob) -> Result<(), Failure> {
+        let OutputDestination { table: Some(name), mode: SaveMode::Replace, .. } = &open.job.destination
+        else {
+            return Ok(());
+        };
+        let Some(&Some(read)) = open.job.reads.last() else { return Ok(()) };
+        let is_superseded = self.tables.named(name).is_some_and(|current| current > open.accepted)
+            && self.tables.get(read).is_some_and(|table| table.status == TableStatus::Retired)
+            && open.job.reads.len() > open.plan().all_inputs().count();
+        if is_superseded {
+            return Err(Failure::data(format!(
+                "the table \"{name}\" was replaced after this statement read it, and replacing it would undo that \
+                 change. Nothing was saved: run the statement again"
+            )));
+        }
+        Ok(())
+    }
+
     /// Returns the table whose rows a command may change.
     pub fn table_changed_by<'a>(&'a self, command: &'a CatalogCommand) -> Option<&'a str> {
         match command {

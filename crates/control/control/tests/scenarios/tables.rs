@@ -467,6 +467,26 @@ fn a_leader_that_restores_a_job_from_a_snapshot_of_version_10_still_keeps_an_ins
     }
 }
 
+#[test]
+fn a_leader_that_restores_a_job_from_a_snapshot_of_version_10_notices_that_its_table_was_replaced() {
+    for has_condition in [true, false] {
+        let mut cluster = TestCluster::unfinalized(3);
+        cluster.put("totals", 2);
+        let read = state_of_totals(&mut cluster);
+        let mode = if has_condition { SaveMode::ReplaceUnchanged(read) } else { SaveMode::Replace };
+        let job = submit_in_mode(&mut cluster, 20_000, mode);
+        cluster.put("totals", 1);
+        let version = state_of_totals(&mut cluster).version;
+        assert_eq!(upload_in_mode(&mut cluster, SaveMode::Append { version }), ClientReply::Done);
+        (0..40).for_each(|_| _ = cluster.put("other", 1));
+        (0..3).for_each(|index| cluster.restart(index));
+        match has_condition {
+            true => check_fails_with(&mut cluster, job, "after this statement read it"),
+            false => _ = cluster.finish(job),
+        }
+    }
+}
+
 fn old_client_request(cluster: &mut TestCluster, connection: u64, request: ClientRequest) -> ClientReply {
     let call_id = CallId(cluster.next_id());
     let event = ControlEvent::OldClientRequest { call_id, connection: ConnectionId(connection), request };

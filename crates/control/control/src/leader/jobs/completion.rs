@@ -98,6 +98,7 @@ pub(super) fn check_save(
     if let Some(open) =
         cx.catalog.jobs.open(id).filter(|_| cx.consensus.cluster_version() < FormatVersion::V11)
     {
+        cx.catalog.check_not_superseded(open)?;
         let OutputDestination { table, mode, .. } = &open.job.destination;
         let TableManifest { schema, files } = &finished.manifest;
         let length = cx.catalog.tables.check_length(table.as_deref(), *mode, schema, files.iter());
