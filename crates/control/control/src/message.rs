@@ -203,7 +203,7 @@ pub(crate) enum WorkerEvent {
         file: FileId,
         planned: CatalogVersion,
     },
-    /// All the files that the worker should hold, does not hold, and has failed to fetch.
+    /// The files that the worker has failed to fetch, and those that it lacks although it is listed as their holder.
     MissingReplicas(Vec<FileId>),
     /// An earlier process of this worker crashed while it ran tasks.
     Crashed(CrashReport),

@@ -1,9 +1,10 @@
 //! Re-replication of the files whose holders are dead, draining, unable to keep a replica, or in one failure
 //! domain.
 //!
-//! A holder whose own replica is missing or corrupt fetches it again by itself, and tells the leader only if
-//! that fails. The leader only plans moves and confirms them. The targets copy the data, throttled while jobs
-//! run. A holder is removed only by the log entry that adds its replacement.
+//! A holder whose own replica is missing or corrupt fetches it again by itself. It tells the leader of a missing
+//! one at once, and of a corrupt one only if the fetch fails. The leader only plans moves and confirms them. The
+//! targets copy the data, throttled while jobs run. A holder is removed only by the log entry that adds its
+//! replacement.
 //!
 //! A worker may hold a replica that the catalog does not list, as when it returns under a new id. If no listed holder can
 //! be read, the leader plans a move to that worker, which finishes at once because the data is already there.
@@ -363,7 +364,7 @@ pub(super) fn finish_drains(
     }
 }
 
-/// Whether every holder is up, and has reported that it has no intact replica and cannot fetch one.
+/// Whether every holder is up, and has reported that it has no replica, or a corrupt one that it cannot replace.
 fn is_lost(sessions: &Sessions, file: &TableFile) -> bool {
     file.holders().all(|holder| sessions.get(holder).is_some_and(|session| session.is_missing(file.id)))
 }

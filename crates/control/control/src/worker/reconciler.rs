@@ -56,6 +56,9 @@ pub(crate) struct ReplicaReconciler {
     throttled_until: Duration,
     /// The files that should be here and could not be fetched, each with the time of the next try.
     missing: BTreeMap<FileId, Duration>,
+    /// Some of the files that the catalog counts as held here, and that have yet to be fetched. The first of each table
+    /// comes before all others, so that a report of limited size leaves out no table.
+    absent: Vec<FileId>,
     reported_missing: Vec<FileId>,
     reported_unlisted: Vec<FileId>,
     reported_received: BTreeSet<(FileId, CatalogVersion)>,
@@ -194,11 +197,20 @@ impl ReplicaReconciler {
         let earlier_missing = mem::take(&mut self.missing);
         let mut urgent = Vec::new();
         let mut others = Vec::new();
+        let mut first_absent = BTreeMap::new();
+        let mut absent = Vec::new();
         for (at, _, file) in cx.catalog.tables.files().filter(|(_, _, file)| is_listed(cx, file)) {
             if let Some(local) = self.files.get_mut(&file.id) {
                 local.is_listed = true;
                 if !local.needs_fetch() {
                     continue;
+                }
+            } else if file.is_held_by(cx.me) {
+                // A move's target is left out, because the leader would give up on the move. So is a damaged replica,
+                // because its intact pages may be needed, and a drain does not wait for a file that all holders report.
+                first_absent.entry(at.version).or_insert(file.id);
+                if absent.len() < MAX_REPORTED_FILES {
+                    absent.push(file.id);
                 }
             }
             let retry_at = earlier_missing.get(&file.id).copied();
@@ -211,6 +223,19 @@ impl ReplicaReconciler {
         }
         others.append(&mut urgent);
         self.to_fetch = others;
+        self.absent = first_absent.into_values().chain(absent).collect();
+    }
+
+    /// Returns the files to report as missing, sorted. Those that could not be fetched take precedence.
+    fn missing_report(&self) -> Vec<FileId> {
+        let mut report = BTreeSet::new();
+        for &file in self.missing.keys().chain(&self.absent) {
+            if report.len() == MAX_REPORTED_FILES {
+                break;
+            }
+            report.insert(file);
+        }
+        Vec::from_iter(report)
     }
 
     fn mark_under_replicated(&mut self, cx: &ControlContext, down: &BTreeSet<WorkerId>) {
@@ -231,7 +256,7 @@ impl ReplicaReconciler {
             events.push(WorkerEvent::Received { file, planned });
         }
         self.reported_received = received;
-        let missing: Vec<FileId> = self.missing.keys().copied().take(MAX_REPORTED_FILES).collect();
+        let missing = self.missing_report();
         if missing != self.reported_missing {
             self.reported_missing.clone_from(&missing);
             events.push(WorkerEvent::MissingReplicas(missing));

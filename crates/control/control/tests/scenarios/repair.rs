@@ -1,5 +1,7 @@
 //! Tests of which files repair finds, and in which order.
 
+use std::time::Duration;
+
 use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_types::TableManifest;
 
@@ -64,4 +66,23 @@ fn moves_that_keep_failing_do_not_hold_up_the_repair_of_others() {
     }
     cluster.crash(cluster.follower());
     cluster.run_until(30 * SECOND, |cluster| cluster.is_fully_replicated(&intact));
+}
+
+#[test]
+fn replicas_that_a_holder_has_yet_to_fetch_are_not_listed() {
+    let mut cluster = TestCluster::new(3);
+    // The first two tables have more files than one report can name.
+    let tables = [cluster.put("large", 4000), cluster.put("medium", 200), cluster.put("small", 2)];
+    let restored = cluster.follower();
+    cluster.machines[restored].disk.files.clear();
+    cluster.fetch_delay = SECOND;
+    cluster.restart(restored);
+    cluster.run_for(10 * SECOND);
+    assert!(tables.iter().all(|table| !cluster.is_fully_replicated(table)));
+    assert_eq!(["large", "small"].map(|name| listed_replicas(&mut cluster, name)), [2, 2]);
+
+    cluster.fetch_delay = Duration::ZERO;
+    cluster.run_until(120 * SECOND, |cluster| cluster.files() == 3 * 4202);
+    cluster.run_for(SECOND);
+    assert_eq!(["large", "small"].map(|name| listed_replicas(&mut cluster, name)), [3, 3]);
 }

@@ -79,7 +79,7 @@ pub(super) struct Session {
     pub attempts: BTreeSet<(JobId, AttemptId)>,
     /// The cancelled attempts from an earlier session that still occupy slots.
     pub stopping: BTreeSet<(JobId, AttemptId)>,
-    /// The files that the worker should hold and cannot fetch, sorted by id.
+    /// The files that the worker should hold and does not, sorted by id.
     missing: Vec<FileId>,
 }
 
