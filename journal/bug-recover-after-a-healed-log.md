@@ -8,9 +8,18 @@ table and then said that saves might be missing.
 **Cause.** Any log in `quarantine/` made the folder's current log count as damaged.
 
 **Fix.** The current log counts as intact if its claim has a later epoch than every quarantined log's, and it reaches the position that the
-claim names. A worker gets such a claim only from a recovery query. If a quarantined log is too damaged to show its epoch, the current log
-still counts as damaged.
+claim names. A worker gets such a claim only from a recovery query.
 
-**Test.** `a_log_that_was_damaged_counts_as_intact_once_its_worker_has_caught_up` in `crates/programs/cli/tests/durability/recovery.rs`.
+That first fix missed damage near the start of a log, after which the worker rejoins under a new id. The new id has forgotten nothing, so a
+quarantined log no longer counts against it if that log is damaged and names another id, or if it has no state at all. In the second case
+the copy must still match the hash in its name: otherwise it was damaged later, and the worker may have restarted from a part of it.
+An old id that is still a member counts as having no intact log, as before.
+
+The current log still counts as damaged if a quarantined log of the same id ends without a claim, as it does while a worker recovers, or if
+a log was quarantined undamaged because it had diverged.
+
+**Test.** `a_log_that_was_damaged_counts_as_intact_once_its_worker_has_caught_up`,
+`the_log_of_a_worker_that_rejoined_under_a_new_id_counts_as_intact` and
+`a_log_that_is_behind_is_not_trusted_because_its_quarantined_copy_has_become_unreadable` in `crates/programs/cli/tests/durability/recovery.rs`.
 
 **Cost.** None.

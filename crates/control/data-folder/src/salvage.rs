@@ -37,8 +37,17 @@ impl LogImage {
         file.write_all(&self.bytes)?;
         file.sync_all()?;
         mark_format(folder)?;
-        fs::rename(temp, folder.join(format!("{prefix}{:016x}", xxh3_64(&self.bytes))))?;
+        fs::rename(temp, folder.join(format!("{prefix}{}", self.hash())))?;
         File::open(folder)?.sync_all()
+    }
+
+    /// Whether this is a file that [`Self::copy_to`] wrote, and it still has the same bytes.
+    pub fn is_unchanged_copy(&self) -> bool {
+        self.path.to_string_lossy().ends_with(&self.hash())
+    }
+
+    fn hash(&self) -> String {
+        format!("{:016x}", xxh3_64(&self.bytes))
     }
 
     /// Decodes the log up to its first invalid record.

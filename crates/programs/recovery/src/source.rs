@@ -4,7 +4,8 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use tidewater_data_folder::{DataFolderLayout, LogImage};
+use tidewater_consensus::PersistentState;
+use tidewater_data_folder::{DataFolderLayout, LogContents, LogImage};
 use tidewater_storage::{ReplicaName, ReplicaReader, list_replicas};
 use tidewater_sys::{ALIGN, PageBuffer};
 use tidewater_types::{ClusterId, Failure};
@@ -25,6 +26,26 @@ pub(crate) struct SourceLog {
     /// Whether it may look intact and be old. That is so if it was quarantined or could be read only in part, or if
     /// the worker has restarted from part of a damaged log and may not have caught up since.
     pub is_suspect: bool,
+}
+
+struct SalvagedLog {
+    contents: LogContents,
+    is_unchanged_copy: bool,
+}
+
+impl SalvagedLog {
+    /// Whether `current` lacks nothing that its worker acknowledged, although this log was quarantined in its folder.
+    fn is_superseded_by(&self, current: &PersistentState) -> bool {
+        match &self.contents.saved {
+            Some(prefix) if prefix.id() == current.id() => current.has_caught_up_since(prefix),
+            // The worker rejoined under a new id, which has forgotten nothing. If the old id is still a member, it is
+            // judged by this log. A log that was quarantined undamaged has saves that the cluster never got.
+            Some(_) => self.contents.is_damaged,
+            // The same holds if the worker found no state either. But if the copy was damaged later, the worker may
+            // have restarted from a part of it.
+            None => self.is_unchanged_copy,
+        }
+    }
 }
 
 impl SourceFolder {
@@ -56,14 +77,15 @@ impl SourceFolder {
                 .extend(list_replicas(&files).inspect_err(|error| warn(&files, error)).unwrap_or_default());
         }
         folder.clusters.extend(folder.replicas.iter().map(|(name, _)| name.cluster));
-        // Adds a log as a suspect one. It returns the log's state, unless that is unknown or the disk has failed.
+        // Adds a log as a suspect one. It returns what was read, unless the disk has failed.
         let mut add_log =
             |log: &Path| match LogImage::read(log).and_then(|image| Ok((image.salvage()?, image))) {
                 Ok((contents, image)) => {
                     let is_whole = image.read_error.as_ref().inspect(|error| warn(log, error)).is_none();
                     folder.clusters.extend(contents.saved.as_ref().map(|saved| saved.cluster()));
+                    let is_unchanged_copy = image.is_unchanged_copy();
                     folder.logs.push(SourceLog { image, is_suspect: true });
-                    contents.saved.filter(|_| is_whole)
+                    is_whole.then_some(SalvagedLog { contents, is_unchanged_copy })
                 }
                 Err(error) if error.kind() == io::ErrorKind::NotFound => None,
                 Err(error) => {
@@ -72,8 +94,9 @@ impl SourceFolder {
                 }
             };
         let prefixes = quarantined.map(|logs| Vec::from_iter(logs.iter().map(|log| add_log(log))));
-        if let (Some(current), Ok(prefixes)) = (add_log(&layout.log()), prefixes)
-            && prefixes.iter().all(|prefix| prefix.as_ref().is_some_and(|it| current.has_caught_up_since(it)))
+        let current = add_log(&layout.log()).and_then(|log| log.contents.saved);
+        if let (Some(current), Ok(prefixes)) = (current, prefixes)
+            && prefixes.iter().all(|prefix| prefix.as_ref().is_some_and(|it| it.is_superseded_by(&current)))
         {
             folder.logs.last_mut().expect("the current log was added last").is_suspect = false;
         }

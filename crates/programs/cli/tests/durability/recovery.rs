@@ -362,6 +362,59 @@ fn a_log_that_was_damaged_counts_as_intact_once_its_worker_has_caught_up() {
     assert_eq!(recover(&machines, &[0, 1], "healed").succeeded().json()["has_every_confirmed_save"], true);
 }
 
+/// Returns the copy of a damaged log that a worker has put in quarantine, once there is one.
+fn await_quarantined_log(machines: &Machines, worker: usize) -> PathBuf {
+    eventually("the quarantine", || {
+        let entries = fs::read_dir(machines.data(worker).join("quarantine")).ok()?;
+        let mut paths = entries.map(|entry| entry.unwrap().path());
+        paths.find(|path| path.file_name().unwrap().to_str().unwrap().starts_with("log-"))
+    })
+}
+
+/// A log starts with a watermark of 16 bytes, and a record with its length and checksum.
+fn end_of_first_record(log: &[u8]) -> usize {
+    32 + u64::from_le_bytes(log[16..24].try_into().unwrap()) as usize
+}
+
+#[test]
+fn the_log_of_a_worker_that_rejoined_under_a_new_id_counts_as_intact() {
+    // The first leaves no state. The second leaves the founder's first record, which names no other worker.
+    let offsets: [fn(&[u8]) -> usize; 2] = [|_| IN_FIRST_RECORD, end_of_first_record];
+    for offset in offsets {
+        let mut machines = Machines::start(&["a", "b", "c"]);
+        machines.put("t", 10);
+        machines.kill(0);
+        let log = machines.data(0).join("log/log");
+        let offset = offset(&fs::read(&log).unwrap());
+        flip(&log, |_| offset);
+        machines.restart(0);
+        machines.await_ready(0);
+        machines.await_all_up();
+        machines.kill(2);
+        save(&machines, "u", 5).succeeded();
+        stop_all(&mut machines);
+        let report = recover(&machines, &[0, 1], "rejoined").succeeded().json();
+        assert_eq!(report["has_every_confirmed_save"], true);
+        assert_eq!(rows_in(&machines.path("rejoined/tables/u")), 5);
+    }
+}
+
+#[test]
+fn a_log_that_is_behind_is_not_trusted_because_its_quarantined_copy_has_become_unreadable() {
+    let mut machines = Machines::start(&["a", "b", "c"]);
+    (0..4).for_each(|table| _ = machines.put(&format!("t{table}"), 10));
+    stop_all(&mut machines);
+    flip(&machines.data(0).join("log/log"), |length| length * 3 / 4);
+    machines.restart(0);
+    let quarantined = await_quarantined_log(&machines, 0);
+    let damaged = fs::read(&quarantined).unwrap();
+    let log = machines.data(0).join("log/log");
+    eventually("the log to be cut", || (fs::read(&log).unwrap() != damaged).then_some(()));
+    machines.kill(0);
+    flip(&quarantined, |_| IN_FIRST_RECORD);
+    recover(&machines, &[0, 1], "behind").ended_with(1, "a log is damaged");
+}
+
 #[test]
 fn a_lone_workers_tables_outlast_its_log() {
     let mut machines = Machines::start(&["a"]);
