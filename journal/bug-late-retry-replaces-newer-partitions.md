@@ -24,3 +24,8 @@ of a killed client, which stays if that job is never retried. Both read hidden f
 now count only while the folder has something that readers see, and a command that skips its write says so. A partition that was deleted from among
 others stays deleted, as a table that was dropped does. The tests are `a_folder_that_was_emptied_is_written_again` and
 `clients_that_fill_an_emptied_folder_take_turns`.
+
+**Discarding the receipts brought the bug back.** A folder was emptied, a new request wrote the corrected day, and a late retry of the old one replaced it
+and exited with 0. Each discarded receipt now leaves a marker, in which a new job records that it came later. The marked job may still add its
+partitions, but is refused if one exists. Reruns among themselves take effect in the order in which they are run. The test is
+`a_retry_from_before_a_folder_was_emptied_leaves_newer_partitions_alone`.

@@ -433,6 +433,25 @@ fn a_folder_that_was_emptied_is_written_again() {
 }
 
 #[test]
+fn a_retry_from_before_a_folder_was_emptied_leaves_newer_partitions_alone() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    let write =
+        |id, day, n| writer.write(&one_row(day, n), &output, &format!("{REPLACE_DAYS} --request-id {id}"));
+    write("wrong", "1", 5).succeeded();
+    write("second", "2", 6).succeeded();
+    write("third", "3", 7).succeeded();
+    for day in 1..=3 {
+        fs::remove_dir_all(format!("{output}/day={day}")).unwrap();
+    }
+    write("second", "2", 6).succeeded();
+    write("corrected", "1", 8).succeeded();
+    write("wrong", "1", 5).ended_with(1, "use a new request id");
+    write("third", "3", 7).succeeded();
+    assert_eq!(writer.totals(&output), ["1,8", "2,6", "3,7"]);
+}
+
+#[test]
 fn explain_analyze_writes_its_output_wherever_the_statement_ends() {
     let writer = Writer::new();
     let ranked = "SELECT day, sum(n) AS n, rank() OVER (ORDER BY day) AS place FROM t GROUP BY day";

@@ -120,6 +120,14 @@ fn belongs_to_table(path: &Path, format: &str) -> Failure {
     ))
 }
 
+fn may_be_newer(partition: &Path) -> Failure {
+    Failure::invalid(format!(
+        "this job wrote to the output folder before it was emptied, and {} may now hold the rows of a later \
+         request. To replace them, use a new request id",
+        partition.display()
+    ))
+}
+
 fn unusable(path: &Path, error: &io::Error) -> Failure {
     Failure::invalid(format!("{} cannot be used: {error}", path.display()))
 }
@@ -160,10 +168,14 @@ pub(super) fn replace(
     let pending = receipts.pending_path(owner);
     let mut progress = SwapProgress::read(&pending).map_err(failed)?;
     let existing = list(table, columns)?;
+    let is_overtaken = receipts.is_overtaken(owner).map_err(failed)?;
     let mut swaps = Vec::new();
     for file in one_of_each.into_values() {
         let swap = Swap::plan(table, staged, file, columns, &existing)?;
         let partition = swap.to.strip_prefix(table).expect("it is in the table");
+        if is_overtaken && swap.flags == RenameFlags::EXCHANGE && !progress.has_published(partition) {
+            return Err(may_be_newer(&swap.to).into());
+        }
         if !progress.is_superseded(table, partition).map_err(failed)? {
             progress.intend(partition, Path::new(file.path.rsplit('/').next().unwrap_or_default()));
             swaps.push(swap);
@@ -171,6 +183,7 @@ pub(super) fn replace(
     }
     check_not_table_format(swaps.iter().map(|swap| swap.to.as_path()))?;
     swaps.iter().try_for_each(|swap| check_replaceable(&swap.to))?;
+    receipts.overtake_emptied(owner).map_err(failed)?;
     progress.write(&pending, staged).map_err(failed)?;
     swap_all(table, &swaps)?;
     receipts.finish(owner, staged).map_err(|error| Error::unknown(table, error))?;

@@ -5,6 +5,8 @@
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].pending/   the job's [`SwapProgress`], until then
 //!     intended/PARTITION/FILE/
 //!     finished/PARTITION/FILE/
+//! .tidewater-emptied-since-job-ID/                        the job's rows were deleted with all others
+//!     overtaken/                                          a new job has written here since
 //! ```
 //!
 //! They hold no files, because Polars and DuckDB's globs take even a hidden file for Parquet.
@@ -27,6 +29,8 @@ use crate::{Error, Result};
 
 const PREFIX: &str = ".tidewater-written-by-";
 const PENDING_SUFFIX: &str = ".pending";
+const EMPTIED_PREFIX: &str = ".tidewater-emptied-since-";
+const OVERTAKEN: &str = "overtaken";
 const INTENDED: &str = "intended";
 const FINISHED: &str = "finished";
 
@@ -39,11 +43,13 @@ struct Receipt {
 }
 
 /// The receipts that a folder had when it was listed.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Receipts {
     folder: PathBuf,
     receipts: Vec<Receipt>,
-    /// Whether it had anything but finished receipts.
+    /// The markers of the jobs that have not written again since the folder was emptied.
+    emptied: Vec<PathBuf>,
+    /// Whether it had anything but finished receipts and those markers.
     pub has_contents: bool,
     /// Whether it had anything that readers do not skip. Otherwise the rows that its receipts describe are gone.
     pub has_data: bool,
@@ -81,9 +87,12 @@ pub(super) fn create_finished(folder: &Path, owner: &Owner) -> io::Result<()> {
 impl Receipts {
     /// A missing folder has none.
     pub fn list(folder: &Path) -> io::Result<Self> {
-        let mut found =
-            Self { folder: folder.into(), receipts: Vec::new(), has_contents: false, has_data: false };
+        let mut found = Self { folder: folder.into(), ..Self::default() };
         for entry in entries_of(folder)? {
+            if entry.file_name().to_string_lossy().starts_with(EMPTIED_PREFIX) {
+                found.emptied.push(entry.path());
+                continue;
+            }
             let receipt = Receipt::parse(entry.path());
             found.has_contents |= !receipt.as_ref().is_some_and(|it| it.is_finished);
             found.has_data |= !entry.file_name().to_string_lossy().starts_with(['.', '_']);
@@ -122,8 +131,11 @@ impl Receipts {
 
     /// Removes the receipts of a folder whose files have been deleted, so that a new folder can take its place.
     pub fn remove_if_alone(&self) -> io::Result<()> {
-        let remove = |receipt: &Receipt| ignore_missing(fs::remove_dir(&receipt.path));
-        if self.has_contents { Ok(()) } else { self.receipts.iter().try_for_each(remove) }
+        if self.has_contents {
+            return Ok(());
+        }
+        self.emptied.iter().try_for_each(|marker| ignore_missing(fs::remove_dir_all(marker)))?;
+        self.receipts.iter().try_for_each(|receipt| ignore_missing(fs::remove_dir(&receipt.path)))
     }
 
     /// Removes the receipts of a folder whose partitions have all been deleted, so that each job can write its own
@@ -133,10 +145,37 @@ impl Receipts {
             return Ok(());
         }
         let stale = std::mem::take(&mut self.receipts);
+        for receipt in stale.iter().filter(|it| it.is_finished || it.owner != owner.name) {
+            let marker = self.emptied_path(&receipt.owner);
+            fs::create_dir_all(&marker)?;
+            self.emptied.push(marker);
+        }
         // If the folder became empty, another client could rename a new one over it, and so get past the lock.
         let pending = self.pending_path(owner);
         SwapProgress::default().write(&pending, scratch)?;
         stale.iter().filter(|it| it.path != pending).try_for_each(|it| discard(&it.path, scratch))
+    }
+
+    fn emptied_path(&self, owner_name: &str) -> PathBuf {
+        self.folder.join(format!("{EMPTIED_PREFIX}{}", owner_name.replace(' ', "-")))
+    }
+
+    /// Returns whether the owner wrote before the folder was emptied, and a new job has written since.
+    pub fn is_overtaken(&self, owner: &Owner) -> io::Result<bool> {
+        self.emptied_path(&owner.name).join(OVERTAKEN).try_exists()
+    }
+
+    /// If the owner is new here, records that it follows the jobs from before the folder was emptied. The caller holds
+    /// the folder's lock.
+    pub fn overtake_emptied(&self, owner: &Owner) -> io::Result<()> {
+        if self.emptied.contains(&self.emptied_path(&owner.name)) {
+            return Ok(());
+        }
+        for marker in &self.emptied {
+            fs::create_dir_all(marker.join(OVERTAKEN))?;
+            sync_folder(marker)?;
+        }
+        Ok(())
     }
 
     /// Records which of the intended swaps of any job have happened. The caller holds the folder's lock, so their
@@ -172,6 +211,7 @@ impl Receipts {
     pub fn finish(&self, owner: &Owner, scratch: &Path) -> io::Result<()> {
         create_finished(&self.folder, owner)?;
         sync_folder(&self.folder)?;
+        discard(&self.emptied_path(&owner.name), scratch)?;
         discard(&self.pending_path(owner), scratch)
     }
 }
@@ -203,6 +243,10 @@ impl SwapProgress {
     pub fn is_superseded(&self, table: &Path, partition: &Path) -> io::Result<bool> {
         let Some(file) = self.finished.get(partition) else { return Ok(false) };
         Ok(!table.join(partition).join(file).try_exists()?)
+    }
+
+    pub fn has_published(&self, partition: &Path) -> bool {
+        self.finished.contains_key(partition)
     }
 
     pub fn intend(&mut self, partition: &Path, file: &Path) {
