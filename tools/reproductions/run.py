@@ -19,6 +19,7 @@ from typing import NamedTuple
 HERE = Path(__file__).resolve().parent
 README = HERE.parents[1] / "README.md"
 ALLOWED_OUTCOMES = {"fixed": {"holds"}, "open": {"BUG"}, "racy": {"holds", "BUG"}}
+OPEN_BUGS_WITH_RUST_TESTS = {1, 107}
 CASE_TIMEOUT_S = 1200
 CORES_PER_CASE = 5
 
@@ -42,8 +43,8 @@ def check_lists(cases):
         sys.exit(f"cases.txt and the scripts disagree on {sorted(difference)}")
     known_issues = README.read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
     described = set(map(int, re.findall(r"^\| (\d+) \|", known_issues, re.M)))
-    still_open = {case.bug for case in cases if case.state != "fixed"}
-    if difference := still_open ^ (described & {case.bug for case in cases}):
+    still_open = {case.bug for case in cases if case.state != "fixed"} | OPEN_BUGS_WITH_RUST_TESTS
+    if difference := still_open ^ described:
         sys.exit(f"cases.txt and the README's known issues disagree on bugs {sorted(difference)}")
 
 

@@ -6,6 +6,7 @@ use tidewater_control::protocol::{
     ClientReply, ClientRequest, LEASE_DURATION, ReadTarget, ReaderId, UploadRequest, WorkerLiveness,
 };
 use tidewater_control::{CallId, ConnectionId, ControlEvent};
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, JobId, SaveMode, TableManifest, TableState};
 
 use crate::client::{READER, plan};
@@ -484,6 +485,31 @@ fn a_leader_that_restores_a_job_from_a_snapshot_of_version_10_notices_that_its_t
             true => check_fails_with(&mut cluster, job, "after this statement read it"),
             false => _ = cluster.finish(job),
         }
+    }
+}
+
+/// This shows what is left of a known bug, and fails once that is fixed. The job must then fail, as it does above.
+#[test]
+fn expected_failure_a_job_from_a_snapshot_of_version_10_notices_a_drop_and_outlasts_finalization() {
+    for is_dropped in [true, false] {
+        let mut cluster = TestCluster::unfinalized(3);
+        cluster.put("totals", 2);
+        let read = state_of_totals(&mut cluster);
+        let job = submit_in_mode(&mut cluster, 20_000, SaveMode::ReplaceUnchanged(read));
+        if is_dropped {
+            let drop = cluster.drop_request("totals");
+            assert_eq!(cluster.request(drop), ClientReply::Done);
+        } else {
+            cluster.put("totals", 1);
+        }
+        (0..40).for_each(|_| _ = cluster.put("other", 1));
+        (0..3).for_each(|index| cluster.restart(index));
+        if !is_dropped {
+            cluster.run_for(5 * SECOND);
+            cluster.wait_until_up(3);
+            assert_eq!(cluster.request(ClientRequest::Finalize(FormatVersion::V11)), ClientReply::Done);
+        }
+        cluster.finish(job);
     }
 }
 
