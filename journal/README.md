@@ -350,5 +350,6 @@ See also [format version 11](format-version-11.md) and [the checks of the promis
 |  | [`FROM a, b RIGHT JOIN c` silently differed from Spark](bug-comma-before-an-outer-join.md) |
 |  | [`INTERVAL 24 HOURS` was an hour off Spark's value when the clocks change](bug-hours-of-an-interval.md) |
 |  | [`bool_and` and `bool_or` failed over a moving frame](bug-boolean-aggregates-over-moving-frames.md) |
+|  | [`table list` counted replicas that a restored worker had yet to fetch](bug-unfetched-replicas-were-counted.md) |
 |  | [`unix_timestamp(t, pattern)` moved an instant by the zone's offset](bug-instants-converted-again.md) |
 |  | [`unix_timestamp` read a timestamp without a zone in the session's zone](bug-seconds-of-a-local-time.md) |
