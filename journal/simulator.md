@@ -44,3 +44,12 @@ The engine, the store and the sockets are models, and nothing costs CPU or memor
 still be reached by clients. All clocks run at one rate. Only three of the 10,000 seeds have 1,000
 workers, since each took 18 to 32 CPU-seconds and up to 1.5 GB; in the one profiled, a quarter of that
 was `raft-rs` checking its configuration once for each member, whenever a worker loads a snapshot.
+
+## After the changes to consensus in 0.2.1
+
+Seeds 31,000,000 to 31,099,999 all passed at `3826d5c9`.
+
+One finding is not traced. The scenario of `jobs_end_while_one_minority_after_another_fails` was run on 17,750 seeds, shortly before that commit. In two
+(9331 and 15125, with 3 workers), a job failed because one map task had lost its run 24 times. Promise 4.3 allows such a failure, but the checker demands
+success, as 4.1 does. Seeds drift when the control plane changes, so about one change in five may move such a seed into the 2,000 that the test runs. The
+cause must then be fixed, and not the seeds.
