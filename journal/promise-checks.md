@@ -128,3 +128,21 @@ three workers' `log/log`, let that worker rejoin, save a table while a second is
 and tells the leader only if that fails. In seed 270201 `table list` showed three replicas of everything after `ancient-disk`, while the restored worker still lacked over a hundred.
 Two other workers were then paused, and two reads failed with "it holds no replica". The checker excused them, because a third worker was stopped meanwhile.
 To see it, back up one of three workers, make 400 inserts, and restore the backup: `table list` shows three replicas of 401 files at once, when that worker has one of them. `bdc434ae` does the same.
+
+## 2027-01-02: `64a25c8c`, variants of the last fixes
+
+**A variant lost data, so this check stopped before the history checker ran.** The variants used one worker.
+
+**What remains of bug 5.** Export a day with `--replace-partitions --request-id wrong`, empty the folder with `rm -r out/*`, and export the corrected day
+without `--replace-partitions`. A retry of `wrong` then replaces the corrected rows and exits with 0, although docs/output.md says that it fails.
+A plain export removes the emptied folder's receipts, and leaves no marker in their place. `bdc434ae` loses the rows too.
+
+| Fix | Variants | Result |
+|---|---|---|
+| `b842544b` | 10 sequences of exports | The 2 with a plain export lost its rows. After the folder is emptied, the retry of an older request also replaces the rerun of a newer one, as the fix intends. The other 7 held |
+| `c606dbd6` | 40 queries on text, lists, maps, NULLs and structs | All held |
+| `96b7c972` | 4 aggregates over 600,000 groups, with 128 MiB | All held |
+| `efde589c` | 90 correlated subqueries | 36 agreed with DuckDB, 54 were refused with exit code 2, and none was wrong |
+| `17b3b98c` | 11 inserts | 8 stored the right values, and 2 are syntax errors, as in `bdc434ae`. One failed on the cast of a value that its LIMIT drops, which `bdc434ae` accepted |
+
+`0e752358`, `d0e1c118` and `f4617d07` were read, but not tried.
