@@ -29,3 +29,9 @@ others stays deleted, as a table that was dropped does. The tests are `a_folder_
 and exited with 0. Each discarded receipt now leaves a marker, in which a new job records that it came later. The marked job may still add its
 partitions, but is refused if one exists. Reruns among themselves take effect in the order in which they are run. The test is
 `a_retry_from_before_a_folder_was_emptied_leaves_newer_partitions_alone`.
+
+**A plain export into the emptied folder removed the markers too.** Its new folder now brings one for each earlier job. The test is
+`a_late_retry_leaves_a_plain_export_into_an_emptied_folder_alone`.
+
+**What is left.** Receipts do not record their order. So if the folder is emptied and the later of two requests is rerun, a late retry of the earlier one
+still replaces its rows. The expected failure is `reruns_into_an_emptied_folder_keep_their_first_order` in `tools/reproductions/output.py`.

@@ -452,6 +452,23 @@ fn a_retry_from_before_a_folder_was_emptied_leaves_newer_partitions_alone() {
 }
 
 #[test]
+fn a_late_retry_leaves_a_plain_export_into_an_emptied_folder_alone() {
+    let writer = Writer::new();
+    for (number, request_id) in ["", "--request-id corrected"].into_iter().enumerate() {
+        let output = writer.server.path(&number.to_string());
+        let write_wrong =
+            || writer.write(&one_row("1", 5), &output, &format!("{REPLACE_DAYS} --request-id wrong"));
+        write_wrong().succeeded();
+        fs::remove_dir_all(format!("{output}/day=1")).unwrap();
+        writer
+            .write(&one_row("1", 8), &output, format!("--partition-by day {request_id}").trim())
+            .succeeded();
+        write_wrong().ended_with(1, "use a new request id");
+        assert_eq!(writer.totals(&output), ["1,8"]);
+    }
+}
+
+#[test]
 fn explain_analyze_writes_its_output_wherever_the_statement_ends() {
     let writer = Writer::new();
     let ranked = "SELECT day, sum(n) AS n, rank() OVER (ORDER BY day) AS place FROM t GROUP BY day";

@@ -134,7 +134,9 @@ impl StagingFolder {
         let failed = |error| Error::local(target, error);
         let output = self.gather(files).map_err(failed)?;
         if !replaces_partitions {
-            Receipts::list(target).and_then(|receipts| receipts.remove_if_alone()).map_err(failed)?;
+            Receipts::list(target)
+                .and_then(|receipts| receipts.remove_if_alone(owner, &output))
+                .map_err(failed)?;
         }
         match fs::rename(&output, target) {
             Ok(()) => {

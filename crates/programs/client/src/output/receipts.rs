@@ -129,10 +129,19 @@ impl Receipts {
             .any(|receipt| receipt.is_finished && owner.has_lasting_digest(receipt.digests, u64::MAX))
     }
 
-    /// Removes the receipts of a folder whose files have been deleted, so that a new folder can take its place.
-    pub fn remove_if_alone(&self) -> io::Result<()> {
+    /// Removes the receipts of a folder whose files have been deleted, so that the owner's new folder, `successor`, can
+    /// take its place. That folder records that it has overtaken the other jobs.
+    pub fn remove_if_alone(&self, owner: &Owner, successor: &Path) -> io::Result<()> {
         if self.has_contents {
             return Ok(());
+        }
+        let own = self.emptied_path(&owner.name);
+        let markers = self.receipts.iter().map(|receipt| self.emptied_path(&receipt.owner));
+        for marker in markers.chain(self.emptied.iter().cloned()).filter(|marker| *marker != own) {
+            let marker = successor.join(marker.file_name().expect("a marker has a name"));
+            fs::create_dir_all(marker.join(OVERTAKEN))?;
+            sync_folder(&marker)?;
+            sync_folder(successor)?;
         }
         self.emptied.iter().try_for_each(|marker| ignore_missing(fs::remove_dir_all(marker)))?;
         self.receipts.iter().try_for_each(|receipt| ignore_missing(fs::remove_dir(&receipt.path)))
