@@ -367,7 +367,9 @@ fn a_bit_that_flips_in_an_exported_page_is_noticed() {
     writer.server.python(
         r#"
 data = next(pathlib.Path('out').glob('*.parquet')).read_bytes()
-def read(data): return pq.read_table(pa.BufferReader(data), page_checksum_verification=True)
+# A thread of pyarrow's that still held one of these buffers would abort Python when it exits.
+def read(data):
+    return pq.ParquetFile(pa.BufferReader(data), page_checksum_verification=True, pre_buffer=False).read(use_threads=False)
 assert read(data).to_pylist() == [{'day': 1, 'word': 'word', 'n': 10}]
 for column in range(3):
     chunk = pq.read_metadata(pa.BufferReader(data)).row_group(0).column(column)
