@@ -131,7 +131,7 @@ To see it, back up one of three workers, make 400 inserts, and restore the backu
 
 ## 2027-01-02: `64a25c8c`, variants of the last fixes
 
-**A variant lost data, so this check stopped before the history checker ran.** The variants used one worker.
+**A variant lost data.** The variants used one worker. The history checker ran afterwards, and the next section has its results.
 
 **What remains of bug 5.** Export a day with `--replace-partitions --request-id wrong`, empty the folder with `rm -r out/*`, and export the corrected day
 without `--replace-partitions`. A retry of `wrong` then replaces the corrected rows and exits with 0, although docs/output.md says that it fails.
@@ -145,4 +145,33 @@ A plain export removes the emptied folder's receipts, and leaves no marker in th
 | `efde589c` | 90 correlated subqueries | 36 agreed with DuckDB, 54 were refused with exit code 2, and none was wrong |
 | `17b3b98c` | 11 inserts | 8 stored the right values, and 2 are syntax errors, as in `bdc434ae`. One failed on the cast of a value that its LIMIT drops, which `bdc434ae` accepted |
 
-`0e752358`, `d0e1c118` and `f4617d07` were read, but not tried.
+The fixes of three more bugs were tried on three workers.
+
+| Bug | Variants | Result |
+|---|---|---|
+| 1 | The cluster restarts during a job that replaces a table which it reads, after a replacement, an insert or no change | The first two jobs failed and kept the change, and the third succeeded |
+| 134 | A flipped bit in byte 60 or 10 of a log, and then `recover` from three sets of folders | All 6 exited with 0. Each majority gave every row, and a lone folder that was behind gave a warning |
+| 138 | A worker returns from a backup that lacks 200 inserts | `table list` showed two replicas after 0.2 s, and three once the files were fetched. Its first answer, as the worker started, still showed three |
+
+**`8d3dfd2d` fixes the plain export, unless that export dies as it publishes.** The first reproduction and 15 other sequences held. But the export removes the emptied
+folder's receipts before it renames its own folder into place. If it is killed at that rename, or the rename fails, no record is left. Its rerun then brings no marker,
+and a retry of `wrong` replaces the corrected rows and exits with 0. Both were shown with `strace -f -e inject=rename,renameat,renameat2:error=EIO:when=2`,
+with and without `:signal=KILL`, on an export of one file.
+
+## 2027-01-02: `64a25c8c`, the merged fixes for 0.2.1
+
+Every worker had 64 MiB and one core. The machine's load was as high as 130, but it never stalled. Each seed ran once.
+**In these runs no data was lost, no answer was wrong, nothing hung, and no worker exceeded its cap.** They lack `8d3dfd2d`.
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 270301 | 5 | No | `--old` with `bdc434ae`, then `storm` | 4,836 | 1,615 | 1,861 | 51 | 52.1 | None |
+| 270302 | 5 | No | Every episode once | 9,235 | 3,217 | 3,211 | 99 | 58.6 | B4, 4.1, 4.2 |
+| 270303 | 3 | Yes | `--seconds 480` | 6,457 | 2,262 | 2,247 | 61 | 52.0 | B4, 1.8, 4.1, 4.2 |
+
+Seed 270303 did not meet every episode. `--plant` found all 21 planted errors in the history of 270302.
+
+| What was broken | Seeds | Bug |
+|---|---|---|
+| 173 jobs were refused for a full queue, 2 of them through the gateway. One exited with 4, because the leader was killed during its first attempt | 270302, 270303 | 112 |
+| A bare majority stopped after a reboot | 270302, 270303 | 137 |
