@@ -35,3 +35,5 @@ partitions, but is refused if one exists. Reruns among themselves take effect in
 
 **What is left.** Receipts do not record their order. So if the folder is emptied and the later of two requests is rerun, a late retry of the earlier one
 still replaces its rows. The expected failure is `reruns_into_an_emptied_folder_keep_their_first_order` in `tools/reproductions/output.py`.
+A plain export also removes the emptied folder's receipts just before its rename, so they are lost if it fails there. That expected failure is
+`a_failed_export_into_an_emptied_folder_keeps_its_receipts`.
