@@ -15,19 +15,22 @@ At first that left gaps before `cluster finalize` and for clients of 0.2.0, thro
 
 - Before finalization, a client sends the mode to any leader of this release. The leader waits until it has applied every entry that it proposed for
   that table, checks the condition, and logs a plain replacement. It ends a job in the same way. If a snapshot of version 10 has lost the state that
-  the job read, the job's plan gives the number of files, or else the job fails. The job also fails if the version that it pins after
-  those of its inputs is retired and its table is newer than the job, because another save has then replaced that table.
+  the job read, the job's plan gives the number of files, or else the job fails. The version that it read is the last of those that it pins,
+  after a gap. Every snapshot keeps that, so the job also notices a drop or a replacement, before and after finalization.
+- A leader of 0.2.0 checks nothing, and a check in the client lost 15 of 44 inserts in a race. So a client sends that leader an insert into a version
+  that never exists. The leader refuses it, unless its predecessor accepted an earlier try, which a refusal by the client itself would have denied.
+- Such a leader may also take over a job, as in a rollback. It gives tasks only to workers of its own build. So the job's physical plan is logged as one
+  of version 11, which those workers refuse, and the job fails.
 - A client of 0.2.0 keeps its table open until the save, on the same connections. The leader gives such a save the condition itself.
 
-**Test.** `a_table_is_not_replaced_by_what_was_computed_before_an_insert` and the six tests after it
+**Test.** `a_table_is_not_replaced_by_what_was_computed_before_an_insert` and the eight tests after it
 in `crates/control/control/tests/scenarios/tables.rs`, and `compacting_a_table_keeps_a_confirmed_insert` in `tools/reproductions/saved.py`.
+The client has `a_leader_of_version_10_is_never_asked_to_replace_a_table_that_was_read` in `crates/programs/client/src/leader.rs`.
 
 **Cost.** Format version 11. Such a statement now fails if the table changes while it runs, so a table is compacted only in a pause of its inserts.
-What remains needs a program of 0.2.0, or its log:
+It is refused with exit code 3 while a worker of 0.2.0 leads. What remains needs a client of 0.2.0:
 
-- A leader of 0.2.0 checks nothing. The client checks just before it publishes or submits, and misses the inserts after that.
+- Nothing protects what it submits to a leader of 0.2.0.
 - A client of 0.2.0 is protected only against inserts, and only if the leader can match its save with its reader. A new leader cannot know what the reader
   saw, and misses the inserts from before it first hears from it. A gateway of 0.2.0 shares its connections between statements, so it can be refused a
   replacement that did not read the table, while another statement has had that table open since before an insert.
-- A leader that has restored a job from a snapshot of version 10 does not notice that the table was dropped, and creates it again. It notices a
-  replacement only until finalization. Until then, a plain replacement also fails if it reads an empty table, and both tables are replaced while it runs.

@@ -9,6 +9,7 @@ has one new version. [Upgrading a cluster](../docs/upgrading.md#from-020-to-021)
 |---|---|---|---|
 | Requests, plans and the log | `SaveMode::ReplaceUnchanged`, with the version and the number of files that were read | In requests to a leader of this release, and in the log after finalization | [Compaction](bug-replacing-a-table-erased-inserts.md) |
 | Snapshots | `OpenJob::replaced_input`, which only the leader reads | Always. A snapshot of version 10 drops it | The same, for a client or a log that has no such mode |
+| Jobs in a log of version 10 | A gap and the replaced version after the versions that a job reads, and a physical plan of version 11 | Until finalization | The same, across snapshots and leaders of 0.2.0 |
 | The effect of `End` and `Publish` | They fail if the table would be too long to open | After finalization | [Long tables](bug-table-too-long-to-open.md) |
 | The log and snapshots | `RecordStarts`, and `OpenJob::max_age` | After finalization | [Old jobs](bug-old-job-failed-at-a-new-leader.md) |
 | Requests and replies | `Fingerprint` | With a leader of this release | `job wait --output` |

@@ -141,14 +141,18 @@ pub struct JobSubmission {
 }
 
 impl JobSubmission {
-    /// Returns this submission without [`SaveMode::ReplaceUnchanged`], which format version 10 lacks. The job then
-    /// lists the replaced table as read, so that a leader of a later version watches it.
-    pub fn without_condition(&self) -> Self {
+    /// Returns the form in which a log of format version 10 holds a job that replaces a table which it has read.
+    ///
+    /// That log has no [`SaveMode::ReplaceUnchanged`], so the leader enforces the condition. It finds the version in
+    /// `reads`, after those of the inputs and a `None`. A leader of version 10 would enforce nothing, so the physical
+    /// plan is marked as one of version 11, which has the same layout. Workers of version 10 then fail the job.
+    pub(crate) fn for_log_of_version_10(&self, read: TableState) -> Self {
         let mut submission = self.clone();
-        if let SaveMode::ReplaceUnchanged(read) = self.plan.destination.mode {
-            submission.plan.destination.mode = SaveMode::Replace;
-            submission.reads.resize(self.plan.all_inputs().count().max(self.reads.len()), None);
-            submission.reads.push(Some(CatalogVersion(read.version)));
+        submission.plan.destination.mode = SaveMode::Replace;
+        submission.reads.resize(self.plan.all_inputs().count().max(self.reads.len()), None);
+        submission.reads.extend([None, Some(CatalogVersion(read.version))]);
+        if let Some((_, body)) = self.plan.physical_plan.split_first() {
+            submission.plan.physical_plan = [&[FormatVersion::V11.0], body].concat().into();
         }
         submission
     }

@@ -349,7 +349,8 @@ impl LeaderClient {
         if matches!(request, ClientRequest::Fingerprint(_)) && connection.version() < FormatVersion::V11 {
             return Ok(ClientReply::NotFound);
         }
-        let older = (connection.version() < FormatVersion::V11).then(|| without_condition(request)).flatten();
+        let older =
+            (connection.version() < FormatVersion::V11).then(|| with_impossible_mode(request)).flatten();
         *was_sent = true;
         connection.send_message(older.as_ref().unwrap_or(request)).await?;
         let reply = connection.receive_message(MAX_MESSAGE_BYTES).await?;
@@ -358,7 +359,7 @@ impl LeaderClient {
             idle.remove(0);
         }
         idle.push((address.into(), connection));
-        Ok(reply)
+        Ok(if older.is_some() { explain_impossible_mode(reply) } else { reply })
     }
 
     /// Opens a connection. A mismatch of version or credentials is permanent, so it fails the request without
@@ -417,14 +418,47 @@ impl LeaderClient {
     }
 }
 
-/// Returns what a leader of format version 10 is sent in place of a save that has a condition.
-fn without_condition(request: &ClientRequest) -> Option<ClientRequest> {
-    match request {
-        ClientRequest::Submit(submission) => Some(ClientRequest::Submit(submission.without_condition())),
-        ClientRequest::Publish { id, name, manifest, mode: SaveMode::ReplaceUnchanged(_) } => {
-            let manifest = manifest.clone();
-            Some(ClientRequest::Publish { id: *id, name: name.clone(), manifest, mode: SaveMode::Replace })
+/// Returns what a leader of format version 10 is sent in place of a save that has a condition, which it cannot enforce.
+///
+/// The save must be refused, but only the leader knows whether its predecessor has accepted an earlier try. So it gets
+/// an insert into a version that never exists. It recognizes that as a retry, or else refuses it.
+fn with_impossible_mode(request: &ClientRequest) -> Option<ClientRequest> {
+    let mut request = request.clone();
+    let mode = match &mut request {
+        ClientRequest::Submit(submission) => &mut submission.plan.destination.mode,
+        ClientRequest::Publish { mode, .. } => mode,
+        _ => return None,
+    };
+    let has_condition = matches!(mode, SaveMode::ReplaceUnchanged(_));
+    *mode = SaveMode::Append { version: 0 };
+    has_condition.then_some(request)
+}
+
+fn explain_impossible_mode(reply: ClientReply) -> ClientReply {
+    match reply {
+        ClientReply::Refused(failure) if failure.message.ends_with("replaced during the insert") => {
+            ClientReply::Refused(Failure::new(
+                FailureKind::Refused,
+                "this statement replaces a table which it reads, and the leader runs release 0.2.0, which could lose \
+                 rows that are inserted meanwhile. Nothing was saved: upgrade the workers, or save under another name",
+            ))
         }
-        _ => None,
+        reply => reply,
     }
+}
+
+#[test]
+fn a_leader_of_version_10_is_never_asked_to_replace_a_table_that_was_read() {
+    use tidewater_types::{JobId, TableManifest, TableState};
+
+    let manifest = TableManifest { schema: Default::default(), files: Vec::new() };
+    let publish = |mode| ClientRequest::Publish {
+        id: JobId(1),
+        name: Some("t".into()),
+        manifest: manifest.clone(),
+        mode,
+    };
+    let compaction = publish(SaveMode::ReplaceUnchanged(TableState { version: 5, files: 2 }));
+    assert_eq!(with_impossible_mode(&compaction), Some(publish(SaveMode::Append { version: 0 })));
+    assert_eq!(with_impossible_mode(&publish(SaveMode::Replace)), None);
 }

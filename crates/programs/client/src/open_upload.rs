@@ -10,7 +10,7 @@ use tidewater_types::{ByteCount, FileId, JobId, SaveMode, StoredFile, TableManif
 use tokio::time::sleep;
 
 use crate::lease::Lease;
-use crate::target::supported_mode;
+use crate::target::mode_to_send;
 use crate::{Client, Result, unexpected_reply};
 
 /// The attempts together last longer than it takes to declare a worker dead, after which it is not offered
@@ -51,12 +51,9 @@ impl OpenUpload {
             ClientRequest::Upload(self.request.clone()),
             ClientRequest::Abandon(id),
         );
-        let prepare = async {
-            let manifest = lease.guard(store_all).await?;
-            Ok((manifest, supported_mode(&self.client, name.as_deref(), mode).await?))
-        };
-        match prepare.await {
-            Ok((manifest, mode)) => {
+        match lease.guard(store_all).await {
+            Ok(manifest) => {
+                let mode = mode_to_send(name.as_deref(), mode);
                 let publish = ClientRequest::Publish { id, name, manifest: manifest.clone(), mode };
                 self.client.change(publish, unexpected_reply).await?;
                 Ok(manifest)

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fingerprint::fingerprint;
 use crate::long_lists::store_long_lists;
-use crate::target::supported_mode;
+use crate::target::mode_to_send;
 use crate::{Client, JobOptions, Result, TableSnapshot, unexpected_reply};
 
 /// A job's id, which the client chooses before it submits the job.
@@ -67,14 +67,7 @@ impl PreparedJob {
     pub async fn submit(self, client: &Client, name: JobIdentity) -> Result<()> {
         let Self { mut plan, mut reads, fingerprint, as_of, metadata, mut snapshots } = self;
         snapshots.extend(store_long_lists(client, &mut plan, &mut reads).await?);
-        let wanted = plan.destination.mode;
-        plan.destination.mode = match supported_mode(client, plan.destination.table.as_deref(), wanted).await
-        {
-            Ok(mode) => mode,
-            // Another try of this request may be what changed the table.
-            Err(_) if name.repeatable && client.recognize(name.id, fingerprint).await? => return Ok(()),
-            Err(error) => return Err(error),
-        };
+        plan.destination.mode = mode_to_send(plan.destination.table.as_deref(), plan.destination.mode);
         let fingerprint = name.repeatable.then(|| fingerprint.into());
         let metadata = JobMetadata { submitted_ms: unix_ms(SystemTime::now()), ..metadata };
         let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan, metadata };

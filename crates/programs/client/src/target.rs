@@ -2,7 +2,6 @@
 
 use tidewater_control::protocol::{CatalogVersion, table_exists};
 use tidewater_sql::{IfExists, StatementKind};
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{Failure, SaveMode};
 
 use crate::table_names::{find, find_path};
@@ -73,18 +72,7 @@ impl TargetTable {
     }
 }
 
-/// Returns the mode to send with a save of `table`. Call it just before the save is sent.
-///
-/// Until the cluster is finalized, its leader may be of format version 10, which is not sent the condition of
-/// [`SaveMode::ReplaceUnchanged`]. So the client checks the table too, which misses a change that commits after this call.
-pub(crate) async fn supported_mode(client: &Client, table: Option<&str>, mode: SaveMode) -> Result<SaveMode> {
-    let (Some(name), SaveMode::ReplaceUnchanged(read)) = (table, mode) else {
-        return Ok(if table.is_some() { mode } else { SaveMode::Replace });
-    };
-    if client.cluster().await?.cluster_version >= FormatVersion::V11 {
-        return Ok(mode);
-    }
-    let current = client.tables().await?.into_iter().find(|table| table.name == name);
-    read.check_unchanged(name, current.map(|table| table.state()))?;
-    Ok(mode)
+/// Returns the mode to send with a save of `table`. An unnamed result has no condition.
+pub(crate) fn mode_to_send(table: Option<&str>, mode: SaveMode) -> SaveMode {
+    if table.is_some() { mode } else { SaveMode::Replace }
 }

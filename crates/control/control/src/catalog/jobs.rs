@@ -97,6 +97,12 @@ impl OpenJob {
         Arc::new(crate::decode_from_log(&self.job.plan))
     }
 
+    /// Returns the version that [`crate::protocol::JobSubmission::for_log_of_version_10`] has recorded, if any.
+    pub(super) fn replaced_version(&self) -> Option<u64> {
+        let [inputs @ .., None, Some(version)] = &self.job.reads[..] else { return None };
+        (inputs.len() >= self.plan().all_inputs().count()).then_some(version.0)
+    }
+
     /// Returns the state in which the plan reads this version of a table, if one of its inputs does.
     pub(super) fn listed_state(&self, version: u64) -> Option<TableState> {
         let plan = self.plan();

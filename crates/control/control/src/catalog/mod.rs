@@ -272,56 +272,46 @@ impl Catalog {
         self.check_plan(&job.plan)?;
         self.tables.check_save(job.destination.table.as_deref(), job.destination.mode)?;
         let id = job.id;
-        let replaced_input = self.replaced_input(&job);
+        let replaced_input = self.replaced_input(&job.destination, &job.reads);
         self.jobs.accept(job, replaced_input, self.version)?;
         changes.push(CatalogChange::JobAccepted(id));
         Ok(())
     }
 
-    fn replaced_input(&self, job: &NewJob) -> Option<TableState> {
-        let name = job.destination.table.as_deref().filter(|_| job.destination.mode == SaveMode::Replace)?;
-        self.tables.state_of(name).filter(|state| job.reads.contains(&Some(CatalogVersion(state.version))))
+    /// Returns the current state of a table that a job both reads and replaces, if the job's mode has no condition.
+    pub fn replaced_input(
+        &self,
+        destination: &OutputDestination,
+        reads: &[Option<CatalogVersion>],
+    ) -> Option<TableState> {
+        let name = destination.table.as_deref().filter(|_| destination.mode == SaveMode::Replace)?;
+        self.tables.state_of(name).filter(|state| reads.contains(&Some(CatalogVersion(state.version))))
     }
 
-    /// Returns the table that an open job both reads and replaces, if the job's mode has no condition.
-    pub fn table_to_watch(&self, id: JobId) -> Option<&str> {
+    /// Returns the table that an open job both reads and replaces, and the version that it read, if the job's mode has
+    /// no condition.
+    pub fn table_to_watch(&self, id: JobId) -> Option<(&str, u64)> {
         let open = self.jobs.open(id)?;
-        open.replaced_input.or_else(|| self.replaced_input(&open.job))?;
-        open.job.destination.table.as_deref()
+        let name = open.job.destination.table.as_deref()?;
+        let state =
+            open.replaced_input.or_else(|| self.replaced_input(&open.job.destination, &open.job.reads));
+        Some((name, state.map(|state| state.version).or_else(|| open.replaced_version())?))
     }
 
     /// The leader's stand-in for [`SaveMode::ReplaceUnchanged`], which a client or a log of version 10 cannot state.
     pub fn check_replaced_input(&self, id: JobId) -> Result<(), Failure> {
-        let Some((name, open)) = self.table_to_watch(id).zip(self.jobs.open(id)) else { return Ok(()) };
-        let current = self.tables.state_of(name);
+        let Some(((name, version), open)) = self.table_to_watch(id).zip(self.jobs.open(id)) else {
+            return Ok(());
+        };
         // A snapshot of version 10 has lost the state, but the plan lists the files of each table that it reads.
-        let Some(read) = open.replaced_input.or_else(|| open.listed_state(current?.version)) else {
+        let Some(read) = open.replaced_input.or_else(|| open.listed_state(version)) else {
             return Err(Failure::data(format!(
                 "a new leader cannot tell whether the table \"{name}\" changed after this statement read it. Nothing \
                  was saved: run the statement again"
             )));
         };
+        let current = self.tables.state_of(name);
         read.check_unchanged(name, current).map_err(|conflict| Failure::data(conflict.message))
-    }
-
-    /// Fails if another save has replaced the table that a job both reads and replaces. A snapshot of version 10 keeps
-    /// only the version that [`crate::protocol::JobSubmission::without_condition`] lists after those of the inputs.
-    pub fn check_not_superseded(&self, open: &OpenJob) -> Result<(), Failure> {
-        let OutputDestination { table: Some(name), mode: SaveMode::Replace, .. } = &open.job.destination
-        else {
-            return Ok(());
-        };
-        let Some(&Some(read)) = open.job.reads.last() else { return Ok(()) };
-        let is_superseded = self.tables.named(name).is_some_and(|current| current > open.accepted)
-            && self.tables.get(read).is_some_and(|table| table.status == TableStatus::Retired)
-            && open.job.reads.len() > open.plan().all_inputs().count();
-        if is_superseded {
-            return Err(Failure::data(format!(
-                "the table \"{name}\" was replaced after this statement read it, and replacing it would undo that \
-                 change. Nothing was saved: run the statement again"
-            )));
-        }
-        Ok(())
     }
 
     /// Returns the table whose rows a command may change.

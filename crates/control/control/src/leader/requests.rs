@@ -18,7 +18,7 @@ use super::jobs::JobManager;
 use super::leases::Leases;
 use super::placement::PlacementCache;
 use super::replica_check::ReplicaCheck;
-use super::save_condition::mode_to_log;
+use super::save_condition::{mode_to_log, submission_to_log};
 use super::sessions::Sessions;
 use super::{chunked_proposal, reports, upgrade};
 use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, listing, refusal};
@@ -164,30 +164,21 @@ impl RequestHandler<'_> {
         submission: &JobSubmission,
         is_submitting: bool,
     ) -> Result<RequestAction, Failure> {
-        let &JobSubmission { id, ref fingerprint, as_of, ref reads, ref plan, ref metadata } = submission;
-        if cx.catalog.check_retry(id, fingerprint.as_deref())? {
+        if cx.catalog.check_retry(submission.id, submission.fingerprint.as_deref())? {
             return Ok(RequestAction::Reply(ClientReply::Done));
         }
         // While an earlier try may still be accepted, this one must not be refused, because that would mean
         // that nothing ran.
-        let wanted = plan.destination.mode;
-        match mode_to_log(cx, plan.destination.table.as_deref(), wanted) {
-            Ok(Some(mode)) if mode == wanted => {}
-            Ok(Some(_)) => {
-                let mut action = self.submit(cx, &submission.without_condition(), is_submitting)?;
-                // The condition must be checked again for the entry that accepts a long plan.
-                if let RequestAction::Wait(WaitFor::Entry { then: Some(next), .. }) = &mut action {
-                    **next = ClientRequest::Submit(submission.clone());
-                }
-                return Ok(action);
-            }
+        let logged = match submission_to_log(cx, submission) {
+            Ok(Some(logged)) => logged,
             Err(conflict) if !is_submitting => return Err(conflict),
             Ok(None) | Err(_) => return Ok(RequestAction::Busy),
-        }
+        };
         match check_submission(&cx.catalog, submission) {
             Err(_) if is_submitting => return Ok(RequestAction::Busy),
             checked => checked?,
         }
+        let &JobSubmission { id, ref fingerprint, as_of, ref reads, ref plan, ref metadata } = &*logged;
         if !is_submitting {
             if plan.destination.table.is_some() {
                 cx.catalog.members.check_failure_domains()?;
@@ -197,7 +188,7 @@ impl RequestHandler<'_> {
             }
             cx.catalog.check_memory_budget(0)?;
         }
-        cx.check_readable(&plan.physical_plan)?;
+        cx.check_readable(&submission.plan.physical_plan)?;
         let encoded = cx.encode_request(plan)?;
         if chunked_proposal::is_long(&encoded) {
             // Two tries may have different plans, and their chunks must not mix.

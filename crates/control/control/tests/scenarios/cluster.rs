@@ -75,6 +75,7 @@ pub struct TestCluster {
     pub cancels_at_once: bool,
     /// The size of the plans for which the latest attempt had to leave room.
     pub reserved_for_plans: ByteCount,
+    pub latest_physical_plan: Vec<u8>,
     pub bytes_sent: usize,
     /// How long each byte occupies its sender's link. The next field is the longest wait of any message for a
     /// link.
@@ -349,6 +350,7 @@ impl TestCluster {
                 assert!(!machine.due.values().any(|due| matches!(due, Pending::Attempt(..))), "one slot");
                 self.started.push(task.clone());
                 self.reserved_for_plans = plans;
+                self.latest_physical_plan = plan.physical_plan.to_vec();
                 let stage = plan.stage(task.stage);
                 self.schedule(index, task_time(&plan), Pending::Attempt(task, stage, plan.is_last(stage)));
             }

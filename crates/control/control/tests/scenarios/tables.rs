@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use tidewater_control::protocol::{
-    ClientReply, ClientRequest, LEASE_DURATION, ReadTarget, ReaderId, UploadRequest, WorkerLiveness,
+    CatalogVersion, ClientReply, ClientRequest, LEASE_DURATION, ReadTarget, ReaderId, UploadRequest,
+    WorkerLiveness,
 };
 use tidewater_control::{CallId, ConnectionId, ControlEvent};
 use tidewater_types::format::FormatVersion;
@@ -488,14 +489,16 @@ fn a_leader_that_restores_a_job_from_a_snapshot_of_version_10_notices_that_its_t
     }
 }
 
-/// This shows what is left of a known bug, and fails once that is fixed. The job must then fail, as it does above.
 #[test]
-fn expected_failure_a_job_from_a_snapshot_of_version_10_notices_a_drop_and_outlasts_finalization() {
-    for is_dropped in [true, false] {
+fn a_job_from_a_snapshot_of_version_10_notices_a_drop_and_outlasts_finalization() {
+    for (is_dropped, has_condition) in [(true, true), (false, true), (true, false), (false, false)] {
         let mut cluster = TestCluster::unfinalized(3);
         cluster.put("totals", 2);
         let read = state_of_totals(&mut cluster);
-        let job = submit_in_mode(&mut cluster, 20_000, SaveMode::ReplaceUnchanged(read));
+        let job = match has_condition {
+            true => submit_in_mode(&mut cluster, 20_000, SaveMode::ReplaceUnchanged(read)),
+            false => submit_scan_of_destination(&mut cluster, read),
+        };
         if is_dropped {
             let drop = cluster.drop_request("totals");
             assert_eq!(cluster.request(drop), ClientReply::Done);
@@ -509,7 +512,33 @@ fn expected_failure_a_job_from_a_snapshot_of_version_10_notices_a_drop_and_outla
             cluster.wait_until_up(3);
             assert_eq!(cluster.request(ClientRequest::Finalize(FormatVersion::V11)), ClientReply::Done);
         }
+        check_fails_with(&mut cluster, job, "after this statement read it");
+        assert_eq!(cluster.open("totals").map(|(_, table)| table.files.len()), (!is_dropped).then_some(1));
+    }
+}
+
+fn submit_scan_of_destination(cluster: &mut TestCluster, read: TableState) -> JobId {
+    let mut submission = cluster.submission(plan(1, 20_000, Some("totals")));
+    submission.plan.inputs[0].files = Default::default();
+    submission.reads = vec![Some(CatalogVersion(read.version))];
+    assert_eq!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
+    submission.id
+}
+
+#[test]
+fn workers_of_version_10_cannot_run_a_job_that_replaces_a_table_which_it_read() {
+    let mut cluster = TestCluster::unfinalized(3);
+    cluster.put("totals", 2);
+    let read = state_of_totals(&mut cluster);
+    for (mode, version) in
+        [(SaveMode::ReplaceUnchanged(read), FormatVersion::V11), (SaveMode::Replace, FormatVersion::FIRST)]
+    {
+        let mut plan = plan(2, 10, Some("totals"));
+        plan.destination.mode = mode;
+        plan.physical_plan = vec![FormatVersion::FIRST.0, 42].into();
+        let job = cluster.submit(plan);
         cluster.finish(job);
+        assert_eq!(cluster.latest_physical_plan, [version.0, 42]);
     }
 }
 

@@ -84,7 +84,7 @@ pub(super) fn build(
 
 /// Whether [`check_save`] would pass now, but may fail once the entries that have been proposed are applied.
 pub(super) fn awaits_table_change(cx: &ControlContext, id: JobId) -> bool {
-    cx.catalog.table_to_watch(id).is_some_and(|table| cx.has_pending_change(table))
+    cx.catalog.table_to_watch(id).is_some_and(|(table, _)| cx.has_pending_change(table))
         && cx.catalog.check_replaced_input(id).is_ok()
 }
 
@@ -98,7 +98,6 @@ pub(super) fn check_save(
     if let Some(open) =
         cx.catalog.jobs.open(id).filter(|_| cx.consensus.cluster_version() < FormatVersion::V11)
     {
-        cx.catalog.check_not_superseded(open)?;
         let OutputDestination { table, mode, .. } = &open.job.destination;
         let TableManifest { schema, files } = &finished.manifest;
         let length = cx.catalog.tables.check_length(table.as_deref(), *mode, schema, files.iter());
