@@ -15,6 +15,7 @@ use tidewater_rpc::{
 };
 use tidewater_shuffle::{RunStore, StoredRun};
 use tidewater_storage::{DiskReserve, ReplicaStore, ReplicaStoreConfig};
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, Coverage, FileId, StageId};
 use tokio::runtime::Runtime;
 
@@ -98,7 +99,9 @@ fn send_input(input: &[u8]) -> Vec<u8> {
     static HELLO: LazyLock<Vec<u8>> = LazyLock::new(|| exchange(WORKER.open, b"TIDEWR\xff\xff"));
     let answer = match input {
         [service @ ..=STORE, rest @ ..] => {
-            exchange(WORKER.open, &[&HELLO[..8], &[*service], &HELLO[9..], rest].concat())
+            // The frames of the first version have no checksum, which would stop nearly every mutation.
+            let versions = [FormatVersion::FIRST.0; 2];
+            exchange(WORKER.open, &[&HELLO[..6], &versions, &[*service], &HELLO[9..], rest].concat())
         }
         [HANDSHAKE, rest @ ..] => exchange(WORKER.secured, rest),
         _ => exchange(WORKER.open, input.get(1..).unwrap_or_default()),

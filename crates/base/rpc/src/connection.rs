@@ -3,6 +3,9 @@
 //! Timeouts measure progress instead of total time, so a large transfer over a slow link succeeds and a stalled one
 //! fails. Unframed bytes are for callers that share a few buffers: such a caller can stop at any byte when its peer
 //! stalls, and give its buffer to another transfer.
+//!
+//! TCP's checksum misses some corruption, and a changed number still decodes. So from format version 11 on, a frame
+//! that TLS does not protect starts with a CRC-32 of the rest. Unframed bytes have checksums of their own.
 
 use std::io::{self, IoSlice};
 use std::ops::Range;
@@ -33,6 +36,8 @@ const READ_AHEAD_BYTES: usize = 128;
 /// freed with it, whereas the heap would keep them.
 const HEAP_FRAME_BYTES: usize = 32 << 10;
 
+const CHECKSUM_BYTES: usize = 4;
+
 /// Frames up to this size need no memory reservation, so heartbeats never wait behind large frames.
 pub const SMALL_FRAME_BYTES: usize = 2 << 10;
 
@@ -45,6 +50,8 @@ pub struct Connection {
     received: TrafficMeter,
     ahead: [u8; READ_AHEAD_BYTES],
     unread: Range<usize>,
+    /// The checksum of the frame whose length was received last.
+    expected_checksum: Option<[u8; CHECKSUM_BYTES]>,
     /// This is set during a frame, and stays set if the call fails or is dropped. Such a connection cannot be
     /// reused.
     is_mid_frame: bool,
@@ -65,6 +72,7 @@ impl Connection {
             received,
             ahead: [0; READ_AHEAD_BYTES],
             unread: 0..0,
+            expected_checksum: None,
             is_mid_frame: false,
         }
     }
@@ -103,12 +111,17 @@ impl Connection {
         let _ = socket2::SockRef::from(self.stream.tcp()).set_tcp_cork(is_on);
     }
 
+    fn has_checksums(&self) -> bool {
+        self.version >= FormatVersion::V11 && matches!(self.stream, Transport::Plain(_))
+    }
+
     /// Sends the parts as one frame.
     pub async fn send(&mut self, parts: &[&[u8]]) -> Result<(), NetError> {
-        let size: usize = parts.iter().map(|part| part.len()).sum();
+        let checksum: &[u8] = if self.has_checksums() { &checksum_of(parts) } else { &[] };
+        let size = checksum.len() + parts.iter().map(|part| part.len()).sum::<usize>();
         let oversize = |_| NetErrorKind::FrameTooLarge { size, limit: u32::MAX as usize }.with(self.peer());
         let length = u32::try_from(size).map_err(oversize)?.to_le_bytes();
-        let framed: Vec<_> = [&length[..]].into_iter().chain(parts.iter().copied()).collect();
+        let framed: Vec<_> = [&length[..], checksum].into_iter().chain(parts.iter().copied()).collect();
         self.is_mid_frame = true;
         self.watchdog.reset();
         self.write_all(&framed, &mut 0).await?;
@@ -149,7 +162,7 @@ impl Connection {
     }
 
     async fn receive_rest(&mut self, size: usize) -> Result<Bytes, NetError> {
-        let frame = if size <= HEAP_FRAME_BYTES {
+        let frame: Bytes = if size <= HEAP_FRAME_BYTES {
             let mut frame = Vec::with_capacity(size);
             self.fill(&mut (&mut frame).limit(size)).await?;
             frame.into()
@@ -158,6 +171,9 @@ impl Connection {
             self.fill(&mut &mut pages[..size]).await?;
             Bytes::from_owner(pages).slice(..size)
         };
+        if self.expected_checksum.is_some_and(|expected| expected != checksum_of(&[&frame])) {
+            return Err(NetErrorKind::CorruptFrame.with(self.peer()));
+        }
         self.is_mid_frame = false;
         Ok(frame)
     }
@@ -292,10 +308,18 @@ impl Connection {
         self.watchdog.reset();
         self.read_ahead().await?;
         self.fill(&mut &mut length[..]).await?;
-        match u32::from_le_bytes(length) as usize {
-            size if size > limit => Err(NetErrorKind::FrameTooLarge { size, limit }.with(self.peer())),
-            size => Ok(size),
+        let checksum_bytes = if self.has_checksums() { CHECKSUM_BYTES } else { 0 };
+        let size = (u32::from_le_bytes(length) as usize).checked_sub(checksum_bytes);
+        let size = size.ok_or_else(|| NetErrorKind::CorruptFrame.with(self.peer()))?;
+        if size > limit {
+            return Err(NetErrorKind::FrameTooLarge { size, limit }.with(self.peer()));
         }
+        if self.has_checksums() {
+            let mut checksum = [0; CHECKSUM_BYTES];
+            self.fill(&mut &mut checksum[..]).await?;
+            self.expected_checksum = Some(checksum);
+        }
+        Ok(size)
     }
 
     async fn fill(&mut self, buffer: &mut impl BufMut) -> Result<(), NetError> {
@@ -326,4 +350,10 @@ impl Connection {
         }
         Ok(())
     }
+}
+
+fn checksum_of(parts: &[&[u8]]) -> [u8; CHECKSUM_BYTES] {
+    let mut hasher = crc32fast::Hasher::new();
+    parts.iter().for_each(|part| hasher.update(part));
+    hasher.finalize().to_le_bytes()
 }

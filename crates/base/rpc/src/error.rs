@@ -50,6 +50,8 @@ pub enum NetErrorKind {
     WrongWorker,
     #[error("a frame of {size} bytes is over the limit of {limit}")]
     FrameTooLarge { size: usize, limit: usize },
+    #[error("a message was corrupted on its way")]
+    CorruptFrame,
     #[error("a message could not be exchanged: {0}")]
     Format(#[from] FormatError),
     #[error(transparent)]

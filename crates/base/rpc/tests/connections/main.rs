@@ -57,6 +57,37 @@ async fn frames_of_any_size_arrive_whole() {
     check_frames(caller.connect(SERVER, Service::Shuffle).await.unwrap()).await;
 }
 
+/// Returns the address of a proxy for one connection, which flips a bit in the server's byte at this offset.
+async fn corrupting_proxy(server: SocketAddr, offset: usize) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        let (mut from_client, mut to_client) = listener.accept().await.unwrap().0.into_split();
+        let (mut from_server, mut to_server) = TcpStream::connect(server).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_server).await });
+        let mut position = 0;
+        while let Ok(byte) = from_server.read_u8().await {
+            let _ = to_client.write_u8(byte ^ u8::from(position == offset)).await;
+            position += 1;
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_a_frame_is_an_error() {
+    const HELLO_BYTES: usize = 33;
+    // This is the first byte after the length, and then ones further on. The longer frame is received into a mapping.
+    for (size, offset) in [(20, 4), (20, 12), (40_000, 39_000)] {
+        let (caller, server) = start(dialer(7, 1, None), echo);
+        caller.set_address(SERVER, &corrupting_proxy(server, HELLO_BYTES + offset).await.to_string());
+        let mut connection = caller.connect(SERVER, Service::Shuffle).await.unwrap();
+        connection.send(&[&vec![1; size]]).await.unwrap();
+        let error = error_kind(connection.receive(LIMIT).await);
+        assert!(error.to_string().contains("corrupted"), "{error}");
+    }
+}
+
 async fn check_frames(mut connection: Connection) {
     for size in [0, 1, 123, 124, 125, 2044, 2045, 4096, 16_380, 16_381, 300_000, 5_000_000] {
         let frame: Vec<u8> = (0..size).map(|n| (n % 251) as u8).collect();
