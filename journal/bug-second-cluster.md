@@ -26,4 +26,14 @@ removed to found a new cluster.
 **Drained founders.** A cluster does not call a worker that has left. So founders that were drained and then restarted, as by a reboot,
 still founded a second cluster. A folder that records a drain now only joins, and is refused if it has no peer to ask. To found a cluster
 with it, empty it first. The test is `a_drained_founder_never_founds_another_cluster` in `crates/control/data-folder/src/startup.rs`.
-If every founder was retired and also gets an empty folder, nothing but `--cluster-id` shows that the cluster exists.
+
+**Retired and emptied founders.** Each worker now calls those of its `--peers` that are not members, every 1.5 s, with or without a leader. A retired
+founder that returns with an empty folder therefore joins. The test is `founders_that_were_all_retired_and_emptied_rejoin_the_cluster`. This needs no
+format, so it works before `cluster finalize`. Its cost is that an address must be taken out of every worker's `--peers` before another cluster uses it.
+Keeping retired addresses in the log was rejected, because nothing could then free one.
+
+**What cannot be fixed.** Suppose that every founder has an empty folder, and that every worker which knows their addresses is off or cut off. The founders then have
+the same folders, flags and messages as on the day when the cluster was first founded, for as long as they wait. A rule that founds a cluster on that day
+must found one now. Only the operator can tell the two apart, with `--cluster-id`. Requiring a flag to found a cluster would break every existing
+deployment, and a flag that stays in a unit file would change nothing. The same holds if no worker lists the retired founders any more: that is how
+machines are handed to a new cluster on purpose. `expected_failure_emptied_founders_found_nothing_while_every_other_member_is_off` shows it.

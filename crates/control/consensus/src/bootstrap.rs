@@ -10,9 +10,9 @@
 //! beside the first.
 //!
 //! All the founders may have lost their disks while later members kept theirs. Those members call the founders'
-//! addresses all the time. So a worker listens for [`ConsensusConfig::founding_delay`] before it founds a cluster
-//! or says that it is empty, and does neither once it has been called. If its peers do not lead it to a cluster,
-//! it sends its join requests to the caller too.
+//! addresses all the time, even if the founders have been retired. So a worker listens for
+//! [`ConsensusConfig::founding_delay`] before it founds a cluster or says that it is empty, and does neither once it has
+//! been called. If its peers do not lead it to a cluster, it sends its join requests to the caller too.
 //!
 //! A worker that has lost only its log still knows its cluster's id. It does not found a cluster or count as
 //! empty for a founder. No other cluster admits it, because that cluster would delete its files.

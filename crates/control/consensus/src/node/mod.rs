@@ -14,6 +14,7 @@ mod leader;
 mod raft_internals;
 mod reconfiguration;
 mod recovery;
+mod seeds;
 mod write_queue;
 
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use self::leader::Leadership;
 use self::raft_internals::RaftInternals;
 use self::reconfiguration::RecordUpdater;
 use self::recovery::Recovery;
+use self::seeds::SeedCaller;
 use crate::epoch::{CrashVector, RecoveryEpoch};
 use crate::log::{self, Log};
 use crate::membership::MembershipChange;
@@ -54,6 +56,7 @@ pub(crate) struct RaftNode {
     leadership: Option<Leadership>,
     recovery: Recovery,
     record_updater: RecordUpdater,
+    seed_caller: SeedCaller,
 }
 
 impl RaftNode {
@@ -101,6 +104,7 @@ impl RaftNode {
             election: ElectionTimer::new(state.hard_state.term),
             leadership: None,
             record_updater: RecordUpdater::new(now, eligibility.has_unconfirmed_claim()),
+            seed_caller: SeedCaller::new(now),
             recovery: Recovery::new(eligibility, crash_vector, now),
             cx: RaftContext::new(config, state, membership, now),
             applied_bytes_since_snapshot: 0,
@@ -173,7 +177,7 @@ impl RaftNode {
             .poll_timeout()
             .into_iter()
             .chain(self.record_updater.poll_timeout(&self.cx))
-            .fold(role, Duration::min)
+            .fold(role.min(self.seed_caller.poll_timeout()), Duration::min)
     }
 
     /// This runs before every input, so that an expired vote or entry is never used, even after a long pause.
@@ -204,6 +208,7 @@ impl RaftNode {
         }
         self.recovery.advance(&mut self.cx, &mut self.election);
         self.record_updater.handle_timeout(&mut self.cx);
+        self.seed_caller.handle_timeout(&mut self.cx);
     }
 
     pub fn handle_message(&mut self, now: Duration, ConsensusMessage { reply_to, body }: ConsensusMessage) {

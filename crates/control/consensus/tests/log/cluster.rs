@@ -147,6 +147,12 @@ impl RaftCluster {
         self.restart_with(index, disk);
     }
 
+    /// Lets a second cluster reuse the terms and the log positions of the first.
+    pub fn forget_history(&mut self) {
+        self.committed.clear();
+        self.leaders.clear();
+    }
+
     pub fn isolate(&mut self, index: usize) {
         self.cuts.extend((0..self.machines.len()).flat_map(|other| [(index, other), (other, index)]));
     }

@@ -86,6 +86,32 @@ fn a_wiped_member_rejoins_after_every_founder_was_retired() {
 }
 
 #[test]
+fn founders_that_were_all_retired_and_emptied_rejoin_the_cluster() {
+    for (founders, size, seed) in (0..10).flat_map(|seed| [(1, 2, seed), (1, 4, seed), (3, 6, seed)]) {
+        let mut cluster = grown_cluster(founders, size, seed);
+        let id = cluster.process(0).cluster();
+        (0..founders).for_each(|index| retire(&mut cluster, index));
+        cluster.run(ms(10_000));
+        (0..founders).for_each(|index| cluster.restart_with(index, None));
+        cluster.run_until("healthy", ms(20_000), RaftCluster::is_healthy);
+        assert!((0..size).all(|index| cluster.process(index).cluster() == id));
+    }
+}
+
+/// This shows what is left of a known bug, for which no fix exists. See journal/bug-second-cluster.md.
+#[test]
+fn expected_failure_emptied_founders_found_nothing_while_every_other_member_is_off() {
+    let mut cluster = grown_cluster(3, 7, 1);
+    let id = cluster.process(0).cluster();
+    (0..7).for_each(|index| cluster.kill(index));
+    cluster.run(ms(1000));
+    cluster.forget_history();
+    (0..3).for_each(|index| cluster.restart_with(index, None));
+    cluster.run_until("founded", FOUNDING_DELAY + ms(2000), |cluster| cluster.process(0).id().is_some());
+    assert_ne!(cluster.process(0).cluster(), id);
+}
+
+#[test]
 fn many_join_at_once_through_a_snapshot() {
     let mut cluster = RaftCluster::bootstrap(3, 1);
     for _ in 0..100 {
