@@ -63,4 +63,4 @@ A restarted worker votes once a survey has been answered by:
   Two workers survive restarts and one old disk, but not the loss of a disk.
 - Clocks must run at about the same rate, and a paused process must see the time that passed. This
   matters only to a vote or an entry that is in flight when a disk goes back in time.
-- A worker may restart at another address, but a majority must keep theirs.
+- A worker may restart at another address. If a majority does, their `--peers` must [name some of the new addresses](bug-all-workers-moved.md).

@@ -339,6 +339,11 @@ impl Consensus {
         self.node().is_some_and(|node| node.cx.has_outdated_resources())
     }
 
+    /// Whether this worker, or a member that it has heard from, is at another address than the membership lists.
+    pub fn knows_of_outdated_address(&self) -> bool {
+        self.node().is_some_and(|node| node.cx.knows_of_outdated_address())
+    }
+
     /// Whether this worker has restarted, and too few peers have answered to show what its disk may have
     /// lost.
     pub fn is_recovering(&self) -> bool {

@@ -202,6 +202,13 @@ impl RaftContext {
         }
     }
 
+    /// Returns the current addresses of at most `count` random members that have moved.
+    pub fn sample_moved_peers(&mut self, except: WorkerId, count: usize) -> Vec<String> {
+        let others = self.moved_peers.iter().filter(|&(&id, _)| id != except);
+        let chosen = others.choose_multiple(&mut self.random, count);
+        chosen.into_iter().map(|(_, change)| change.current.clone()).collect()
+    }
+
     pub fn send(&mut self, to: WorkerId, payload: PeerMessage) {
         if let Some(transmit) = self.address(to, payload) {
             self.enqueue(transmit, false);
@@ -226,10 +233,24 @@ impl RaftContext {
     }
 
     pub fn address(&self, to: WorkerId, payload: PeerMessage) -> Option<Transmit> {
-        let recorded = self.membership.record(to).map(|record| &record.member.address);
-        let moved = self.moved_peers.get(&to).filter(|change| Some(&change.recorded) == recorded);
-        let address = moved.map(|change| &change.current).or(recorded).or(self.unknown_peers.get(&to))?;
-        Some(self.transmit(address.clone(), self.body(to, payload)))
+        Some(self.transmit(self.current_address(to)?.clone(), self.body(to, payload)))
+    }
+
+    pub fn current_address(&self, peer: WorkerId) -> Option<&String> {
+        let recorded = self.membership.record(peer).map(|record| &record.member.address);
+        let moved = self.moved_peers.get(&peer).filter(|change| Some(&change.recorded) == recorded);
+        moved.map(|change| &change.current).or(recorded).or(self.unknown_peers.get(&peer))
+    }
+
+    pub fn has_moved(&self) -> bool {
+        self.membership.member(self.id()).is_some_and(|listed| listed.address != self.config.me.address)
+    }
+
+    pub fn knows_of_outdated_address(&self) -> bool {
+        let is_outdated = |(&id, change): (&WorkerId, &AddressChange)| {
+            self.membership.member(id).is_some_and(|listed| listed.address == change.recorded)
+        };
+        self.has_moved() || self.moved_peers.iter().any(is_outdated)
     }
 
     /// Holds a message until the state that it depends on is durable. A leader's messages depend only on its

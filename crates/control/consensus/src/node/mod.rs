@@ -216,7 +216,7 @@ impl RaftNode {
         match body {
             MessageBody::JoinRequest(request) => {
                 let pending = self.leadership.as_mut().map(|leadership| &mut leadership.pending_changes);
-                reconfiguration::handle_join_request(&mut self.cx, pending, *request);
+                reconfiguration::handle_join_request(&mut self.cx, pending, &reply_to, *request);
             }
             MessageBody::JoinChallenge { at, token } => {
                 reconfiguration::send_join_request(&mut self.cx, at, token)

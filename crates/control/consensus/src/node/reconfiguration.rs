@@ -21,6 +21,8 @@ use crate::state::NodeIdentity;
 
 /// Join requests beyond this number are ignored, and their senders repeat them.
 const MAX_APPLICANTS: usize = 2048;
+/// While there is no leader, a moved member's join request is passed on to this many others.
+const JOIN_REQUEST_FAN_OUT: usize = 8;
 
 /// The changes that the leader has been asked for, and has not proposed yet.
 #[derive(Default)]
@@ -44,6 +46,7 @@ pub(super) struct RecordUpdater {
 pub(super) fn handle_join_request(
     cx: &mut RaftContext,
     pending: Option<&mut PendingChanges>,
+    sender: &str,
     request: JoinRequest,
 ) {
     let mut clusters = request.former_cluster.into_iter().chain(request.identity.map(|it| it.cluster));
@@ -66,6 +69,20 @@ pub(super) fn handle_join_request(
     } else if let Some(leader) = cx.membership.member(WorkerId(cx.raw_node.raft.leader_id)) {
         let redirect = MessageBody::JoinChallenge { at: leader.address.clone(), token: None };
         cx.send_to(request.member.address, redirect);
+    } else if let Some(identity) = request.identity.filter(|it| it.id != cx.id()) {
+        learn_address(cx, identity.id, sender, request);
+    }
+}
+
+/// Only a leader can correct a member's record, and a majority that has moved cannot elect one at its old addresses. So
+/// a worker with no leader takes the address from the member's join request. The member's `--peers` may be too few to
+/// elect anyone, so they pass the request on to some of the others that have moved.
+fn learn_address(cx: &mut RaftContext, id: WorkerId, sender: &str, request: JoinRequest) {
+    cx.remember_address(id, request.member.address.clone());
+    if sender == request.member.address {
+        for address in cx.sample_moved_peers(id, JOIN_REQUEST_FAN_OUT) {
+            cx.send_to(address, MessageBody::JoinRequest(Box::new(request.clone())));
+        }
     }
 }
 
@@ -172,6 +189,14 @@ impl RecordUpdater {
             let member_addresses = cx.membership.members().map(|member| &member.address);
             if let Some(seed_address) = member_addresses.chain(&cx.config.peers).choose(&mut cx.random) {
                 send_join_request(cx, seed_address.clone(), None);
+            }
+            // If the others have moved too, only the seeds and a leader that has called can be reached.
+            if cx.has_moved() {
+                let leader = cx.current_address(WorkerId(cx.raw_node.raft.leader_id)).cloned();
+                let seeds = cx.config.peers.iter().filter(|seed| **seed != cx.config.me.address);
+                if let Some(address) = leader.or_else(|| seeds.choose(&mut cx.random).cloned()) {
+                    send_join_request(cx, address, None);
+                }
             }
         }
     }

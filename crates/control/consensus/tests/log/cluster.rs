@@ -62,6 +62,8 @@ pub struct RaftCluster {
     pub reads_answered: u64,
     pub founders: usize,
     pub founding_delay: Duration,
+    /// A machine's address is its index plus this. Nothing answers at a lower address.
+    pub first_address: usize,
     commands: u64,
     leaders: BTreeMap<u64, WorkerId>,
     in_flight: BTreeMap<(Duration, u64), (usize, Bytes)>,
@@ -90,6 +92,7 @@ impl RaftCluster {
             reads_answered: 0,
             founders: size,
             founding_delay: Duration::ZERO,
+            first_address: 0,
             commands: 0,
             leaders: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -105,9 +108,10 @@ impl RaftCluster {
     pub fn start(&mut self, index: usize) {
         self.kill(index);
         let machine = &mut self.machines[index];
-        let (address, failure_domain, cores) = (index.to_string(), String::new(), machine.cores);
+        let address_of = |index: usize| (self.first_address + index).to_string();
+        let (address, failure_domain, cores) = (address_of(index), String::new(), machine.cores);
         let me = Member { id: WorkerId(0), address, failure_domain, memory: ByteCount::mib(64), cores };
-        let peers = (0..self.founders).map(|index| index.to_string()).collect();
+        let peers = (0..self.founders).map(address_of).collect();
         let mut config = ConsensusConfig::new(me, peers, self.random.random());
         (config.trust_disk, config.snapshot_threshold) = (self.trust_disks, ByteCount::kib(2));
         config.founding_delay = self.founding_delay;
@@ -309,11 +313,10 @@ impl RaftCluster {
             self.machines[index].writing = Some((self.now, write));
         }
         while let Some(transmit) = process.poll_transmit() {
-            self.send(
-                index,
-                transmit.to.parse().unwrap(),
-                transmit.message.encode(FormatVersion::NEWEST).unwrap().concat().into(),
-            );
+            let Some(to) = transmit.to.parse::<usize>().unwrap().checked_sub(self.first_address) else {
+                continue;
+            };
+            self.send(index, to, transmit.message.encode(FormatVersion::NEWEST).unwrap().concat().into());
         }
         self.machines[index].process = Some(process);
     }

@@ -112,6 +112,25 @@ fn expected_failure_emptied_founders_found_nothing_while_every_other_member_is_o
 }
 
 #[test]
+fn a_cluster_whose_workers_all_have_new_addresses_elects_a_leader_and_records_them() {
+    for (founders, size, seed) in (0..10).flat_map(|seed| [(3, 3, seed), (1, 5, seed), (3, 20, seed)]) {
+        let mut cluster = grown_cluster(founders, size, seed);
+        // The seeds miss the last entry, so none of them can be elected.
+        if founders < size {
+            (0..founders).for_each(|index| cluster.kill(index));
+        }
+        cluster.commit(ms(10_000));
+        (0..size).for_each(|index| cluster.kill(index));
+        cluster.first_address = 1000;
+        (0..size).for_each(|index| cluster.start(index));
+        cluster.run_until("moved", ms(40_000), |cluster| {
+            let mut members = cluster.process(0).membership().members();
+            cluster.is_healthy() && members.all(|member| member.address.parse::<usize>().unwrap() >= 1000)
+        });
+    }
+}
+
+#[test]
 fn many_join_at_once_through_a_snapshot() {
     let mut cluster = RaftCluster::bootstrap(3, 1);
     for _ in 0..100 {

@@ -51,6 +51,8 @@ use crate::protocol::{CatalogVersion, ClientReply, ClientRequest};
 
 const SYNC_TIMEOUT: Duration = Duration::from_millis(300);
 const SYNC_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(1);
+/// Clients and tasks call the addresses in the membership, so a sync waits this much longer for those to be corrected.
+const ADDRESS_UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Leader {
@@ -256,8 +258,11 @@ impl Leader {
 
     /// Assigns tasks, ends the jobs that are done, and sends the pending commands.
     pub fn flush(&mut self, cx: &mut ControlContext) {
-        if self.sync_deadline.take_if(|until| cx.uptime >= *until || self.sessions.are_all_ready()).is_some()
-        {
+        let is_over = |until: &mut Duration| match cx.consensus.knows_of_outdated_address() {
+            true => cx.uptime >= *until + ADDRESS_UPDATE_TIMEOUT,
+            false => cx.uptime >= *until || self.sessions.are_all_ready(),
+        };
+        if self.sync_deadline.take_if(is_over).is_some() {
             tracing::info!("synced with the workers, and starts to assign tasks");
             self.jobs.end_sync(cx, &self.sessions);
             self.jobs.sync_slow_workers(cx, &self.sessions);
