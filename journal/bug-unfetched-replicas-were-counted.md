@@ -11,10 +11,11 @@ of them. Operators wait for that count before they shrink a cluster or remove `q
 then one file of each table. The target of a move still reports only a failure, because the leader would give up on the move. So does the holder
 of a corrupt replica, whose intact pages may be needed.
 
-The leader still assumes that a worker has its replicas until it either reports or is declared dead. So the count can be too high for
-a few seconds after a restart or a change of leader.
+A new leader also assumed that a worker had its replicas until it either reported or was declared dead, and could end a drain on that. A worker now
+sends its report before it says that it is ready, and `table list` and drains count only ready workers. So the count can be too low for a moment after
+a restart or a change of leader. Repair and readers still assume the best. A worker of 0.2.0 reports only the fetches that failed.
 
-**Test.** `replicas_that_a_holder_has_yet_to_fetch_are_not_listed` in `crates/control/control/tests/scenarios/repair.rs`.
+**Test.** `replicas_that_a_holder_has_yet_to_fetch_are_not_listed` and the two tests after it in `crates/control/control/tests/scenarios/repair.rs`.
 
 **Cost.** Where another failure domain has room, repair now copies such files there while the holder fetches them too, so some are copied twice.
 A drain waits for them. While it fetches, the holder sends a report of up to 4,096 ids every 300 ms. No format changes.

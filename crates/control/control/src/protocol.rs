@@ -263,7 +263,7 @@ pub struct TableSummary {
     pub rows: u64,
     pub bytes: ByteCount,
     pub files: u32,
-    /// The fewest replicas that any file of the table has on workers that are not down.
+    /// The fewest replicas that any file of the table has on workers that are up.
     pub copies: u32,
 }
 

@@ -350,7 +350,9 @@ pub(super) fn finish_drains(
         let is_missed = |(_, table, file): (FileRef, &TableVersion, &TableFile)| {
             file.is_held_by(worker) && !is_lost(sessions, file) && {
                 let health = ReplicaHealth::of(cx, sessions, placement, table, file);
-                health.intact.len() < health.wanted
+                let confirmed =
+                    health.intact.iter().filter(|&&it| sessions.has_confirmed_replica(it, file.id));
+                confirmed.count() < health.wanted
             }
         };
         cx.catalog.jobs.oldest_upload().is_none_or(|began| began > since)

@@ -67,9 +67,10 @@ pub(super) fn jobs(cx: &ControlContext, jobs: &JobManager) -> Vec<JobSummary> {
 
 pub(super) fn tables(cx: &ControlContext, sessions: &Sessions) -> Vec<TableSummary> {
     // This runs on the control thread for every replica of every table, so it must not look up each holder's session.
-    let incomplete = sessions.incomplete_holders();
+    let incomplete = sessions.incomplete_holders(cx);
     let live_replicas = |file: &TableFile| {
-        let is_readable = |holder: &_| !incomplete.contains(holder) || sessions.has_replica(*holder, file.id);
+        let is_readable =
+            |holder: &_| !incomplete.contains(holder) || sessions.has_confirmed_replica(*holder, file.id);
         cx.catalog.members.one_per_domain(file.holders().filter(is_readable)).count() as u32
     };
     let summary = |(name, version): (&str, _)| {

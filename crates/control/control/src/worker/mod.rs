@@ -77,8 +77,8 @@ impl Worker {
         if commands.session_id > self.session_id {
             (self.session_id, self.channel) = (commands.session_id, Channel::new());
             self.crashes.begin_session(&mut self.channel);
+            self.reconciler.begin_session(cx, &mut self.channel, &self.down);
             self.attempts.begin_session(cx, &mut self.channel);
-            self.reconciler.begin_session();
         }
         for command in self.channel.receive(commands.batch) {
             match command {

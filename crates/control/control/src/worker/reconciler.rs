@@ -138,11 +138,19 @@ impl ReplicaReconciler {
         self.has_changed = true;
     }
 
-    pub(super) fn begin_session(&mut self) {
+    /// Reports the missing replicas at once, so that the leader knows them when it hears that the worker is ready.
+    pub(super) fn begin_session(
+        &mut self,
+        cx: &ControlContext,
+        events: &mut Channel<WorkerEvent>,
+        down: &BTreeSet<WorkerId>,
+    ) {
         (self.is_query_pending, self.has_changed) = (false, true);
         self.reported_missing.clear();
         self.reported_unlisted.clear();
         self.reported_received.clear();
+        self.compare(cx, down);
+        self.report_missing(events);
     }
 
     pub(super) fn handle_current_version(&mut self, query_id: u64, version: CatalogVersion) {
@@ -242,6 +250,14 @@ impl ReplicaReconciler {
         Vec::from_iter(report)
     }
 
+    fn report_missing(&mut self, events: &mut Channel<WorkerEvent>) {
+        let missing = self.missing_report();
+        if missing != self.reported_missing {
+            self.reported_missing.clone_from(&missing);
+            events.push(WorkerEvent::MissingReplicas(missing));
+        }
+    }
+
     fn mark_under_replicated(&mut self, cx: &ControlContext, down: &BTreeSet<WorkerId>) {
         self.files.values_mut().for_each(|local| local.is_under_replicated = false);
         if self.files.values().all(|local| local.is_listed) {
@@ -260,11 +276,7 @@ impl ReplicaReconciler {
             events.push(WorkerEvent::Received { file, planned });
         }
         self.reported_received = received;
-        let missing = self.missing_report();
-        if missing != self.reported_missing {
-            self.reported_missing.clone_from(&missing);
-            events.push(WorkerEvent::MissingReplicas(missing));
-        }
+        self.report_missing(events);
         let kept = self.files.iter().filter(|(_, local)| local.is_under_replicated && !local.is_listed);
         let unlisted: Vec<FileId> =
             kept.map(|(&file, _)| file).filter(|&file| self.has(file)).take(MAX_REPORTED_FILES).collect();

@@ -86,3 +86,44 @@ fn replicas_that_a_holder_has_yet_to_fetch_are_not_listed() {
     cluster.run_for(SECOND);
     assert_eq!(["large", "small"].map(|name| listed_replicas(&mut cluster, name)), [3, 3]);
 }
+
+#[test]
+fn a_new_leader_does_not_count_replicas_before_their_holder_has_reported() {
+    for loses_files in [false, true] {
+        let mut cluster = TestCluster::new(3);
+        cluster.put("scans", 5);
+        let holder = cluster.follower();
+        cluster.fetch_delay = 60 * SECOND;
+        if loses_files {
+            cluster.machines[holder].disk.files.clear();
+        }
+        (0..3).for_each(|index| cluster.restart(index));
+        cluster.run_until(30 * SECOND, |cluster| cluster.leader().is_some());
+        if !loses_files {
+            cluster.crash(cluster.follower());
+        }
+        for _ in 0..20 {
+            assert!(listed_replicas(&mut cluster, "scans") <= 2);
+            cluster.run_for(SECOND / 20);
+        }
+    }
+}
+
+#[test]
+fn a_new_leader_ends_no_drain_before_the_other_holders_have_reported() {
+    let mut cluster = TestCluster::new(3);
+    cluster.put("scans", 5);
+    let leader = cluster.leader().unwrap();
+    let [drained, restored] = [1, 2].map(|step| (leader + step) % 3);
+    cluster.machines[restored].disk.files.clear();
+    cluster.fetch_delay = 600 * SECOND;
+    cluster.restart(restored);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+    for _ in 0..5 {
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.cluster_status().workers.len(), 3);
+        cluster.machines[restored].disk.files.clear();
+        (0..3).for_each(|index| cluster.restart(index));
+    }
+}

@@ -173,10 +173,16 @@ impl Sessions {
             && self.get(holder).is_none_or(|session| !session.is_missing(file))
     }
 
-    /// Returns the workers for which [`Self::has_replica`] is false for some file. There are usually none.
-    pub fn incomplete_holders(&self) -> BTreeSet<WorkerId> {
-        let with_missing = self.sessions.iter().filter(|(_, session)| !session.missing.is_empty());
-        with_missing.map(|(&worker, _)| worker).chain(self.liveness.all_down()).collect()
+    /// Like [`Self::has_replica`], but false until the holder has said in this session which replicas it lacks.
+    pub fn has_confirmed_replica(&self, holder: WorkerId, file: FileId) -> bool {
+        self.get(holder).is_some_and(Session::is_ready) && self.has_replica(holder, file)
+    }
+
+    /// Returns the workers for which [`Self::has_confirmed_replica`] is false for some file. There are usually none.
+    pub fn incomplete_holders(&self, cx: &ControlContext) -> BTreeSet<WorkerId> {
+        let is_complete = |session: &Session| session.is_ready() && session.missing.is_empty();
+        let members = cx.catalog.members.iter().map(|member| member.id);
+        members.filter(|&id| !self.get(id).is_some_and(is_complete)).chain(self.liveness.all_down()).collect()
     }
 
     /// Whether so many live workers have been declared dead that the cause is probably this leader's link.
