@@ -24,6 +24,14 @@ use crate::protocol::{CatalogVersion, table_exists};
 const MAX_MANIFEST_BYTES: usize = (4 << 20) - (128 << 10);
 const _: () = assert!(MAX_MANIFEST_BYTES < crate::protocol::MAX_MESSAGE_BYTES);
 
+/// The memory that a name, a version and a file are counted as. A command's effect depends on these, so they must be
+/// the same in every build, whatever layout its compiler chooses.
+const NAME_BYTES: usize = 32;
+const VERSION_BYTES: usize = 64;
+const FILE_BYTES: usize = 40;
+const _: () = assert!(size_of::<(String, CatalogVersion)>() == NAME_BYTES);
+const _: () = assert!(size_of::<TableVersion>() == VERSION_BYTES && size_of::<TableFile>() == FILE_BYTES);
+
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Tables {
     names: BTreeMap<String, CatalogVersion>,
@@ -132,6 +140,10 @@ impl TableVersion {
         (rows == 0).then_some(count)
     }
 
+    fn footprint(&self) -> usize {
+        VERSION_BYTES + self.schema.len() + self.files.len() * FILE_BYTES
+    }
+
     pub fn manifest(&self) -> TableManifest {
         TableManifest {
             schema: self.schema.clone(),
@@ -190,12 +202,9 @@ impl Tables {
 
     /// Estimates the memory that the tables would take with `more_files` more files.
     pub fn footprint(&self, more_files: usize) -> ByteCount {
-        let names = self.names.keys().map(|name| name.len() + size_of::<(String, CatalogVersion)>());
-        let tables = self
-            .versions
-            .values()
-            .map(|table| size_of::<TableVersion>() + table.schema.len() + size_of_val(&*table.files));
-        ByteCount((names.chain(tables).sum::<usize>() + more_files * size_of::<TableFile>()) as u64)
+        let names = self.names.keys().map(|name| name.len() + NAME_BYTES);
+        let tables = self.versions.values().map(TableVersion::footprint);
+        ByteCount((names.chain(tables).sum::<usize>() + more_files * FILE_BYTES) as u64)
     }
 
     /// Fails if a save in this mode cannot be published now.
