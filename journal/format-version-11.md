@@ -11,6 +11,7 @@ has one new version. [Upgrading a cluster](../docs/upgrading.md#from-020-to-021)
 | Snapshots | `OpenJob::replaced_input`, which only the leader reads | Always. A snapshot of version 10 drops it | The same, for a client or a log that has no such mode |
 | Jobs in a log of version 10 | A gap and the replaced version after the versions that a job reads, and a physical plan of version 11 | Until finalization | The same, across snapshots and leaders of 0.2.0 |
 | The effect of `End` and `Publish` | They fail if the table would be too long to open | After finalization | [Long tables](bug-table-too-long-to-open.md) |
+| The effect of `Publish` | An unnamed upload may use the room that results have beyond the budget | After finalization | [A full catalog](bug-full-catalog.md) |
 | The log and snapshots | `RecordStarts`, and `OpenJob::max_age` | After finalization | [Old jobs](bug-old-job-failed-at-a-new-leader.md) |
 | Requests and replies | `Fingerprint` | With a leader of this release | `job wait --output` |
 | Requests, the log and snapshots | `RequestFingerprint::details` | After finalization. The log of version 10 drops it | [Rollups](bug-retry-of-an-incremental-rollup-refused.md) and [inserts](bug-request-id-ignored-inserts.md) |
@@ -19,7 +20,7 @@ has one new version. [Upgrading a cluster](../docs/upgrading.md#from-020-to-021)
 | The effect of a membership change | One that only updates details keeps the membership's version | After finalization | [Restart markers](bug-new-details-voided-restart-markers.md) |
 | Commands to workers | `Silent` | After finalization | [Deaths](bug-silence-forgotten-with-the-leader.md) |
 
-Two existing entries have a new effect. Both depend on the cluster version at the entry's position in the log, which is the same on every worker, and no
+Some existing entries have a new effect. All depend on the cluster version at the entry's position in the log, which is the same on every worker, and no
 build of version 10 applies an entry beyond the finalization.
 
 The digests in `_STARTED` and in Delta commits are computed in the oldest version that can hold a fingerprint, which leaves out its details. For a request that

@@ -31,6 +31,9 @@ pub(crate) use self::members::Members;
 pub(crate) use self::tables::{FileRef, ReplicaMove, TableFile, TableStatus, TableVersion, Tables};
 use crate::protocol::{CatalogVersion, ClientReply, RequestFingerprint};
 
+/// Unnamed results may always take the catalog's budget divided by this. That is part of format version 11.
+const RESULT_RESERVE_DIVISOR: u64 = 8;
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Catalog {
     /// The log index of the last command that was applied.
@@ -185,15 +188,44 @@ impl Catalog {
 
     /// Refuses if the tables would exceed their budget on the worker with the smallest memory cap.
     pub fn check_memory_budget(&self, more_files: usize) -> Result<(), Failure> {
+        self.check_footprint(self.tables.footprint(more_files))
+    }
+
+    fn check_footprint(&self, footprint: ByteCount) -> Result<(), Failure> {
         let cap = self.members.smallest_cap();
         let room = WorkerBudget::max_catalog_size(cap);
-        if self.tables.footprint(more_files) > room {
+        if footprint > room {
             return Err(refusal(format!(
                 "the list of tables and their files would outgrow the {room} that a worker of {cap} keeps \
-                 for it: drop a table, or give the workers more memory"
+                 for it: drop a table, let the results that are kept expire, or give the workers more memory"
             )));
         }
         Ok(())
+    }
+
+    /// Refuses a save that the catalog has no room for. Only the leader checks this, so saves that commit together can
+    /// exceed the budget a little.
+    pub fn check_room_for_save(
+        &self,
+        name: &str,
+        mode: SaveMode,
+        schema: &[u8],
+        files: usize,
+    ) -> Result<(), Failure> {
+        self.check_footprint(self.tables.footprint_after_save(name, mode, schema, files))
+    }
+
+    /// Refuses an unnamed result. Results have a little room beyond the budget, so that full tables can still be read.
+    pub fn check_room_for_result(&self, files: usize) -> Result<(), Failure> {
+        let room = WorkerBudget::max_catalog_size(self.members.smallest_cap());
+        let added = self.tables.footprint(files).0 - self.tables.footprint(0).0;
+        let results = self.tables.footprint_of(TableStatus::Unnamed).0 + added;
+        if results <= room.0 / RESULT_RESERVE_DIVISOR
+            && self.tables.footprint_of(TableStatus::Retired) <= room
+        {
+            return Ok(());
+        }
+        self.check_memory_budget(files)
     }
 
     /// Refuses a plan that would leave too little memory for tasks on the smallest worker.
@@ -356,7 +388,12 @@ impl Catalog {
     ) -> Result<(), Failure> {
         let Some(replicas) = self.jobs.upload_replicas(id) else { return self.jobs.published(id) };
         let files = self.jobs.complete(id, last).ok_or_else(|| refusal("the list of files is incomplete"))?;
-        self.check_memory_budget(listing::unpack(&files).count())?;
+        let file_count = listing::unpack(&files).count();
+        if name.is_none() && self.members.cluster_version() >= FormatVersion::V11 {
+            self.check_room_for_result(file_count)?;
+        } else {
+            self.check_memory_budget(file_count)?;
+        }
         if name.is_some() {
             self.members.check_replicas(listing::unpack(&files))?;
         }

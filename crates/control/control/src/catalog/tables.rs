@@ -207,6 +207,23 @@ impl Tables {
         ByteCount((names.chain(tables).sum::<usize>() + more_files * FILE_BYTES) as u64)
     }
 
+    /// The part of [`Self::footprint`] that the versions with this status take.
+    pub fn footprint_of(&self, status: TableStatus) -> ByteCount {
+        let tables = self.versions.values().filter(|table| table.status == status);
+        ByteCount(tables.map(TableVersion::footprint).sum::<usize>() as u64)
+    }
+
+    /// The footprint after a save, once the version that it replaces has been purged.
+    pub fn footprint_after_save(&self, name: &str, mode: SaveMode, schema: &[u8], files: usize) -> ByteCount {
+        let with_files = self.footprint(files).as_usize();
+        let bytes = match (mode, self.named(name).and_then(|version| self.get(version))) {
+            (SaveMode::Append { .. }, _) => with_files,
+            (_, Some(replaced)) => with_files + VERSION_BYTES + schema.len() - replaced.footprint(),
+            (_, None) => with_files + VERSION_BYTES + schema.len() + NAME_BYTES + name.len(),
+        };
+        ByteCount(bytes as u64)
+    }
+
     /// Fails if a save in this mode cannot be published now.
     pub fn check_save(&self, name: Option<&str>, mode: SaveMode) -> Result<(), Failure> {
         let Some(name) = name else { return Ok(()) };

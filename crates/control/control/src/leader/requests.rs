@@ -127,7 +127,11 @@ impl RequestHandler<'_> {
             ClientRequest::Publish { id, name, manifest, mode } => {
                 name.as_deref().map(check_name).transpose()?;
                 check_files(&manifest.files)?;
-                // The catalog has no limit of its own yet. A retry of a published upload must not be refused.
+                // A retry of a published upload must not be refused.
+                if let Some(name) = name.as_deref().filter(|_| cx.catalog.jobs.is_open(*id)) {
+                    cx.catalog.check_room_for_save(name, *mode, &manifest.schema, manifest.files.len())?;
+                }
+                // The catalog has no limit on a table's length yet.
                 if cx.consensus.cluster_version() < FormatVersion::V11 && cx.catalog.jobs.is_open(*id) {
                     cx.catalog.tables.check_length(
                         name.as_deref(),
@@ -186,7 +190,13 @@ impl RequestHandler<'_> {
             if !self.jobs.has_disk(cx, self.sessions, id, plan.peak_disk)? {
                 return Ok(RequestAction::Busy);
             }
-            cx.catalog.check_memory_budget(0)?;
+            match &plan.destination.table {
+                Some(name) => {
+                    cx.catalog.check_memory_budget(0)?;
+                    cx.catalog.check_room_for_save(name, plan.destination.mode, &plan.result_schema, 0)?
+                }
+                None => cx.catalog.check_room_for_result(0)?,
+            }
         }
         cx.check_readable(&submission.plan.physical_plan)?;
         let encoded = cx.encode_request(plan)?;

@@ -590,3 +590,25 @@ fn a_worker_that_returns_is_filled_even_if_no_file_suits_its_copysets() {
         assert!(10 * fewest >= 6 * mean, "{fewest} replicas, where the mean is {mean}");
     }
 }
+
+#[test]
+fn a_save_that_overfills_the_catalog_is_refused_and_tables_can_still_be_read() {
+    for mut cluster in [TestCluster::new(3), TestCluster::unfinalized(3)] {
+        cluster.put("scans", 2);
+        // The budget is 2.7 MiB.
+        let mut save = |name, schema_kib: usize| {
+            let (id, manifest) = cluster.upload(1);
+            cluster.publish(id, name, TableManifest { schema: vec![0; schema_kib << 10].into(), ..manifest })
+        };
+        assert_eq!(["a", "b", "c"].map(|name| save(name, 900)), [const { ClientReply::Done }; 3]);
+        assert!(matches!(save("d", 900), ClientReply::Refused(_)));
+        // Its reader keeps the version that this replaces, so the catalog stays over its budget.
+        cluster.open("a");
+        let mut replacement = plan(1, 10, Some("a"));
+        replacement.result_schema = vec![0; 900 << 10].into();
+        let job = cluster.submit(replacement);
+        cluster.finish(job);
+        let job = cluster.scan("scans", 10);
+        cluster.finish(job);
+    }
+}

@@ -88,21 +88,21 @@ pub(super) fn awaits_table_change(cx: &ControlContext, id: JobId) -> bool {
         && cx.catalog.check_replaced_input(id).is_ok()
 }
 
-/// Makes the checks of a save that a log or a client of format version 10 cannot leave to the catalog.
+/// Makes the checks of a save that the catalog does not make, or not for a log or a client of format version 10.
 pub(super) fn check_save(
     cx: &ControlContext,
     id: JobId,
     finished: CompletedJob,
 ) -> Result<CompletedJob, Failure> {
     cx.catalog.check_replaced_input(id)?;
-    if let Some(open) =
-        cx.catalog.jobs.open(id).filter(|_| cx.consensus.cluster_version() < FormatVersion::V11)
-    {
-        let OutputDestination { table, mode, .. } = &open.job.destination;
-        let TableManifest { schema, files } = &finished.manifest;
-        let length = cx.catalog.tables.check_length(table.as_deref(), *mode, schema, files.iter());
-        length.map_err(|refusal| Failure::data(refusal.message))?;
+    let destination = cx.catalog.jobs.open(id).map(|open| &open.job.destination);
+    let Some(OutputDestination { table: Some(name), mode, .. }) = destination else { return Ok(finished) };
+    let TableManifest { schema, files } = &finished.manifest;
+    let as_failure = |refusal: Failure| Failure::data(refusal.message);
+    if cx.consensus.cluster_version() < FormatVersion::V11 {
+        cx.catalog.tables.check_length(Some(name), *mode, schema, files.iter()).map_err(as_failure)?;
     }
+    cx.catalog.check_room_for_save(name, *mode, schema, files.len()).map_err(as_failure)?;
     Ok(finished)
 }
 
