@@ -212,6 +212,7 @@ impl Catalog {
         schema: &[u8],
         files: usize,
     ) -> Result<(), Failure> {
+        self.tables.check_room_for_name(name)?;
         self.check_footprint(self.tables.footprint_after_save(name, mode, schema, files))
     }
 

@@ -24,6 +24,11 @@ use crate::protocol::{CatalogVersion, table_exists};
 const MAX_MANIFEST_BYTES: usize = (4 << 20) - (128 << 10);
 const _: () = assert!(MAX_MANIFEST_BYTES < crate::protocol::MAX_MESSAGE_BYTES);
 
+/// The limit on the list of all tables, which must fit in one reply. The rest is for saves that commit together.
+const MAX_LIST_BYTES: usize = crate::protocol::MAX_MESSAGE_BYTES - (256 << 10);
+/// The most that an encoded [`crate::protocol::TableSummary`] takes besides its name.
+const MAX_SUMMARY_BYTES: usize = 38;
+
 /// The memory that a name, a version and a file are counted as. A command's effect depends on these, so they must be
 /// the same in every build, whatever layout its compiler chooses.
 const NAME_BYTES: usize = 32;
@@ -224,6 +229,19 @@ impl Tables {
         ByteCount(bytes as u64)
     }
 
+    /// Fails if the tables could no longer be listed after a save under this name.
+    pub fn check_room_for_name(&self, name: &str) -> Result<(), Failure> {
+        let names = self.names.keys().map(String::as_str).chain([name]);
+        let list_bytes: usize = names.map(|name| name.len() + MAX_SUMMARY_BYTES).sum();
+        if list_bytes > MAX_LIST_BYTES && self.named(name).is_none() {
+            let count = self.names.len();
+            return Err(refusal(format!(
+                "the cluster has {count} tables, and could not list more: drop some"
+            )));
+        }
+        Ok(())
+    }
+
     /// Fails if a save in this mode cannot be published now.
     pub fn check_save(&self, name: Option<&str>, mode: SaveMode) -> Result<(), Failure> {
         let Some(name) = name else { return Ok(()) };
@@ -338,4 +356,30 @@ fn listed_bytes(size: ByteCount, rows: u64) -> usize {
     const HOLDERS_BYTES: usize = 1 + 3 * MAX_REPLICAS;
     let varint_bytes = |number: u64| number.max(1).ilog2() as usize / 7 + 1;
     ID_BYTES + varint_bytes(size.0) + varint_bytes(rows) + HOLDERS_BYTES
+}
+
+#[test]
+fn every_table_that_is_accepted_can_be_listed() {
+    let mut tables = Tables::default();
+    let mut list = Vec::new();
+    for name in (0..17_000).map(|number| format!("{number:0255}")) {
+        // Checking a name visits all the others, so the first ones are added without that.
+        if list.len() > 13_000 && tables.check_room_for_name(&name).is_err() {
+            break;
+        }
+        let version = CatalogVersion(u64::MAX);
+        tables.names.insert(name.clone(), version);
+        let bytes = ByteCount(u64::MAX);
+        list.push(crate::protocol::TableSummary {
+            name,
+            version,
+            rows: u64::MAX,
+            bytes,
+            files: u32::MAX,
+            copies: 4,
+        });
+    }
+    assert_eq!(tables.check_room_for_name(&list[0].name), Ok(()));
+    let reply = tidewater_types::format::encode_oldest(&crate::protocol::ClientReply::Tables(list));
+    assert!(reply.len() <= crate::protocol::MAX_MESSAGE_BYTES);
 }
