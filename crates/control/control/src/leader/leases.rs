@@ -14,9 +14,10 @@ use crate::protocol::{CatalogVersion, LEASE_DURATION, ReaderId};
 
 /// This gives a job's client time to open a result that another job replaces immediately.
 const RETIRED_RETENTION: Duration = Duration::from_secs(2);
-/// How long an unnamed result waits for a reader, unless more than [`MAX_UNNAMED`] newer ones are waiting.
+/// How long an unnamed result waits for a reader. The catalog's memory budget limits how many do.
 const UNNAMED_RETENTION: Duration = Duration::from_secs(600);
-const MAX_UNNAMED: usize = 256;
+/// All the results that a new leader inherits expire together, and each takes a log entry.
+const MAX_RELEASES_PER_PASS: usize = 256;
 const MAX_LEASES: usize = 4096;
 
 pub(super) struct Leases {
@@ -88,12 +89,10 @@ impl Leases {
         self.forgetting.retain(|&version| tables.get(version).is_some() && !jobs.pins(version));
         let mut commands = Vec::new();
         let mut forget = Vec::new();
-        let mut unnamed = 0;
         for (version, table) in tables.iter().rev().filter(|(_, table)| table.status != TableStatus::Named) {
             let age = cx.uptime - self.noticed.entry(version).or_insert((table.status, cx.uptime)).1;
             if table.status == TableStatus::Unnamed {
-                unnamed += 1;
-                if age >= UNNAMED_RETENTION || (unnamed > MAX_UNNAMED && age >= LEASE_DURATION) {
+                if age >= UNNAMED_RETENTION && commands.len() < MAX_RELEASES_PER_PASS {
                     commands.push(CatalogCommand::Release(table.made_by));
                 }
             } else if age >= RETIRED_RETENTION && !self.may_be_read(cx, version) && !jobs.pins(version) {

@@ -4,7 +4,7 @@ use tidewater_control::protocol::{ClientReply, ClientRequest, ReadTarget};
 use tidewater_types::{FileId, JobId, SaveMode};
 
 use crate::client::{READER, plan};
-use crate::cluster::TestCluster;
+use crate::cluster::{SECOND, TestCluster};
 
 fn result_files(cluster: &mut TestCluster, job: JobId) -> Option<Vec<FileId>> {
     match cluster.request(ClientRequest::Open { what: ReadTarget::Result(job), reader: READER }) {
@@ -44,4 +44,18 @@ fn a_table_is_no_result_if_nothing_says_which_files_it_began_with() {
     assert_eq!(cluster.publish(upload, "totals", manifest), ClientReply::Done);
     insert(&mut cluster, "totals");
     assert_eq!(result_files(&mut cluster, upload), None);
+}
+
+#[test]
+fn a_result_is_kept_for_its_ten_minutes_however_many_follow_it() {
+    let mut cluster = TestCluster::new(3);
+    let first = cluster.submit(plan(1, 1, None));
+    cluster.finish(first);
+    for _ in 0..300 {
+        let job = cluster.submit(plan(1, 1, None));
+        cluster.finish(job);
+    }
+    cluster.run_for(550 * SECOND);
+    assert!(result_files(&mut cluster, first).is_some());
+    cluster.run_until(100 * SECOND, |cluster| cluster.files() == 0);
 }
