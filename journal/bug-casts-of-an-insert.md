@@ -8,12 +8,13 @@ column.
 **Cause.** The cast to the table's types came above the whole query, after the rows of VALUES had been given a common type. It also took every
 timestamp without a zone for a TIMESTAMP_NTZ.
 
-**Fix.** Each value of a VALUES list is cast by itself. A table does not record which of the two timestamp types was declared, so a string for which
-they differ fails the insert.
+**Fix.** Each value of a VALUES list is cast by itself. CREATE TABLE records which of the two timestamp types each column was declared as, in
+the metadata of its Arrow field, which 0.2.0 ignores. For a column with no such record, nothing says what was meant, so a string for which the two differ
+fails the insert.
 
 That holds below LIMIT and ORDER BY too. A sorted list keeps a second copy of each value as it was written, for the sort to compare.
 
 **Test.** `tables` in `crates/programs/cli/tests/slt`.
 
-**Cost.** A string with an offset other than zero needs an explicit cast before it goes into a timestamp column without a zone. Other strings are
-parsed twice. A constant of VALUES that cannot be cast now gives exit code 2, and not 1.
+**Cost.** A string with an offset other than zero needs an explicit cast before it goes into a column with no zone and no declared type, as after a compaction.
+Other strings are parsed twice there. A constant of VALUES that cannot be cast now gives exit code 2, and not 1.

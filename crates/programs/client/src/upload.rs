@@ -15,11 +15,13 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
+use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_control::protocol::WorkerLiveness;
 use tidewater_datasource::{
     FileOpener, PathOpener, ResultWriter, build_input, encode_schema, scan, without_null_types,
 };
+use tidewater_sql::DeclaredTimestamp;
 use tidewater_sys::{CancellationToken, ScratchFile};
 use tidewater_types::{
     ByteCount, InputFile, InputSplits, JobInput, OutputDestination, QuorumRisk, Split, StoredFile,
@@ -43,6 +45,7 @@ struct Uploader {
     upload: OpenUpload,
     input: JobInput,
     schema: SchemaRef,
+    stored_schema: Bytes,
     /// Whether a whole local file can be stored as it is.
     copies_files: bool,
     cancel: CancellationToken,
@@ -92,6 +95,16 @@ pub async fn upload_files(
     path: &str,
     progress: impl Fn(ByteCount, ByteCount),
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
+    upload_declared(client, destination, path, &[], progress).await
+}
+
+async fn upload_declared(
+    client: &Client,
+    destination: OutputDestination,
+    path: &str,
+    declared: &[Option<DeclaredTimestamp>],
+    progress: impl Fn(ByteCount, ByteCount),
+) -> Result<(TableManifest, Option<QuorumRisk>)> {
     let OutputDestination { table, replicas, mode } = destination;
     let path = path.to_owned();
     let (input, schema, copies_files) = run_blocking(move || {
@@ -110,6 +123,7 @@ pub async fn upload_files(
             upload: OpenUpload::begin(client, input.size(), replicas).await?,
             input: input.clone(),
             schema: schema.clone(),
+            stored_schema: stored_schema(&schema, declared),
             copies_files,
             cancel: stop.0.clone(),
         });
@@ -126,6 +140,16 @@ pub async fn upload_files(
             Err(error) => return Err(error),
         }
     }
+}
+
+fn stored_schema(schema: &Schema, declared: &[Option<DeclaredTimestamp>]) -> Bytes {
+    let mut fields = without_null_types(schema).fields().to_vec();
+    for (field, declared) in fields.iter_mut().zip(declared) {
+        if let (DataType::Timestamp(_, None), Some(declared)) = (field.data_type(), declared) {
+            declared.record_in(Arc::make_mut(field));
+        }
+    }
+    encode_schema(&Schema::new(fields))
 }
 
 /// Whether too few holders of some file are left for the leader to publish it.
@@ -146,6 +170,7 @@ pub(crate) async fn upload_rows(
     client: &Client,
     destination: OutputDestination,
     schema: SchemaRef,
+    declared: &[Option<DeclaredTimestamp>],
     batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
     let folder = tempfile::tempdir().map_err(|error| Error::local(&temp_dir(), error))?;
@@ -160,7 +185,7 @@ pub(crate) async fn upload_rows(
         Ok(writer.finish().map(drop)?)
     })
     .await?;
-    upload_files(client, destination, &text, |_, _| {}).await
+    upload_declared(client, destination, &text, declared, |_, _| {}).await
 }
 
 impl Uploader {
@@ -179,7 +204,7 @@ impl Uploader {
         let mut files: Vec<_> = storing.buffer_unordered(MAX_CONCURRENT_SPLITS).try_collect().await?;
         files.sort_by_key(|(index, _)| *index);
         let files = files.into_iter().filter_map(|(_, file)| file).collect();
-        Ok(TableManifest { schema: encode_schema(&without_null_types(&self.schema)), files })
+        Ok(TableManifest { schema: self.stored_schema.clone(), files })
     }
 
     fn check(&self, split: Split) -> Result<ValidatedFile> {

@@ -8,11 +8,15 @@ use datafusion_expr::{Cast, Expr, LogicalPlan, Operator, Projection, Values, lit
 use tidewater_expr::Operation;
 
 use crate::coerce::{self, OnFailure};
+use crate::context::WITHOUT_ZONE;
+use crate::statement::DeclaredTimestamp;
 use crate::time_zone;
 use crate::typed::TypedExpr;
 
 /// This field name marks a cast to the type of a table's column.
 pub const TO_COLUMN: &str = "to column";
+/// As [`TO_COLUMN`], for a column that was declared as TIMESTAMP.
+pub const TO_INSTANT_COLUMN: &str = "to instant column";
 
 const AMBIGUOUS_OFFSET: &str = " has an offset from UTC, but its column has no zone: CAST it to TIMESTAMP to apply the \
                                 offset, or to TIMESTAMP_NTZ to drop it";
@@ -73,14 +77,26 @@ fn cast_each_value(list: &mut Values, columns: &[&Field], is_sorted: bool) -> Re
 }
 
 fn cast_to_column(value: Expr, column: &Field) -> Expr {
-    let to = Field::new(TO_COLUMN, column.data_type().clone(), true);
+    let marker = match DeclaredTimestamp::of(column) {
+        Some(DeclaredTimestamp::Instant) => TO_INSTANT_COLUMN,
+        Some(DeclaredTimestamp::WithoutZone) => WITHOUT_ZONE,
+        None => TO_COLUMN,
+    };
+    let to = Field::new(marker, column.data_type().clone(), true);
     Expr::Cast(Cast::new_from_field(value.into(), to.into()))
+}
+
+/// Lowers a cast to a column that was declared as TIMESTAMP, which applies a string's offset from UTC.
+pub fn lower_cast_to_instant(value: TypedExpr, to: &DataType) -> Result<TypedExpr> {
+    let value =
+        if value.storage == DataType::Utf8 { coerce::cast(value, to, OnFailure::Error)? } else { value };
+    coerce::cast_exactly(value, to, OnFailure::Error)
 }
 
 /// Lowers a cast to the type of a table's column.
 ///
 /// A timestamp without a zone may have been declared as TIMESTAMP, which applies a string's offset from UTC, or as
-/// TIMESTAMP_NTZ, which drops it. The table does not say which, so a string for which the two differ fails.
+/// TIMESTAMP_NTZ, which drops it. This table does not say which, so a string for which the two differ fails.
 pub fn lower_cast(value: TypedExpr, to: &DataType) -> Result<TypedExpr> {
     let local = coerce::cast_exactly(value.clone(), to, OnFailure::Error)?;
     let (DataType::Utf8, DataType::Timestamp(unit, None)) = (&value.storage, to) else { return Ok(local) };

@@ -45,7 +45,7 @@ pub use self::parse::{CATALOG, SCHEMA};
 pub use self::pushdown::WorkerQuery;
 pub use self::query_plan::{QueryPhase, QueryPlan};
 pub use self::statement::{
-    ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
+    DeclaredTimestamp, ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
 };
 pub use self::text::{Placeholders, split_script};
 

@@ -272,6 +272,7 @@ fn literal(value: &ScalarValue) -> Result<TypedExpr> {
 fn cast(operand: TypedExpr, to: &FieldRef, on_failure: OnFailure) -> Result<TypedExpr> {
     match to.name().as_str() {
         WITHOUT_ZONE => coerce::cast_exactly(operand, to.data_type(), on_failure),
+        insert::TO_INSTANT_COLUMN => insert::lower_cast_to_instant(operand, to.data_type()),
         insert::TO_COLUMN => insert::lower_cast(operand, to.data_type()),
         _ => coerce::cast(operand, to.data_type(), on_failure),
     }

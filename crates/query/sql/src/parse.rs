@@ -8,7 +8,7 @@ use datafusion_sql::sqlparser::ast::{self, Visit, Visitor};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::parser::{Parser, ParserError};
 
-use crate::statement::{ExplainMode, IfExists, StatementKind, StatementSummary};
+use crate::statement::{DeclaredTimestamp, ExplainMode, IfExists, StatementKind, StatementSummary};
 use crate::{precedence, tokens};
 
 /// Tools expect every table to be in a schema, and that in a catalog. There is one of each.
@@ -32,6 +32,10 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
         } => (if analyze { ExplainMode::Analyze } else { ExplainMode::Plan }, *statement),
         statement => (ExplainMode::No, statement),
     };
+    let declared_timestamps = match &statement {
+        ast::Statement::CreateTable(create) => create.columns.iter().map(declared_timestamp).collect(),
+        _ => Vec::new(),
+    };
     let (kind, query) = classify(statement)?;
     if explain != ExplainMode::No && (query.is_none() || kind == StatementKind::Describe) {
         return not_impl_err!("EXPLAIN of a statement that runs no query");
@@ -43,7 +47,21 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
     if let StatementKind::Insert { name, .. } = &kind {
         finder.add(name);
     }
-    Ok(ParsedStatement { summary: StatementSummary { explain, kind, tables: finder.tables }, query })
+    Ok(ParsedStatement {
+        summary: StatementSummary { explain, kind, tables: finder.tables, declared_timestamps },
+        query,
+    })
+}
+
+fn declared_timestamp(column: &ast::ColumnDef) -> Option<DeclaredTimestamp> {
+    use ast::DataType::{Datetime, Timestamp, TimestampNtz};
+    match column.data_type {
+        Timestamp(_, ast::TimezoneInfo::WithoutTimeZone) | TimestampNtz(_) => {
+            Some(DeclaredTimestamp::WithoutZone)
+        }
+        Timestamp(_, ast::TimezoneInfo::None) | Datetime(_) => Some(DeclaredTimestamp::Instant),
+        _ => None,
+    }
 }
 
 fn parse_one(sql: &str) -> Result<ast::Statement> {

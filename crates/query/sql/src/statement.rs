@@ -1,5 +1,6 @@
 //! What a statement does, and the tables that it is planned against.
 
+use arrow::datatypes::Field;
 use arrow::datatypes::SchemaRef;
 use serde::{Deserialize, Serialize};
 use tidewater_types::ByteCount;
@@ -11,6 +12,36 @@ pub struct StatementSummary {
     pub kind: StatementKind,
     /// The tables that it reads, each once and spelled as in the statement.
     pub tables: Vec<String>,
+    /// For each column that a CREATE TABLE declares, what its stored type may fail to say.
+    pub declared_timestamps: Vec<Option<DeclaredTimestamp>>,
+}
+
+/// In UTC, Spark's two timestamp types are stored as one. A table's schema records which of them a column was declared
+/// as, in the metadata of its field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeclaredTimestamp {
+    Instant,
+    WithoutZone,
+}
+
+impl DeclaredTimestamp {
+    const KEY: &str = "tidewater.declared_type";
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Instant => "TIMESTAMP",
+            Self::WithoutZone => "TIMESTAMP_NTZ",
+        }
+    }
+
+    pub fn record_in(self, field: &mut Field) {
+        field.metadata_mut().insert(Self::KEY, self.name());
+    }
+
+    pub(crate) fn of(field: &Field) -> Option<Self> {
+        let name = field.metadata().get(Self::KEY)?;
+        [Self::Instant, Self::WithoutZone].into_iter().find(|declared| declared.name() == name)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
