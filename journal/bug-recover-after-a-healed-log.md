@@ -15,11 +15,13 @@ quarantined log no longer counts against it if that log is damaged and names ano
 the copy must still match the hash in its name: otherwise it was damaged later, and the worker may have restarted from a part of it.
 An old id that is still a member counts as having no intact log, as before.
 
-The current log still counts as damaged if a quarantined log of the same id ends without a claim, as it does while a worker recovers, or if
-a log was quarantined undamaged because it had diverged.
+A quarantined log that ends without a claim, as it does while a worker recovers, counts as having the first epoch. That is sound only if the worker
+restarted from exactly those bytes, so the copy must match its hash. The current log still counts as damaged if a log was quarantined undamaged because
+it had diverged.
 
 **Test.** `a_log_that_was_damaged_counts_as_intact_once_its_worker_has_caught_up`,
 `the_log_of_a_worker_that_rejoined_under_a_new_id_counts_as_intact` and
-`a_log_that_is_behind_is_not_trusted_because_its_quarantined_copy_has_become_unreadable` in `crates/programs/cli/tests/durability/recovery.rs`.
+`a_log_that_is_behind_is_not_trusted_because_its_quarantined_copy_has_become_unreadable` in `crates/programs/cli/tests/durability/recovery.rs`,
+and `a_log_shows_that_it_has_caught_up_since_a_prefix_that_ends_during_a_recovery` in `crates/control/consensus/tests/log/restarts.rs`.
 
 **Cost.** None.

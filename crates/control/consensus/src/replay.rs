@@ -33,10 +33,12 @@ impl PersistentState {
     /// Whether this worker has caught up since it restarted from `prefix`, the start of a damaged log. Only a recovery
     /// query begins a later epoch, and its claim names a position that covers all that the worker had helped to commit.
     pub fn has_caught_up_since(&self, prefix: &Self) -> bool {
+        // A log has no claim while its worker recovers, so any claim that a query has granted is then a later one.
+        let earlier_epoch = prefix.claim.map(|claim| claim.epoch).unwrap_or_default();
         self.identity == prefix.identity
-            && self.claim.zip(prefix.claim).is_some_and(|(claim, earlier)| {
-                claim.epoch > earlier.epoch && self.last() >= claim.min_position
-            })
+            && self
+                .claim
+                .is_some_and(|claim| claim.epoch > earlier_epoch && self.last() >= claim.min_position)
     }
 
     /// Delivers the events that a running worker would get if the log were committed up to `last_index`.

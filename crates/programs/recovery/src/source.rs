@@ -37,7 +37,10 @@ impl SalvagedLog {
     /// Whether `current` lacks nothing that its worker acknowledged, although this log was quarantined in its folder.
     fn is_superseded_by(&self, current: &PersistentState) -> bool {
         match &self.contents.saved {
-            Some(prefix) if prefix.id() == current.id() => current.has_caught_up_since(prefix),
+            // A copy that was damaged later may have lost the claim with which the worker restarted.
+            Some(prefix) if prefix.id() == current.id() => {
+                self.is_unchanged_copy && current.has_caught_up_since(prefix)
+            }
             // The worker rejoined under a new id, which has forgotten nothing. If the old id is still a member, it is
             // judged by this log. A log that was quarantined undamaged has saves that the cluster never got.
             Some(_) => self.contents.is_damaged,

@@ -433,3 +433,22 @@ fn a_sole_member_comes_back_from_a_reboot_at_any_point_of_an_admission() {
         assert!(!cluster.machines[0].has_diverged);
     }
 }
+
+#[test]
+fn a_log_shows_that_it_has_caught_up_since_a_prefix_that_ends_during_a_recovery() {
+    let mut cluster = RaftCluster::bootstrap(3, 1);
+    let index = cluster.followers()[0];
+    // The worker writes its log, and gets no result for its recovery.
+    cluster.cuts.extend((0..3).map(|other| (index, other)));
+    cluster.start(index);
+    cluster.commit(ms(1000));
+    cluster.run(ms(1000));
+    let prefix = cluster.machines[index].disk.clone().unwrap();
+    let has_caught_up =
+        |cluster: &RaftCluster| cluster.machines[index].disk.as_ref().unwrap().has_caught_up_since(&prefix);
+    cluster.start(index);
+    cluster.run(ms(10_000));
+    assert!(!has_caught_up(&cluster));
+    cluster.cuts.clear();
+    cluster.run_until("caught up", ms(20_000), has_caught_up);
+}
