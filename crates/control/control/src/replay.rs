@@ -1,7 +1,7 @@
 //! The catalog that a worker's saved log describes, for recovery when no cluster is running.
 
 use tidewater_consensus::{ConsensusEvent, PersistentState};
-use tidewater_types::{JobId, TableManifest};
+use tidewater_types::{FileId, JobId, TableManifest};
 
 use crate::catalog::Catalog;
 use crate::decode_from_log;
@@ -31,6 +31,11 @@ impl ReplayedCatalog {
         tables.names().map(|(name, version)| {
             (name, version, tables.get(version).expect("a named version is never forgotten").manifest())
         })
+    }
+
+    /// The files of every version. They include those of inserts that are too old for [`Self::has_ended`] to know.
+    pub fn files(&self) -> impl Iterator<Item = FileId> {
+        self.0.tables.files().map(|(_, _, file)| file.id)
     }
 
     pub fn has_table(&self, name: &str) -> bool {

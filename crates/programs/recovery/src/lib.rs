@@ -15,7 +15,7 @@ mod output;
 mod report;
 mod source;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -112,8 +112,10 @@ fn assemble(output: &mut OutputFolder, mut warnings: Vec<String>) -> io::Result<
                 .push(format!("table {name} was being dropped, and no log says whether that was committed"));
         }
     }
+    let published: BTreeSet<_> =
+        committed.files().chain(latest.files()).filter_map(|id| output.job_of(id)).collect();
     let unlisted = output.files_by_job().into_iter().filter_map(|(job, files)| {
-        let is_accounted_for = committed.has_ended(job) || latest.has_ended(job);
+        let is_accounted_for = published.contains(&job) || committed.has_ended(job) || latest.has_ended(job);
         let was_running = committed.is_open(job) || latest.is_open(job);
         let path = output.folder_of(job);
         (!is_accounted_for).then(|| UnlistedFiles { job: job.to_string(), was_running, files, path })

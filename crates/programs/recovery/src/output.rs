@@ -132,6 +132,10 @@ impl OutputFolder {
         self.files.contains_key(&id)
     }
 
+    pub fn job_of(&self, id: FileId) -> Option<JobId> {
+        self.files.get(&id).map(|file| file.job)
+    }
+
     pub fn files_by_job(&self) -> BTreeMap<JobId, usize> {
         let mut counts = BTreeMap::new();
         self.files.values().for_each(|file| *counts.entry(file.job).or_default() += 1);

@@ -5,8 +5,10 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use serde_json::{Value, json};
+use tidewater_client::Client;
 
 use crate::common::{Cluster, Machines, Outcome, Running, Signal, command, duckdb, eventually, tidewater};
 use crate::logs::IN_FIRST_RECORD;
@@ -360,6 +362,21 @@ fn a_log_that_was_damaged_counts_as_intact_once_its_worker_has_caught_up() {
     save(&machines, "u", 5).succeeded();
     stop_all(&mut machines);
     assert_eq!(recover(&machines, &[0, 1], "healed").succeeded().json()["has_every_confirmed_save"], true);
+}
+
+#[test]
+fn the_files_of_an_insert_are_accounted_for_after_the_cluster_has_forgotten_it() {
+    let mut machines = Machines::start(&["a"]);
+    machines.run(&["run", "CREATE TABLE t (n BIGINT); INSERT INTO t VALUES (1)"]).succeeded();
+    // The catalog remembers the outcomes of 4,096 changes, even of those that found no table.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(machines.addresses.clone(), Duration::from_secs(60), None);
+        for _ in 0..130 {
+            futures::future::join_all((0..32).map(|_| client.drop_table("absent"))).await;
+        }
+    });
+    stop_all(&mut machines);
+    assert_eq!(recover(&machines, &[0], "out").succeeded().json()["unlisted"], json!([]));
 }
 
 /// Returns the copy of a damaged log that a worker has put in quarantine, once there is one.
