@@ -77,8 +77,8 @@ impl Worker {
         if commands.session_id > self.session_id {
             (self.session_id, self.channel) = (commands.session_id, Channel::new());
             self.crashes.begin_session(&mut self.channel);
+            self.reconciler.begin_session(cx, &mut self.channel, &self.down);
             self.attempts.begin_session(cx, &mut self.channel);
-            self.reconciler.begin_session();
         }
         for command in self.channel.receive(commands.batch) {
             match command {
@@ -105,6 +105,7 @@ impl Worker {
                     self.channel.push(WorkerEvent::ReplicaCheckAck(number))
                 }
                 WorkerCommand::Silent(workers) => self.silent = workers.iter().copied().collect(),
+                WorkerCommand::CheckLinks(_) => {}
                 WorkerCommand::Slow(slowness) => self.health.slowness = slowness,
                 WorkerCommand::Probe(probe) => cx.act(ControlAction::Probe(probe)),
                 WorkerCommand::CurrentVersion { query_id, version } => {
