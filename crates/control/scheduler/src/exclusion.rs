@@ -6,6 +6,7 @@
 //! - A failure to reach a peer counts against the link. Once it is confirmed, the end with more broken links is
 //!   excluded, so that the workers that remain can all reach each other. Runs are given up only if they are what
 //!   could not be reached.
+//! - A worker that keeps [losing its runs](crate::lost_runs) gets no tasks, and its other runs are recomputed.
 //! - A worker that keeps being lost gets no tasks until it has stayed up for a while. The leader decides that.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use std::time::Duration;
 use tidewater_types::ExcludedWorkerReport;
 
 use crate::ids::WorkerIdx;
+use crate::lost_runs::{LostRun, LostRuns};
 use crate::workers::{WorkerInfo, WorkerState, Workers};
 
 const MAX_FAILURES: usize = 3;
@@ -45,6 +47,8 @@ pub enum Evidence {
     /// Attempts or connections failed repeatedly. Overload can cause that too, so this evidence never
     /// excludes more than half of the workers.
     RepeatedFailures,
+    /// The worker has lost the runs of several tasks. That may happen on every worker, so the same limit applies.
+    LostRuns,
     /// The worker has died or restarted repeatedly. The cause may be the leader's link, so the same limit applies.
     RepeatedLosses { until: Duration },
     /// A peer answered no ping.
@@ -67,6 +71,7 @@ pub struct LinkFailure {
     pub peer: WorkerIdx,
     pub at: Duration,
     pub is_timeout: bool,
+    pub is_lost_run: bool,
     pub error: String,
 }
 
@@ -77,6 +82,7 @@ pub struct ExclusionTracker {
     /// The recent link failures, oldest first. They are kept when one end is excluded. Otherwise one worker
     /// with many broken links could have all its peers excluded in turn.
     link_failures: Vec<LinkFailure>,
+    lost_runs: LostRuns,
     /// How often each worker has been excluded.
     counts: BTreeMap<WorkerIdx, u32>,
     current: BTreeMap<WorkerIdx, ExclusionInForce>,
@@ -127,6 +133,40 @@ impl ExclusionTracker {
 
     pub fn record_link_failure(&mut self, failure: LinkFailure) {
         self.link_failures.push(failure);
+    }
+
+    pub fn record_lost_run(&mut self, holder: WorkerIdx, lost: LostRun) {
+        let LostRun { reader: caller, at, .. } = lost;
+        let failure = LinkFailure {
+            caller,
+            peer: holder,
+            at,
+            is_timeout: false,
+            is_lost_run: true,
+            error: lost.error.clone(),
+        };
+        self.link_failures.push(failure);
+        self.lost_runs.record(holder, lost);
+        if self.lost_runs.is_to_blame(holder) {
+            self.link_failures.retain(|failure| failure.peer != holder || !failure.is_lost_run);
+        }
+    }
+
+    pub fn lost_runs(&self) -> &LostRuns {
+        &self.lost_runs
+    }
+
+    /// Returns the exclusion of a worker that loses far more runs than most, if there is one.
+    pub fn check_lost_runs(&mut self, workers: &Workers, now: Duration) -> Option<Exclusion> {
+        self.lost_runs.expire(now);
+        let worker = self.lost_runs.outlier(workers, now)?;
+        let losses = self.lost_runs.of(worker);
+        Some(Exclusion {
+            worker,
+            state: WorkerState::Unreachable,
+            reason: format!("it has lost {} runs, and the last time: {}", losses.len(), losses.last()?.error),
+            evidence: Evidence::LostRuns,
+        })
     }
 
     /// Records the success of an attempt that began at `started`, and that read from or wrote to the
@@ -186,7 +226,7 @@ impl ExclusionTracker {
         let until = match evidence {
             Evidence::RepeatedLosses { until } => until,
             Evidence::LinkTimeout => now + MIN_EXCLUSION_AFTER_LINK_TIMEOUT * self.next_factor(worker),
-            Evidence::RepeatedFailures | Evidence::Unsuitable => {
+            Evidence::RepeatedFailures | Evidence::LostRuns | Evidence::Unsuitable => {
                 now + MIN_EXCLUSION * self.next_factor(worker)
             }
         };
@@ -238,6 +278,7 @@ impl ExclusionTracker {
     pub fn forget(&mut self, worker: WorkerIdx) {
         self.current.remove(&worker);
         self.consecutive_failures.remove(&worker);
+        self.lost_runs.forget_recent(worker);
         self.link_failures.retain(|failure| !failure.has_end(worker));
     }
 

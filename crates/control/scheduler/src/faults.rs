@@ -19,6 +19,7 @@ use crate::execution::{Execution, RunningAttempt};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
+use crate::lost_runs::LostRun;
 use crate::retry::{FailureCause, MAX_TASK_FAILURES, RetryTracker, TaskFailure};
 use crate::workers::WorkerState;
 use crate::{lineage, speculation, transitions};
@@ -222,6 +223,9 @@ impl FaultTracker {
         while let Some(exclusion) = self.exclusions.check_links(&execution.workers, now) {
             self.exclude(execution, exclusion, now);
         }
+        if let Some(exclusion) = self.exclusions.check_lost_runs(&execution.workers, now) {
+            self.exclude(execution, exclusion, now);
+        }
         let excluded = self.exclusions.current().map(|(worker, ..)| worker);
         // Most of the workers that are in use may be failing only because those that have recovered are still excluded.
         if let Err(failure) = self.retries.check_progress(&execution.workers, excluded, now)
@@ -322,11 +326,13 @@ impl FaultTracker {
         }
         execution.workers[worker].back_off(now);
         self.retry(execution, task, worker, FailureCause::Unreachable(peer), &error, now)?;
-        self.count_link_failure(execution, LinkFailure { caller: worker, peer, at: now, is_timeout, error });
+        let failure = LinkFailure { caller: worker, peer, at: now, is_timeout, is_lost_run: false, error };
+        self.count_link_failure(execution, failure);
         Ok(())
     }
 
-    /// A run that its holder cannot serve is recomputed. The failure counts against that run's task, and not the reader.
+    /// A run that its holder cannot serve is recomputed. The failure counts against that run's task, and not the
+    /// reader, unless the holder keeps losing the runs of other tasks too.
     fn handle_lost_run(
         &mut self,
         execution: &mut Execution,
@@ -341,16 +347,22 @@ impl FaultTracker {
             Some((input, holder)) => {
                 execution.drop_run(holder, run);
                 lineage::invalidate(execution, input, now);
-                self.retry(execution, input, holder, FailureCause::RunLost, &error, now)?;
+                let lost_runs = self.exclusions.lost_runs();
+                let is_widespread = lost_runs.are_widespread(&execution.workers);
+                if lost_runs.keeps_losing_runs(holder, now) {
+                    self.retries.forget_lost_runs(holder);
+                } else {
+                    self.retry(execution, input, holder, FailureCause::RunLost, &error, now)?;
+                }
                 let holders = self.holders_of_lost_inputs.entry(task).or_default();
                 holders.insert(holder);
-                if holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS {
+                if is_widespread || holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS {
                     holders.clear();
                     lineage::invalidate_inputs(execution, task, now);
                 }
                 execution.requeue_if_stopped(task, now);
-                let failure = LinkFailure { caller: worker, peer: holder, at: now, is_timeout: false, error };
-                self.count_link_failure(execution, failure);
+                self.exclusions
+                    .record_lost_run(holder, LostRun { task: input, reader: worker, at: now, error });
             }
             None if !execution.graph.has_inputs(task) => execution.requeue_if_stopped(task, now),
             None => self.retry(execution, task, worker, FailureCause::Other, &error, now)?,

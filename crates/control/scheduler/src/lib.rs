@@ -56,6 +56,7 @@ mod ids;
 mod job;
 mod layout;
 mod lineage;
+mod lost_runs;
 mod metrics;
 mod placement;
 mod preemption;

@@ -204,6 +204,11 @@ impl RetryTracker {
         );
     }
 
+    /// Forgets the losses of runs on a worker that keeps losing them, whichever task made them.
+    pub fn forget_lost_runs(&mut self, holder: WorkerIdx) {
+        self.forget(|it| it.worker == holder && it.cause == FailureCause::RunLost);
+    }
+
     /// Forgets the failures that the loss of a worker explains: its missing runs, and the errors that it
     /// reported while its machine was going down.
     ///

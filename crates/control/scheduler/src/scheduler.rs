@@ -248,6 +248,11 @@ impl JobScheduler {
         current.map(|(worker, _, report)| (self.execution.workers[worker].id, report))
     }
 
+    /// Returns whether most workers keep losing the job's runs. It then ends only if it makes them faster than that.
+    pub fn keeps_losing_runs(&self) -> bool {
+        self.faults.exclusions().lost_runs().are_widespread(&self.execution.workers)
+    }
+
     /// Returns whether a worker is running an attempt, or holds a run or a replica that the job may still
     /// need. After a success it still needs the result's holders, since no table lists them until the commit.
     pub fn needs_worker(&self, id: WorkerId) -> bool {

@@ -1,5 +1,6 @@
 //! What does and does not exclude a worker, with every event scripted.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_scheduler::JobScheduler;
@@ -159,4 +160,32 @@ fn a_job_fails_soon_when_nearly_every_disk_is_full() {
     }
     let failure = scheduler.outcome().unwrap().clone().unwrap_err();
     assert_eq!(failure.message, "tasks keep failing on 90 of 100 workers: no space left");
+}
+
+/// Each of the faulty workers loses two of every three runs that it makes, so some of their readers succeed.
+#[test]
+fn a_minority_that_keeps_losing_runs_is_excluded_and_its_readers_are_not() {
+    let members = members(15);
+    let mut script = Script::with_members(&members);
+    let mut lost = BTreeSet::new();
+    let mut runs_made = 0;
+    while script.scheduler.outcome().is_none() {
+        let tasks: Vec<_> = members.iter().filter_map(|it| Some((it.id, script.take(it.id)?))).collect();
+        script.advance(Duration::from_secs(1));
+        for (worker, task) in tasks {
+            let mut runs = task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run)));
+            if let Some((holder, run)) = runs.find(|(_, run)| lost.contains(run)) {
+                let error = TaskError::RunLost { holder, run, detail: "no such run".into() };
+                script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
+                continue;
+            }
+            runs_made += usize::from(worker.0 < 7);
+            if worker.0 < 7 && runs_made % 3 != 0 {
+                lost.insert(task.attempt);
+            }
+            script.succeed(worker, &task);
+        }
+    }
+    assert!(script.scheduler.outcome().unwrap().is_ok(), "{:?}", script.scheduler.outcome());
+    assert!(excluded(&script.scheduler.report()).iter().all(|&id| id < 7));
 }

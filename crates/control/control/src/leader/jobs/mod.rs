@@ -284,6 +284,7 @@ impl JobManager {
         self.admission.log_ages(cx);
         self.admission.log_starts(cx, &self.running);
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.uptime));
+        self.defer_jobs_that_lose_runs();
         self.preempt_for_starved_jobs(cx);
         self.record_redone(cx);
         self.running.iter().for_each(|(&id, job)| self.exclusions.sync(id, &job.schedule, cx.uptime));
@@ -297,10 +298,21 @@ impl JobManager {
         }
     }
 
+    /// Jobs that keep losing their runs take turns, oldest first. With a share of the slots, each might lose its runs as
+    /// fast as it makes them, and none would end.
+    fn defer_jobs_that_lose_runs(&mut self) {
+        self.running.values_mut().for_each(|job| job.is_deferred = job.schedule.keeps_losing_runs());
+        let losing = self.running.values_mut().filter(|job| job.is_deferred);
+        if let Some(oldest) = losing.min_by_key(|job| job.accepted) {
+            oldest.is_deferred = false;
+        }
+    }
+
     fn preempt_for_starved_jobs(&mut self, cx: &ControlContext) {
         let mut wanted_slots = Vec::new();
         for (id, job) in &mut self.running {
-            let workers = if self.ending.contains(id) { Vec::new() } else { job.schedule.wanted_workers() };
+            let may_preempt = !self.ending.contains(id) && !job.is_deferred;
+            let workers = if may_preempt { job.schedule.wanted_workers() } else { Vec::new() };
             if workers.is_empty() {
                 job.starved_since = None;
             } else if cx.uptime >= *job.starved_since.get_or_insert(cx.uptime) + PREEMPTION_DELAY {
@@ -405,8 +417,7 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
         while let Some(session) = sessions.get_mut(worker).filter(|session| session.is_ready())
             && let busy = session.attempts.len() + session.stopping.len()
             && busy < room
-            && let Some(next) = (0..jobs.len())
-                .min_by_key(|&at| (jobs[at].1.attempts, jobs[at].1.served_at, jobs[at].1.accepted))
+            && let Some(next) = (0..jobs.len()).min_by_key(|&at| jobs[at].1.rank())
         {
             let job = &mut *jobs[next].1;
             let Some(task) = job.schedule.next_task(worker, busy >= slots, cx.uptime) else {

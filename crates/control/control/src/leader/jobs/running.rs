@@ -44,6 +44,8 @@ pub(super) struct RunningJob {
     /// The time since which the job has had runnable tasks and no running attempt.
     pub starved_since: Option<Duration>,
     pub slow_workers: Vec<SlowWorkerReport>,
+    /// Whether the job gets only the slots that no other job wants.
+    pub is_deferred: bool,
 }
 
 impl RunningJob {
@@ -71,6 +73,7 @@ impl RunningJob {
             served_at: cx.uptime,
             starved_since: None,
             slow_workers: Vec::new(),
+            is_deferred: false,
         };
         job.sync_slow_workers(cx, sessions, cx.age(id).as_secs_f64());
         job
@@ -91,6 +94,11 @@ impl RunningJob {
                 });
             }
         }
+    }
+
+    /// A free slot goes to the job with the lowest rank.
+    pub fn rank(&self) -> impl Ord + use<> {
+        (self.is_deferred, self.attempts, self.served_at, self.accepted)
     }
 
     pub fn redone(&self) -> RedoneReport {

@@ -1,0 +1,20 @@
+# Jobs failed while live workers kept losing their runs
+
+Found while checking the fixes for 0.2.1.
+
+**How it showed.** In about one seed of 10,000 of `jobs_end_while_one_minority_after_another_fails`, a job failed because a map task had lost its run
+24 times. In those seeds every worker loses half of its runs every few seconds.
+
+**Cause.** A lost run counted against its task, and against both ends of a link. So readers were excluded in place of holders, and the first worker to
+be blamed took the only room for an exclusion, however many more runs another lost. Each attempt found one lost run, and waited up to a second before
+it was recomputed. Several jobs shared the slots, and each lost its runs as fast as it made them.
+
+**Fix.** `lost_runs.rs` counts each holder's recent losses. Once two readers have reported one, only the holder is blamed. The losses of a holder that
+keeps losing the runs of different tasks use up no retries and cause no backoff. It is excluded if it loses twice as many as the median. If most
+workers lose runs, a reader that finds one lost has all its inputs recomputed at once, and such jobs take the slots in turn, oldest first. Runs have
+no replicas, so a job still fails at its time bound if every worker loses them faster than a stage can be made and read.
+
+**Test.** `a_minority_that_keeps_losing_runs_is_excluded_and_its_readers_are_not` in `crates/control/scheduler/tests/faults/exclusions.rs`, and
+`jobs_succeed_while_every_worker_keeps_losing_runs` in `tools/sim/tests/seeds.rs`.
+
+**Cost.** If every disk corrupts every run, a job fails at its time bound, and not after 24 losses of one run.
