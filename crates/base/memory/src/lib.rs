@@ -28,5 +28,5 @@ pub use pool::{MemoryPool, MemoryReservation};
 pub use runs::RunBudget;
 pub use scan::ScanBudget;
 pub use task::{MapRequirements, OperatorBudgets, QueryRequirements, TaskBudget};
-pub use worker::{ConnectionLimits, DiskReserve, StoreBudget, WorkerBudget, slots};
+pub use worker::{ConnectionLimits, DiskReserve, StoreBudget, WorkerBudget, memory_rank, slots};
 pub use writer::WriterBudget;

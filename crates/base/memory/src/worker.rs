@@ -8,6 +8,12 @@ pub fn slots(member: &Member) -> u32 {
     WorkerBudget::new(member.memory, member.cores).slots
 }
 
+/// Orders workers by the tasks that they can run. The memory of one slot decides that, and it falls as the cores rise. The
+/// cap comes second, because a task may borrow from the rest of it.
+pub fn memory_rank(member: &Member) -> (ByteCount, ByteCount) {
+    (WorkerBudget::new(member.memory, member.cores).task, member.memory)
+}
+
 /// The budgets of one worker, which are fixed at its start. Together they do not exceed the cap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerBudget {

@@ -62,7 +62,8 @@ pub struct WorkerInfo {
     pub pinned: VecDeque<PinnedTask>,
     /// This is `None` for a worker that the job knows only as a holder of input, and not as a member.
     failure_domain: Option<String>,
-    memory: ByteCount,
+    /// The memory of one task, and then the whole cap.
+    memory: (ByteCount, ByteCount),
     slots: u32,
     state: WorkerState,
     /// The state that it returns to when it is no longer excluded or unreachable.
@@ -93,7 +94,7 @@ impl WorkerInfo {
             id,
             pinned: VecDeque::new(),
             failure_domain: None,
-            memory: ByteCount(0),
+            memory: Default::default(),
             slots: 1,
             state: WorkerState::Dead,
             normal_state: WorkerState::Up,
@@ -108,7 +109,7 @@ impl WorkerInfo {
     /// Takes the worker's failure domain and memory from the membership list, and ends any drain. Returns whether
     /// its failure domain has changed.
     pub fn update_member(&mut self, member: &Member) -> bool {
-        self.memory = member.memory;
+        self.memory = tidewater_memory::memory_rank(member);
         self.normal_state = WorkerState::Up;
         self.failure_domain.replace(member.failure_domain.clone()).as_ref() != Some(&member.failure_domain)
     }

@@ -24,7 +24,7 @@ const PLAN_ROOM_STEP: u64 = 128 << 10;
 
 pub struct Resources<'a> {
     workers: &'a [Member],
-    /// The worker with the median amount of memory. A smaller one runs the tasks that it can, and the scheduler
+    /// The worker with the median amount of memory for each task. A smaller one runs the tasks that it can, and the scheduler
     /// excludes it otherwise.
     pub typical: &'a Member,
     is_encrypted: bool,
@@ -43,7 +43,7 @@ impl<'a> Resources<'a> {
         overhead: QueryOverhead,
     ) -> Result<Self, Failure> {
         let mut by_memory: Vec<_> = workers.iter().collect();
-        by_memory.sort_by_key(|worker| (worker.memory, WorkerBudget::new(worker.memory, worker.cores).task));
+        by_memory.sort_by_key(|worker| tidewater_memory::memory_rank(worker));
         let median = by_memory.get(workers.len() / 2);
         let typical = *median.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
         let files = || tables.iter().flat_map(|table| &table.files);

@@ -88,6 +88,17 @@ fn only_workers_with_the_usual_memory_can_fail_a_job() {
 }
 
 #[test]
+fn a_worker_whose_cores_leave_each_task_less_memory_cannot_fail_a_job() {
+    for (cap_mib, cores) in [(256, 4), (512, 16)] {
+        let mut members = members(3);
+        members.iter_mut().for_each(|member| (member.memory, member.cores) = (ByteCount::mib(256), 1));
+        (members[2].memory, members[2].cores) = (ByteCount::mib(cap_mib), cores);
+        let error = TaskError::Fatal(Failure::invalid("too wide"));
+        assert_eq!(excluded(&run(&members, |id, _| (id == 2).then(|| error.clone())).unwrap()), [2]);
+    }
+}
+
+#[test]
 fn one_connection_reset_during_a_long_attempt_excludes_nobody() {
     let mut script = Script::new();
     (0..10).for_each(|_| _ = script.round(&[0, 1, 2, 3]));
