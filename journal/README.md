@@ -355,3 +355,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [`unix_timestamp(t, pattern)` moved an instant by the zone's offset](bug-instants-converted-again.md) |
 |  | [`unix_timestamp` read a timestamp without a zone in the session's zone](bug-seconds-of-a-local-time.md) |
 |  | [Jobs failed while live workers kept losing their runs](bug-workers-that-keep-losing-runs.md) |
+|  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |

@@ -48,6 +48,8 @@ pub struct FaultTracker {
     crashes: CrashTracker,
     /// For each task, the live workers that could not serve it a run.
     holders_of_lost_inputs: BTreeMap<TaskId, BTreeSet<WorkerIdx>>,
+    /// The latest attempt that failed or timed out, and why.
+    last_failure: Option<(TaskId, WorkerIdx, String)>,
 }
 
 impl FaultTracker {
@@ -58,6 +60,7 @@ impl FaultTracker {
             exclusions: ExclusionTracker::default(),
             crashes: CrashTracker::default(),
             holders_of_lost_inputs: BTreeMap::new(),
+            last_failure: None,
         }
     }
 
@@ -67,6 +70,24 @@ impl FaultTracker {
 
     pub fn crashes(&self) -> &CrashTracker {
         &self.crashes
+    }
+
+    /// Explains as far as possible why the job has reached its time bound.
+    pub fn describe_delay(&self, execution: &Execution, now: Duration) -> String {
+        let name = |task, worker: WorkerIdx| {
+            format!("{} on {}", self.job.describe(&execution.graph, task), execution.workers[worker].id)
+        };
+        let mut text = match execution.attempts.iter().min_by_key(|(.., attempt)| attempt.started) {
+            Some((task, worker, attempt)) => {
+                let seconds = now.saturating_sub(attempt.started).as_secs();
+                format!("{} had been running for {seconds} s", name(task, worker))
+            }
+            None => "none of its tasks had a slot".into(),
+        };
+        if let Some((task, worker, error)) = &self.last_failure {
+            text += &format!(". The last to fail was {}: {error}", name(task.parent(), *worker));
+        }
+        text
     }
 
     /// Handles the error that a worker has reported for its attempt `id`.
@@ -81,6 +102,9 @@ impl FaultTracker {
         let &FailedAttempt { task, worker, .. } = failed;
         let has_less_memory = || execution.workers.has_less_memory_than_most(worker);
         let message = error.to_string();
+        if error != TaskError::Cancelled {
+            self.last_failure = Some((task, worker, message.clone()));
+        }
         match error {
             // The worker may have restarted with less memory than the plan was made for.
             TaskError::Fatal(failure) | TaskError::Crashed(failure)
@@ -240,6 +264,7 @@ impl FaultTracker {
             if execution.attempts.is_running_on(task, worker) {
                 execution.cancel(task, worker, now);
                 let error = format!("it had not ended after {} s", elapsed.as_secs());
+                self.last_failure = Some((task, worker, error.clone()));
                 self.retry(execution, task, worker, FailureCause::TimedOut, &error, now)?;
                 if has_timed_a_task(execution, task.stage) {
                     self.count_worker_failure(execution, worker, now - elapsed, &error, now);

@@ -295,7 +295,9 @@ impl JobScheduler {
             self.fail(failure);
         }
         if now > self.job.created + self.job.timeout {
-            let message = format!("the job did not end within its bound of {} s", self.job.timeout.as_secs());
+            let seconds = self.job.timeout.as_secs();
+            let cause = self.faults.describe_delay(&self.execution, now);
+            let message = format!("the job did not end within its bound of {seconds} s: {cause}");
             self.fail(Failure::new(FailureKind::Faults, message));
         }
     }

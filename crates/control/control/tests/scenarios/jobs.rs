@@ -506,3 +506,14 @@ fn every_store_learns_which_open_jobs_save_no_table() {
     cluster.run_for(SECOND);
     assert!(cluster.machines.iter().all(|machine| machine.queries.is_empty()));
 }
+
+#[test]
+fn a_job_that_waited_an_hour_behind_others_does_not_blame_the_disks() {
+    let mut cluster = TestCluster::new(3);
+    let long =
+        || tidewater_types::JobPlan { peak_disk: ByteCount(0), work_factor: 100, ..plan(600, 60_000, None) };
+    let jobs = [(); 33].map(|()| cluster.submit(long()));
+    cluster.run_for(3610 * SECOND);
+    let message = cluster.report(ClientRequest::Job(jobs[32])).error.unwrap().message;
+    assert!(message.contains("behind 32 others") && !message.contains("disk"), "{message}");
+}

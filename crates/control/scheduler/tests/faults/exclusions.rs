@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_scheduler::JobScheduler;
+use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{ByteCount, Failure, JobId, JobReport, Member, TaskDescription, TaskError, WorkerId};
 
 use crate::common::{exchange, member, plan, table};
@@ -199,4 +199,28 @@ fn a_minority_that_keeps_losing_runs_is_excluded_and_its_readers_are_not() {
     }
     assert!(script.scheduler.outcome().unwrap().is_ok(), "{:?}", script.scheduler.outcome());
     assert!(excluded(&script.scheduler.report()).iter().all(|&id| id < 7));
+}
+
+#[test]
+fn a_job_whose_input_hangs_on_every_worker_names_the_task_at_its_bound() {
+    let mut script = Script::new();
+    while script.scheduler.outcome().is_none() {
+        let free = Vec::from_iter((0..4).map(WorkerId).filter(|&id| !script.scheduler.needs_worker(id)));
+        free.into_iter().for_each(|id| _ = script.take(id));
+        script.advance(Duration::from_secs(1));
+    }
+    let message = script.scheduler.outcome().unwrap().clone().unwrap_err().message;
+    assert!(message.contains("the map task for") && message.contains("had not ended after"), "{message}");
+}
+
+#[test]
+fn a_map_task_whose_joins_multiply_its_rows_has_longer_to_end() {
+    let members = members(3);
+    let mut plan = plan(table(&members, 1, 1, ByteCount::mib(8)), vec![exchange(1, &[])]);
+    plan.work_factor = 1000;
+    let mut scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+    assert!(members.iter().any(|it| scheduler.next_task(it.id, false, Duration::ZERO).is_some()));
+    scheduler.tick(Duration::from_secs(1000));
+    let mut actions = std::iter::from_fn(|| scheduler.poll_action());
+    assert!(!actions.any(|action| matches!(action, SchedulerAction::Cancel(..))));
 }

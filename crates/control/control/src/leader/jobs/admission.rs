@@ -4,7 +4,7 @@
 //! Admission depends on free disk. Space that running jobs and recently ended jobs hold counts as available,
 //! because they will release it. It also depends on the memory that the jobs' schedulers take on the leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_scheduler::JobScheduler;
@@ -46,6 +46,8 @@ pub(super) struct Admission {
     last_cleanup: Option<(Duration, ByteCount)>,
     /// The estimated memory of each open job's scheduler.
     scheduler_memory: BTreeMap<JobId, ByteCount>,
+    /// The queued jobs that did not fit on the disks when the queue was last reviewed.
+    waiting_for_disk: BTreeSet<JobId>,
     /// The position of the latest [`CatalogCommand::RecordAges`].
     ages_logged_at: CatalogVersion,
     /// The position of the latest [`CatalogCommand::RecordStarts`].
@@ -118,7 +120,11 @@ impl Admission {
         let reserved = running.values().map(|job| job.disk.0 as f64 * (1.0 - job.schedule.progress()));
         let mut free = sessions.free_disk(cx).0.saturating_sub(reserved.sum::<f64>() as u64);
         let mut admitted = Vec::new();
+        self.waiting_for_disk.clear();
         for (rank, open) in open.into_iter().enumerate() {
+            if open.job.disk.0 > free {
+                self.waiting_for_disk.insert(open.job.id);
+            }
             let fits = rank == 0 || (open.job.disk.0 <= free && running.len() + admitted.len() < MAX_RUNNING);
             if fits && !running.contains_key(&open.job.id) {
                 free = free.saturating_sub(open.job.disk.0);
@@ -187,10 +193,14 @@ impl Admission {
             let queued = self.queue_timed_from.map_or(age, |since| age.min(cx.now - since));
             let message = || {
                 let seconds = queued.as_secs();
-                format!(
-                    "the job waited {seconds} s for {} of free disk, or for other jobs to end",
-                    open.job.disk
-                )
+                if self.waiting_for_disk.contains(&open.job.id) {
+                    format!("the job waited {seconds} s for {} of free disk", open.job.disk)
+                } else {
+                    let count = running.len();
+                    format!(
+                        "the job waited {seconds} s behind {count} others, and the leader had no room for more"
+                    )
+                }
             };
             return (queued > QUEUE_TIMEOUT).then(|| refusal(message()));
         };
