@@ -129,10 +129,7 @@ def sixty_rollups_are_not_refused_on_large_workers(folder):
     The brief allows a refusal only for lack of disk. Promise 4.1 says that the queue holds 256 jobs unless their plans reach the limit of 3.2,
     which grows with the cap, and the changelog says about 90 on workers of 64 MiB. In fact about 40 rollups fill it on workers of any size.
 
-    The rollup's plan takes about 100 KiB, and `Jobs::check_queue` in crates/control/control/src/catalog/jobs.rs also limits all open plans together to
-    `MAX_OPEN_PLAN_BYTES`, which is a fixed 4 MiB that no document mentions. The client treats the refusal as final, and exits with 3.
-
-    Let a submission that finds the queue full wait in its client, within the time bound of 4.3. The limit itself bounds a snapshot of the log, so it cannot simply be raised.
+    See journal/bug-full-queue.md.
     """
     table = "--table", f"scans={write_scans(folder / 'scans')}"
     # The slow links only keep the jobs open.

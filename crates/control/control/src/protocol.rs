@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::{Build, FormatVersion, Since};
 use tidewater_types::{
-    ByteCount, Failure, IoLimits, JobId, JobMetadata, JobPlan, JobReport, JobState, Member, QuorumRisk,
-    SaveMode, Slowdown, TableManifest, TableState, WorkerId,
+    ByteCount, Failure, FailureKind, IoLimits, JobId, JobMetadata, JobPlan, JobReport, JobState, Member,
+    QuorumRisk, SaveMode, Slowdown, TableManifest, TableState, WorkerId,
 };
 
 pub use crate::fingerprint::{InputDetails, InputFingerprint, RequestFingerprint};
@@ -272,4 +272,10 @@ impl TableSummary {
 /// The refusal of a [`SaveMode::Create`]. Clients recognize its message, so that must stay the same in every release.
 pub fn table_exists(name: &str) -> Failure {
     Failure::invalid(format!("the table \"{name}\" exists already"))
+}
+
+/// Whether a submission was refused only because the queue is full, so that its client should wait and ask again. The
+/// start of the message must stay the same in every release.
+pub fn is_queue_full(refusal: &Failure) -> bool {
+    refusal.kind == FailureKind::Refused && refusal.message.starts_with("the queue is full")
 }

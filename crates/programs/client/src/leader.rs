@@ -170,7 +170,8 @@ impl LeaderClient {
         }
     }
 
-    async fn call_noting_doubt(
+    /// Sets `is_in_doubt` if an attempt before the answered one may still take effect.
+    pub async fn call_noting_doubt(
         &self,
         request: &ClientRequest,
         is_in_doubt: &mut bool,

@@ -1,18 +1,26 @@
 //! Submits a planned job.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::pin::pin;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidewater_control::protocol::{
-    CatalogVersion, ClientRequest, InputFingerprint, JobSubmission, RequestFingerprint,
+    CatalogVersion, ClientReply, ClientRequest, InputFingerprint, JobSubmission, RequestFingerprint,
+    is_queue_full,
 };
 use tidewater_planner::PlanOverrides;
-use tidewater_types::{JobId, JobMetadata, JobPlan};
+use tidewater_types::{Failure, FailureKind, JobId, JobMetadata, JobPlan};
+use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fingerprint::fingerprint;
 use crate::long_lists::store_long_lists;
 use crate::target::supported_mode;
-use crate::{Client, JobOptions, Result, TableSnapshot, unexpected_reply};
+use crate::{Client, Error, JobOptions, Result, TableSnapshot, unexpected_reply};
+
+/// How often a client asks again while the queue is full.
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a waiting submission renews its [`JobSubmission::as_of`].
+const VERSION_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A job's id, which the client chooses before it submits the job.
 #[derive(Clone, Copy, Debug)]
@@ -64,7 +72,16 @@ impl PreparedJob {
 
     /// Returns once the job is accepted, by this call or an earlier one. From then on the job does not need
     /// its client. It fails if a different request has the same request id.
-    pub async fn submit(self, client: &Client, name: JobIdentity) -> Result<()> {
+    ///
+    /// While the queue is full it waits, and calls `on_wait` with the time so far before each pause. It gives up if
+    /// `cancelled` ends, but only between two tries, when the outcome of the last one is known.
+    pub async fn submit(
+        self,
+        client: &Client,
+        name: JobIdentity,
+        on_wait: impl FnMut(Duration),
+        cancelled: impl Future<Output = ()>,
+    ) -> Result<()> {
         let Self { mut plan, mut reads, fingerprint, as_of, metadata, mut snapshots } = self;
         snapshots.extend(store_long_lists(client, &mut plan, &mut reads).await?);
         let wanted = plan.destination.mode;
@@ -78,10 +95,42 @@ impl PreparedJob {
         let fingerprint = name.repeatable.then(|| fingerprint.into());
         let metadata = JobMetadata { submitted_ms: unix_ms(SystemTime::now()), ..metadata };
         let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan, metadata };
-        client.change(ClientRequest::Submit(submission), unexpected_reply).await?;
+        submit_when_there_is_room(client, submission, on_wait, cancelled).await?;
         futures::future::join_all(snapshots.into_iter().map(TableSnapshot::close)).await;
         Ok(())
     }
+}
+
+async fn submit_when_there_is_room(
+    client: &Client,
+    mut submission: JobSubmission,
+    mut on_wait: impl FnMut(Duration),
+    cancelled: impl Future<Output = ()>,
+) -> Result<()> {
+    let mut cancelled = pin!(cancelled);
+    let started = Instant::now();
+    let mut renewed = started;
+    let mut is_in_doubt = false;
+    let refusal = loop {
+        let request = ClientRequest::Submit(submission.clone());
+        match client.leader.call_noting_doubt(&request, &mut is_in_doubt).await {
+            Ok(ClientReply::Done) => return Ok(()),
+            Ok(_) => return Err(unexpected_reply()),
+            Err(Error::Failed(refusal)) if is_queue_full(&refusal) => {}
+            Err(Error::Failed(refusal)) => break refusal,
+            Err(error) => return Err(error),
+        }
+        on_wait(started.elapsed());
+        if timeout(QUEUE_POLL_INTERVAL, &mut cancelled).await.is_ok() {
+            break Failure::new(FailureKind::Cancelled, "cancelled while it waited for room in the queue");
+        }
+        // The cluster may forget thousands of jobs during the wait. This one is not among them if every try was refused.
+        if !is_in_doubt && renewed.elapsed() >= VERSION_RENEWAL_INTERVAL {
+            submission.as_of = client.cluster().await?.as_of;
+            renewed = Instant::now();
+        }
+    };
+    Err(if is_in_doubt { Error::RetryRefused(refusal) } else { refusal.into() })
 }
 
 /// Converts a time to milliseconds since the Unix epoch, as in a [`JobMetadata`].

@@ -92,7 +92,18 @@ struct RememberedOutcome {
     fingerprint: Option<Box<RequestFingerprint>>,
 }
 
+/// What a plan takes of the queue, and how much it leaves for the others.
+#[derive(Clone, Copy)]
+pub(crate) struct PlanSize {
+    pub bytes: usize,
+    pub room_for_plans: ByteCount,
+}
+
 impl OpenJob {
+    pub fn plan_size(&self) -> PlanSize {
+        PlanSize { bytes: self.job.plan.len(), room_for_plans: self.job.room_for_plans }
+    }
+
     pub fn plan(&self) -> Arc<JobPlan> {
         Arc::new(crate::decode_from_log(&self.job.plan))
     }
@@ -137,24 +148,30 @@ impl Jobs {
     ///
     /// Plans take their memory from the tasks, so every job, open or new, limits the size of the others' plans. A job
     /// could not wait for that memory once it is accepted, because the jobs that hold it may be queued behind it.
-    pub fn check_queue(
-        &self,
-        id: JobId,
-        plan_bytes: usize,
-        room_for_plans: ByteCount,
-    ) -> Result<(), Failure> {
-        let others = self.plan_bytes().as_usize() - self.staged(id).len();
-        let total = others + plan_bytes;
-        let leaves_memory_for_tasks = others <= room_for_plans.as_usize()
-            && self.all_open().all(|open| total - open.job.plan.len() <= open.job.room_for_plans.as_usize());
-        if self.open.len() >= MAX_OPEN_JOBS || total > MAX_OPEN_PLAN_BYTES || !leaves_memory_for_tasks {
-            let count = self.open.len();
-            let size = ByteCount(others as u64);
-            return Err(refusal(format!(
-                "the queue is full, with {count} jobs whose plans take {size}: try again when some have ended"
-            )));
+    fn check_queue(&self, id: JobId, plan_bytes: usize, room_for_plans: ByteCount) -> Result<(), Failure> {
+        if self.has_room_for(id, &[PlanSize { bytes: plan_bytes, room_for_plans }]) {
+            return Ok(());
         }
-        Ok(())
+        Err(self.queue_full(id))
+    }
+
+    /// Whether all these plans fit in the queue together. The chunks that `id` has staged belong to one of them.
+    pub fn has_room_for(&self, id: JobId, new: &[PlanSize]) -> bool {
+        let held = self.plan_bytes().as_usize() - self.staged(id).len();
+        let total = held + new.iter().map(|plan| plan.bytes).sum::<usize>();
+        let mut plans = self.all_open().map(OpenJob::plan_size).chain(new.iter().copied());
+        self.open.len() + new.len() <= MAX_OPEN_JOBS
+            && total <= MAX_OPEN_PLAN_BYTES
+            && plans.all(|plan| total - plan.bytes <= plan.room_for_plans.as_usize())
+    }
+
+    /// See [`crate::protocol::is_queue_full`].
+    pub fn queue_full(&self, id: JobId) -> Failure {
+        let count = self.open.len();
+        let size = ByteCount(self.plan_bytes().0 - self.staged(id).len() as u64);
+        refusal(format!(
+            "the queue is full, with {count} jobs whose plans take {size}: try again when some have ended"
+        ))
     }
 
     /// Returns the number of replicas that an open upload asked for.

@@ -21,7 +21,7 @@ use super::replica_check::ReplicaCheck;
 use super::save_condition::mode_to_log;
 use super::sessions::Sessions;
 use super::{chunked_proposal, reports, upgrade};
-use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, listing, refusal};
+use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, PlanSize, listing, refusal};
 use crate::context::ControlContext;
 use crate::protocol::{
     CatalogVersion, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest,
@@ -205,7 +205,15 @@ impl RequestHandler<'_> {
                 return Ok(RequestAction::Busy);
             }
             cx.catalog.check_plan(&encoded)?;
-            cx.catalog.jobs.check_queue(id, encoded.len(), plan.room_for_plans)?;
+        }
+        if !is_submitting {
+            self.jobs.check_turn(
+                cx,
+                id,
+                PlanSize { bytes: encoded.len(), room_for_plans: plan.room_for_plans },
+            )?;
+        }
+        if chunked_proposal::is_long(&encoded) {
             self.leases.renew_upload(cx, id);
         }
         if let Some(next) = chunked_proposal::next(cx, id, &encoded) {

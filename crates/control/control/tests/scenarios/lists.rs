@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_control::protocol::{
-    ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, MAX_MESSAGE_BYTES, ReadTarget,
+    ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, MAX_MESSAGE_BYTES, ReadTarget, is_queue_full,
 };
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::encode_oldest;
@@ -135,6 +135,29 @@ fn plans_are_refused_before_they_take_the_memory_that_an_open_job_needs() {
     assert_eq!(cluster.request(ClientRequest::Submit(long)), ClientReply::Done);
     let again = cluster.submission(tight.plan);
     assert!(is_full(cluster.request(ClientRequest::Submit(again))));
+}
+
+#[test]
+fn a_job_that_waits_for_room_is_overtaken_only_by_small_plans() {
+    let mut cluster = TestCluster::new(3);
+    let padded = |cluster: &mut TestCluster, kib: usize| {
+        let mut submission = cluster.submission(plan(10_000, 1000, None));
+        submission.plan.physical_plan =
+            [&submission.plan.physical_plan[..], &vec![0; kib << 10]].concat().into();
+        submission
+    };
+    let [first, mut tight, later] = [200, 0, 200].map(|kib| padded(&mut cluster, kib));
+    tight.plan.room_for_plans = ByteCount(128 << 10);
+    let mut is_accepted =
+        |submission: &JobSubmission| match cluster.request(ClientRequest::Submit(submission.clone())) {
+            ClientReply::Refused(refusal) if is_queue_full(&refusal) => false,
+            reply => reply == ClientReply::Done,
+        };
+    assert_eq!([&first, &tight, &later].map(&mut is_accepted), [true, false, false]);
+    cluster.submit(plan(1, 1, None));
+    cluster.request(ClientRequest::Cancel(first.id));
+    assert_ne!(cluster.request(ClientRequest::Submit(later)), ClientReply::Done);
+    assert_eq!(cluster.request(ClientRequest::Submit(tight)), ClientReply::Done);
 }
 
 #[test]

@@ -21,12 +21,13 @@ use crate::args::DeliveryArgs;
 use crate::args::deadline::Deadline;
 use crate::error::{Error, PUBLICATION, Result, invalid_path};
 use crate::interrupt::Interrupts;
-use crate::terminal::note;
 use crate::terminal::progress::{Progress, margin};
 use crate::terminal::rows::Format;
+use crate::terminal::{events, note};
 
 /// Reports arrive five times a second, so the user is told about a silence of this length.
 const SILENCE_WARNING_DELAY: Duration = Duration::from_secs(2);
+const QUEUE_NOTE_INTERVAL: Duration = Duration::from_secs(60);
 
 pub struct JobMonitor {
     id: JobId,
@@ -131,19 +132,35 @@ impl JobMonitor {
         }
     }
 
-    /// `prepared` is `None` if the cluster has accepted the job before.
+    /// `prepared` is `None` if the cluster has accepted the job before. Ctrl-C ends a wait for room in the queue.
     pub async fn submit(
         &mut self,
         client: &Client,
         name: JobIdentity,
         prepared: Option<PreparedJob>,
+        interrupts: &Interrupts,
     ) -> Result<()> {
         let Some(prepared) = prepared else { return Ok(()) };
-        let outcome = prepared.submit(client, name).await;
+        let mut next_note = Duration::ZERO;
+        let on_wait = |waited: Duration| {
+            if waited >= next_note {
+                next_note = waited + QUEUE_NOTE_INTERVAL;
+                note(format!("The queue is full. Waiting for room ({} s so far).", waited.as_secs()));
+            }
+            self.show_wait(waited);
+        };
+        let outcome = prepared.submit(client, name, on_wait, interrupts.wait_for(1)).await;
         if let Err(tidewater_client::Error::Failed(_)) = outcome {
             self.settle_save(false);
         }
         Ok(outcome?)
+    }
+
+    /// To a program that follows the events, a job that waits for room in the queue is queued.
+    fn show_wait(&self, waited: Duration) {
+        if events::is_enabled() {
+            Progress::new(None).show(&JobReport { seconds: waited.as_secs_f64(), ..self.report.clone() });
+        }
     }
 
     pub fn has_output(&self) -> bool {

@@ -363,7 +363,7 @@ impl QueryRun<'_> {
             self.monitor.expect_save()?;
         }
         if self.args.detach {
-            interrupts.until_second(self.monitor.submit(client, self.name, prepared)).await?;
+            interrupts.until_second(self.monitor.submit(client, self.name, prepared, interrupts)).await?;
             return Ok(print(self.name.id)?);
         }
         if !is_analyzing && self.save.is_none() {
@@ -470,8 +470,8 @@ pub async fn run_job(
     interrupts: &Interrupts,
 ) -> Result<()> {
     let running = async {
-        // Ctrl-C never interrupts a submission, because the cancellation could then overtake it.
-        monitor.submit(client, name, prepared).await?;
+        // Ctrl-C never interrupts a submission that has been sent, because the cancellation could then overtake it.
+        monitor.submit(client, name, prepared, interrupts).await?;
         tokio::select! {
             ended = monitor.watch(client) => ended,
             () = interrupts.wait_for(1) => monitor.cancel(client).await,

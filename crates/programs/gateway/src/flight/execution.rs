@@ -168,7 +168,14 @@ impl JobGuard {
     ) -> Result<JobReport> {
         cancellable(&mut abandoned, async { Ok(()) }).await?;
         self.state = Some(JobState::Queued);
-        prepared.submit(client, self.name).await?;
+        let id = self.name.id;
+        let mut has_waited = false;
+        let on_wait = |_| {
+            if !std::mem::replace(&mut has_waited, true) {
+                tracing::info!(job = %id, "the queue is full, so the job waits for room");
+            }
+        };
+        prepared.submit(client, self.name, on_wait, &mut abandoned).await?;
         tracing::info!(job = %self.name.id, "job submitted for a Flight SQL client");
         cancellable(abandoned, self.follow(client)).await
     }

@@ -11,6 +11,7 @@ mod crashes;
 mod exclusions;
 mod losses;
 mod running;
+mod waiters;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -30,9 +31,10 @@ use self::crashes::CrashReports;
 use self::exclusions::Exclusions;
 use self::losses::LossHistory;
 use self::running::{RunningJob, RunningJobs, saves};
+use self::waiters::Waiters;
 use super::sessions::{Session, Sessions};
 
-use crate::catalog::{CatalogCommand, OpenJob};
+use crate::catalog::{CatalogCommand, OpenJob, PlanSize};
 use crate::context::ControlContext;
 use crate::history::{AttemptCounts, Timeline};
 use crate::message::WorkerCommand;
@@ -56,6 +58,7 @@ pub(super) struct JobManager {
     pub exclusions: Exclusions,
     pub crash_reports: CrashReports,
     admission: Admission,
+    waiters: Waiters,
     losses: LossHistory,
 }
 
@@ -157,6 +160,11 @@ impl JobManager {
         needed: ByteCount,
     ) -> Result<bool, Failure> {
         self.admission.has_disk(cx, sessions, &self.running, id, needed)
+    }
+
+    /// Refuses a submission for now if the queue has no room for it. Its client then waits, and asks again.
+    pub fn check_turn(&mut self, cx: &ControlContext, id: JobId, plan: PlanSize) -> Result<(), Failure> {
+        self.waiters.check_turn(cx, id, plan)
     }
 
     /// Drops a job whose end has been committed.

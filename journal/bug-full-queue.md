@@ -1,0 +1,17 @@
+# Jobs were refused for a full queue
+
+Bug 112 of the audit of `bdc434ae`.
+
+**How it showed.** From about 40 rollups on, or sooner beside one wide query, further jobs ended with exit code 3, although the disks were empty.
+
+**Cause.** The limits on the open jobs' plans protect the memory cap and the size of a snapshot. The client took the refusal as final.
+
+**Fix.** The client recognizes that refusal, says that it waits, and asks again every second. Python, the Spark plug-in and the gateway use the same
+code. Ctrl-C, or a gateway's client that goes away, ends the wait between two tries. The outcome is then unknown only if an earlier try got no answer.
+The leader now checks for room before it writes to the log, and `waiters.rs` gives room to the oldest waiter first.
+
+**Test.** `a_job_that_waits_for_room_is_overtaken_only_by_small_plans` in `crates/control/control/tests/scenarios/lists.rs`, and
+`a_crowd_of_jobs_does_not_take_the_memory_that_an_accepted_job_needs` in `crates/programs/cli/tests/commands/pipelines.rs`.
+
+**Cost.** No format changes. The wait has no limit of its own: it lasts until enough earlier jobs have ended, and a job's time bound starts when it is
+accepted. A client of 0.2.0 still exits with 3. Under a leader of 0.2.0 a new client waits, but in no particular order.
