@@ -328,6 +328,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 112 | [Jobs were refused for a full queue](bug-full-queue.md) |
 | 114 | [One worker with more cores failed jobs that the others could run](bug-worker-with-more-cores.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
+| 118 | [A job that succeeded alone failed beside large plans](bug-job-fails-beside-large-plans.md) |
 | 120 | [A reader with a lease failed when the replicas moved](bug-reader-fails-when-replicas-move.md) |
 | 121 | [Valid Iceberg tables were refused](bug-valid-iceberg-tables-refused.md) |
 | 125 | [Each result that Python kept held a file descriptor](bug-python-result-descriptors.md) |

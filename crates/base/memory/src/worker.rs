@@ -108,6 +108,8 @@ impl WorkerBudget {
 
     /// A plan is held in the log, in the catalog and by its tasks, and twice more during a snapshot.
     const PLAN_COPIES: u64 = 5;
+    /// The `process` budget includes this much for plans.
+    const FREE_PLAN_BYTES: u64 = 1 << 20;
     /// What a held replica takes in the store's inventory and in the reconciler, besides its entry in the catalog.
     const REPLICA_BYTES: u64 = 160;
     /// The code of TLS, and the keys of all connections.
@@ -150,11 +152,15 @@ impl WorkerBudget {
 
     /// Moves the memory for the open jobs' plans out of the tasks' budgets. A plan is large if it lists many files.
     pub fn reserve_for_plans(self, plans: ByteCount) -> Self {
-        /// The `process` budget includes this much for plans. The rest is charged in steps, so the budgets rarely
-        /// change.
-        const FREE_BYTES: u64 = 1 << 20;
+        /// Plans are charged in steps, so the budgets rarely change.
         const STEP: u64 = 256 << 10;
-        self.take_from_tasks((Self::PLAN_COPIES * plans.0).saturating_sub(FREE_BYTES).next_multiple_of(STEP))
+        let bytes = (Self::PLAN_COPIES * plans.0).saturating_sub(Self::FREE_PLAN_BYTES);
+        self.take_from_tasks(bytes.next_multiple_of(STEP))
+    }
+
+    /// Whether plans of this size take any memory from the tasks.
+    pub fn are_plans_charged(plans: ByteCount) -> bool {
+        Self::PLAN_COPIES * plans.0 > Self::FREE_PLAN_BYTES
     }
 
     /// Returns the size of the plans that would take as much memory as this many held replicas do.

@@ -44,6 +44,11 @@ impl Failure {
     pub fn internal(message: impl Into<String>) -> Self {
         Self::new(FailureKind::Internal, message)
     }
+
+    /// Whether a task with a larger budget might not have failed. Every such message has one of these phrases.
+    pub fn is_lack_of_memory(&self) -> bool {
+        ["the memory cap", "memory that a task may use"].iter().any(|phrase| self.message.contains(phrase))
+    }
 }
 
 /// Checks one rule of a plan, which comes from a client and cannot be trusted. `problem` describes the violation.

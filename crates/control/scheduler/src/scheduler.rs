@@ -47,6 +47,8 @@ pub struct JobScheduler {
     slow: SlowExclusions,
     result: ResultTracker,
     metrics: JobMetrics,
+    /// The time that does not count towards the bound.
+    extension: Duration,
     outcome: Option<Result<CompletedJob, Failure>>,
 }
 
@@ -73,6 +75,7 @@ impl JobScheduler {
             slow: SlowExclusions::default(),
             result: ResultTracker::new(&job.plan.destination),
             metrics: JobMetrics::new(&job.plan.inputs),
+            extension: Duration::ZERO,
             job,
             outcome,
         };
@@ -103,6 +106,11 @@ impl JobScheduler {
     /// input per worker and grouping set.
     pub fn time_bound(&self) -> Duration {
         self.job.timeout
+    }
+
+    /// Leaves out of the time bound the `total` time for which the caller has given the job no slots.
+    pub fn extend_time_bound(&mut self, total: Duration) {
+        self.extension = total;
     }
 
     /// Adopts output that a worker finished under an earlier leader, if it matches a task. A merged run that
@@ -294,7 +302,7 @@ impl JobScheduler {
         if let Err(failure) = self.result.check_stall(&self.execution.workers, now) {
             self.fail(failure);
         }
-        if now > self.job.created + self.job.timeout {
+        if now > self.job.created + self.job.timeout + self.extension {
             let seconds = self.job.timeout.as_secs();
             let cause = self.faults.describe_delay(&self.execution, now);
             let message = format!("the job did not end within its bound of {seconds} s: {cause}");

@@ -102,7 +102,7 @@ impl Admission {
     }
 
     /// Returns the queued jobs that fit beside the running ones. A small job may overtake a large one, but the oldest
-    /// job always runs, so none starves.
+    /// job that is not held always runs, so none starves.
     pub fn startable<'a>(
         &mut self,
         cx: &'a ControlContext,
@@ -121,6 +121,7 @@ impl Admission {
         let mut free = sessions.free_disk(cx).0.saturating_sub(reserved.sum::<f64>() as u64);
         let mut admitted = Vec::new();
         self.waiting_for_disk.clear();
+        open.retain(|open| !running.get(&open.job.id).is_some_and(|job| job.crowding.is_held()));
         for (rank, open) in open.into_iter().enumerate() {
             if open.job.disk.0 > free {
                 self.waiting_for_disk.insert(open.job.id);

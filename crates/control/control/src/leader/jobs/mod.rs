@@ -8,6 +8,7 @@
 mod admission;
 mod completion;
 mod crashes;
+mod crowding;
 mod exclusions;
 mod losses;
 mod running;
@@ -19,6 +20,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_memory::WorkerBudget;
 use tidewater_scheduler::{CompletedJob, JobScheduler, SchedulerAction};
 use tidewater_types::{
     AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, MIN_WORKERS_FOR_DEDICATED_LEADER,
@@ -164,7 +166,8 @@ impl JobManager {
 
     /// Refuses a submission for now if the queue has no room for it. Its client then waits, and asks again.
     pub fn check_turn(&mut self, cx: &ControlContext, id: JobId, plan: PlanSize) -> Result<(), Failure> {
-        self.waiters.check_turn(cx, id, plan)
+        let is_job_held = self.running.values().any(|job| job.crowding.is_held());
+        self.waiters.check_turn(cx, id, plan, is_job_held)
     }
 
     /// Drops a job whose end has been committed.
@@ -231,6 +234,13 @@ impl JobManager {
             Ok(output) => {
                 job.update_schedule(|schedule| schedule.attempt_succeeded(worker, output, cx.uptime))
             }
+            Err(error) if job.crowding.may_explain(&error) && crowding::has_typical_memory(cx, worker) => {
+                tracing::warn!(job = %id, %attempt, %worker, %error, "job waits for memory that other jobs' plans take");
+                job.crowding.hold(cx.uptime);
+                job.update_schedule(|schedule| {
+                    schedule.attempt_failed(worker, attempt, TaskError::Cancelled, cx.uptime)
+                });
+            }
             Err(error) => {
                 if !matches!(error, TaskError::Cancelled | TaskError::InputTooLarge { .. }) {
                     tracing::warn!(job = %id, %attempt, %worker, %error, "attempt failed");
@@ -289,6 +299,7 @@ impl JobManager {
         self.crash_reports.propose(cx);
         // A job that can start now is not overdue in the queue.
         self.admit(cx, sessions);
+        self.release_held_jobs(cx);
         self.admission.log_ages(cx);
         self.admission.log_starts(cx, &self.running);
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.uptime));
@@ -306,6 +317,33 @@ impl JobManager {
         }
     }
 
+    /// Records which jobs have less memory because of the others' plans.
+    fn record_crowds(&mut self, cx: &ControlContext) {
+        let all = cx.catalog.jobs.plan_bytes();
+        let is_any = WorkerBudget::are_plans_charged(all);
+        let Some(worker) = is_any.then(|| crowding::typical_worker(cx)).flatten() else { return };
+        for (&id, job) in &mut self.running {
+            let own = cx.catalog.jobs.open(id).map_or(0, |open| open.job.plan.len());
+            if crowding::is_crowded(worker, ByteCount(own as u64), all) {
+                job.crowding.record_crowd(cx.uptime);
+            }
+        }
+    }
+
+    /// Lets the held jobs run again. If all the running jobs are held, one of them must try beside the others' plans.
+    fn release_held_jobs(&mut self, cx: &ControlContext) {
+        let mut is_futile = cx.catalog.jobs.all_open().nth(1).is_some()
+            && self.running.values().all(|job| job.crowding.is_held());
+        for job in self.running.values_mut().filter(|job| job.crowding.is_held()) {
+            job.schedule.extend_time_bound(job.crowding.time_held(cx.uptime));
+            // An attempt that is still running has the smaller budget.
+            if job.attempts == 0 && job.crowding.release(is_futile, cx.uptime) {
+                is_futile = false;
+                self.offers.extend(cx.catalog.members.iter().map(|member| member.id));
+            }
+        }
+    }
+
     /// Jobs that keep losing their runs take turns, oldest first. With a share of the slots, each might lose its runs as
     /// fast as it makes them, and none would end.
     fn defer_jobs_that_lose_runs(&mut self) {
@@ -319,7 +357,7 @@ impl JobManager {
     fn preempt_for_starved_jobs(&mut self, cx: &ControlContext) {
         let mut wanted_slots = Vec::new();
         for (id, job) in &mut self.running {
-            let may_preempt = !self.ending.contains(id) && !job.is_deferred;
+            let may_preempt = !self.ending.contains(id) && !job.is_deferred && !job.crowding.is_held();
             let workers = if may_preempt { job.schedule.wanted_workers() } else { Vec::new() };
             if workers.is_empty() {
                 job.starved_since = None;
@@ -362,6 +400,7 @@ impl JobManager {
         for open in self.admission.startable(cx, sessions, &self.running) {
             self.start(cx, sessions, open);
         }
+        self.record_crowds(cx);
     }
 
     fn start(&mut self, cx: &ControlContext, sessions: &Sessions, open: &OpenJob) -> &mut RunningJob {
@@ -422,6 +461,7 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
         let slots = tidewater_memory::slots(member) as usize;
         let room = slots + usize::from(self.running.len() == 1);
         let mut jobs: Vec<_> = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id)).collect();
+        jobs.retain(|(_, job)| !job.crowding.is_held());
         while let Some(session) = sessions.get_mut(worker).filter(|session| session.is_ready())
             && let busy = session.attempts.len() + session.stopping.len()
             && busy < room

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewater_scheduler::{CompletedJob, JobScheduler};
 use tidewater_types::{ByteCount, Failure, JobId, JobReport, RedoneReport, SlowWorkerReport, WorkerId};
 
+use super::crowding::Crowding;
 use crate::catalog::{OpenJob, listing};
 use crate::context::ControlContext;
 use crate::history::{AttemptCounts, Timeline};
@@ -46,6 +47,7 @@ pub(super) struct RunningJob {
     pub slow_workers: Vec<SlowWorkerReport>,
     /// Whether the job gets only the slots that no other job wants.
     pub is_deferred: bool,
+    pub crowding: Crowding,
 }
 
 impl RunningJob {
@@ -74,6 +76,7 @@ impl RunningJob {
             starved_since: None,
             slow_workers: Vec::new(),
             is_deferred: false,
+            crowding: Crowding::default(),
         };
         job.sync_slow_workers(cx, sessions, cx.age(id).as_secs_f64());
         job

@@ -29,8 +29,15 @@ struct Waiter {
 }
 
 impl Waiters {
-    /// Refuses a submission for now, unless the queue has room for it that no earlier waiter needs.
-    pub fn check_turn(&mut self, cx: &ControlContext, id: JobId, plan: PlanSize) -> Result<(), Failure> {
+    /// Refuses a submission for now, unless the queue has room for it that no earlier waiter needs. A job that is
+    /// [held](super::crowding) needs all of it.
+    pub fn check_turn(
+        &mut self,
+        cx: &ControlContext,
+        id: JobId,
+        plan: PlanSize,
+        is_job_held: bool,
+    ) -> Result<(), Failure> {
         let jobs = &cx.catalog.jobs;
         self.0.retain(|waiter| cx.uptime < waiter.asked_at + RETENTION && !jobs.knows(waiter.id));
         let place = self.0.iter().position(|waiter| waiter.id == id);
@@ -39,8 +46,8 @@ impl Waiters {
         let leaves_room =
             |waiter: &Waiter| waiter.plan.bytes + MAX_SMALL_PLAN_BYTES <= plan.room_for_plans.as_usize();
         let may_overtake = is_small(cx, plan) && earlier.iter().all(leaves_room);
-        let has_turn =
-            jobs.has_room_for(id, if may_overtake { &together[earlier.len()..] } else { &together });
+        let has_turn = (may_overtake || !is_job_held)
+            && jobs.has_room_for(id, if may_overtake { &together[earlier.len()..] } else { &together });
         let waiter = Waiter { id, plan, asked_at: cx.uptime };
         match place {
             Some(place) => self.0[place] = waiter,
