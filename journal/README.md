@@ -358,3 +358,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [`unix_timestamp` read a timestamp without a zone in the session's zone](bug-seconds-of-a-local-time.md) |
 |  | [Jobs failed while live workers kept losing their runs](bug-workers-that-keep-losing-runs.md) |
 |  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |
+|  | [A small job waited for a whole task when long jobs had every slot](bug-small-job-behind-long-tasks.md) |

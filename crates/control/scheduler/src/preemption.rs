@@ -2,8 +2,8 @@
 //! priority.
 //!
 //! An attempt that is only waiting for lost input has a lower priority than any ready task. An attempt that
-//! is working yields only to a job that has no working attempt, and only if its own job has another. Every
-//! job therefore always has an attempt that is allowed to finish.
+//! is working yields only to a job that has no working attempt, and only if its own job has another, or
+//! a few times to a small job. Every job therefore has an attempt that is allowed to finish.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -31,8 +31,8 @@ pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
 
 /// Preempts an attempt on one of `workers` in favour of another job that has no working attempt. Returns
 /// whether it found one.
-pub fn yield_slot(execution: &mut Execution, workers: &[WorkerId], now: Duration) -> bool {
-    let has_spare_attempt = execution.working_attempts().nth(1).is_some();
+pub fn yield_slot(execution: &mut Execution, workers: &[WorkerId], may_be_last: bool, now: Duration) -> bool {
+    let has_spare_attempt = may_be_last || execution.working_attempts().nth(1).is_some();
     let workers = workers.iter().filter_map(|&worker| execution.workers.find(worker));
     let victim = workers
         .flat_map(|worker| execution.attempts.tasks_on(worker).map(move |task| (task, worker)))

@@ -321,7 +321,12 @@ impl JobScheduler {
 
     /// Preempts an attempt on one of `workers` for a job that has no slot, and returns whether it found one.
     pub fn yield_slot(&mut self, workers: &[WorkerId], now: Duration) -> bool {
-        self.outcome.is_none() && preemption::yield_slot(&mut self.execution, workers, now)
+        self.outcome.is_none() && preemption::yield_slot(&mut self.execution, workers, false, now)
+    }
+
+    /// Like [`Self::yield_slot`], even if that leaves this job no slot. The caller must limit how often it asks.
+    pub fn yield_last_slot(&mut self, workers: &[WorkerId], now: Duration) -> bool {
+        self.outcome.is_none() && preemption::yield_slot(&mut self.execution, workers, true, now)
     }
 
     /// Returns the next pending action. The caller must drain the actions after every other call.

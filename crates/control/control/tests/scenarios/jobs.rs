@@ -51,6 +51,21 @@ fn a_small_job_preempts_a_long_task_and_the_large_job_still_ends() {
     assert_eq!(cluster.finish(large).state, JobState::Succeeded);
 }
 
+#[test]
+fn a_small_job_gets_a_slot_among_more_long_jobs_than_there_are_slots() {
+    let mut cluster = TestCluster::new(3);
+    cluster.cancels_at_once = true;
+    let long = [(); 6].map(|()| cluster.submit(plan(2, 10_000, None)));
+    cluster.run_for(25 * SECOND);
+    for _ in 0..3 {
+        let small = cluster.submit(plan(1, 1, None));
+        let seconds = cluster.finish(small).seconds;
+        assert!(seconds < 1.5, "{seconds}");
+    }
+    cluster.run_for(200 * SECOND);
+    long.into_iter().for_each(|job| _ = cluster.finish(job));
+}
+
 /// The large job takes 3 s alone, so with a thirteenth of the slots it would take 39 s.
 #[test]
 fn a_large_job_gets_its_share_beside_more_small_jobs_than_there_are_slots() {

@@ -46,6 +46,10 @@ const REDONE_RECORD_INTERVAL: Duration = Duration::from_secs(2);
 
 /// How long a job with runnable tasks may have no slot before it preempts another job.
 const PREEMPTION_DELAY: Duration = Duration::from_millis(200);
+/// A job that has used less slot time than this may preempt even the only attempt of a job that has used more.
+const MAX_SMALL_JOB_SLOT_TIME: Duration = Duration::from_secs(2);
+/// A job gives up its only slot at most this often between two successes, so it still ends.
+const MAX_LAST_SLOTS_YIELDED: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct JobManager {
@@ -232,6 +236,7 @@ impl JobManager {
         job.attempts = job.attempts.saturating_sub(1);
         match result {
             Ok(output) => {
+                job.last_slots_yielded = 0;
                 job.update_schedule(|schedule| schedule.attempt_succeeded(worker, output, cx.uptime))
             }
             Err(error) if job.crowding.may_explain(&error) && crowding::has_typical_memory(cx, worker) => {
@@ -357,6 +362,7 @@ impl JobManager {
     fn preempt_for_starved_jobs(&mut self, cx: &ControlContext) {
         let mut wanted_slots = Vec::new();
         for (id, job) in &mut self.running {
+            job.slot_time += crate::TICK * job.attempts as u32;
             let may_preempt = !self.ending.contains(id) && !job.is_deferred && !job.crowding.is_held();
             let workers = if may_preempt { job.schedule.wanted_workers() } else { Vec::new() };
             if workers.is_empty() {
@@ -366,11 +372,31 @@ impl JobManager {
                 wanted_slots.push((*id, workers));
             }
         }
-        let mut largest_first: Vec<_> = self.running.iter_mut().collect();
-        largest_first.sort_by_key(|(_, job)| Reverse(job.attempts));
         for (id, workers) in wanted_slots {
-            let mut others = largest_first.iter_mut().filter(|(other, _)| **other != id);
-            others.any(|(_, job)| job.schedule.yield_slot(&workers, cx.uptime));
+            self.preempt_for(cx, id, &workers);
+        }
+    }
+
+    fn preempt_for(&mut self, cx: &ControlContext, id: JobId, workers: &[WorkerId]) {
+        let (own, mut others): (Vec<_>, Vec<_>) =
+            self.running.iter_mut().partition(|(other, _)| **other == id);
+        others.sort_by_key(|(_, job)| Reverse(job.attempts));
+        if others.iter_mut().any(|(_, job)| job.schedule.yield_slot(workers, cx.uptime)) {
+            return;
+        }
+        let is_small = |job: &RunningJob| job.slot_time < MAX_SMALL_JOB_SLOT_TIME;
+        let Some((_, starved)) = own.into_iter().find(|(_, job)| is_small(job) && !job.has_claim) else {
+            return;
+        };
+        others.retain(|(_, job)| !is_small(job) && job.last_slots_yielded < MAX_LAST_SLOTS_YIELDED);
+        // The attempt that started last has the least work to lose.
+        others.sort_by_key(|(_, job)| Reverse(job.served_at));
+        for (_, job) in others {
+            if job.schedule.yield_last_slot(workers, cx.uptime) {
+                job.last_slots_yielded += 1;
+                starved.has_claim = true;
+                return;
+            }
         }
     }
 
@@ -474,6 +500,7 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
             };
             job.attempts += 1;
             job.served_at = cx.uptime;
+            job.has_claim = false;
             session.attempts.insert((task.job, task.attempt));
             sessions.send(
                 worker,

@@ -48,6 +48,12 @@ pub(super) struct RunningJob {
     /// Whether the job gets only the slots that no other job wants.
     pub is_deferred: bool,
     pub crowding: Crowding,
+    /// The time for which the job has occupied slots, added over all of them.
+    pub slot_time: Duration,
+    /// Whether another job has given up its only slot for this one, which has not taken it yet.
+    pub has_claim: bool,
+    /// How often the job has given up its only slot since one of its attempts last succeeded.
+    pub last_slots_yielded: u32,
 }
 
 impl RunningJob {
@@ -77,6 +83,9 @@ impl RunningJob {
             slow_workers: Vec::new(),
             is_deferred: false,
             crowding: Crowding::default(),
+            slot_time: Duration::ZERO,
+            has_claim: false,
+            last_slots_yielded: 0,
         };
         job.sync_slow_workers(cx, sessions, cx.age(id).as_secs_f64());
         job
@@ -101,7 +110,7 @@ impl RunningJob {
 
     /// A free slot goes to the job with the lowest rank.
     pub fn rank(&self) -> impl Ord + use<> {
-        (self.is_deferred, self.attempts, self.served_at, self.accepted)
+        (self.is_deferred, self.attempts, !self.has_claim, self.served_at, self.accepted)
     }
 
     pub fn redone(&self) -> RedoneReport {
