@@ -326,6 +326,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 104 | [A query from Python hung if standard input was closed](bug-python-closed-standard-input.md) |
 | 109 | [As many table files as are allowed took a worker of 64 MiB to 78](bug-start-with-many-replicas-exceeded-the-cap.md) |
 | 112 | [Jobs were refused for a full queue](bug-full-queue.md) |
+| 113 | [A wrong estimate of disk space refused a job that fits](bug-refused-for-a-wrong-estimate.md) |
 | 114 | [One worker with more cores failed jobs that the others could run](bug-worker-with-more-cores.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
 | 118 | [A job that succeeded alone failed beside large plans](bug-job-fails-beside-large-plans.md) |

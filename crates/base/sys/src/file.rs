@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::disk_meter::metered;
 
@@ -143,6 +144,40 @@ impl DirectFile {
     pub fn write(&self, offset: u64, pages: &[u8]) -> io::Result<()> {
         self.metered(pages.len(), || self.file.write_all_at(pages, offset))
     }
+
+    /// Like [`Self::write`], for data that lasts only as long as its job. It fails rather than use the space that
+    /// [`reserve_disk`] has set aside.
+    pub fn write_temporary(&self, offset: u64, pages: &[u8]) -> io::Result<()> {
+        let reserve = RESERVED_BYTES.load(Ordering::Relaxed);
+        if reserve > 0 && free_bytes(&self.file)? < reserve + pages.len() as u64 {
+            let message = "the disk is full, apart from the space that is kept for the log";
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        self.write(offset, pages)
+    }
+}
+
+static RESERVED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// Sets how much free disk this process's temporary files must leave.
+pub fn reserve_disk(bytes: u64) {
+    RESERVED_BYTES.store(bytes, Ordering::Relaxed);
+}
+
+pub fn reserved_disk() -> u64 {
+    RESERVED_BYTES.load(Ordering::Relaxed)
+}
+
+fn free_bytes(file: &File) -> io::Result<u64> {
+    let mut stats = std::mem::MaybeUninit::<libc::statvfs>::uninit();
+    // SAFETY: the descriptor is open, and the structure is read only after the call has filled it.
+    let stats = unsafe {
+        if libc::fstatvfs(file.as_raw_fd(), stats.as_mut_ptr()) != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        stats.assume_init()
+    };
+    Ok(stats.f_bavail * stats.f_frsize)
 }
 
 /// Fills at least the first `needed` bytes of `buffer` by calling `read_at` with offsets into it.

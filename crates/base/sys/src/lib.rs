@@ -24,7 +24,9 @@ mod uring;
 pub use cancel::CancellationToken;
 pub use cgroup::available_memory;
 pub use disk_meter::{DISK_METER_BYTES, DiskStats};
-pub use file::{ALIGN, DirectFile, DiskSpace, align_down, align_up, disk_space, sync_folder};
+pub use file::{
+    ALIGN, DirectFile, DiskSpace, align_down, align_up, disk_space, reserve_disk, reserved_disk, sync_folder,
+};
 pub use free_list::{
     page_ceiling, release_retained_pages, retain_free_pages, retained_page_bytes, spawn_thread,
 };

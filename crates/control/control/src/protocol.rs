@@ -279,3 +279,9 @@ pub fn table_exists(name: &str) -> Failure {
 pub fn is_queue_full(refusal: &Failure) -> bool {
     refusal.kind == FailureKind::Refused && refusal.message.starts_with("the queue is full")
 }
+
+/// Whether a submission was refused because its `peak_disk` exceeds the free disk. The start of the message must stay the
+/// same in every release.
+pub fn is_short_of_disk(refusal: &Failure) -> bool {
+    refusal.kind == FailureKind::Refused && refusal.message.starts_with("this needs about")
+}

@@ -238,7 +238,7 @@ impl ObjectStager {
             checksums.extend(
                 positions.zip(pages.chunks(ALIGN)).map(|(at, page)| self.checksums.compute(at, page)),
             );
-            self.file.write(slot_offset, pages).map_err(disk_error)?;
+            self.file.write_temporary(slot_offset, pages).map_err(disk_error)?;
             slot_offset += pages.len() as u64;
             Ok::<_, TaskError>(())
         };

@@ -176,7 +176,7 @@ impl<S> SpillOutput<S> {
             Some(file) => file,
             None => self.file.insert(DirectFile::create(&self.path)?),
         };
-        file.write(self.file_bytes, pages)?;
+        file.write_temporary(self.file_bytes, pages)?;
         self.file_bytes += pages.len() as u64;
         Ok(())
     }

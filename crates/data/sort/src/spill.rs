@@ -68,7 +68,7 @@ impl SpillWriter {
     fn write_block(&mut self) -> io::Result<()> {
         let (data, trailer) = self.block.split_last_chunk_mut().expect("a block is at least a page");
         *trailer = self.spill.checksums.compute(self.offset, data).to_le_bytes();
-        self.spill.file.write(self.offset, &self.block)?;
+        self.spill.file.write_temporary(self.offset, &self.block)?;
         self.offset += self.block.len() as u64;
         self.filled = 0;
         Ok(())
@@ -144,7 +144,7 @@ mod tests {
         let mut block = PageBuffer::new(4096);
         spill.file.read(4096..8192, &mut block).unwrap();
         block[10] ^= 1;
-        spill.file.write(4096, &block).unwrap();
+        spill.file.write_temporary(4096, &block).unwrap();
         let error = SpillReader::new(spill).read(&mut OwnedSortRow::default()).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::InvalidData);
     }

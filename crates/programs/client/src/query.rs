@@ -5,10 +5,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidewater_control::protocol::{
     CatalogVersion, ClientReply, ClientRequest, InputFingerprint, JobSubmission, RequestFingerprint,
-    is_queue_full,
+    is_queue_full, is_short_of_disk,
 };
 use tidewater_planner::PlanOverrides;
-use tidewater_types::{Failure, FailureKind, JobId, JobMetadata, JobPlan};
+use tidewater_types::{ByteCount, Failure, FailureKind, JobId, JobMetadata, JobPlan};
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -41,6 +41,8 @@ impl JobIdentity {
 /// A job that is ready to submit.
 pub struct PreparedJob {
     pub(crate) plan: JobPlan,
+    /// The job may be refused only for lack of this much disk. The plan has an estimate, which may be far too high.
+    pub(crate) min_disk: ByteCount,
     /// The version of each of the plan's inputs that is a cluster table.
     pub(crate) reads: Vec<Option<CatalogVersion>>,
     pub(crate) fingerprint: RequestFingerprint,
@@ -63,6 +65,7 @@ impl PreparedJob {
         Ok(Self {
             fingerprint: fingerprint(&plan.sql, &[], InputFingerprint::Absent, &options),
             reads: vec![None; plan.inputs.len()],
+            min_disk: plan.peak_disk,
             plan,
             as_of: client.cluster().await?.as_of,
             metadata: JobMetadata::default(),
@@ -82,7 +85,7 @@ impl PreparedJob {
         on_wait: impl FnMut(Duration),
         cancelled: impl Future<Output = ()>,
     ) -> Result<()> {
-        let Self { mut plan, mut reads, fingerprint, as_of, metadata, mut snapshots } = self;
+        let Self { mut plan, min_disk, mut reads, fingerprint, as_of, metadata, mut snapshots } = self;
         snapshots.extend(store_long_lists(client, &mut plan, &mut reads).await?);
         let wanted = plan.destination.mode;
         plan.destination.mode = match supported_mode(client, plan.destination.table.as_deref(), wanted).await
@@ -95,7 +98,7 @@ impl PreparedJob {
         let fingerprint = name.repeatable.then(|| fingerprint.into());
         let metadata = JobMetadata { submitted_ms: unix_ms(SystemTime::now()), ..metadata };
         let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan, metadata };
-        submit_when_there_is_room(client, submission, on_wait, cancelled).await?;
+        submit_when_there_is_room(client, submission, min_disk, on_wait, cancelled).await?;
         futures::future::join_all(snapshots.into_iter().map(TableSnapshot::close)).await;
         Ok(())
     }
@@ -104,6 +107,7 @@ impl PreparedJob {
 async fn submit_when_there_is_room(
     client: &Client,
     mut submission: JobSubmission,
+    min_disk: ByteCount,
     mut on_wait: impl FnMut(Duration),
     cancelled: impl Future<Output = ()>,
 ) -> Result<()> {
@@ -117,6 +121,13 @@ async fn submit_when_there_is_room(
             Ok(ClientReply::Done) => return Ok(()),
             Ok(_) => return Err(unexpected_reply()),
             Err(Error::Failed(refusal)) if is_queue_full(&refusal) => {}
+            // An estimate that nearly fills the disks still keeps the job from running beside others.
+            Err(Error::Failed(refusal))
+                if is_short_of_disk(&refusal) && submission.plan.peak_disk > min_disk =>
+            {
+                submission.plan.peak_disk = ByteCount(submission.plan.peak_disk.0 / 2).max(min_disk);
+                continue;
+            }
             Err(Error::Failed(refusal)) => break refusal,
             Err(error) => return Err(error),
         }

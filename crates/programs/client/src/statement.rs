@@ -387,6 +387,7 @@ impl CheckedQuery {
                 }
                 let job = PreparedJob {
                     plan,
+                    min_disk: planned.min_disk,
                     reads,
                     fingerprint: self.fingerprint(options),
                     as_of,

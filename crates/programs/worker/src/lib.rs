@@ -166,6 +166,10 @@ async fn serve(
         runtime,
     };
     let executors = ExecutorPool::new(executors).map_err(unusable)?;
+    let disk_size = tidewater_sys::disk_space(&folder.runs()).map_err(unusable)?.size_bytes;
+    let disk_reserve =
+        DiskReserve::for_cap(config.memory).left_by_queries(tidewater_types::ByteCount(disk_size));
+    tidewater_sys::reserve_disk(disk_reserve.0);
     let mut raft_config =
         tidewater_consensus::ConsensusConfig::new(me.clone(), config.peers.clone(), rand::random());
     raft_config.trust_disk = config.trust_disk;

@@ -25,6 +25,8 @@ pub struct ExecutorSetup {
     pub allowed: AllowedPaths,
     /// A folder for temporary files, which the worker removes when the executor ends.
     pub temp_dir: PathBuf,
+    /// The free disk that runs and other temporary files must leave.
+    pub disk_reserve: u64,
 }
 
 #[derive(Serialize, Deserialize)]

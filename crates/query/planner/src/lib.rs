@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::{FileOpener, InputTable};
-use tidewater_expr::JobQuery;
+use tidewater_expr::{JobQuery, RowOperator, RowPlan};
 use tidewater_physical_plan::{PhysicalPlan, QueryOverhead};
 use tidewater_types::{
     ByteCount, Failure, IoLimits, JobPlan, JobReport, Member, OutputDestination, PlanEstimates,
@@ -33,11 +33,12 @@ use tidewater_types::{
 pub use cost::CostEstimate;
 pub use overrides::PlanOverrides;
 
-use crate::cost::Load;
+use crate::cost::{ClusterModel, Load};
 use crate::explain::PlanDescription;
 use crate::job::SampledJob;
 use crate::resources::Resources;
 use crate::shape::Phase;
+use crate::strategy::ExchangeFlow;
 
 pub struct PlanRequest<'a> {
     pub sql: &'a str,
@@ -61,6 +62,8 @@ pub struct PlannedJob {
     /// What `EXPLAIN` prints.
     pub explanation: String,
     pub estimate: CostEstimate,
+    /// The disk that the job needs however unlike the sample its input is.
+    pub min_disk: ByteCount,
 }
 
 /// Plans a job. This function blocks, because it reads the dimension tables and a sample of the input.
@@ -82,11 +85,12 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let result_bytes = job.result_bytes();
     let estimate = shape::estimate(&planned, cluster, result_bytes);
 
-    // The leader refuses a job that lacks this much disk, so a mere guess must not count.
+    // The leader queues a job until this much disk is free, so a mere guess must not count.
     let run_bytes: f64 = planned.iter().map(|planned| planned.stored_bytes).sum();
     let is_guess = job.samples.iter().any(|sample| sample.ignores_filter);
     let disk =
         if is_guess { 0.0 } else { run_bytes + result_bytes * f64::from(request.destination.replicas) };
+    let min_disk = ByteCount(min_disk(rows, &flows[0], cluster).min(disk) as u64);
     let explanation = PlanDescription {
         rows,
         job: &job,
@@ -124,5 +128,18 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
         destination: request.destination,
     };
     plan.room_for_plans = resources.room_for_plans(&plan);
-    Ok(PlannedJob { explanation, plan, estimate })
+    Ok(PlannedJob { explanation, plan, estimate, min_disk })
+}
+
+/// A sample bounds neither how many rows pass a filter or a join, nor how many groups there are. So only the rows that an
+/// unfiltered map sends without combining them are sure to need disk. Half their size allows for an untypical sample.
+fn min_disk(rows: &RowPlan, first: &ExchangeFlow, cluster: ClusterModel) -> f64 {
+    let mut operators = rows.scans.iter().flat_map(|scan| &scan.pipeline.operators);
+    if operators.any(|operator| !matches!(operator, RowOperator::Project { filter: None, .. })) {
+        return 0.0;
+    }
+    let uncombined = first.parts.iter().filter(|part| part.key_stats.is_none());
+    let bytes: f64 = uncombined.map(|part| part.records * part.record_bytes * part.compression_ratio).sum();
+    let in_memory = cluster.run_memory.0 as f64 * f64::from(cluster.workers);
+    (bytes / 2.0 - in_memory).max(0.0)
 }

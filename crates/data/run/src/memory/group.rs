@@ -151,14 +151,14 @@ impl RunGroup {
                 position += count as u64;
                 filled += count;
                 if filled == buffer.len() {
-                    file.write(written, buffer)?;
+                    file.write_temporary(written, buffer)?;
                     written += std::mem::take(&mut filled) as u64;
                 }
             }
         }
         let last = &mut buffer[..align_up(filled as u64) as usize];
         last[filled..].fill(0);
-        file.write(written, last)
+        file.write_temporary(written, last)
     }
 
     /// Moves the group's pages below the pool's limit, as far as there are free pages there.

@@ -47,7 +47,8 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
     ExecutorAllocator::abort_on_failure();
     let shared = SharedMemory::map(&child::take_passed_file()?)?;
     tidewater_sys::DiskStats::publish_in(shared.clone());
-    let ExecutorSetup { memory, allowed, temp_dir } = child::receive(&mut socket, usize::MAX)?;
+    let ExecutorSetup { memory, allowed, temp_dir, disk_reserve } = child::receive(&mut socket, usize::MAX)?;
+    tidewater_sys::reserve_disk(disk_reserve);
     process::configure_allocator(1, memory.retained_heap().as_usize());
 
     let channel = Arc::new(WorkerChannel::new(socket, shared, SharedLayout::new(&memory)));

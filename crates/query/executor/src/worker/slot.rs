@@ -162,7 +162,12 @@ impl TaskSlot {
         }
         let worker = &*self.worker;
         let temp_dir = worker.folder.join(format!("slot-{}", self.number));
-        let setup = ExecutorSetup { memory: worker.memory, allowed: worker.allowed.clone(), temp_dir };
+        let setup = ExecutorSetup {
+            memory: worker.memory,
+            allowed: worker.allowed.clone(),
+            temp_dir,
+            disk_reserve: tidewater_sys::reserved_disk(),
+        };
         Executor::start(&setup, worker.monitor.clone(), &worker.usage_monitor)
             .map_err(ExecutorLoss::NotStarted)
     }
