@@ -325,6 +325,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 100 | [A change of one worker's release or memory voided the restart markers](bug-new-details-voided-restart-markers.md) |
 | 104 | [A query from Python hung if standard input was closed](bug-python-closed-standard-input.md) |
 | 109 | [As many table files as are allowed took a worker of 64 MiB to 78](bug-start-with-many-replicas-exceeded-the-cap.md) |
+| 110 | [A job of very many tasks took a worker over its cap](bug-many-finished-tasks.md) |
 | 112 | [Jobs were refused for a full queue](bug-full-queue.md) |
 | 113 | [A wrong estimate of disk space refused a job that fits](bug-refused-for-a-wrong-estimate.md) |
 | 114 | [One worker with more cores failed jobs that the others could run](bug-worker-with-more-cores.md) |

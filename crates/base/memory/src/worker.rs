@@ -112,6 +112,8 @@ impl WorkerBudget {
     const FREE_PLAN_BYTES: u64 = 1 << 20;
     /// What a held replica takes in the store's inventory and in the reconciler, besides its entry in the catalog.
     const REPLICA_BYTES: u64 = 160;
+    /// What a finished task leaves in its worker until the job ends: the records of its run and of its output.
+    const FINISHED_TASK_BYTES: u64 = 900;
     /// The code of TLS, and the keys of all connections.
     const TLS_BYTES: u64 = 8 << 20;
     /// This is enough for four connections with each of 1,000 workers.
@@ -166,6 +168,21 @@ impl WorkerBudget {
     /// Returns the size of the plans that would take as much memory as this many held replicas do.
     pub fn replicas_as_plans(replicas: usize) -> ByteCount {
         ByteCount(replicas as u64 * Self::REPLICA_BYTES / Self::PLAN_COPIES)
+    }
+
+    /// Returns the size of the plans that would take as much memory as the records of this many finished tasks do.
+    pub fn finished_tasks_as_plans(tasks: usize) -> ByteCount {
+        ByteCount(tasks as u64 * Self::FINISHED_TASK_BYTES / Self::PLAN_COPIES)
+    }
+
+    /// Returns how many tasks one job may have under a leader with this cap. A task's records there take about 28 bytes.
+    pub fn max_scheduled_tasks(cap: ByteCount) -> u64 {
+        cap.0 / 128
+    }
+
+    /// Returns how many finished tasks a bare majority of the workers can hold, if their records take nearly half of the cap.
+    pub fn max_finished_tasks(cap: ByteCount, workers: usize) -> u64 {
+        cap.0 / 2048 * (workers as u64 / 2 + 1)
     }
 
     /// Moves the memory for TLS out of the tasks' budgets, if it is in use. It covers the code and each

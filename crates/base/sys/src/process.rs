@@ -163,6 +163,13 @@ pub(crate) fn configure_as_child(name: &std::ffi::CStr) -> io::Result<()> {
     set_soft_limit(libc::RLIMIT_CORE as _, 0)
 }
 
+pub fn open_file_limit() -> usize {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: the call is given a pointer to a live `rlimit`. If it fails, the limit counts as zero.
+    unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) };
+    limit.rlim_cur as usize
+}
+
 /// Raises the limit on open files as far as is allowed. A leader has two sockets for each worker.
 pub fn raise_open_file_limit() {
     let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };

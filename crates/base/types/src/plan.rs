@@ -133,6 +133,20 @@ impl Exchange {
     /// The leader can make the parts of a reduce-side merge unequal, in steps of this fraction of an equal part.
     pub const BUCKETS_PER_UNEQUAL_PART: u32 = 4;
 
+    /// Returns the number of tasks in a job with these exchanges and this many splits.
+    pub fn count_tasks<'a>(exchanges: impl IntoIterator<Item = &'a Self>, splits: u32) -> u64 {
+        let mut tasks = u64::from(splits);
+        let mut pieces = u64::from(splits);
+        for exchange in exchanges {
+            let merges = |level: &MergeLevel| {
+                pieces.div_ceil(level.batch_pieces.max(1).into()) * u64::from(level.parts)
+            };
+            tasks += exchange.merges.iter().map(merges).sum::<u64>() + u64::from(exchange.ranges);
+            pieces = exchange.ranges.into();
+        }
+        tasks
+    }
+
     /// Returns the number of buckets in the runs that a merge level reads. A part is normally one bucket. In a
     /// reduce-side merge it is several, if the number of ranges allows that.
     pub fn level_buckets(&self, level: usize) -> u32 {

@@ -105,7 +105,7 @@ pub enum ControlAction {
     StartAttempt {
         plan: Arc<JobPlan>,
         /// The total size of the plans that this worker holds, and of those that would take as much memory as its
-        /// replicas do. The attempt must leave that much memory free.
+        /// replicas and its finished tasks do. The attempt must leave that much memory free.
         plans: ByteCount,
         task: TaskDescription,
     },

@@ -2,16 +2,22 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use tidewater_sys::DirectFile;
+
+/// A worker may hold any number of runs, so their files may take only a quarter of its descriptors.
+static MAX_KEPT_OPEN: LazyLock<usize> = LazyLock::new(|| tidewater_sys::process::open_file_limit() / 4);
+static KEPT_OPEN: AtomicUsize = AtomicUsize::new(0);
 
 /// A file of blocks, which is removed when its last reference is dropped.
 #[derive(Debug)]
 pub(crate) struct RunFile {
     pub path: PathBuf,
-    /// This is empty until the writer has created the file.
-    opened: OnceLock<DirectFile>,
+    /// While this is empty, the file is opened for each read.
+    opened: OnceLock<Arc<DirectFile>>,
 }
 
 impl RunFile {
@@ -19,20 +25,27 @@ impl RunFile {
         Self { path, opened: OnceLock::new() }
     }
 
+    /// Call this once the writer has created the file. It stays open if the process has descriptors to spare.
     pub fn open(&self) -> io::Result<()> {
-        if self.opened.get().is_none() {
-            let _ = self.opened.set(DirectFile::open(&self.path)?);
+        if self.opened.get().is_none() && KEPT_OPEN.load(Relaxed) < *MAX_KEPT_OPEN {
+            let file = Arc::new(DirectFile::open(&self.path)?);
+            KEPT_OPEN.fetch_add(self.opened.set(file).is_ok().into(), Relaxed);
         }
         Ok(())
     }
 
-    pub fn reader(&self) -> &DirectFile {
-        self.opened.get().expect("a file is opened before anything refers to its bytes")
+    pub fn is_open(&self) -> bool {
+        self.opened.get().is_some()
+    }
+
+    pub fn reader(&self) -> io::Result<Arc<DirectFile>> {
+        self.opened.get().map_or_else(|| DirectFile::open(&self.path).map(Arc::new), |file| Ok(file.clone()))
     }
 }
 
 impl Drop for RunFile {
     fn drop(&mut self) {
+        KEPT_OPEN.fetch_sub(self.is_open().into(), Relaxed);
         // A file that cannot be removed now is removed when the worker next starts.
         let _ = std::fs::remove_file(&self.path);
     }

@@ -139,7 +139,7 @@ impl Run {
         let length = 4 * self.buckets.span.len() + CHECKSUM_BYTES;
         let stored = spill.bytes.end..spill.bytes.end + length as u64;
         let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&stored));
-        let at = self.file.reader().read(stored, &mut buffer)?;
+        let at = self.file.reader()?.read(stored, &mut buffer)?;
         let (ends, checksum) = buffer[at].split_at(length - CHECKSUM_BYTES);
         if self.checksum_seed.checksum(ends) != checksum {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "an index fails its checksum"));

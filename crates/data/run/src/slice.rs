@@ -90,6 +90,8 @@ impl RunSlice {
     }
 }
 
+const MAX_FILES_OPENED_AT_ONCE: usize = 8;
+
 /// Fills one buffer: from memory at once, and from the disk with reads that are submitted together.
 #[derive(Default)]
 struct ReadBatch {
@@ -133,14 +135,19 @@ impl ReadBatch {
     }
 
     fn finish(self, mut buffer: &mut [u8]) -> Result<Vec<Range<usize>>, (usize, io::Error)> {
-        let mut reads = Vec::new();
-        for PlannedRead { file, bytes, buffer_start, .. } in self.reads.iter().rev() {
-            let room = buffer.split_off_mut(*buffer_start..).expect("the reads are in order");
-            reads.push(DirectRead { file: file.reader(), bytes: bytes.clone(), buffer: room });
-        }
-        reads.reverse();
-        for (read, outcome) in self.reads.iter().zip(read_batch(&mut reads)) {
-            outcome.map_err(|error| (read.slice, error))?;
+        let are_all_open = self.reads.iter().all(|read| read.file.is_open());
+        for planned in self.reads.rchunks(if are_all_open { usize::MAX } else { MAX_FILES_OPENED_AT_ONCE }) {
+            let open = |read: &PlannedRead| read.file.reader().map_err(|error| (read.slice, error));
+            let files = planned.iter().map(open).collect::<Result<Vec<_>, _>>()?;
+            let mut reads = Vec::new();
+            for (PlannedRead { bytes, buffer_start, .. }, file) in planned.iter().zip(&files).rev() {
+                let room = buffer.split_off_mut(*buffer_start..).expect("the reads are in order");
+                reads.push(DirectRead { file, bytes: bytes.clone(), buffer: room });
+            }
+            reads.reverse();
+            for (read, outcome) in planned.iter().zip(read_batch(&mut reads)) {
+                outcome.map_err(|error| (read.slice, error))?;
+            }
         }
         Ok(self.filled)
     }

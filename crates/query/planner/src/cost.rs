@@ -126,6 +126,8 @@ pub struct ClusterModel {
     pub run_memory: ByteCount,
     pub io_limits: IoLimits,
     pub shares_one_host: bool,
+    /// Merge tasks are made this many times larger than is fastest, so that the job does not have too many.
+    pub merge_scale: f64,
 }
 
 impl ClusterModel {

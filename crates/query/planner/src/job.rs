@@ -82,10 +82,7 @@ impl SampledJob {
             build_input(table, overrides.split_size.unwrap_or(usual_split_size.max(min_size)), &**open)
         };
         let inputs = tables.iter().zip(&scans.min_split_sizes).map(cut).collect::<Result<Vec<_>, _>>()?;
-        let splits = match overrides.input_size {
-            Some(size) => size.0.div_ceil(inputs[0].split_size.0).clamp(1, u32::MAX.into()) as u32,
-            None => JobSplits::new(&inputs).count(),
-        };
+        let splits = count_splits(&inputs, overrides);
         Ok(Self {
             cluster,
             input_bytes,
@@ -97,6 +94,23 @@ impl SampledJob {
             aggregations,
             samples,
         })
+    }
+
+    /// Makes the job's splits and merges this many times larger. `tables` are those that the job was made from.
+    pub fn enlarge_tasks(
+        &mut self,
+        factor: f64,
+        tables: &[InputTable],
+        open: &dyn FileOpener,
+        overrides: PlanOverrides,
+    ) -> Result<(), Failure> {
+        self.cluster.merge_scale *= factor;
+        for (input, table) in self.inputs.iter_mut().zip(tables) {
+            let split_size = ByteCount((input.split_size.0 as f64 * factor) as u64);
+            *input = build_input(table, split_size.min(WHOLE_FILES), open)?;
+        }
+        self.splits = count_splits(&self.inputs, overrides);
+        Ok(())
     }
 
     pub fn choose_strategies(&mut self, overrides: PlanOverrides) -> Vec<Strategy> {
@@ -143,6 +157,13 @@ impl SampledJob {
             .zip(&self.samples)
             .map(|(plan, sample)| plan.query.sets().len() as f64 * growth(sample));
         (sets.sum::<f64>().round() as u32).saturating_add(rows.dimensions.len() as u32)
+    }
+}
+
+fn count_splits(inputs: &[JobInput], overrides: PlanOverrides) -> u32 {
+    match overrides.input_size {
+        Some(size) => size.0.div_ceil(inputs[0].split_size.0).clamp(1, u32::MAX.into()) as u32,
+        None => JobSplits::new(inputs).count(),
     }
 }
 

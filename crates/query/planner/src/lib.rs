@@ -27,7 +27,7 @@ use tidewater_datasource::{FileOpener, InputTable};
 use tidewater_expr::{JobQuery, RowOperator, RowPlan};
 use tidewater_physical_plan::{PhysicalPlan, QueryOverhead};
 use tidewater_types::{
-    ByteCount, Failure, IoLimits, JobPlan, JobReport, Member, OutputDestination, PlanEstimates,
+    ByteCount, Exchange, Failure, IoLimits, JobPlan, JobReport, Member, OutputDestination, PlanEstimates,
 };
 
 pub use cost::CostEstimate;
@@ -39,6 +39,10 @@ use crate::job::SampledJob;
 use crate::resources::Resources;
 use crate::shape::Phase;
 use crate::strategy::ExchangeFlow;
+
+/// A job with too many tasks gets larger ones. Not every task can grow, so that may take several steps.
+const MAX_ENLARGEMENTS: usize = 4;
+const ENLARGEMENT_MARGIN: f64 = 1.2;
 
 pub struct PlanRequest<'a> {
     pub sql: &'a str,
@@ -79,8 +83,20 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
 
     let strategies = job.choose_strategies(overrides);
     let flows: Vec<_> = strategies.iter().flat_map(|strategy| strategy.flows.clone()).collect();
-    let map = Phase { load: Load::scan(job.scans.values, job.scans.column_bytes), tasks: job.splits };
-    let mut planned = shape::exchanges(&flows, cluster, map, overrides);
+    let shape_exchanges = |job: &SampledJob| {
+        let map = Phase { load: Load::scan(job.scans.values, job.scans.column_bytes), tasks: job.splits };
+        shape::exchanges(&flows, job.cluster, map, overrides)
+    };
+    let mut planned = shape_exchanges(&job);
+    for _ in 0..MAX_ENLARGEMENTS {
+        let tasks = Exchange::count_tasks(planned.iter().map(|planned| &planned.exchange), job.splits);
+        let excess = tasks as f64 / resources.max_tasks() as f64;
+        if excess <= 1.0 {
+            break;
+        }
+        job.enlarge_tasks(excess * ENLARGEMENT_MARGIN, request.tables, &*request.open, overrides)?;
+        planned = shape_exchanges(&job);
+    }
     job.fit_to_exchanges(&strategies, &mut planned);
     let result_bytes = job.result_bytes();
     let estimate = shape::estimate(&planned, cluster, result_bytes);

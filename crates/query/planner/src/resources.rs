@@ -90,8 +90,18 @@ impl<'a> Resources<'a> {
             memory: self.typical.memory,
             run_memory: self.memory_with(self.typical.memory).runs,
             io_limits,
+            merge_scale: 1.0,
             shares_one_host: hosts().zip(hosts().skip(1)).all(|(one, next)| one == next),
         }
+    }
+
+    /// Returns how many tasks the job may have. The leader must be able to schedule them, and their records should take only
+    /// about a tenth of a worker's cap.
+    pub fn max_tasks(&self) -> u64 {
+        let cap = self.workers.iter().map(|worker| worker.memory).min().unwrap_or_default();
+        let cap = cap.max(WorkerBudget::MIN_CAP);
+        WorkerBudget::max_scheduled_tasks(cap)
+            .min(WorkerBudget::max_finished_tasks(cap, self.workers.len()) / 4)
     }
 
     /// Returns how large the other open jobs' plans may be before they take memory that this job's tasks need. They

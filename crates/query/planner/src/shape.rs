@@ -354,8 +354,8 @@ impl<'a> ExchangePlanner<'a> {
             row_length = (row_length * f64::from(fan_in)).min(workers);
             let rows = workers / row_length;
             let waves = (runs.bytes / (rows * f64::from(parts) * MERGE_BYTES))
-                .clamp(1.0, SPLITS_PER_SLOT as f64 * slots / workers)
-                .round();
+                .clamp(1.0, SPLITS_PER_SLOT as f64 * slots / workers);
+            let waves = (waves / cluster.merge_scale).max(1.0).round();
             merges.push(MergeLevel {
                 parts,
                 fan_in,
@@ -416,7 +416,8 @@ impl<'a> ExchangePlanner<'a> {
         let slots = f64::from(cluster.slots);
         let input = self.input();
         let waves = (input.bytes / workers / workers / MIN_WAVE_TRANSFER_BYTES).clamp(1.0, MAX_WAVES).floor();
-        let wanted_batches = input.bytes / workers / (flow.merger.buffer as f64 * BUFFERS_PER_MERGE);
+        let wanted_batches =
+            input.bytes / workers / (flow.merger.buffer as f64 * BUFFERS_PER_MERGE * cluster.merge_scale);
         let batches = wanted_batches.max(slots / workers).max(waves);
         let source_sets = ((batches / waves).round() as u32).clamp(1, (parts / MIN_SOURCES_PER_MERGE).max(1));
         // With too few workers for more source sets, more waves keep the tasks small.

@@ -128,7 +128,10 @@ impl LocalAttempts {
                     self.jobs
                         .entry(task.job)
                         .and_modify(|job| job.timeline.record_activity(task.stage, cx.age(task.job)));
-                    let plans = cx.catalog.jobs.plan_bytes() + WorkerBudget::replicas_as_plans(replicas);
+                    let finished = self.jobs.values().map(|job| job.outputs.len()).sum();
+                    let plans = cx.catalog.jobs.plan_bytes()
+                        + WorkerBudget::replicas_as_plans(replicas)
+                        + WorkerBudget::finished_tasks_as_plans(finished);
                     starting.push(ControlAction::StartAttempt {
                         plan,
                         plans,

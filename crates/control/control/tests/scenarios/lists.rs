@@ -161,6 +161,15 @@ fn a_job_that_waits_for_room_is_overtaken_only_by_small_plans() {
 }
 
 #[test]
+fn tasks_leave_room_for_the_records_of_finished_tasks() {
+    let mut cluster = TestCluster::new(1);
+    let job = cluster.submit(plan(5000, 1, None));
+    cluster.finish(job);
+    let idle = WorkerBudget::new(ByteCount::mib(64), 1);
+    assert!(idle.reserve_for_plans(cluster.reserved_for_plans).task + ByteCount::mib(3) <= idle.task);
+}
+
+#[test]
 fn tasks_leave_room_for_the_replicas_that_their_worker_holds() {
     let mut cluster = TestCluster::new(3);
     let task_memory = |cluster: &mut TestCluster| {

@@ -15,9 +15,6 @@ use crate::reduce_side;
 /// memory.
 const MAX_RANGES: u32 = 1 << 20;
 const MAX_STAGES: usize = 32;
-/// A job may have one task for this many bytes of the leader's memory cap. A task's records take about 28
-/// bytes.
-const CAP_BYTES_PER_TASK: u64 = 128;
 /// A job's inputs and its grid may take this fraction of the leader's memory cap, at these sizes.
 const LAYOUT_SHARE_OF_CAP: u64 = 8;
 const BYTES_PER_INPUT: u64 = 512;
@@ -93,7 +90,8 @@ impl StageShape {
 
     /// Estimates the memory of a job's inputs, tasks and locality groups, given the `shapes` of all its stages.
     pub fn estimate_memory(plan: &JobPlan, shapes: &[Self], workers: usize, map_groups: usize) -> ByteCount {
-        let entries = count_tasks(plan, shapes[0].pieces) + plan.all_inputs().map(count_entries).sum::<u64>();
+        let entries = Exchange::count_tasks(&plan.exchanges, shapes[0].pieces)
+            + plan.all_inputs().map(count_entries).sum::<u64>();
         let groups = layout_bytes(plan, shapes, workers) + map_groups as u64 * BYTES_PER_GROUP;
         ByteCount(entries * BYTES_PER_ENTRY + groups)
     }
@@ -192,21 +190,9 @@ fn count_entries(JobInput { files, partition_columns, options, .. }: &JobInput) 
     (files.len() + names + 2 * options.column_mapping.len() + physical_names.count()) as u64
 }
 
-fn count_tasks(plan: &JobPlan, splits: u32) -> u64 {
-    let mut tasks = u64::from(splits);
-    let mut pieces = u64::from(splits);
-    for exchange_plan in &plan.exchanges {
-        let merges =
-            |level: &MergeLevel| pieces.div_ceil(level.batch_pieces.max(1).into()) * u64::from(level.parts);
-        tasks += exchange_plan.merges.iter().map(merges).sum::<u64>() + u64::from(exchange_plan.ranges);
-        pieces = exchange_plan.ranges.into();
-    }
-    tasks
-}
-
 fn check_task_count(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), Failure> {
-    let tasks = count_tasks(plan, splits);
-    let limit = cap.0 / CAP_BYTES_PER_TASK;
+    let tasks = Exchange::count_tasks(&plan.exchanges, splits);
+    let limit = WorkerBudget::max_scheduled_tasks(cap);
     if tasks > limit {
         return Err(Failure::invalid(format!(
             "the job has {tasks} tasks, and a leader of {cap} has room for {limit}: use a larger --split-size"

@@ -26,8 +26,15 @@ fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, io_limits
         reducer: OperatorBudgets { rows: share(35), table: share(5), ..OperatorBudgets::default() },
     }];
     let slots = workers * plan.slots;
-    let cluster =
-        ClusterModel { workers, slots, memory, run_memory: plan.runs, io_limits, shares_one_host: false };
+    let cluster = ClusterModel {
+        merge_scale: 1.0,
+        workers,
+        slots,
+        memory,
+        run_memory: plan.runs,
+        io_limits,
+        shares_one_host: false,
+    };
     let bytes = ByteCount((rows * 28.0) as u64);
     let splits = (bytes.0 / cluster.split_size(bytes, rows, plan.task).0) as u32;
     let map = Phase { load: Load::scan(6.0 * rows, bytes.0 as f64), tasks: splits };

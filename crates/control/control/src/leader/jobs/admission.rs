@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidewater_memory::WorkerBudget;
 use tidewater_scheduler::JobScheduler;
 use tidewater_types::format::FormatVersion;
-use tidewater_types::{ByteCount, Failure, FailureKind, JobId};
+use tidewater_types::{ByteCount, Exchange, Failure, FailureKind, JobId, JobSplits};
 
 use super::running::{RunningJob, RunningJobs};
 use crate::catalog::{CatalogCommand, OpenJob, refusal};
@@ -22,6 +23,8 @@ const MAX_RUNNING: usize = 32;
 const LARGE_JOBS_SHARE_OF_CAP: u64 = 3;
 /// A job is small if its scheduler takes at most this fraction. [`MAX_RUNNING`] of those take an eighth.
 const SMALL_JOB_SHARE_OF_CAP: u64 = 256;
+/// A small job also has at most this fraction of the finished tasks that the workers can hold.
+const SMALL_JOB_SHARE_OF_TASKS: u64 = 128;
 /// A job that has been queued this long, and has never started, fails.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The start of a job is logged only once it is this old, so that a short job costs no further entry.
@@ -44,8 +47,8 @@ pub(super) struct Admission {
     short_of_disk: BTreeMap<JobId, Duration>,
     /// When a job last ended, and the disk space that will be free once its runs are deleted.
     last_cleanup: Option<(Duration, ByteCount)>,
-    /// The estimated memory of each open job's scheduler.
-    scheduler_memory: BTreeMap<JobId, ByteCount>,
+    /// The estimated memory of each open job's scheduler, and the number of its tasks.
+    job_sizes: BTreeMap<JobId, (ByteCount, u64)>,
     /// The queued jobs that did not fit on the disks when the queue was last reviewed.
     waiting_for_disk: BTreeSet<JobId>,
     /// The position of the latest [`CatalogCommand::RecordAges`].
@@ -135,21 +138,28 @@ impl Admission {
         admitted
     }
 
-    /// Keeps the small jobs, and the oldest large jobs that fit in the leader's memory together. An older job counts even
+    /// Keeps the small jobs, and the oldest large jobs that fit together in the memory of the leader and of the workers.
+    /// An older job counts even
     /// if it is queued, so that no younger one has taken its memory when its turn comes.
     fn keep_those_with_memory(&mut self, cx: &ControlContext, oldest_first: &mut Vec<&OpenJob>) {
-        self.scheduler_memory.retain(|&id, _| cx.catalog.jobs.open(id).is_some());
+        self.job_sizes.retain(|&id, _| cx.catalog.jobs.open(id).is_some());
         let cap = cx.catalog.members.smallest_cap();
-        let mut total = 0;
+        let max_tasks = WorkerBudget::max_finished_tasks(cap, cx.catalog.members.count());
+        let mut total_bytes = 0;
+        let mut total_tasks = 0;
         oldest_first.retain(|open| {
-            let estimate = || JobScheduler::estimate_memory(&open.plan(), cx.catalog.members.iter());
-            let ByteCount(bytes) = *self.scheduler_memory.entry(open.job.id).or_insert_with(estimate);
-            if bytes <= cap.0 / SMALL_JOB_SHARE_OF_CAP {
+            let (ByteCount(bytes), tasks) = *self.job_sizes.entry(open.job.id).or_insert_with(|| {
+                let plan = open.plan();
+                let tasks = Exchange::count_tasks(&plan.exchanges, JobSplits::new(&plan.inputs).count());
+                (JobScheduler::estimate_memory(&plan, cx.catalog.members.iter()), tasks)
+            });
+            if bytes <= cap.0 / SMALL_JOB_SHARE_OF_CAP && tasks <= max_tasks / SMALL_JOB_SHARE_OF_TASKS {
                 return true;
             }
-            let is_first = total == 0;
-            total += bytes;
-            is_first || total <= cap.0 / LARGE_JOBS_SHARE_OF_CAP
+            let is_first = total_tasks == 0;
+            total_bytes += bytes;
+            total_tasks += tasks;
+            is_first || (total_bytes <= cap.0 / LARGE_JOBS_SHARE_OF_CAP && total_tasks <= max_tasks)
         });
     }
 
