@@ -158,6 +158,9 @@ pub(crate) enum WorkerCommand {
     /// Lists all the workers that have fallen silent and are not declared dead yet. Workers keep it for the next leader.
     #[serde(serialize_with = "Since::<11>::variant")]
     Silent(Arc<[WorkerId]>),
+    /// Asks the worker to ping these peers, and to answer with [`WorkerEvent::SilentPeers`].
+    #[serde(serialize_with = "Since::<11>::variant")]
+    CheckLinks(Vec<WorkerId>),
 }
 
 impl WorkerCommand {
@@ -210,6 +213,9 @@ pub(crate) enum WorkerEvent {
     /// All the intact replicas that the worker holds without being listed for them, and keeps because fewer than two
     /// of their listed holders are up. They are sorted.
     UnlistedReplicas(Vec<FileId>),
+    /// The peers of a [`WorkerCommand::CheckLinks`] that did not answer.
+    #[serde(serialize_with = "Since::<11>::variant")]
+    SilentPeers(Vec<WorkerId>),
 }
 
 /// A worker's disk and memory, as last measured.

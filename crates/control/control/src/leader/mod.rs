@@ -334,6 +334,7 @@ impl Leader {
             }
             WorkerEvent::Received { file, planned } => self.repair.received(file, planned),
             WorkerEvent::UnlistedReplicas(files) => self.repair.set_unlisted(worker, files),
+            WorkerEvent::SilentPeers(_) => {}
             WorkerEvent::Crashed(report) => self.jobs.crash_reports.add(cx, worker, report),
             WorkerEvent::MissingReplicas(files) => {
                 self.sessions.set_missing(worker, files);

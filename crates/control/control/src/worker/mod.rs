@@ -105,6 +105,7 @@ impl Worker {
                     self.channel.push(WorkerEvent::ReplicaCheckAck(number))
                 }
                 WorkerCommand::Silent(workers) => self.silent = workers.iter().copied().collect(),
+                WorkerCommand::CheckLinks(_) => {}
                 WorkerCommand::Slow(slowness) => self.health.slowness = slowness,
                 WorkerCommand::Probe(probe) => cx.act(ControlAction::Probe(probe)),
                 WorkerCommand::CurrentVersion { query_id, version } => {
