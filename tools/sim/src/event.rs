@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
-use tidewater_types::{FileId, JobPlan, ResourceProbe, StoredFile, TaskDescription};
+use tidewater_types::{FileId, JobPlan, ResourceProbe, StoredFile, TaskDescription, WorkerId};
 
 /// Identifies one incarnation of one machine's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,4 +44,5 @@ pub enum Operation {
     /// Measures the load, for as long as the process lives.
     MeasureLoad,
     Probe(ResourceProbe),
+    CheckLinks(Vec<WorkerId>),
 }

@@ -451,6 +451,7 @@ impl World {
             ControlAction::DropJob(job) => process.runs.retain(|(of, _), _| *of != job || keeps_runs),
             ControlAction::FetchReplica(file) => self.operations.push((pid, Operation::Fetch(file))),
             ControlAction::Probe(probe) => self.operations.push((pid, Operation::Probe(probe))),
+            ControlAction::CheckLinks(peers) => self.operations.push((pid, Operation::CheckLinks(peers))),
             ControlAction::DeleteFiles(files) => self.operations.push((pid, Operation::Delete(files))),
             ControlAction::SaveCrashNote(count) => self.machines[pid.at].disk.crash_note = count,
             ControlAction::UpdateFileLocations(holders) => process.relocated = holders,

@@ -223,6 +223,11 @@ impl Dialer {
         )
     }
 
+    /// Completes when the peer has answered the hello on a new data connection. The caller must apply a timeout.
+    pub fn ping(&self, peer: WorkerId) -> impl Future<Output = ()> + Send + use<> {
+        self.0.clone().ping(peer, Service::Shuffle)
+    }
+
     /// Only data connections watch for deaths. Control messages must reach a dead worker, so that it can rejoin.
     fn watch_for(&self, service: Service) -> Option<watch::Receiver<Directory>> {
         service.is_data().then(|| self.0.directory.subscribe())

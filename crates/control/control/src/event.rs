@@ -16,6 +16,9 @@ use crate::crash::CrashCause;
 use crate::message::{ControlMessage, WorkerResources};
 use crate::protocol::{ClientReply, ClientRequest};
 
+/// How long a peer has to answer in a [`ControlAction::CheckLinks`]. A reader waits as long for its ping.
+pub const LINK_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Pairs a client's request with its reply. The driver chooses the numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
@@ -70,6 +73,8 @@ pub enum ControlEvent {
     ProbeEnded {
         rate: u64,
     },
+    /// The peers of a [`ControlAction::CheckLinks`] that did not answer. The driver need not send an empty list.
+    SilentPeers(Vec<WorkerId>),
     /// The last note that the previous process saved with [`ControlAction::SaveCrashNote`]. Deliver it before
     /// any message.
     CrashNoteFound {
@@ -133,6 +138,8 @@ pub enum ControlAction {
     FetchReplica(StoredFile),
     /// Saturate a resource briefly, and then deliver [`ControlEvent::ProbeEnded`].
     Probe(ResourceProbe),
+    /// Ping these peers for [`LINK_CHECK_TIMEOUT`], and then deliver [`ControlEvent::SilentPeers`].
+    CheckLinks(Vec<WorkerId>),
     /// Delete these stored files, and deliver [`ControlEvent::FileDeleted`] for each.
     DeleteFiles(Vec<FileId>),
     /// The current holders of each input file of this worker's jobs that has moved since its job was planned.

@@ -40,7 +40,7 @@ use tidewater_types::format::{self, FormatVersion};
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
 pub use crate::crash::CrashCause;
-pub use crate::event::{CallId, ConnectionId, ControlAction, ControlEvent};
+pub use crate::event::{CallId, ConnectionId, ControlAction, ControlEvent, LINK_CHECK_TIMEOUT};
 use crate::leader::Leader;
 pub use crate::message::{ControlMessage, WorkerResources};
 use crate::message::{Envelope, MessageKind, SessionMessage};
@@ -114,6 +114,7 @@ impl ControlPlane {
             ControlEvent::Resources(resources) => self.worker.resources = resources,
             ControlEvent::Load(load) => self.worker.record_load(load),
             ControlEvent::ProbeEnded { rate } => self.worker.record_probe(rate),
+            ControlEvent::SilentPeers(peers) => self.worker.report_silent_peers(peers),
             ControlEvent::Stop { grace } => self.worker.begin_stop(cx, grace),
         }
         // A deposed leader role must be dropped before it can act on the next event.

@@ -13,6 +13,7 @@ use std::time::Duration;
 use tidewater_types::{AttemptId, Failure, FailureKind, TaskError, TaskKey, WorkerId};
 
 use crate::backoff::backoff;
+use crate::broken_links::{self, LinkTimeouts};
 use crate::crashes::{CrashRecord, CrashTracker};
 use crate::exclusion::{Evidence, Exclusion, ExclusionTracker, LinkFailure, has_room_for_exclusion};
 use crate::execution::{Execution, RunningAttempt};
@@ -46,6 +47,7 @@ pub struct FaultTracker {
     retries: RetryTracker,
     exclusions: ExclusionTracker,
     crashes: CrashTracker,
+    link_timeouts: LinkTimeouts,
     /// For each task, the live workers that could not serve it a run.
     holders_of_lost_inputs: BTreeMap<TaskId, BTreeSet<WorkerIdx>>,
     /// The latest attempt that failed or timed out, and why.
@@ -59,6 +61,7 @@ impl FaultTracker {
             retries: RetryTracker::default(),
             exclusions: ExclusionTracker::default(),
             crashes: CrashTracker::default(),
+            link_timeouts: LinkTimeouts::default(),
             holders_of_lost_inputs: BTreeMap::new(),
             last_failure: None,
         }
@@ -233,6 +236,35 @@ impl FaultTracker {
                 Exclusion { worker, state: WorkerState::Excluded, reason, evidence },
                 now,
             );
+        }
+    }
+
+    pub fn wants_link_check(&self) -> bool {
+        self.link_timeouts.wants_check
+    }
+
+    /// Excludes one end of each of these links that the job may still use, if it has asked for the check.
+    pub fn links_checked(
+        &mut self,
+        execution: &mut Execution,
+        broken: &[(WorkerId, WorkerId)],
+        now: Duration,
+    ) {
+        if !std::mem::take(&mut self.link_timeouts.wants_check) {
+            return;
+        }
+        let workers = &execution.workers;
+        let in_use = |id| workers.find(id).filter(|&worker| workers[worker].state().serves_runs());
+        let links = broken.iter().filter_map(|&(caller, peer)| in_use(caller).zip(in_use(peer)));
+        for (worker, count) in broken_links::cover(links) {
+            let reason = format!("{count} of its links failed a check of the links between all workers");
+            let exclusion = Exclusion {
+                worker,
+                state: WorkerState::Unreachable,
+                reason,
+                evidence: Evidence::LinkTimeout,
+            };
+            self.exclude(execution, exclusion, now);
         }
     }
 
@@ -469,6 +501,9 @@ impl FaultTracker {
     /// A failure to reach a worker that is known to be lost says nothing about the caller.
     fn count_link_failure(&mut self, execution: &Execution, failure: LinkFailure) {
         if execution.workers[failure.peer].state().serves_runs() {
+            if failure.is_timeout {
+                self.link_timeouts.record([failure.caller, failure.peer]);
+            }
             self.exclusions.record_link_failure(failure);
         }
     }

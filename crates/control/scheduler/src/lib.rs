@@ -44,6 +44,7 @@ mod adoption;
 mod backoff;
 mod balance;
 mod batching;
+mod broken_links;
 mod connections;
 mod containers;
 mod crashes;

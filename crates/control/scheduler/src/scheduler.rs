@@ -243,6 +243,19 @@ impl JobScheduler {
         }
     }
 
+    /// Returns whether attempts have timed out on links that no single worker explains. The caller should then have all
+    /// workers check their links, and call [`Self::links_checked`].
+    pub fn wants_link_check(&self) -> bool {
+        self.outcome.is_none() && self.faults.wants_link_check()
+    }
+
+    /// Records the pairs of live workers that could not reach each other.
+    pub fn links_checked(&mut self, broken: &[(WorkerId, WorkerId)], now: Duration) {
+        if self.outcome.is_none() {
+            self.faults.links_checked(&mut self.execution, broken, now);
+        }
+    }
+
     /// Sets the complete list of slow workers. Call it before the scheduler starts, and with every tick.
     pub fn set_slow_workers(&mut self, slow: &[(WorkerId, Slowdown)], now: Duration) {
         if self.outcome.is_none() {

@@ -8,19 +8,19 @@ use std::time::Duration;
 
 use tidewater_consensus::Membership;
 use tidewater_control::protocol::ClientReply;
-use tidewater_control::{CallId, ControlAction, ControlEvent, ControlPlane};
+use tidewater_control::{CallId, ControlAction, ControlEvent, ControlPlane, LINK_CHECK_TIMEOUT};
 use tidewater_rpc::{Dialer, PeerIdentity};
 use tidewater_storage::ReplicaStore;
 use tidewater_types::QuorumRisk;
-use tidewater_types::ResourceProbe;
 use tidewater_types::format::FormatVersion;
+use tidewater_types::{ResourceProbe, WorkerId};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::crash_note::CrashNoteWriter;
 use crate::outbox::Outbox;
 use crate::server::Inbound;
-use crate::threads::{CleanupTask, WorkerThreads};
+use crate::threads::{CleanupTask, EventSender, WorkerThreads, send_event};
 
 /// Messages are handled in batches, which lets the control plane batch its own messages. The limit keeps a flood of
 /// them from delaying the responses.
@@ -52,6 +52,7 @@ pub(crate) struct Driver {
     blocking: WorkerThreads,
     prober: std::sync::mpsc::Sender<ResourceProbe>,
     crash_notes: CrashNoteWriter,
+    events: EventSender,
     replies: HashMap<CallId, oneshot::Sender<ClientReply>>,
     call_ids: u64,
 }
@@ -65,6 +66,7 @@ impl Driver {
         blocking: WorkerThreads,
         prober: std::sync::mpsc::Sender<ResourceProbe>,
         crash_notes: CrashNoteWriter,
+        events: EventSender,
     ) -> Self {
         let outbox = Outbox::new(dialer.credentials().cloned());
         let replies = HashMap::new();
@@ -78,6 +80,7 @@ impl Driver {
             blocking,
             prober,
             crash_notes,
+            events,
             replies,
             call_ids: 0,
         }
@@ -164,6 +167,9 @@ impl Driver {
             ControlAction::DeleteFiles(files) => self.blocking.cleanup(CleanupTask::DeleteFiles(files)),
             ControlAction::FetchReplica(file) => self.blocking.fetch(file),
             ControlAction::Probe(probe) => self.prober.send(probe).expect("the monitor outlives the driver"),
+            ControlAction::CheckLinks(peers) => {
+                tokio::spawn(check_links(self.dialer.clone(), peers, self.events.clone()));
+            }
             ControlAction::Joined { id, cluster } => {
                 let me = PeerIdentity { cluster, worker: id };
                 tracing::info!(worker = %me.worker, cluster = %me.cluster, "this worker is a member");
@@ -200,5 +206,18 @@ impl Driver {
             tracing::warn!("{risk}");
         }
         self.membership = Some(membership);
+    }
+}
+
+async fn check_links(dialer: Dialer, peers: Vec<WorkerId>, events: EventSender) {
+    let ping = |peer| (peer, tokio::spawn(timeout(LINK_CHECK_TIMEOUT, dialer.ping(peer))));
+    let mut silent = Vec::new();
+    for (peer, ping) in Vec::from_iter(peers.into_iter().map(ping)) {
+        if matches!(ping.await, Ok(Err(_))) {
+            silent.push(peer);
+        }
+    }
+    if !silent.is_empty() {
+        send_event(&events, ControlEvent::SilentPeers(silent));
     }
 }

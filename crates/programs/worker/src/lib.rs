@@ -213,7 +213,7 @@ async fn serve(
     process::release_free_memory();
     let scrubbed = store.clone();
     data.spawn(async move { scrubbed.scrub().await });
-    let driver = Driver::new(control, dialer.clone(), store, blocking, prober, crash_notes);
+    let driver = Driver::new(control, dialer.clone(), store, blocking, prober, crash_notes, events.clone());
 
     if memory.must_unmap_code {
         // Starting up runs several MiB of code that a worker never needs again.

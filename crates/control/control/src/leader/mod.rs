@@ -241,6 +241,7 @@ impl Leader {
             }
         }
         self.jobs.sync_suspects(cx, &mut self.sessions);
+        self.jobs.check_links(cx, &mut self.sessions);
         self.review_slow_workers(cx);
         self.jobs.tick(cx, &self.sessions);
         if cx.uptime >= self.next_maintenance {
@@ -334,7 +335,7 @@ impl Leader {
             }
             WorkerEvent::Received { file, planned } => self.repair.received(file, planned),
             WorkerEvent::UnlistedReplicas(files) => self.repair.set_unlisted(worker, files),
-            WorkerEvent::SilentPeers(_) => {}
+            WorkerEvent::SilentPeers(peers) => self.jobs.link_check.record(worker, peers),
             WorkerEvent::Crashed(report) => self.jobs.crash_reports.add(cx, worker, report),
             WorkerEvent::MissingReplicas(files) => {
                 self.sessions.set_missing(worker, files);

@@ -105,7 +105,7 @@ impl Worker {
                     self.channel.push(WorkerEvent::ReplicaCheckAck(number))
                 }
                 WorkerCommand::Silent(workers) => self.silent = workers.iter().copied().collect(),
-                WorkerCommand::CheckLinks(_) => {}
+                WorkerCommand::CheckLinks(peers) => cx.act(ControlAction::CheckLinks(peers)),
                 WorkerCommand::Slow(slowness) => self.health.slowness = slowness,
                 WorkerCommand::Probe(probe) => cx.act(ControlAction::Probe(probe)),
                 WorkerCommand::CurrentVersion { query_id, version } => {
@@ -123,6 +123,10 @@ impl Worker {
         result: Result<TaskOutput, TaskError>,
     ) {
         self.attempts.ended(cx, &mut self.channel, job, attempt, result);
+    }
+
+    pub fn report_silent_peers(&mut self, peers: Vec<WorkerId>) {
+        self.channel.push(WorkerEvent::SilentPeers(peers));
     }
 
     pub fn record_probe(&mut self, rate: u64) {

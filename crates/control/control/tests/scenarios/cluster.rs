@@ -392,6 +392,7 @@ impl TestCluster {
             ControlAction::Stop => self.crash(index),
             ControlAction::CancelAttempt { .. }
             | ControlAction::Probe(_)
+            | ControlAction::CheckLinks(_)
             | ControlAction::Membership(_)
             | ControlAction::SaveCrashNote(_) => {}
         }

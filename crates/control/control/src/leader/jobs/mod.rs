@@ -10,6 +10,7 @@ mod completion;
 mod crashes;
 mod crowding;
 mod exclusions;
+mod link_check;
 mod losses;
 mod running;
 mod waiters;
@@ -31,6 +32,7 @@ use self::admission::Admission;
 use self::completion::WorkerLists;
 use self::crashes::CrashReports;
 use self::exclusions::Exclusions;
+use self::link_check::LinkCheck;
 use self::losses::LossHistory;
 use self::running::{RunningJob, RunningJobs, saves};
 use self::waiters::Waiters;
@@ -63,6 +65,7 @@ pub(super) struct JobManager {
     pub worker_lists: WorkerLists,
     pub exclusions: Exclusions,
     pub crash_reports: CrashReports,
+    pub link_check: LinkCheck,
     admission: Admission,
     waiters: Waiters,
     losses: LossHistory,
@@ -100,6 +103,7 @@ impl JobManager {
 
     pub fn worker_lost(&mut self, cx: &ControlContext, worker: WorkerId, session: &Session) {
         self.exclusions.forget(worker);
+        self.link_check.worker_lost(worker);
         let was_needed = self.running.values().any(|job| job.schedule.needs_worker(worker));
         self.losses.worker_lost(worker, was_needed, cx.uptime);
         for (id, job) in &mut self.running {
@@ -141,6 +145,16 @@ impl JobManager {
             for worker in sessions.suspects.iter() {
                 job.schedule.worker_suspected(worker, cx.uptime);
             }
+        }
+    }
+
+    /// Has the workers check their links if a job wants that, and passes on what they have found.
+    pub fn check_links(&mut self, cx: &ControlContext, sessions: &mut Sessions) {
+        if let Some(broken) = self.link_check.finish(cx.uptime) {
+            self.running.values_mut().for_each(|job| job.schedule.links_checked(&broken, cx.uptime));
+        }
+        if self.running.values().any(|job| job.schedule.wants_link_check()) {
+            self.link_check.start(cx, sessions);
         }
     }
 
