@@ -324,8 +324,14 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 92 | [The plug-in's values differed from Spark's where a given schema contradicted a file](bug-spark-contradicting-schema.md) |
 | 100 | [A change of one worker's release or memory voided the restart markers](bug-new-details-voided-restart-markers.md) |
 | 104 | [A query from Python hung if standard input was closed](bug-python-closed-standard-input.md) |
+| 107 | [Many lasting broken links were found one timeout at a time](bug-many-broken-links.md) |
 | 109 | [As many table files as are allowed took a worker of 64 MiB to 78](bug-start-with-many-replicas-exceeded-the-cap.md) |
+| 110 | [A job of very many tasks took a worker over its cap](bug-many-finished-tasks.md) |
+| 112 | [Jobs were refused for a full queue](bug-full-queue.md) |
+| 113 | [A wrong estimate of disk space refused a job that fits](bug-refused-for-a-wrong-estimate.md) |
+| 114 | [One worker with more cores failed jobs that the others could run](bug-worker-with-more-cores.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
+| 118 | [A job that succeeded alone failed beside large plans](bug-job-fails-beside-large-plans.md) |
 | 120 | [A reader with a lease failed when the replicas moved](bug-reader-fails-when-replicas-move.md) |
 | 121 | [Valid Iceberg tables were refused](bug-valid-iceberg-tables-refused.md) |
 | 125 | [Each result that Python kept held a file descriptor](bug-python-result-descriptors.md) |
@@ -360,3 +366,6 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [Without TLS, a message that was corrupted on its way was believed](bug-messages-without-checksums.md) |
 |  | [`unix_timestamp(t, pattern)` moved an instant by the zone's offset](bug-instants-converted-again.md) |
 |  | [`unix_timestamp` read a timestamp without a zone in the session's zone](bug-seconds-of-a-local-time.md) |
+|  | [Jobs failed while live workers kept losing their runs](bug-workers-that-keep-losing-runs.md) |
+|  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |
+|  | [A small job waited for a whole task when long jobs had every slot](bug-small-job-behind-long-tasks.md) |

@@ -8,6 +8,12 @@ pub fn slots(member: &Member) -> u32 {
     WorkerBudget::new(member.memory, member.cores).slots
 }
 
+/// Orders workers by the tasks that they can run. The memory of one slot decides that, and it falls as the cores rise. The
+/// cap comes second, because a task may borrow from the rest of it.
+pub fn memory_rank(member: &Member) -> (ByteCount, ByteCount) {
+    (WorkerBudget::new(member.memory, member.cores).task, member.memory)
+}
+
 /// The budgets of one worker, which are fixed at its start. Together they do not exceed the cap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerBudget {
@@ -102,8 +108,12 @@ impl WorkerBudget {
 
     /// A plan is held in the log, in the catalog and by its tasks, and twice more during a snapshot.
     const PLAN_COPIES: u64 = 5;
+    /// The `process` budget includes this much for plans.
+    const FREE_PLAN_BYTES: u64 = 1 << 20;
     /// What a held replica takes in the store's inventory and in the reconciler, besides its entry in the catalog.
     const REPLICA_BYTES: u64 = 160;
+    /// What a finished task leaves in its worker until the job ends: the records of its run and of its output.
+    const FINISHED_TASK_BYTES: u64 = 900;
     /// The code of TLS, and the keys of all connections.
     const TLS_BYTES: u64 = 8 << 20;
     /// This is enough for four connections with each of 1,000 workers.
@@ -144,16 +154,35 @@ impl WorkerBudget {
 
     /// Moves the memory for the open jobs' plans out of the tasks' budgets. A plan is large if it lists many files.
     pub fn reserve_for_plans(self, plans: ByteCount) -> Self {
-        /// The `process` budget includes this much for plans. The rest is charged in steps, so the budgets rarely
-        /// change.
-        const FREE_BYTES: u64 = 1 << 20;
+        /// Plans are charged in steps, so the budgets rarely change.
         const STEP: u64 = 256 << 10;
-        self.take_from_tasks((Self::PLAN_COPIES * plans.0).saturating_sub(FREE_BYTES).next_multiple_of(STEP))
+        let bytes = (Self::PLAN_COPIES * plans.0).saturating_sub(Self::FREE_PLAN_BYTES);
+        self.take_from_tasks(bytes.next_multiple_of(STEP))
+    }
+
+    /// Whether plans of this size take any memory from the tasks.
+    pub fn are_plans_charged(plans: ByteCount) -> bool {
+        Self::PLAN_COPIES * plans.0 > Self::FREE_PLAN_BYTES
     }
 
     /// Returns the size of the plans that would take as much memory as this many held replicas do.
     pub fn replicas_as_plans(replicas: usize) -> ByteCount {
         ByteCount(replicas as u64 * Self::REPLICA_BYTES / Self::PLAN_COPIES)
+    }
+
+    /// Returns the size of the plans that would take as much memory as the records of this many finished tasks do.
+    pub fn finished_tasks_as_plans(tasks: usize) -> ByteCount {
+        ByteCount(tasks as u64 * Self::FINISHED_TASK_BYTES / Self::PLAN_COPIES)
+    }
+
+    /// Returns how many tasks one job may have under a leader with this cap. A task's records there take about 28 bytes.
+    pub fn max_scheduled_tasks(cap: ByteCount) -> u64 {
+        cap.0 / 128
+    }
+
+    /// Returns how many finished tasks a bare majority of the workers can hold, if their records take nearly half of the cap.
+    pub fn max_finished_tasks(cap: ByteCount, workers: usize) -> u64 {
+        cap.0 / 2048 * (workers as u64 / 2 + 1)
     }
 
     /// Moves the memory for TLS out of the tasks' budgets, if it is in use. It covers the code and each

@@ -13,12 +13,14 @@ use std::time::Duration;
 use tidewater_types::{AttemptId, Failure, FailureKind, TaskError, TaskKey, WorkerId};
 
 use crate::backoff::backoff;
+use crate::broken_links::{self, LinkTimeouts};
 use crate::crashes::{CrashRecord, CrashTracker};
 use crate::exclusion::{Evidence, Exclusion, ExclusionTracker, LinkFailure, has_room_for_exclusion};
 use crate::execution::{Execution, RunningAttempt};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
+use crate::lost_runs::LostRun;
 use crate::retry::{FailureCause, MAX_TASK_FAILURES, RetryTracker, TaskFailure};
 use crate::workers::WorkerState;
 use crate::{lineage, speculation, transitions};
@@ -45,8 +47,11 @@ pub struct FaultTracker {
     retries: RetryTracker,
     exclusions: ExclusionTracker,
     crashes: CrashTracker,
+    link_timeouts: LinkTimeouts,
     /// For each task, the live workers that could not serve it a run.
     holders_of_lost_inputs: BTreeMap<TaskId, BTreeSet<WorkerIdx>>,
+    /// The latest attempt that failed or timed out, and why.
+    last_failure: Option<(TaskId, WorkerIdx, String)>,
 }
 
 impl FaultTracker {
@@ -56,7 +61,9 @@ impl FaultTracker {
             retries: RetryTracker::default(),
             exclusions: ExclusionTracker::default(),
             crashes: CrashTracker::default(),
+            link_timeouts: LinkTimeouts::default(),
             holders_of_lost_inputs: BTreeMap::new(),
+            last_failure: None,
         }
     }
 
@@ -66,6 +73,24 @@ impl FaultTracker {
 
     pub fn crashes(&self) -> &CrashTracker {
         &self.crashes
+    }
+
+    /// Explains as far as possible why the job has reached its time bound.
+    pub fn describe_delay(&self, execution: &Execution, now: Duration) -> String {
+        let name = |task, worker: WorkerIdx| {
+            format!("{} on {}", self.job.describe(&execution.graph, task), execution.workers[worker].id)
+        };
+        let mut text = match execution.attempts.iter().min_by_key(|(.., attempt)| attempt.started) {
+            Some((task, worker, attempt)) => {
+                let seconds = now.saturating_sub(attempt.started).as_secs();
+                format!("{} had been running for {seconds} s", name(task, worker))
+            }
+            None => "none of its tasks had a slot".into(),
+        };
+        if let Some((task, worker, error)) = &self.last_failure {
+            text += &format!(". The last to fail was {}: {error}", name(task.parent(), *worker));
+        }
+        text
     }
 
     /// Handles the error that a worker has reported for its attempt `id`.
@@ -80,6 +105,9 @@ impl FaultTracker {
         let &FailedAttempt { task, worker, .. } = failed;
         let has_less_memory = || execution.workers.has_less_memory_than_most(worker);
         let message = error.to_string();
+        if error != TaskError::Cancelled {
+            self.last_failure = Some((task, worker, message.clone()));
+        }
         match error {
             // The worker may have restarted with less memory than the plan was made for.
             TaskError::Fatal(failure) | TaskError::Crashed(failure)
@@ -211,6 +239,35 @@ impl FaultTracker {
         }
     }
 
+    pub fn wants_link_check(&self) -> bool {
+        self.link_timeouts.wants_check
+    }
+
+    /// Excludes one end of each of these links that the job may still use, if it has asked for the check.
+    pub fn links_checked(
+        &mut self,
+        execution: &mut Execution,
+        broken: &[(WorkerId, WorkerId)],
+        now: Duration,
+    ) {
+        if !std::mem::take(&mut self.link_timeouts.wants_check) {
+            return;
+        }
+        let workers = &execution.workers;
+        let in_use = |id| workers.find(id).filter(|&worker| workers[worker].state().serves_runs());
+        let links = broken.iter().filter_map(|&(caller, peer)| in_use(caller).zip(in_use(peer)));
+        for (worker, count) in broken_links::cover(links) {
+            let reason = format!("{count} of its links failed a check of the links between all workers");
+            let exclusion = Exclusion {
+                worker,
+                state: WorkerState::Unreachable,
+                reason,
+                evidence: Evidence::LinkTimeout,
+            };
+            self.exclude(execution, exclusion, now);
+        }
+    }
+
     /// Pins the retries that are due to workers. Tasks beyond the first `open_stages` stages wait.
     pub fn assign_retries(&self, execution: &mut Execution, open_stages: usize, now: Duration) {
         self.crashes.retry_first(execution, now);
@@ -220,6 +277,9 @@ impl FaultTracker {
     /// Deals with broken links, slow attempts, and workers that keep failing or do not ask for tasks.
     pub fn tick(&mut self, execution: &mut Execution, now: Duration) -> Result<(), Failure> {
         while let Some(exclusion) = self.exclusions.check_links(&execution.workers, now) {
+            self.exclude(execution, exclusion, now);
+        }
+        if let Some(exclusion) = self.exclusions.check_lost_runs(&execution.workers, now) {
             self.exclude(execution, exclusion, now);
         }
         let excluded = self.exclusions.current().map(|(worker, ..)| worker);
@@ -236,6 +296,7 @@ impl FaultTracker {
             if execution.attempts.is_running_on(task, worker) {
                 execution.cancel(task, worker, now);
                 let error = format!("it had not ended after {} s", elapsed.as_secs());
+                self.last_failure = Some((task, worker, error.clone()));
                 self.retry(execution, task, worker, FailureCause::TimedOut, &error, now)?;
                 if has_timed_a_task(execution, task.stage) {
                     self.count_worker_failure(execution, worker, now - elapsed, &error, now);
@@ -322,11 +383,13 @@ impl FaultTracker {
         }
         execution.workers[worker].back_off(now);
         self.retry(execution, task, worker, FailureCause::Unreachable(peer), &error, now)?;
-        self.count_link_failure(execution, LinkFailure { caller: worker, peer, at: now, is_timeout, error });
+        let failure = LinkFailure { caller: worker, peer, at: now, is_timeout, is_lost_run: false, error };
+        self.count_link_failure(execution, failure);
         Ok(())
     }
 
-    /// A run that its holder cannot serve is recomputed. The failure counts against that run's task, and not the reader.
+    /// A run that its holder cannot serve is recomputed. The failure counts against that run's task, and not the
+    /// reader, unless the holder keeps losing the runs of other tasks too.
     fn handle_lost_run(
         &mut self,
         execution: &mut Execution,
@@ -341,16 +404,22 @@ impl FaultTracker {
             Some((input, holder)) => {
                 execution.drop_run(holder, run);
                 lineage::invalidate(execution, input, now);
-                self.retry(execution, input, holder, FailureCause::RunLost, &error, now)?;
+                let lost_runs = self.exclusions.lost_runs();
+                let is_widespread = lost_runs.are_widespread(&execution.workers);
+                if lost_runs.keeps_losing_runs(holder, now) {
+                    self.retries.forget_lost_runs(holder);
+                } else {
+                    self.retry(execution, input, holder, FailureCause::RunLost, &error, now)?;
+                }
                 let holders = self.holders_of_lost_inputs.entry(task).or_default();
                 holders.insert(holder);
-                if holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS {
+                if is_widespread || holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS {
                     holders.clear();
                     lineage::invalidate_inputs(execution, task, now);
                 }
                 execution.requeue_if_stopped(task, now);
-                let failure = LinkFailure { caller: worker, peer: holder, at: now, is_timeout: false, error };
-                self.count_link_failure(execution, failure);
+                self.exclusions
+                    .record_lost_run(holder, LostRun { task: input, reader: worker, at: now, error });
             }
             None if !execution.graph.has_inputs(task) => execution.requeue_if_stopped(task, now),
             None => self.retry(execution, task, worker, FailureCause::Other, &error, now)?,
@@ -432,6 +501,9 @@ impl FaultTracker {
     /// A failure to reach a worker that is known to be lost says nothing about the caller.
     fn count_link_failure(&mut self, execution: &Execution, failure: LinkFailure) {
         if execution.workers[failure.peer].state().serves_runs() {
+            if failure.is_timeout {
+                self.link_timeouts.record([failure.caller, failure.peer]);
+            }
             self.exclusions.record_link_failure(failure);
         }
     }

@@ -47,6 +47,8 @@ pub struct JobScheduler {
     slow: SlowExclusions,
     result: ResultTracker,
     metrics: JobMetrics,
+    /// The time that does not count towards the bound.
+    extension: Duration,
     outcome: Option<Result<CompletedJob, Failure>>,
 }
 
@@ -73,6 +75,7 @@ impl JobScheduler {
             slow: SlowExclusions::default(),
             result: ResultTracker::new(&job.plan.destination),
             metrics: JobMetrics::new(&job.plan.inputs),
+            extension: Duration::ZERO,
             job,
             outcome,
         };
@@ -103,6 +106,11 @@ impl JobScheduler {
     /// input per worker and grouping set.
     pub fn time_bound(&self) -> Duration {
         self.job.timeout
+    }
+
+    /// Leaves out of the time bound the `total` time for which the caller has given the job no slots.
+    pub fn extend_time_bound(&mut self, total: Duration) {
+        self.extension = total;
     }
 
     /// Adopts output that a worker finished under an earlier leader, if it matches a task. A merged run that
@@ -235,6 +243,19 @@ impl JobScheduler {
         }
     }
 
+    /// Returns whether attempts have timed out on links that no single worker explains. The caller should then have all
+    /// workers check their links, and call [`Self::links_checked`].
+    pub fn wants_link_check(&self) -> bool {
+        self.outcome.is_none() && self.faults.wants_link_check()
+    }
+
+    /// Records the pairs of live workers that could not reach each other.
+    pub fn links_checked(&mut self, broken: &[(WorkerId, WorkerId)], now: Duration) {
+        if self.outcome.is_none() {
+            self.faults.links_checked(&mut self.execution, broken, now);
+        }
+    }
+
     /// Sets the complete list of slow workers. Call it before the scheduler starts, and with every tick.
     pub fn set_slow_workers(&mut self, slow: &[(WorkerId, Slowdown)], now: Duration) {
         if self.outcome.is_none() {
@@ -246,6 +267,11 @@ impl JobScheduler {
     pub fn excluded_workers(&self) -> impl Iterator<Item = (WorkerId, &ExcludedWorkerReport)> {
         let current = self.faults.exclusions().current();
         current.map(|(worker, _, report)| (self.execution.workers[worker].id, report))
+    }
+
+    /// Returns whether most workers keep losing the job's runs. It then ends only if it makes them faster than that.
+    pub fn keeps_losing_runs(&self) -> bool {
+        self.faults.exclusions().lost_runs().are_widespread(&self.execution.workers)
     }
 
     /// Returns whether a worker is running an attempt, or holds a run or a replica that the job may still
@@ -289,8 +315,10 @@ impl JobScheduler {
         if let Err(failure) = self.result.check_stall(&self.execution.workers, now) {
             self.fail(failure);
         }
-        if now > self.job.created + self.job.timeout {
-            let message = format!("the job did not end within its bound of {} s", self.job.timeout.as_secs());
+        if now > self.job.created + self.job.timeout + self.extension {
+            let seconds = self.job.timeout.as_secs();
+            let cause = self.faults.describe_delay(&self.execution, now);
+            let message = format!("the job did not end within its bound of {seconds} s: {cause}");
             self.fail(Failure::new(FailureKind::Faults, message));
         }
     }
@@ -306,7 +334,12 @@ impl JobScheduler {
 
     /// Preempts an attempt on one of `workers` for a job that has no slot, and returns whether it found one.
     pub fn yield_slot(&mut self, workers: &[WorkerId], now: Duration) -> bool {
-        self.outcome.is_none() && preemption::yield_slot(&mut self.execution, workers, now)
+        self.outcome.is_none() && preemption::yield_slot(&mut self.execution, workers, false, now)
+    }
+
+    /// Like [`Self::yield_slot`], even if that leaves this job no slot. The caller must limit how often it asks.
+    pub fn yield_last_slot(&mut self, workers: &[WorkerId], now: Duration) -> bool {
+        self.outcome.is_none() && preemption::yield_slot(&mut self.execution, workers, true, now)
     }
 
     /// Returns the next pending action. The caller must drain the actions after every other call.

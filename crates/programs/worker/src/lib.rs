@@ -166,6 +166,10 @@ async fn serve(
         runtime,
     };
     let executors = ExecutorPool::new(executors).map_err(unusable)?;
+    let disk_size = tidewater_sys::disk_space(&folder.runs()).map_err(unusable)?.size_bytes;
+    let disk_reserve =
+        DiskReserve::for_cap(config.memory).left_by_queries(tidewater_types::ByteCount(disk_size));
+    tidewater_sys::reserve_disk(disk_reserve.0);
     let mut raft_config =
         tidewater_consensus::ConsensusConfig::new(me.clone(), config.peers.clone(), rand::random());
     raft_config.trust_disk = config.trust_disk;
@@ -209,7 +213,7 @@ async fn serve(
     process::release_free_memory();
     let scrubbed = store.clone();
     data.spawn(async move { scrubbed.scrub().await });
-    let driver = Driver::new(control, dialer.clone(), store, blocking, prober, crash_notes);
+    let driver = Driver::new(control, dialer.clone(), store, blocking, prober, crash_notes, events.clone());
 
     if memory.must_unmap_code {
         // Starting up runs several MiB of code that a worker never needs again.

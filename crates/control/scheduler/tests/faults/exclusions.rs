@@ -1,8 +1,9 @@
 //! What does and does not exclude a worker, with every event scripted.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_scheduler::JobScheduler;
+use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{ByteCount, Failure, JobId, JobReport, Member, TaskDescription, TaskError, WorkerId};
 
 use crate::common::{exchange, member, plan, table};
@@ -87,6 +88,17 @@ fn only_workers_with_the_usual_memory_can_fail_a_job() {
 }
 
 #[test]
+fn a_worker_whose_cores_leave_each_task_less_memory_cannot_fail_a_job() {
+    for (cap_mib, cores) in [(256, 4), (512, 16)] {
+        let mut members = members(3);
+        members.iter_mut().for_each(|member| (member.memory, member.cores) = (ByteCount::mib(256), 1));
+        (members[2].memory, members[2].cores) = (ByteCount::mib(cap_mib), cores);
+        let error = TaskError::Fatal(Failure::invalid("too wide"));
+        assert_eq!(excluded(&run(&members, |id, _| (id == 2).then(|| error.clone())).unwrap()), [2]);
+    }
+}
+
+#[test]
 fn one_connection_reset_during_a_long_attempt_excludes_nobody() {
     let mut script = Script::new();
     (0..10).for_each(|_| _ = script.round(&[0, 1, 2, 3]));
@@ -159,4 +171,56 @@ fn a_job_fails_soon_when_nearly_every_disk_is_full() {
     }
     let failure = scheduler.outcome().unwrap().clone().unwrap_err();
     assert_eq!(failure.message, "tasks keep failing on 90 of 100 workers: no space left");
+}
+
+/// Each of the faulty workers loses two of every three runs that it makes, so some of their readers succeed.
+#[test]
+fn a_minority_that_keeps_losing_runs_is_excluded_and_its_readers_are_not() {
+    let members = members(15);
+    let mut script = Script::with_members(&members);
+    let mut lost = BTreeSet::new();
+    let mut runs_made = 0;
+    while script.scheduler.outcome().is_none() {
+        let tasks: Vec<_> = members.iter().filter_map(|it| Some((it.id, script.take(it.id)?))).collect();
+        script.advance(Duration::from_secs(1));
+        for (worker, task) in tasks {
+            let mut runs = task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run)));
+            if let Some((holder, run)) = runs.find(|(_, run)| lost.contains(run)) {
+                let error = TaskError::RunLost { holder, run, detail: "no such run".into() };
+                script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
+                continue;
+            }
+            runs_made += usize::from(worker.0 < 7);
+            if worker.0 < 7 && runs_made % 3 != 0 {
+                lost.insert(task.attempt);
+            }
+            script.succeed(worker, &task);
+        }
+    }
+    assert!(script.scheduler.outcome().unwrap().is_ok(), "{:?}", script.scheduler.outcome());
+    assert!(excluded(&script.scheduler.report()).iter().all(|&id| id < 7));
+}
+
+#[test]
+fn a_job_whose_input_hangs_on_every_worker_names_the_task_at_its_bound() {
+    let mut script = Script::new();
+    while script.scheduler.outcome().is_none() {
+        let free = Vec::from_iter((0..4).map(WorkerId).filter(|&id| !script.scheduler.needs_worker(id)));
+        free.into_iter().for_each(|id| _ = script.take(id));
+        script.advance(Duration::from_secs(1));
+    }
+    let message = script.scheduler.outcome().unwrap().clone().unwrap_err().message;
+    assert!(message.contains("the map task for") && message.contains("had not ended after"), "{message}");
+}
+
+#[test]
+fn a_map_task_whose_joins_multiply_its_rows_has_longer_to_end() {
+    let members = members(3);
+    let mut plan = plan(table(&members, 1, 1, ByteCount::mib(8)), vec![exchange(1, &[])]);
+    plan.work_factor = 1000;
+    let mut scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+    assert!(members.iter().any(|it| scheduler.next_task(it.id, false, Duration::ZERO).is_some()));
+    scheduler.tick(Duration::from_secs(1000));
+    let mut actions = std::iter::from_fn(|| scheduler.poll_action());
+    assert!(!actions.any(|action| matches!(action, SchedulerAction::Cancel(..))));
 }

@@ -8,9 +8,12 @@
 mod admission;
 mod completion;
 mod crashes;
+mod crowding;
 mod exclusions;
+mod link_check;
 mod losses;
 mod running;
+mod waiters;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -18,6 +21,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_memory::WorkerBudget;
 use tidewater_scheduler::{CompletedJob, JobScheduler, SchedulerAction};
 use tidewater_types::{
     AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, MIN_WORKERS_FOR_DEDICATED_LEADER,
@@ -28,11 +32,13 @@ use self::admission::Admission;
 use self::completion::WorkerLists;
 use self::crashes::CrashReports;
 use self::exclusions::Exclusions;
+use self::link_check::LinkCheck;
 use self::losses::LossHistory;
 use self::running::{RunningJob, RunningJobs, saves};
+use self::waiters::Waiters;
 use super::sessions::{Session, Sessions};
 
-use crate::catalog::{CatalogCommand, OpenJob};
+use crate::catalog::{CatalogCommand, OpenJob, PlanSize};
 use crate::context::ControlContext;
 use crate::history::{AttemptCounts, Timeline};
 use crate::message::WorkerCommand;
@@ -42,6 +48,10 @@ const REDONE_RECORD_INTERVAL: Duration = Duration::from_secs(2);
 
 /// How long a job with runnable tasks may have no slot before it preempts another job.
 const PREEMPTION_DELAY: Duration = Duration::from_millis(200);
+/// A job that has used less slot time than this may preempt even the only attempt of a job that has used more.
+const MAX_SMALL_JOB_SLOT_TIME: Duration = Duration::from_secs(2);
+/// A job gives up its only slot at most this often between two successes, so it still ends.
+const MAX_LAST_SLOTS_YIELDED: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct JobManager {
@@ -55,7 +65,9 @@ pub(super) struct JobManager {
     pub worker_lists: WorkerLists,
     pub exclusions: Exclusions,
     pub crash_reports: CrashReports,
+    pub link_check: LinkCheck,
     admission: Admission,
+    waiters: Waiters,
     losses: LossHistory,
 }
 
@@ -91,6 +103,7 @@ impl JobManager {
 
     pub fn worker_lost(&mut self, cx: &ControlContext, worker: WorkerId, session: &Session) {
         self.exclusions.forget(worker);
+        self.link_check.worker_lost(worker);
         let was_needed = self.running.values().any(|job| job.schedule.needs_worker(worker));
         self.losses.worker_lost(worker, was_needed, cx.uptime);
         for (id, job) in &mut self.running {
@@ -135,6 +148,16 @@ impl JobManager {
         }
     }
 
+    /// Has the workers check their links if a job wants that, and passes on what they have found.
+    pub fn check_links(&mut self, cx: &ControlContext, sessions: &mut Sessions) {
+        if let Some(broken) = self.link_check.finish(cx.uptime) {
+            self.running.values_mut().for_each(|job| job.schedule.links_checked(&broken, cx.uptime));
+        }
+        if self.running.values().any(|job| job.schedule.wants_link_check()) {
+            self.link_check.start(cx, sessions);
+        }
+    }
+
     pub fn sync_slow_workers(&mut self, cx: &ControlContext, sessions: &Sessions) {
         for (&id, job) in &mut self.running {
             job.sync_slow_workers(cx, sessions, cx.age(id).as_secs_f64());
@@ -157,6 +180,12 @@ impl JobManager {
         needed: ByteCount,
     ) -> Result<bool, Failure> {
         self.admission.has_disk(cx, sessions, &self.running, id, needed)
+    }
+
+    /// Refuses a submission for now if the queue has no room for it. Its client then waits, and asks again.
+    pub fn check_turn(&mut self, cx: &ControlContext, id: JobId, plan: PlanSize) -> Result<(), Failure> {
+        let is_job_held = self.running.values().any(|job| job.crowding.is_held());
+        self.waiters.check_turn(cx, id, plan, is_job_held)
     }
 
     /// Drops a job whose end has been committed.
@@ -221,7 +250,15 @@ impl JobManager {
         job.attempts = job.attempts.saturating_sub(1);
         match result {
             Ok(output) => {
+                job.last_slots_yielded = 0;
                 job.update_schedule(|schedule| schedule.attempt_succeeded(worker, output, cx.uptime))
+            }
+            Err(error) if job.crowding.may_explain(&error) && crowding::has_typical_memory(cx, worker) => {
+                tracing::warn!(job = %id, %attempt, %worker, %error, "job waits for memory that other jobs' plans take");
+                job.crowding.hold(cx.uptime);
+                job.update_schedule(|schedule| {
+                    schedule.attempt_failed(worker, attempt, TaskError::Cancelled, cx.uptime)
+                });
             }
             Err(error) => {
                 if !matches!(error, TaskError::Cancelled | TaskError::InputTooLarge { .. }) {
@@ -281,9 +318,11 @@ impl JobManager {
         self.crash_reports.propose(cx);
         // A job that can start now is not overdue in the queue.
         self.admit(cx, sessions);
+        self.release_held_jobs(cx);
         self.admission.log_ages(cx);
         self.admission.log_starts(cx, &self.running);
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.uptime));
+        self.defer_jobs_that_lose_runs();
         self.preempt_for_starved_jobs(cx);
         self.record_redone(cx);
         self.running.iter().for_each(|(&id, job)| self.exclusions.sync(id, &job.schedule, cx.uptime));
@@ -297,10 +336,49 @@ impl JobManager {
         }
     }
 
+    /// Records which jobs have less memory because of the others' plans.
+    fn record_crowds(&mut self, cx: &ControlContext) {
+        let all = cx.catalog.jobs.plan_bytes();
+        let is_any = WorkerBudget::are_plans_charged(all);
+        let Some(worker) = is_any.then(|| crowding::typical_worker(cx)).flatten() else { return };
+        for (&id, job) in &mut self.running {
+            let own = cx.catalog.jobs.open(id).map_or(0, |open| open.job.plan.len());
+            if crowding::is_crowded(worker, ByteCount(own as u64), all) {
+                job.crowding.record_crowd(cx.uptime);
+            }
+        }
+    }
+
+    /// Lets the held jobs run again. If all the running jobs are held, one of them must try beside the others' plans.
+    fn release_held_jobs(&mut self, cx: &ControlContext) {
+        let mut is_futile = cx.catalog.jobs.all_open().nth(1).is_some()
+            && self.running.values().all(|job| job.crowding.is_held());
+        for job in self.running.values_mut().filter(|job| job.crowding.is_held()) {
+            job.schedule.extend_time_bound(job.crowding.time_held(cx.uptime));
+            // An attempt that is still running has the smaller budget.
+            if job.attempts == 0 && job.crowding.release(is_futile, cx.uptime) {
+                is_futile = false;
+                self.offers.extend(cx.catalog.members.iter().map(|member| member.id));
+            }
+        }
+    }
+
+    /// Jobs that keep losing their runs take turns, oldest first. With a share of the slots, each might lose its runs as
+    /// fast as it makes them, and none would end.
+    fn defer_jobs_that_lose_runs(&mut self) {
+        self.running.values_mut().for_each(|job| job.is_deferred = job.schedule.keeps_losing_runs());
+        let losing = self.running.values_mut().filter(|job| job.is_deferred);
+        if let Some(oldest) = losing.min_by_key(|job| job.accepted) {
+            oldest.is_deferred = false;
+        }
+    }
+
     fn preempt_for_starved_jobs(&mut self, cx: &ControlContext) {
         let mut wanted_slots = Vec::new();
         for (id, job) in &mut self.running {
-            let workers = if self.ending.contains(id) { Vec::new() } else { job.schedule.wanted_workers() };
+            job.slot_time += crate::TICK * job.attempts as u32;
+            let may_preempt = !self.ending.contains(id) && !job.is_deferred && !job.crowding.is_held();
+            let workers = if may_preempt { job.schedule.wanted_workers() } else { Vec::new() };
             if workers.is_empty() {
                 job.starved_since = None;
             } else if cx.uptime >= *job.starved_since.get_or_insert(cx.uptime) + PREEMPTION_DELAY {
@@ -308,11 +386,31 @@ impl JobManager {
                 wanted_slots.push((*id, workers));
             }
         }
-        let mut largest_first: Vec<_> = self.running.iter_mut().collect();
-        largest_first.sort_by_key(|(_, job)| Reverse(job.attempts));
         for (id, workers) in wanted_slots {
-            let mut others = largest_first.iter_mut().filter(|(other, _)| **other != id);
-            others.any(|(_, job)| job.schedule.yield_slot(&workers, cx.uptime));
+            self.preempt_for(cx, id, &workers);
+        }
+    }
+
+    fn preempt_for(&mut self, cx: &ControlContext, id: JobId, workers: &[WorkerId]) {
+        let (own, mut others): (Vec<_>, Vec<_>) =
+            self.running.iter_mut().partition(|(other, _)| **other == id);
+        others.sort_by_key(|(_, job)| Reverse(job.attempts));
+        if others.iter_mut().any(|(_, job)| job.schedule.yield_slot(workers, cx.uptime)) {
+            return;
+        }
+        let is_small = |job: &RunningJob| job.slot_time < MAX_SMALL_JOB_SLOT_TIME;
+        let Some((_, starved)) = own.into_iter().find(|(_, job)| is_small(job) && !job.has_claim) else {
+            return;
+        };
+        others.retain(|(_, job)| !is_small(job) && job.last_slots_yielded < MAX_LAST_SLOTS_YIELDED);
+        // The attempt that started last has the least work to lose.
+        others.sort_by_key(|(_, job)| Reverse(job.served_at));
+        for (_, job) in others {
+            if job.schedule.yield_last_slot(workers, cx.uptime) {
+                job.last_slots_yielded += 1;
+                starved.has_claim = true;
+                return;
+            }
         }
     }
 
@@ -342,6 +440,7 @@ impl JobManager {
         for open in self.admission.startable(cx, sessions, &self.running) {
             self.start(cx, sessions, open);
         }
+        self.record_crowds(cx);
     }
 
     fn start(&mut self, cx: &ControlContext, sessions: &Sessions, open: &OpenJob) -> &mut RunningJob {
@@ -402,11 +501,11 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
         let slots = tidewater_memory::slots(member) as usize;
         let room = slots + usize::from(self.running.len() == 1);
         let mut jobs: Vec<_> = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id)).collect();
+        jobs.retain(|(_, job)| !job.crowding.is_held());
         while let Some(session) = sessions.get_mut(worker).filter(|session| session.is_ready())
             && let busy = session.attempts.len() + session.stopping.len()
             && busy < room
-            && let Some(next) = (0..jobs.len())
-                .min_by_key(|&at| (jobs[at].1.attempts, jobs[at].1.served_at, jobs[at].1.accepted))
+            && let Some(next) = (0..jobs.len()).min_by_key(|&at| jobs[at].1.rank())
         {
             let job = &mut *jobs[next].1;
             let Some(task) = job.schedule.next_task(worker, busy >= slots, cx.uptime) else {
@@ -415,6 +514,7 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
             };
             job.attempts += 1;
             job.served_at = cx.uptime;
+            job.has_claim = false;
             session.attempts.insert((task.job, task.attempt));
             sessions.send(
                 worker,

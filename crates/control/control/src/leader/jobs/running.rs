@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewater_scheduler::{CompletedJob, JobScheduler};
 use tidewater_types::{ByteCount, Failure, JobId, JobReport, RedoneReport, SlowWorkerReport, WorkerId};
 
+use super::crowding::Crowding;
 use crate::catalog::{OpenJob, listing};
 use crate::context::ControlContext;
 use crate::history::{AttemptCounts, Timeline};
@@ -44,6 +45,15 @@ pub(super) struct RunningJob {
     /// The time since which the job has had runnable tasks and no running attempt.
     pub starved_since: Option<Duration>,
     pub slow_workers: Vec<SlowWorkerReport>,
+    /// Whether the job gets only the slots that no other job wants.
+    pub is_deferred: bool,
+    pub crowding: Crowding,
+    /// The time for which the job has occupied slots, added over all of them.
+    pub slot_time: Duration,
+    /// Whether another job has given up its only slot for this one, which has not taken it yet.
+    pub has_claim: bool,
+    /// How often the job has given up its only slot since one of its attempts last succeeded.
+    pub last_slots_yielded: u32,
 }
 
 impl RunningJob {
@@ -71,6 +81,11 @@ impl RunningJob {
             served_at: cx.uptime,
             starved_since: None,
             slow_workers: Vec::new(),
+            is_deferred: false,
+            crowding: Crowding::default(),
+            slot_time: Duration::ZERO,
+            has_claim: false,
+            last_slots_yielded: 0,
         };
         job.sync_slow_workers(cx, sessions, cx.age(id).as_secs_f64());
         job
@@ -91,6 +106,11 @@ impl RunningJob {
                 });
             }
         }
+    }
+
+    /// A free slot goes to the job with the lowest rank.
+    pub fn rank(&self) -> impl Ord + use<> {
+        (self.is_deferred, self.attempts, !self.has_claim, self.served_at, self.accepted)
     }
 
     pub fn redone(&self) -> RedoneReport {
