@@ -48,8 +48,8 @@ use tidewater_storage::{ReplicaEvent, ReplicaStore, ReplicaStoreConfig};
 use tidewater_sys::process;
 use tidewater_types::{IoLimits, Member};
 use tokio::runtime::{self, Handle, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::mpsc;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::{mpsc, oneshot};
 
 pub use crate::config::{WorkerConfig, WorkerError};
 use crate::crash_note::CrashNoteWriter;
@@ -73,6 +73,8 @@ const EVENT_INTERVAL: u32 = 4096;
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time that the control plane's last messages get to be sent before the process exits.
 const SHUTDOWN_FLUSH_DELAY: Duration = Duration::from_millis(20);
+/// How long a worker waits at its exit to remove files that the next start would remove anyway.
+const DISCARD_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// Runs a worker until a signal stops it or it is drained. Call it before any thread is started, and exit the
 /// process when it returns.
@@ -103,7 +105,7 @@ pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
     let exit_reason = control.block_on(serve(&config, me, &folder, listener, data.handle()));
     // The runtimes are not shut down, because a thread may be blocked on a hung disk or may still be using them.
     std::mem::forget((data, control));
-    let outcome = exit_reason.and_then(|exit_reason| shut_down(exit_reason, &config, &folder));
+    let outcome = exit_reason.and_then(|exit_reason| shut_down(exit_reason, &config, folder));
     QueuedStderr.flush()?;
     outcome
 }
@@ -226,23 +228,35 @@ async fn serve(
     }
 }
 
+/// SIGTERM and SIGINT. Once they have been watched, they no longer end the process by themselves.
+struct StopSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl StopSignals {
+    fn new() -> io::Result<Self> {
+        Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
+    }
+
+    async fn next(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}
+
 /// The first SIGTERM or SIGINT asks the control plane to stop gracefully. This future completes at the second.
 async fn handle_signals(events: &EventSender, grace: Duration) -> io::Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut next = async || {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    };
-    next().await;
+    let mut signals = StopSignals::new()?;
+    signals.next().await;
     tracing::info!(
         ?grace,
         "stopping gracefully: this worker takes no new tasks, and exits once no job needs it"
     );
     send_event(events, ControlEvent::Stop { grace });
-    next().await;
+    signals.next().await;
     Ok(())
 }
 
@@ -273,26 +287,41 @@ fn open_store(
     })
 }
 
-fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: &DataFolder) -> Result<(), WorkerError> {
-    crash_note::discard(&config.data);
+fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: DataFolder) -> Result<(), WorkerError> {
+    // The folder stays locked until the process ends.
+    let folder: &DataFolder = Box::leak(Box::new(folder));
     match exit_reason {
         ExitReason::Stopped => {
             tracing::info!("stopping");
-            folder.discard_runs();
+            let discard = move || {
+                folder.discard_runs();
+                Ok(())
+            };
+            if clean_up(config, DISCARD_TIMEOUT, discard).is_err() {
+                tracing::warn!("the runs are left on the disk, and the next start will remove them");
+            }
             Ok(())
         }
         ExitReason::Drained => {
             tracing::info!("this worker has been drained, and has left the cluster");
-            folder.discard_runs();
-            folder.forget_identity()?;
-            Ok(folder.mark_departure()?)
+            clean_up(config, Duration::MAX, move || {
+                folder.discard_runs();
+                folder.forget_identity()?;
+                Ok(folder.mark_departure()?)
+            })
         }
-        ExitReason::Unsupported(version) => Err(WorkerError::Unsupported(version)),
+        ExitReason::Unsupported(version) => {
+            let _ = clean_up(config, DISCARD_TIMEOUT, || Ok(()));
+            Err(WorkerError::Unsupported(version))
+        }
         // With no peers it would found a second cluster.
-        ExitReason::Removed if config.peers.is_empty() => Err(WorkerError::Removed),
+        ExitReason::Removed if config.peers.is_empty() => {
+            let _ = clean_up(config, DISCARD_TIMEOUT, || Ok(()));
+            Err(WorkerError::Removed)
+        }
         ExitReason::Removed => {
             tracing::warn!("this worker was removed in its absence, and will join again as a new one");
-            folder.forget_identity()?;
+            clean_up(config, Duration::MAX, move || Ok(folder.forget_identity()?))?;
             start_again()
         }
         ExitReason::Diverged => {
@@ -300,11 +329,38 @@ fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: &DataFolder
                 "this data folder is a copy from when the cluster had one worker, and the cluster has others now. \
                  What this worker has saved since it started is not in that cluster, and is being quarantined"
             );
-            quarantine_log(&folder.layout).map_err(|source| folder.unusable(source))?;
-            folder.forget_identity()?;
+            clean_up(config, Duration::MAX, move || {
+                quarantine_log(&folder.layout).map_err(|source| folder.unusable(source))?;
+                Ok(folder.forget_identity()?)
+            })?;
             start_again()
         }
     }
+}
+
+/// Removes the crash note, and does other `work` in the data folder. The disk may hang, so another thread does that,
+/// and this one waits only until the timeout or a signal.
+fn clean_up(
+    config: &WorkerConfig,
+    timeout: Duration,
+    work: impl FnOnce() -> Result<(), WorkerError> + Send + 'static,
+) -> Result<(), WorkerError> {
+    let data = config.data.clone();
+    let (done, outcome) = oneshot::channel();
+    // The control runtime would go on serving connections while it waited.
+    let waiting = runtime::Builder::new_current_thread().enable_all().build()?;
+    waiting.block_on(async {
+        let mut signals = StopSignals::new()?;
+        std::thread::Builder::new().name("cleanup".into()).spawn(move || {
+            crash_note::discard(&data);
+            let _ = done.send(work());
+        })?;
+        tokio::select! {
+            Ok(outcome) = outcome => outcome,
+            () = tokio::time::sleep(timeout) => Err(io::Error::from(io::ErrorKind::TimedOut).into()),
+            () = signals.next() => Err(io::Error::other("it was stopped while it waited for its disk").into()),
+        }
+    })
 }
 
 /// Replaces this process with a new one that has the same arguments. It returns only if that fails.
