@@ -3,9 +3,13 @@
 import contextlib
 import itertools
 import os
+import sys
 import threading
 import time
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tools/audit/scenarios"))
+from resident import mapped_kib
 
 CORES = sorted(os.sched_getaffinity(0))
 MEMORY_MIB = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES") >> 20
@@ -78,8 +82,8 @@ def process_tree_mib(pid):
     processes = process_tree(pid)
     if len(processes) == 1:
         return memory_mib(pid, "status", "VmRSS") or 0
-    data = sum(memory_mib(process, "smaps_rollup", "Pss_Anon", "Pss_Shmem") or 0 for process in processes)
-    return data + max(memory_mib(process, "status", "RssFile") or 0 for process in processes)
+    private = sum(memory_mib(process, "smaps_rollup", "Pss_Anon") or 0 for process in processes)
+    return private + mapped_kib(processes) / 1024
 
 
 class MemorySampler:

@@ -9,11 +9,15 @@ import select
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import threading
 import time
 import traceback
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "audit/scenarios"))
+from resident import mapped_kib
 
 GRACE_S = 6
 CALM_LIMIT_S = 180
@@ -285,8 +289,8 @@ def memory_mib(pid):
 
     # A child that has not yet started its own program shows its parent's memory.
     family = [pid, *(child for child in children(pid) if read_proc(child, "cmdline") != read_proc(pid, "cmdline"))]
-    data = sum(kib(process, "smaps_rollup", "Pss_Anon|Pss_Shmem") for process in family)
-    return round((data + max(kib(process, "status", "RssFile") for process in family)) / 1024, 1)
+    private = sum(kib(process, "smaps_rollup", "Pss_Anon") for process in family)
+    return round((private + mapped_kib(family)) / 1024, 1)
 
 
 def listing(folder):

@@ -13,6 +13,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from resident import mapped_kib
+
 CALL_TIMEOUT_S = 300
 RECOVERY_TIMEOUT_S = 120
 MEMORY_SAMPLE_INTERVAL_S = 0.05
@@ -97,11 +99,10 @@ def process_tree_mib(pid, record_mib):
     command = read_proc(f"/proc/{pid}/cmdline")
     processes = [pid] + [it for it in descendants(pid) if read_proc(f"/proc/{it}/cmdline") not in ("", command)]
     statuses = [read_proc(f"/proc/{it}/status") for it in processes]
-    text = max(kib(it, "RssFile:") for it in statuses)
     peak = max(kib(it, "VmHWM:") for it in statuses)
-    if text + sum(kib(it, "RssAnon:") + kib(it, "RssShmem:") for it in statuses) > record_mib * 1024:
+    if sum(kib(it, "RssAnon:") + kib(it, "RssFile:") + kib(it, "RssShmem:") for it in statuses) > record_mib * 1024:
         maps = [read_proc(f"/proc/{it}/smaps_rollup") for it in processes]
-        peak = max(peak, text + sum(kib(it, "Pss_Anon:") + kib(it, "Pss_Shmem:") for it in maps))
+        peak = max(peak, sum(kib(it, "Pss_Anon:") for it in maps) + mapped_kib(processes))
     return peak / 1024
 
 

@@ -4,13 +4,20 @@
 //! The tree's memory is therefore sampled. Unlike a cgroup, sampling can miss a peak that is shorter than its
 //! interval.
 
+use std::collections::HashSet;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+/// No worker has a lower cap, so a smaller tree need not be measured exactly.
+const MIN_CAP_BYTES: u64 = 48 << 20;
+
+static PAGE_BYTES: LazyLock<u64> =
+    LazyLock::new(|| bytes_in(&read(std::process::id(), "smaps"), "KernelPageSize:"));
 
 /// Lists the descendants of a process. Each comes before its own children.
 pub fn descendants(pid: u32) -> Vec<u32> {
@@ -75,14 +82,84 @@ fn sample(pid: u32, peak_bytes: &AtomicU64) {
     let statuses: Vec<String> = process_tree.iter().map(|&member| read(member, "status")).collect();
     let each = |name| statuses.iter().map(move |status| bytes_in(status, name));
     peak_bytes.fetch_max(each("VmHWM:").max().unwrap_or(0), Ordering::Relaxed);
-    let text = each("RssFile:").max().unwrap_or(0);
-    let upper_bound = text + each("RssAnon:").chain(each("RssShmem:")).sum::<u64>();
-    // Reading proportional sizes walks the page tables, so it is done only if they could raise the peak.
-    if upper_bound > peak_bytes.load(Ordering::Relaxed) {
-        let maps = process_tree.iter().map(|&member| read(member, "smaps_rollup"));
-        let data: u64 = maps.map(|map| bytes_in(&map, "Pss_Anon:") + bytes_in(&map, "Pss_Shmem:")).sum();
-        peak_bytes.fetch_max(text + data, Ordering::Relaxed);
+    let max_text = each("RssFile:").max().unwrap_or(0);
+    let all_text: u64 = each("RssFile:").sum();
+    let max_data: u64 = each("RssAnon:").chain(each("RssShmem:")).sum();
+    // Both proportional sizes and mapped pages take a walk of the page tables, so they are read only if they could
+    // raise the peak. The second is far slower, and adds only the code that the processes do not share.
+    if max_data + all_text <= peak_bytes.load(Ordering::Relaxed) {
+        return;
     }
+    let maps: Vec<String> = process_tree.iter().map(|&member| read(member, "smaps_rollup")).collect();
+    let total = |name| maps.iter().map(|map| bytes_in(map, name)).sum::<u64>();
+    let data = total("Pss_Anon:") + total("Pss_Shmem:");
+    peak_bytes.fetch_max(data + max_text, Ordering::Relaxed);
+    if data + all_text > MIN_CAP_BYTES.max(peak_bytes.load(Ordering::Relaxed)) {
+        peak_bytes.fetch_max(total("Pss_Anon:") + mapped_bytes(&process_tree), Ordering::Relaxed);
+    }
+}
+
+/// Returns the size of the pages of files and of shared memory that any of these processes has resident.
+///
+/// They run different parts of one program, so the largest `RssFile` is too little. So is `Pss`, because other workers
+/// map the same file. This shares no code with the worker's own measurement, which it checks.
+fn mapped_bytes(pids: &[u32]) -> u64 {
+    /// In an entry of `pagemap`, these bits say that the page is resident, and is not a private copy.
+    const PRESENT_AND_FILE: u64 = 1 << 63 | 1 << 61;
+    const ENTRY_BYTES: u64 = 8;
+    let page_bytes = *PAGE_BYTES;
+    let mut pages = HashSet::new();
+    for &pid in pids {
+        let Ok(page_table) = fs::File::open(format!("/proc/{pid}/pagemap")) else { continue };
+        for mapping in file_mappings(&read(pid, "maps")) {
+            let mut entries = vec![0; ((mapping.end - mapping.start) / page_bytes * ENTRY_BYTES) as usize];
+            // A process that has ended leaves the entries empty.
+            let _ = page_table.read_exact_at(&mut entries, mapping.start / page_bytes * ENTRY_BYTES);
+            for (page, &entry) in (mapping.offset / page_bytes..).zip(entries.as_chunks().0) {
+                if u64::from_ne_bytes(entry) & PRESENT_AND_FILE == PRESENT_AND_FILE {
+                    pages.insert((mapping.file, page));
+                }
+            }
+        }
+    }
+    pages.len() as u64 * page_bytes
+}
+
+struct FileMapping {
+    /// The device's major and minor numbers, and the inode.
+    file: (u64, u64, u64),
+    offset: u64,
+    start: u64,
+    end: u64,
+}
+
+/// Parses `maps`, and joins adjacent parts of a file.
+fn file_mappings(maps: &str) -> Vec<FileMapping> {
+    let hex = |digits: &str| u64::from_str_radix(digits, 16).ok();
+    let parse = |line: &str| {
+        let mut fields = line.split_ascii_whitespace();
+        let (start, end) = fields.next()?.split_once('-')?;
+        let offset = hex(fields.nth(1)?)?;
+        let (major, minor) = fields.next()?.split_once(':')?;
+        let inode = fields.next()?.parse().ok().filter(|&inode| inode != 0)?;
+        Some(FileMapping {
+            file: (hex(major)?, hex(minor)?, inode),
+            offset,
+            start: hex(start)?,
+            end: hex(end)?,
+        })
+    };
+    let mut mappings: Vec<_> = maps.lines().filter_map(parse).collect();
+    mappings.dedup_by(|next, last| {
+        let is_adjacent = last.file == next.file
+            && last.end == next.start
+            && last.offset + (last.end - last.start) == next.offset;
+        if is_adjacent {
+            last.end = next.end;
+        }
+        is_adjacent
+    });
+    mappings
 }
 
 /// Returns an empty string if the process has ended.

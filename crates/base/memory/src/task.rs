@@ -133,7 +133,7 @@ impl TaskBudget {
 
     /// Returns the limit that the kernel enforces on a task's allocations, if its process may use `memory` in all.
     pub fn allocation_limit(memory: ByteCount, program_text: ByteCount) -> ByteCount {
-        ByteCount(memory.0 - program_text.0.min(memory.0 / 2))
+        ByteCount(memory.0 - program_text.0.min(memory.0 / 3 * 2))
     }
 
     /// Returns the limit on a decoded physical plan.
@@ -203,7 +203,7 @@ impl TaskBudget {
         let input = usual_input.max(Self::sufficient_input(requirements.columns).min(self.max_input()));
         // A scan cannot work with less, so in a task whose budget was lowered the other operators bear the whole
         // loss. Batches of many columns also need more than the usual working memory.
-        let rest = usable.saturating_sub(input + (input - usual_input) / 4).max(usable / 10);
+        let rest = usable.saturating_sub(input + (input - usual_input) / 4).max(usable / 16);
         // The other budgets shrink in proportion when the input is wide.
         let part = |percent| {
             (self.percent(percent) as u128 * rest as u128 / (usable - usual_input) as u128) as usize

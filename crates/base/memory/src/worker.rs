@@ -169,6 +169,13 @@ impl WorkerBudget {
         self.take_from_tasks(bytes_per_process.saturating_sub(FREE_BYTES) * u64::from(self.slots + 1))
     }
 
+    /// Moves the memory for the code that only the worker runs out of the tasks' budgets, if `process` is too small for
+    /// it. Tasks then have smaller buffers. The limits on a query are derived from the budget without this.
+    pub fn reserve_for_worker_code(self) -> Self {
+        const WORKER_CODE_BYTES: u64 = 3 << 20;
+        self.take_from_tasks(if self.must_unmap_code { WORKER_CODE_BYTES } else { 0 })
+    }
+
     /// Returns the budget for the retry of a task that ran out of memory.
     pub fn reduced_task(&self) -> ByteCount {
         ByteCount(self.task.0 / 2)

@@ -12,6 +12,7 @@ mod disk_meter;
 mod file;
 mod free_list;
 mod hashing;
+mod mapped_pages;
 mod mapping;
 mod page_pool;
 mod pages;
@@ -29,6 +30,7 @@ pub use free_list::{
     page_ceiling, release_retained_pages, retain_free_pages, retained_page_bytes, spawn_thread,
 };
 pub use hashing::HashingWriter;
+pub use mapped_pages::MappedPages;
 pub use mapping::HUGE_PAGE;
 pub use page_pool::{PAGE_BYTES, Page, PagePool, PagePoolReservation};
 pub use pages::{PageBuffer, Slab, prefetch, prefetch_to_l2};

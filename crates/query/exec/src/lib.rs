@@ -55,6 +55,11 @@ impl ExecutableJob {
         tidewater_memory::TaskBudget::allocation_limit(memory, self.0.program_text)
     }
 
+    /// The estimated size of the code of the query's functions.
+    pub fn program_text(&self) -> ByteCount {
+        self.0.program_text
+    }
+
     /// The memory of the dimension tables that are kept for the job's later tasks.
     pub fn cached_bytes(&self) -> usize {
         self.0.dimensions.borrow().memory_bytes()

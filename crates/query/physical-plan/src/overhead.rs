@@ -86,12 +86,14 @@ impl QueryOverhead {
     /// The memory that the query's dimension tables may take together, on workers with this much for a `task`.
     pub fn max_dimension_bytes(self, task: ByteCount) -> ByteCount {
         let others = Self { dimensions: 0, ..self }.bytes();
-        let remaining = TaskBudget::max_overhead(task, self.program_text()).0.saturating_sub(others);
+        let remaining =
+            TaskBudget::max_overhead(task, ByteCount(self.program_text as u64)).0.saturating_sub(others);
         TaskBudget::max_dimensions(task).min(ByteCount(remaining))
     }
 
+    /// The memory that a task sets aside for the code of the query's functions. The estimate has been an eighth too low.
     pub fn program_text(self) -> ByteCount {
-        ByteCount(self.program_text as u64)
+        ByteCount(self.program_text as u64 / 8 * 9)
     }
 
     /// The budget that remains of a `task`'s memory after the job's code and this overhead are subtracted.
@@ -112,7 +114,7 @@ impl QueryOverhead {
 
     /// Whether the overhead leaves enough of the memory for a `task`.
     pub fn fits(self, task: ByteCount) -> bool {
-        self.bytes() <= TaskBudget::max_overhead(task, self.program_text()).0
+        self.bytes() <= TaskBudget::max_overhead(task, ByteCount(self.program_text as u64)).0
     }
 
     /// Refuses the query on workers with this `cap`. `task_with` gives a task's memory for any cap.

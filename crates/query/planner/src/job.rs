@@ -63,6 +63,9 @@ impl SampledJob {
             ..AggregationPlan::new(aggregation.clone(), task_memory, cluster.workers, compresses)
         };
         let mut aggregations: Vec<_> = query.aggregations.iter().enumerate().map(new_plan).collect();
+        aggregations
+            .iter_mut()
+            .for_each(|plan| plan.budget = plan.budget.limited_to(resources.buffer_memory()));
 
         let sampler = Sampler { rows, dimensions: &dimensions };
         let scale = input_bytes.0 as f64 / real_bytes.0.max(1) as f64;

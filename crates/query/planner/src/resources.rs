@@ -80,6 +80,12 @@ impl<'a> Resources<'a> {
         self.task_budget_with(self.typical.memory)
     }
 
+    /// The memory that a task has for its buffers, which on a small worker is less than its limits are derived from.
+    pub fn buffer_memory(&self) -> ByteCount {
+        let task = self.memory_with(self.typical.memory).reserve_for_worker_code().task;
+        self.overhead.task_budget(task, self.reads_object_store).available
+    }
+
     pub fn cluster(&self, io_limits: IoLimits) -> ClusterModel {
         let working = &self.workers[usize::from(self.workers.len() >= MIN_WORKERS_FOR_DEDICATED_LEADER)..];
         let hosts =

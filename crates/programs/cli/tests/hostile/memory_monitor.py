@@ -2,8 +2,12 @@
 
 import contextlib
 import re
+import sys
 import threading
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[5] / "tools/audit/scenarios"))
+from resident import mapped_kib
 
 SAMPLE_INTERVAL_S = 0.004
 
@@ -26,20 +30,13 @@ def kib(pid, file, *fields):
     return sum(int(line.split()[1]) for line in lines if line.split(":")[0] in fields)
 
 
-def family_kib(pid):
-    """Returns the current memory of a process and its descendants. Shared pages and code count once."""
-    family = [pid, *descendants(pid)]
-    data = sum(kib(process, "smaps_rollup", "Pss_Anon", "Pss_Shmem") for process in family)
-    return data + max(kib(process, "status", "RssFile") for process in family)
-
-
-def allowed_kib(worker, executor):
-    """Returns the memory of both processes if the executor allocated up to its limit, or 0 before it has a limit."""
+def allocation_limit_kib(executor):
+    """Returns 0 before the executor has a limit."""
     try:
         limit = re.search(r"Max data size +(\d+)", Path(f"/proc/{executor}/limits").read_text())
     except (FileNotFoundError, ProcessLookupError):
         return 0
-    return int(limit[1]) // 1024 + kib(executor, "status", "RssFile") + kib(worker, "status", "RssAnon") if limit else 0
+    return int(limit[1]) // 1024 if limit else 0
 
 
 def is_alive(pid):
@@ -54,6 +51,7 @@ class MemoryMonitor:
         self.peak_mib = 0
         # The most that a descendant had allocated, which shows how close a task came to its hard limit.
         self.task_mib = 0
+        # The most that a worker would have had, if its executor had allocated up to that limit.
         self.allowed_mib = 0
         self.has_ended = threading.Event()
         self.thread = threading.Thread(target=self.sample)
@@ -73,11 +71,28 @@ class MemoryMonitor:
 
     def sample(self):
         while not self.has_ended.wait(SAMPLE_INTERVAL_S):
-            self.note(map(family_kib, self.pids))
-            tasks_kib = [kib(task, "status", "VmData") for pid in self.pids for task in descendants(pid)]
-            self.task_mib = max(self.task_mib, max(tasks_kib, default=0) / 1024)
-            allowed = [allowed_kib(pid, task) for pid in self.pids for task in descendants(pid)]
-            self.allowed_mib = max(self.allowed_mib, max(allowed, default=0) / 1024)
+            for pid in self.pids:
+                self.sample_worker(pid)
+
+    def sample_worker(self, pid):
+        """Shared pages and code count once."""
+        tasks = descendants(pid)
+        family = [pid, *tasks]
+        private = sum(kib(process, "smaps_rollup", "Pss_Anon") for process in family)
+        shared = sum(kib(process, "status", "RssShmem") for process in tasks)
+        texts = [kib(process, "status", "RssFile") for process in family]
+        limit = max(map(allocation_limit_kib, tasks), default=0)
+        # Shared memory counts against an executor's limit.
+        allowed_data = limit + kib(pid, "status", "RssAnon") if limit else 0
+        self.task_mib = max([self.task_mib, *(kib(task, "status", "VmData") / 1024 for task in tasks)])
+        # Counting the pages one by one is slow, so it is done only if the code that is not shared could raise a peak.
+        if private + shared + sum(texts) > self.peak_mib * 1024 or allowed_data + sum(texts) > self.allowed_mib * 1024:
+            mapped = mapped_kib(family)
+            self.note([private + mapped])
+            if limit:
+                # Shared memory may have been touched or released meanwhile, and must not be taken for code.
+                code = min(mapped - shared, sum(texts))
+                self.allowed_mib = max(self.allowed_mib, (allowed_data + max(code, *texts)) / 1024)
 
     def note(self, sizes_kib):
         self.peak_mib = max(self.peak_mib, max(sizes_kib) / 1024)

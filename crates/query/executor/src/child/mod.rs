@@ -25,6 +25,8 @@ use crate::protocol::{ExecutorCall, ExecutorSetup, Launch, LaunchTask, SharedLay
 
 /// The code that an export runs: the Parquet reader and writer, and the S3 client.
 const EXPORT_PROGRAM_TEXT: ByteCount = ByteCount::mib(10);
+/// Above this, a small worker does not keep both the code that builds a query's expressions and the code that runs them.
+const MUCH_PROGRAM_TEXT: ByteCount = ByteCount::mib(6);
 
 /// A kind of job other than a query, which the program adds to its executors.
 ///
@@ -115,6 +117,11 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
             None => job.prepare(&memory, budget).and_then(|job| {
                 process::limit_private_memory(job.allocation_limit(limit).0)
                     .expect("a soft limit can be changed");
+                let has_much_code = memory.must_unmap_code && job.program_text() > MUCH_PROGRAM_TEXT;
+                if has_much_code {
+                    process::release_program_text();
+                }
+                services.unmaps_setup_code.set(has_much_code);
                 job.run(&task, &services, &temp_dir)
             }),
         };

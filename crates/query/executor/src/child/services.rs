@@ -15,7 +15,7 @@ use tidewater_datasource::{FileOpener, PathOpener, ReadAt};
 use tidewater_exec::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 use tidewater_run::{Buckets, SpillSink, SpillSummary};
 use tidewater_storage::{LocalReplica, ReplicaReader};
-use tidewater_sys::{DirectFile, PageBuffer, SharedSlice, align_down};
+use tidewater_sys::{DirectFile, PageBuffer, SharedSlice, align_down, process};
 use tidewater_types::{FileLocation, InputFile, TaskError};
 
 use super::channel::WorkerChannel;
@@ -29,11 +29,18 @@ pub struct RemoteServices {
     channel: Arc<WorkerChannel>,
     input_files: Arc<dyn FileOpener>,
     last_progress: Cell<Instant>,
+    /// Whether the current task unmaps the code that built its expressions, before it runs them.
+    pub unmaps_setup_code: Cell<bool>,
 }
 
 impl RemoteServices {
     pub fn new(channel: Arc<WorkerChannel>, input_files: Arc<dyn FileOpener>) -> Self {
-        Self { channel, input_files, last_progress: Cell::new(Instant::now()) }
+        Self {
+            channel,
+            input_files,
+            last_progress: Cell::new(Instant::now()),
+            unmaps_setup_code: Cell::new(false),
+        }
     }
 }
 
@@ -55,6 +62,10 @@ impl WorkerServices for RemoteServices {
     }
 
     fn create_run(&self, buckets: Buckets) -> Result<(PathBuf, Box<dyn SpillSink + '_>), TaskError> {
+        // A task that evaluates rows creates its run after it has built its expressions.
+        if self.unmaps_setup_code.take() {
+            process::release_program_text();
+        }
         Ok((
             self.channel.call(&ExecutorCall::CreateRun(buckets))?,
             Box::new(OutputRun { channel: &self.channel, appended: 0 }),

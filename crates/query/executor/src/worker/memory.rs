@@ -1,13 +1,18 @@
 //! Measuring the memory of a worker and its executors together.
 //!
 //! Private pages are added up. The shared memory and the program's file are mapped by several of the
-//! processes, and count once.
+//! processes, and each of their pages counts once.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
 use parking_lot::Mutex;
+use tidewater_sys::MappedPages;
 use tidewater_sys::process::ResidentMemory;
 use tidewater_types::ByteCount;
+
+/// Reading a process's page tables takes milliseconds, so two readings are this many times their duration apart.
+const PAGE_TABLE_READING_INTERVAL: u32 = 100;
 
 #[derive(Clone, Copy, Debug)]
 pub struct MemoryUsage {
@@ -23,15 +28,39 @@ struct MonitorState {
     /// Each executor's latest measurement, by process id.
     executors: BTreeMap<u32, ResidentMemory>,
     peak: u64,
+    /// By how much the mapped pages exceeded [`MonitorState::min_mapped`] when the page tables were last read. This is
+    /// mostly code that only the worker runs.
+    unshared_code: u64,
+    next_reading: Option<Instant>,
 }
 
 impl MonitorState {
+    /// The size of the mapped pages, if the process with the most code has all that the others have.
+    fn min_mapped(&self, worker: ResidentMemory) -> u64 {
+        let shared: u64 = self.executors.values().map(|executor| executor.shared).sum();
+        let file = self.executors.values().map(|executor| executor.file).fold(worker.file, u64::max);
+        worker.shared.max(shared) + file
+    }
+
     fn total_with(&self, worker: ResidentMemory) -> u64 {
-        let executors = || self.executors.values();
-        let private: u64 = executors().map(|executor| executor.anonymous).sum();
-        let shared: u64 = executors().map(|executor| executor.shared).sum();
-        let file = executors().map(|executor| executor.file).fold(worker.file, u64::max);
-        worker.anonymous + private + worker.shared.max(shared) + file
+        let processes = || self.executors.values().chain([&worker]);
+        let private: u64 = processes().map(|process| process.anonymous).sum();
+        let max_mapped: u64 = processes().map(|process| process.shared + process.file).sum();
+        private + max_mapped.min(self.min_mapped(worker) + self.unshared_code)
+    }
+
+    /// Counts the mapped pages one by one, if that is due. The executors' measurements must be recent.
+    fn read_page_tables(&mut self, worker: ResidentMemory) {
+        let began = Instant::now();
+        if self.executors.is_empty() || self.next_reading.is_some_and(|due| began < due) {
+            return;
+        }
+        let mut pages = MappedPages::default();
+        let mut pids = self.executors.keys().copied().chain([std::process::id()]);
+        if pids.try_for_each(|pid| pages.add(pid)).is_ok() {
+            self.unshared_code = pages.bytes().saturating_sub(self.min_mapped(worker));
+        }
+        self.next_reading = Some(began + began.elapsed() * PAGE_TABLE_READING_INTERVAL);
     }
 }
 
@@ -69,6 +98,7 @@ impl MemoryMonitor {
                 .entry(pid)
                 .and_modify(|known| *known = ResidentMemory { peak: known.peak, ..resident });
         }
+        state.read_page_tables(worker);
         let now = state.total_with(worker);
         state.peak = state.peak.max(now).max(worker.peak);
         MemoryUsage { now: ByteCount(now), peak: ByteCount(state.peak) }

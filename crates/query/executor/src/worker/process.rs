@@ -122,9 +122,14 @@ impl Executor {
     ) -> Result<Result<TaskStats, TaskError>, ExecutorLoss> {
         let previous = self.latest.replace((Arc::downgrade(plan), task.stage));
         let is_new_plan = previous.as_ref().is_none_or(|(held, _)| held.as_ptr() != Arc::as_ptr(plan));
-        if previous.is_some_and(|(_, stage)| is_new_plan || stage != task.stage) {
+        let is_new_stage = previous.as_ref().is_none_or(|&(_, stage)| is_new_plan || stage != task.stage);
+        if is_new_stage && previous.is_some() {
             // SAFETY: the last attempt's session has ended, and this one's has not started to fetch.
             unsafe { self.shared.release_from(SharedLayout::new(&self.memory).transfers.start) };
+        }
+        if is_new_stage && self.memory.must_unmap_code {
+            // The worker would otherwise keep the code of every request and every stage that it has ever handled.
+            process::release_program_text();
         }
         let launch = Launch::Task(LaunchTask { task: task.clone(), is_new_plan, budget, limit });
         let plan = is_new_plan.then_some(&**plan);

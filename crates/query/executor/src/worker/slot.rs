@@ -63,9 +63,13 @@ impl TaskSlot {
         handle: &AttemptHandle,
     ) -> Result<TaskOutput, TaskError> {
         *self.worker.plans.lock() = plans;
-        let output = self.compute(plan, self.worker.memory.reserve_for_plans(plans), task, handle);
+        let output = self.compute(plan, self.budget_beside(plans), task, handle);
         self.idle_since = Instant::now();
         self.task_output(plan, task, output?, &handle.cancel)
+    }
+
+    fn budget_beside(&self, plans: ByteCount) -> WorkerBudget {
+        self.worker.memory.reserve_for_worker_code().reserve_for_plans(plans)
     }
 
     /// A task that runs out of memory is tried again with smaller buffers, and then with the whole worker's memory.
@@ -171,7 +175,7 @@ impl TaskSlot {
     pub fn export(&mut self, task: Bytes, cancel: &CancellationToken) -> Result<Vec<u8>, TaskError> {
         self.acquire_own_share(cancel)?;
         self.executor.take_if(|executor| executor.has_run_tasks());
-        let limit = self.worker.memory.reserve_for_plans(*self.worker.plans.lock()).task;
+        let limit = self.budget_beside(*self.worker.plans.lock()).task;
         let outcome = self.take_executor().and_then(|mut executor| {
             let files = TableFileReader::new(&self.worker, executor.shared_memory().clone(), cancel);
             let outcome = executor.export(task, limit, cancel, |call| files.answer(call))?;

@@ -1,0 +1,34 @@
+# The code that only the worker runs was not counted, and took it over its cap
+
+Bug 111 of the audit of `bdc434ae`.
+
+**How it showed.** A worker of 64 MiB and its executor had 65 to 67 MiB resident, while every check in the project showed about 60.
+
+**Cause.** All of them took the larger `RssFile` of the two processes for their union. But they run different parts of the program: each has
+about 11 MiB resident, and the two have 17 to 18. The budgets had been tuned to the wrong measure.
+
+**Fix.** The worker, the audit, the hostile tests, the history checker and the benchmark read `/proc/PID/pagemap`, and count each resident
+page of a file once. `Pss` would not do, because other workers map the same file. The worker reads the page tables for at most 1% of the
+time, and uses the last difference in between.
+
+Under a cap of 2 GiB, the excess is paid for in three ways.
+
+| Change | Saves |
+|---|---|
+| The tasks together give up memory for the worker's code, from both their buffers and the limit that the kernel enforces | 3 MiB |
+| The worker unmaps its code when a slot begins a stage, as its executor does | 1 to 2 MiB |
+| A query with eight or more different operations unmaps the code that built its expressions. An eighth more is set aside for any query's functions | 2.5 and 1.6 MiB, with 91 functions |
+
+The limits on a query are still derived from the task's whole share, so nothing is newly refused. Taking 4 MiB made a scan of 300 string
+columns run out of memory once before it succeeded. The case now peaks at 59 to 62 MiB. The kernel's limit alone does not prove the cap:
+added to the code and to the worker's heap, it came to at most 65.3 MiB, where it had come to over 70. That sum counts the result's buffer
+twice, and pages that are never touched.
+
+**Test.** `the_pages_of_a_worker_and_its_executor_together_fit_the_cap` in `tools/reproductions/engine.py`, and
+`the_code_of_many_different_functions_stays_within_the_smallest_cap` in `crates/programs/cli/tests/hostile/main.rs`, whose four cases all
+failed with the new measure and the old budgets.
+
+**Cost.** At 64 MiB, a task's buffers are about 8% smaller. Plans for the rollup on 800 and 1,000 workers keep their ranges and levels, and
+those for 16 GB are unchanged. For 40 TB on workers of 64 MiB, the plan's estimate of what the `distinct` stage reads rose from 17 to 26
+TiB. The effect on time was not measured. Reading the page tables can delay a task's report by some milliseconds. A busy worker reports
+about 6 MiB more than it did.
