@@ -282,6 +282,14 @@ impl Grouping {
         })
     }
 
+    /// How many groups to finish at a time. A batch of groups may have far more, because its vectors of zeros take no
+    /// memory until they are finished.
+    pub fn finish_step_rows(&self) -> usize {
+        const FINISHED_VALUE_BYTES: usize = 16;
+        let columns = self.keys.len() + self.states.aggregate_count();
+        (4 * BATCH_BYTES / (FINISHED_VALUE_BYTES * columns.max(1))).max(1)
+    }
+
     /// The keys and the aggregates' results of complete groups.
     pub fn finish(
         &self,

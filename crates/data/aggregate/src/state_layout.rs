@@ -121,6 +121,10 @@ impl StateLayout {
         Ok(())
     }
 
+    pub fn aggregate_count(&self) -> usize {
+        self.aggregates.len()
+    }
+
     /// The aggregates' results, from the states of complete groups. If they have `only_row_counts`, all results but
     /// `count(*)` are NULL.
     pub fn finish(

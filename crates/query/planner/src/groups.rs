@@ -18,9 +18,11 @@ pub fn finish_groups(
     for set in 0..grouping.sets() {
         let mut finish = |_, groups: ColumnarBatch| {
             count += groups.rows;
-            let (keys, aggregates) = grouping.finish(set, &groups)?;
-            for rows in evaluator.slices(set, groups.rows, keys, aggregates) {
-                visit(rows?);
+            for groups in groups.chunks(grouping.finish_step_rows()) {
+                let (keys, aggregates) = grouping.finish(set, &groups)?;
+                for rows in evaluator.slices(set, groups.rows, keys, aggregates) {
+                    visit(rows?);
+                }
             }
             Ok(())
         };

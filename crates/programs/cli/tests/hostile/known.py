@@ -26,6 +26,11 @@ def filtered_counts(columns):
     return f"SELECT i, {counts} FROM t GROUP BY i"
 
 
+def pivot(columns):
+    sums = listed(columns, lambda at: f"sum(CASE WHEN i % 3 = {at} THEN i ELSE 0 END) AS c{at}")
+    return f"SELECT i, {sums} FROM t GROUP BY i"
+
+
 def computed(columns):
     return f"SELECT i, {listed(columns, lambda at: f'count(*)+i*{at} AS c{at}')} FROM t GROUP BY i"
 
@@ -74,6 +79,7 @@ CASES = [
     *map(different_functions, [2, 10, 50, len(CALLS)]),
     succeeds("wide: 1,300 FILTER columns", numbers(20_000), filtered_counts(1300), is_compared=False),
     succeeds("wide: 1,300 FILTER columns, compared", numbers(1500), filtered_counts(1300)),
+    succeeds("wide: 1,200 sums that are mostly zero", numbers(5000), pivot(1200), is_compared=False),
     succeeds("wide: 300 string keys", string_columns(300), "SELECT DISTINCT * FROM t"),
     succeeds(
         "wide: 300 string aggregates",

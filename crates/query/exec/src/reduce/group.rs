@@ -99,22 +99,26 @@ fn finish_groups(
             if aggregation.physical.is_first {
                 aggregation.grouping.offer_hot_keys(set, &groups, &mut stats.hot_keys);
             }
-            let groups = match output.threshold_key().zip(top_k.as_ref()) {
-                Some((threshold, top_k)) => groups
-                    .take(&top_k.contenders(&aggregation.grouping.aggregates_of(set, &groups)?, threshold)?),
-                None => groups,
-            };
-            if groups.rows == 0 {
-                return Ok(());
-            }
-            let (keys, aggregates) = aggregation.grouping.finish(set, &groups)?;
-            evaluator.slices(set, groups.rows, keys, aggregates).try_for_each(|finished| {
-                reduce.attempt.report_progress();
-                match finished? {
-                    finished if finished.rows.num_rows() == 0 => Ok(()),
-                    finished => output.write(finished),
+            for groups in groups.chunks(aggregation.grouping.finish_step_rows()) {
+                let groups = match output.threshold_key().zip(top_k.as_ref()) {
+                    Some((threshold, top_k)) => groups.take(
+                        &top_k.contenders(&aggregation.grouping.aggregates_of(set, &groups)?, threshold)?,
+                    ),
+                    None => groups,
+                };
+                if groups.rows == 0 {
+                    continue;
                 }
-            })
+                let (keys, aggregates) = aggregation.grouping.finish(set, &groups)?;
+                for finished in evaluator.slices(set, groups.rows, keys, aggregates) {
+                    reduce.attempt.report_progress();
+                    let finished = finished?;
+                    if finished.rows.num_rows() > 0 {
+                        output.write(finished)?;
+                    }
+                }
+            }
+            Ok(())
         })?;
     }
     Ok(())
