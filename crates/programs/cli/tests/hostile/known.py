@@ -31,6 +31,11 @@ def pivot(columns):
     return f"SELECT i, {sums} FROM t GROUP BY i"
 
 
+def percentiles(count):
+    calls = listed(count, lambda at: f"quantile_disc(i, {(at + 1) / count}) AS p{at}")
+    return f"SELECT i % 100 AS k, {calls} FROM t GROUP BY k"
+
+
 def computed(columns):
     return f"SELECT i, {listed(columns, lambda at: f'count(*)+i*{at} AS c{at}')} FROM t GROUP BY i"
 
@@ -80,6 +85,7 @@ CASES = [
     succeeds("wide: 1,300 FILTER columns", numbers(20_000), filtered_counts(1300), is_compared=False),
     succeeds("wide: 1,300 FILTER columns, compared", numbers(1500), filtered_counts(1300)),
     succeeds("wide: 1,200 sums that are mostly zero", numbers(5000), pivot(1200), is_compared=False),
+    succeeds("wide: 200 percentiles of small groups", numbers(20_000), percentiles(200)),
     succeeds("wide: 300 string keys", string_columns(300), "SELECT DISTINCT * FROM t"),
     succeeds(
         "wide: 300 string aggregates",

@@ -145,7 +145,7 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let mut files = ResultSink::new(reduce);
     if let Some(ranks) = &query.ranks {
         let mut selector = RankSelector::new(ranks, query.result_schema())?;
-        drain(reduce, sorter, |keys, payloads| files.write(&selector.select(&keys, &payloads)?))?;
+        drain(reduce, sorter, |keys, payloads| selector.select(&keys, &payloads, |rows| files.write(rows)))?;
     } else {
         let mut to_skip = query.offset();
         drain(reduce, sorter, |_, payloads| {

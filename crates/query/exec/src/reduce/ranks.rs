@@ -20,10 +20,13 @@ use arrow::array::{Array, AsArray, BinaryArray, BinaryBuilder, Float64Builder, R
 use arrow::datatypes::{Int8Type, Int64Type, SchemaRef};
 use arrow::error::ArrowError;
 use tidewater_expr::{Percentile, RankSelection};
-use tidewater_types::Failure;
+use tidewater_record::BATCH_BYTES;
+use tidewater_types::{Failure, TaskError};
 
 const HEADER_SECTION: u8 = 0;
 const COUNT_BYTES: usize = size_of::<u64>();
+/// The limit on the encoded rows that are decoded together.
+const MAX_KEPT_BYTES: usize = 2 * BATCH_BYTES;
 
 /// How far a pass has come through one ranked value of a group.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -158,13 +161,34 @@ impl<'a> RankSelector<'a> {
         Ok(Self { selection, schema, null_rest, progress, targets: Vec::new() })
     }
 
-    /// Returns the headers among the next rows, and the rows that have a weight. A carry has an empty key, so it
+    /// Emits the headers among the next rows, and the rows that have a weight. A carry has an empty key, so it
     /// comes before any row.
-    pub fn select(&mut self, keys: &BinaryArray, payloads: &BinaryArray) -> Result<RecordBatch, Failure> {
+    pub fn select(
+        &mut self,
+        keys: &BinaryArray,
+        payloads: &BinaryArray,
+        mut emit: impl FnMut(&RecordBatch) -> Result<(), TaskError>,
+    ) -> Result<(), TaskError> {
+        let mut rows = 0..keys.len();
+        while !rows.is_empty() {
+            emit(&self.select_batch(keys, payloads, &mut rows)?)?;
+        }
+        Ok(())
+    }
+
+    /// Takes from `rows` until it has kept a batch. A row that is kept grows to the full width of the result.
+    fn select_batch(
+        &mut self,
+        keys: &BinaryArray,
+        payloads: &BinaryArray,
+        rows: &mut Range<usize>,
+    ) -> Result<RecordBatch, Failure> {
         let percentiles = &self.selection.percentiles;
         let mut weights = Vec::from_iter(percentiles.iter().map(|_| Float64Builder::with_capacity(0)));
         let mut kept = BinaryBuilder::new();
-        for row in 0..keys.len() {
+        while kept.values_slice().len() < MAX_KEPT_BYTES
+            && let Some(row) = rows.next()
+        {
             let (key, payload) = (keys.value(row), payloads.value(row));
             if key.is_empty() {
                 self.add_carry(payload);
