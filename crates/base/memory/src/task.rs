@@ -26,6 +26,8 @@ const TYPICAL_ROW_BYTES: usize = 16 << 10;
 /// A longer row exists in several places at once: in the input batch, in its column vectors, in a hash table, and
 /// in the batch and the block that leave the table. Some of those buffers also grow by doubling.
 const LONG_ROW_COPIES: usize = 8;
+/// Room in a buffer for all of one record but its strings.
+const RECORD_OVERHEAD_BYTES: usize = 64 << 10;
 /// A result with more columns than this gets a larger writer. Its row groups would otherwise be very short.
 const WIDE_RESULT_COLUMNS: usize = 200;
 
@@ -157,6 +159,12 @@ impl TaskBudget {
         (self.full.as_usize() / 16).min(self.available.as_usize() / 6)
     }
 
+    /// Returns the size of the largest record as a row of a sort. Its strings are in both the key and the payload, and
+    /// the row format adds a byte to every 32.
+    pub fn max_sort_row(self) -> usize {
+        2 * (self.max_record() + self.max_record() / 32) + RECORD_OVERHEAD_BYTES
+    }
+
     /// Returns the memory for runs that a task spills and reads back itself. Their indexes take most of it.
     pub fn temporary_runs(self) -> usize {
         self.available.as_usize() / 64
@@ -188,7 +196,7 @@ impl TaskBudget {
     }
 
     fn buffer(self, bytes: usize) -> usize {
-        bytes.max(self.max_record() + (64 << 10))
+        bytes.max(self.max_record() + RECORD_OVERHEAD_BYTES)
     }
 
     fn buffer_percent(self, percent: usize) -> usize {
@@ -226,6 +234,12 @@ impl TaskBudget {
         let combiner = self.percent(if writes_rows { 6 } else { 45 });
         let buffer = self.buffer(self.usable() - input - combiner - slack);
         OperatorBudgets { input, combiner, buffer, ..OperatorBudgets::default() }
+    }
+
+    /// Returns the budgets of a task that merges the rows of a sort.
+    pub fn merge_to_order(self) -> OperatorBudgets {
+        let merge = self.merge(true);
+        OperatorBudgets { buffer: merge.buffer.max(self.max_sort_row()), ..merge }
     }
 
     fn reduce(self) -> OperatorBudgets {
@@ -276,7 +290,7 @@ impl TaskBudget {
             table: self.percent(50),
             overflow: self.buffer_percent(15),
             result: self.percent(10),
-            buffer: self.buffer_percent(15),
+            buffer: self.percent(15).max(self.max_sort_row()),
             ..self.reduce()
         }
     }

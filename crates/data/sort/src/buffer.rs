@@ -64,7 +64,7 @@ impl SortBuffer {
         self.peak_filled.max(self.filled + row.bytes()) + index_bytes <= self.memory
     }
 
-    /// Adds a row, which must fit.
+    /// Adds a row, which must fit unless it is the only one.
     pub fn push(&mut self, row: SortRow) {
         let end = self.filled + row.bytes();
         if end > self.bytes.len() {

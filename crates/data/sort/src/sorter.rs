@@ -31,6 +31,7 @@ pub struct ExternalSorter<'a> {
     report_progress: Box<dyn Fn() + 'a>,
     limit: usize,
     memory: usize,
+    max_row_bytes: usize,
     temp_dir: PathBuf,
     buffer: SortBuffer,
     threshold: Option<OwnedSortRow>,
@@ -50,6 +51,7 @@ impl<'a> ExternalSorter<'a> {
             report_progress: Box::new(report_progress),
             limit: limit.map_or(usize::MAX, |limit| limit as usize),
             memory,
+            max_row_bytes: memory / ROW_SHARE,
             temp_dir: temp_dir.into(),
             buffer: new_buffer(memory),
             threshold: None,
@@ -60,6 +62,12 @@ impl<'a> ExternalSorter<'a> {
         }
     }
 
+    /// Accepts rows of this size, even if they exceed their share of the memory. The caller must have set memory aside
+    /// for the copies of such rows.
+    pub fn with_room_for_rows_of(self, bytes: usize) -> Self {
+        Self { max_row_bytes: self.max_row_bytes.max(bytes), ..self }
+    }
+
     /// No row with a greater key than this can be among the first.
     pub fn threshold_key(&self) -> Option<&[u8]> {
         self.threshold.as_ref().map(|threshold| threshold.row().key)
@@ -67,7 +75,7 @@ impl<'a> ExternalSorter<'a> {
 
     /// Whether each of these rows is small enough to be pushed.
     pub fn accepts(&self, keys: &BinaryArray, payloads: &BinaryArray) -> bool {
-        rows(keys, payloads).all(|row| row.bytes() <= self.memory / ROW_SHARE)
+        rows(keys, payloads).all(|row| row.bytes() <= self.max_row_bytes)
     }
 
     pub fn push(&mut self, keys: &BinaryArray, payloads: &BinaryArray) -> Result<(), TaskError> {
@@ -80,7 +88,7 @@ impl<'a> ExternalSorter<'a> {
                 self.sort();
                 self.buffer.compact();
             }
-            if !self.buffer.can_fit(row) {
+            if !self.buffer.can_fit(row) && self.buffer.len() > 0 {
                 self.spill().map_err(disk_error)?;
             }
             self.buffer.push(row);
@@ -111,12 +119,12 @@ impl<'a> ExternalSorter<'a> {
     }
 
     fn check_row_size(&mut self, row: SortRow) -> Result<(), Failure> {
-        if row.bytes() > self.memory / ROW_SHARE {
+        if row.bytes() > self.max_row_bytes {
             return Err(Failure::data(format!(
                 "a row of the result takes {} with its sort key, but the memory cap leaves room to sort rows of {}: \
                  raise --memory, or leave out ORDER BY and LIMIT",
                 ByteCount(row.bytes() as u64),
-                ByteCount((self.memory / ROW_SHARE) as u64),
+                ByteCount(self.max_row_bytes as u64),
             )));
         }
         self.max_key_bytes = self.max_key_bytes.max(row.key.len());

@@ -186,8 +186,11 @@ impl AggregationPlan {
     }
 
     pub fn merge_budget(&self, kind: ExchangeKind) -> OperatorBudgets {
-        self.budget
-            .merge(kind == ExchangeKind::Order || kind == ExchangeKind::Distinct && self.sends_only_rows())
+        match kind {
+            ExchangeKind::Distinct => self.budget.merge(self.sends_only_rows()),
+            ExchangeKind::Group => self.budget.merge(false),
+            ExchangeKind::Order => self.budget.merge_to_order(),
+        }
     }
 
     pub fn reduce_budget(&self, kind: ExchangeKind) -> OperatorBudgets {

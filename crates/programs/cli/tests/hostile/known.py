@@ -109,6 +109,8 @@ CASES = [
     Case("wide: 8,000 computed columns", numbers(100), computed(8000), code=2, words="--memory"),
     succeeds("long: ORDER BY repetitive strings", strings(1200, repetitive(100 << 10, "i")), SORTED),
     succeeds("long: ORDER BY random strings", strings(400, noise(100 << 10, "i")), SORTED),
+    succeeds("long: ORDER BY the largest keys", strings(12, repetitive(2600 << 10, "i")), SORTED),
+    succeeds("long: top K of the largest keys", strings(12, repetitive(2600 << 10, "i")), SORTED + " LIMIT 5"),
     succeeds("long: CUBE with min and max", strings(120, repetitive(700 << 10, "i")), CUBE),
     succeeds(
         "long: ORDER BY with many strings in a row",

@@ -132,7 +132,8 @@ fn send(
 
 pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let query = &reduce.attempt.aggregation.physical.query;
-    let mut sorter = sorter(reduce, reduce.budget.table);
+    let max_row_bytes = reduce.attempt.aggregation.physical.budget.max_sort_row();
+    let mut sorter = sorter(reduce, reduce.budget.table).with_room_for_rows_of(max_row_bytes);
     let spans = [reduce.input.buckets.clone()];
     reduce.read(&spans)?.read_span(&spans[0], &mut |_, rows| {
         // Strings that are all empty may arrive as a column vector of zeros.
