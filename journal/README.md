@@ -335,6 +335,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 128 | [A wide pivot of mostly zero columns ran out of memory](bug-wide-pivot-of-zeros.md) |
 | 129 | [Hundreds of percentiles were accepted, and ran out of memory](bug-many-percentiles.md) |
 | 130 | [ORDER BY failed on keys that GROUP BY accepts](bug-order-by-long-keys.md) |
+| 131 | [The planner's own dictionaries got a job refused](bug-dictionaries-made-a-plan-too-large.md) |
 | 132 | [Large rows that came together made a Flight message that clients refused](bug-flight-large-rows.md) |
 | 134 | [`recover` exited with 1 long after a damaged log had healed](bug-recover-after-a-healed-log.md) |
 | 135 | [A death took over 5 s to be declared across a change of leader](bug-silence-forgotten-with-the-leader.md) |

@@ -43,6 +43,7 @@ impl SampledJob {
         resources: &mut Resources,
         cluster: ClusterModel,
         overrides: PlanOverrides,
+        dictionary_room: usize,
     ) -> Result<Self, Failure> {
         let rows = &query.rows;
         let (tables, dimension_tables) = tables.split_at(rows.scans.len());
@@ -71,7 +72,7 @@ impl SampledJob {
         let scale = input_bytes.0 as f64 / real_bytes.0.max(1) as f64;
         let (input, scans) =
             sampler.scan(tables, &**open, SampleStats::wanted_rows(&aggregations[0]), scale)?;
-        let samples = sample_chain(&mut aggregations, input, &sampler, cluster.workers)?;
+        let samples = sample_chain(&mut aggregations, input, &sampler, cluster.workers, dictionary_room)?;
         aggregations[0].input_dictionaries = scans.dictionary_bytes;
         aggregations[0].input_columns = scans.max_columns;
         let max_row_bytes =
@@ -155,10 +156,11 @@ fn sample_chain(
     mut input: RowSample,
     sampler: &Sampler,
     workers: u32,
+    mut dictionary_room: usize,
 ) -> Result<Vec<SampleStats>, Failure> {
     let mut all = Vec::new();
     for (position, plan) in plans.iter_mut().enumerate() {
-        let (stats, results) = SampleStats::take(plan, &input, workers)?;
+        let (stats, results) = SampleStats::take(plan, &input, workers, &mut dictionary_room)?;
         all.push(stats);
         if let Some(link) = sampler.rows.links.get(position) {
             input = sampler.through(link, results)?;

@@ -71,8 +71,17 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let overhead = QueryOverhead::of(rows, &Vec::from_iter(aggregations));
     let mut resources = Resources::new(request.workers, request.is_encrypted, request.tables, overhead)?;
     let cluster = resources.cluster(overrides.io_limits.or(request.io_limits));
-    let mut job =
-        SampledJob::new(&request.query, request.tables, &request.open, &mut resources, cluster, overrides)?;
+    let query_bytes = request.sql.len() + tidewater_types::format::encode_oldest(&request.query).len();
+    let dictionary_room = resources.dictionary_room(query_bytes);
+    let mut job = SampledJob::new(
+        &request.query,
+        request.tables,
+        &request.open,
+        &mut resources,
+        cluster,
+        overrides,
+        dictionary_room,
+    )?;
 
     let strategies = job.choose_strategies(overrides);
     let flows: Vec<_> = strategies.iter().flat_map(|strategy| strategy.flows.clone()).collect();

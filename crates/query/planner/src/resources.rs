@@ -121,6 +121,17 @@ impl<'a> Resources<'a> {
         sizes[sizes.partition_point(is_tolerable).saturating_sub(1)]
     }
 
+    /// Returns the memory that the dictionaries of all of a job's aggregations may take together. Encoded, they take
+    /// under half of that, so they never make a plan too large for the smallest worker. A column without a dictionary is
+    /// only slower.
+    pub fn dictionary_room(&self, query_bytes: usize) -> usize {
+        const MAX_DICTIONARY_BYTES: usize = 2 << 20;
+        let smallest_cap =
+            self.workers.iter().map(|worker| worker.memory).fold(self.typical.memory, Ord::min);
+        let max_plan = WorkerBudget::max_plan_size(smallest_cap).as_usize();
+        max_plan.saturating_sub(self.list_bytes.as_usize() + query_bytes).min(MAX_DICTIONARY_BYTES)
+    }
+
     /// Refuses a query whose map tasks would read more columns than they have memory for.
     pub fn check_scans(
         &self,

@@ -25,8 +25,6 @@ const MAX_RECORDS: usize = 1 << 20;
 const MAX_VALUES: usize = 4 << 20;
 /// A value with fewer occurrences than this in the sample may be frequent only by chance.
 const MIN_HOT_OCCURRENCES: usize = 8;
-/// The memory that all of a plan's dictionaries may take on a worker. A column without a dictionary is only slower.
-const MAX_DICTIONARY_BYTES: usize = 2 << 20;
 /// The limit on the common values of all keys together. Doubling those of a skewed key saves a bit or two of each
 /// row, but the leader must send them to every worker before its first task, so a large cluster gets fewer.
 const MAX_COMMON_WORDS: usize = 24 << 10;
@@ -165,11 +163,12 @@ impl SampleStats {
     }
 
     /// Analyses an aggregation's sample, and gives its plan its dictionaries. If another aggregation reads this one, it
-    /// also returns a sample of the result.
+    /// also returns a sample of the result. The dictionaries' memory is subtracted from `dictionary_room`.
     pub fn take(
         physical: &mut AggregationPlan,
         sample: &RowSample,
         workers: u32,
+        dictionary_room: &mut usize,
     ) -> Result<(Self, RowSample), Failure> {
         // A sample that has come through joins or another aggregation was not drawn for this one, and may be too large.
         let max_rows = if physical.is_first { 3 } else { 1 } * Self::wanted_rows(physical);
@@ -191,7 +190,7 @@ impl SampleStats {
         if rejects_all {
             evaluated = evaluate(RowEvaluator::unfiltered(&physical.query)?);
         }
-        learn_dictionaries(physical, &evaluated, workers);
+        learn_dictionaries(physical, &evaluated, workers, dictionary_room);
 
         let grouping = physical.grouping();
         let seed = physical.sample_seed();
@@ -273,7 +272,12 @@ fn max_row_bytes(query: &AggregateQuery, input: &[RecordBatch], evaluated: &[Eva
     evaluated.iter().map(of_group).fold(input_sample::max_row_bytes(input), usize::max)
 }
 
-fn learn_dictionaries(physical: &mut AggregationPlan, sample: &[EvaluatedRows], workers: u32) {
+fn learn_dictionaries(
+    physical: &mut AggregationPlan,
+    sample: &[EvaluatedRows],
+    workers: u32,
+    room: &mut usize,
+) {
     let all_keys = MAX_COMMON_WORDS.min(MAX_COMMON_WORDS_SENT / workers as usize);
     for (at, field) in physical.query.keys().iter().enumerate() {
         let arrays: Vec<_> = sample.iter().map(|rows| rows.keys[at].clone()).collect();
@@ -292,10 +296,9 @@ fn learn_dictionaries(physical: &mut AggregationPlan, sample: &[EvaluatedRows], 
         physical.argument_dictionaries[at] = KeyDictionary::learn(&fields[at], &arrays);
     }
     let vector_bytes = key_vector_bytes(physical.grouping().kinds());
-    let mut free = MAX_DICTIONARY_BYTES;
     for dictionary in physical.key_dictionaries.iter_mut().chain(&mut physical.argument_dictionaries) {
-        match free.checked_sub(dictionary.memory() + dictionary.extra_vectors() * vector_bytes) {
-            Some(rest) => free = rest,
+        match room.checked_sub(dictionary.memory() + dictionary.extra_vectors() * vector_bytes) {
+            Some(rest) => *room = rest,
             None => *dictionary = KeyDictionary::default(),
         }
     }
