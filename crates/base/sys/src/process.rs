@@ -163,6 +163,13 @@ pub(crate) fn configure_as_child(name: &std::ffi::CStr) -> io::Result<()> {
     set_soft_limit(libc::RLIMIT_CORE as _, 0)
 }
 
+/// Makes a write beyond the limit on a file's size (`ulimit -f`) fail like one to a full disk. By default the kernel
+/// ends the process. Child processes inherit this.
+pub fn ignore_file_size_signal() {
+    // SAFETY: a plain system call, which installs no handler.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+}
+
 /// Raises the limit on open files as far as is allowed. A leader has two sockets for each worker.
 pub fn raise_open_file_limit() {
     let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };

@@ -35,6 +35,7 @@ static ALLOCATOR: tidewater_executor::ExecutorAllocator = tidewater_executor::Ex
 
 fn main() -> ExitCode {
     abort_on_panic();
+    tidewater_sys::process::ignore_file_size_signal();
     if std::env::args_os().skip(1).eq([tidewater_executor::ARGUMENT]) {
         return tidewater_executor::main(&[generator::EXTENSION]);
     }
