@@ -96,11 +96,11 @@ pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
     tidewater_sys::check_io_uring();
 
     let data = data_runtime(memory.slots)?;
-    let control = runtime::Builder::new_current_thread()
-        .enable_all()
-        .event_interval(EVENT_INTERVAL)
-        .max_blocking_threads(DNS_THREADS)
-        .build()?;
+    let control = build_with_blocking_thread(
+        runtime::Builder::new_current_thread()
+            .event_interval(EVENT_INTERVAL)
+            .max_blocking_threads(DNS_THREADS),
+    )?;
     process::raise_thread_priority();
     let exit_reason = control.block_on(serve(&config, me, &folder, listener, data.handle()));
     // The runtimes are not shut down, because a thread may be blocked on a hung disk or may still be using them.
@@ -127,13 +127,21 @@ fn retry_while_in_use<T>(take: impl Fn() -> Result<T, WorkerError>) -> Result<T,
 }
 
 fn data_runtime(slots: u32) -> io::Result<Runtime> {
-    runtime::Builder::new_multi_thread()
-        .thread_name("data")
-        .on_thread_start(crash_note::tag_data_thread)
-        .worker_threads(slots.div_ceil(SLOTS_PER_DATA_THREAD) as usize)
-        .max_blocking_threads(slots as usize * DISK_THREADS_PER_SLOT)
-        .enable_all()
-        .build()
+    build_with_blocking_thread(
+        runtime::Builder::new_multi_thread()
+            .thread_name("data")
+            .on_thread_start(crash_note::tag_data_thread)
+            .worker_threads(slots.div_ceil(SLOTS_PER_DATA_THREAD) as usize)
+            .max_blocking_threads(slots as usize * DISK_THREADS_PER_SLOT),
+    )
+}
+
+/// Tokio panics if its blocking pool is empty and cannot start a thread, as at the limit on processes. If the pool has
+/// a thread, the work waits for it. So one is started now, and idle ones never exit.
+fn build_with_blocking_thread(builder: &mut runtime::Builder) -> io::Result<Runtime> {
+    let runtime = builder.thread_keep_alive(Duration::MAX).enable_all().build()?;
+    runtime.spawn_blocking(|| {});
+    Ok(runtime)
 }
 
 async fn serve(
