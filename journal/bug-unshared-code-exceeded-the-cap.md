@@ -28,7 +28,7 @@ twice, and pages that are never touched.
 `the_code_of_many_different_functions_stays_within_the_smallest_cap` in `crates/programs/cli/tests/hostile/main.rs`, whose four cases all
 failed with the new measure and the old budgets.
 
-**Cost.** At 64 MiB, a task's buffers are about 8% smaller. Plans for the rollup on 800 and 1,000 workers keep their ranges and levels, and
-those for 16 GB are unchanged. For 40 TB on workers of 64 MiB, the plan's estimate of what the `distinct` stage reads rose from 17 to 26
-TiB. The effect on time was not measured. Reading the page tables can delay a task's report by some milliseconds. A busy worker reports
-about 6 MiB more than it did.
+**Cost.** At 64 MiB, a task's buffers are about 8% smaller. That can change a plan: with a smaller combiner, the rollup's sums often travel
+with its rows, and it is expected to send about 20% more over the network and to need as much more disk. The planner expects it to take no
+longer, and the time was not measured. The rollup is still planned for 800 and 1,000 workers of 64 MiB, and its plans for 16 GB are
+unchanged. Reading the page tables can delay a task's report by some milliseconds. A busy worker reports about 6 MiB more than it did.
