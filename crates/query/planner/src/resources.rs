@@ -80,6 +80,12 @@ impl<'a> Resources<'a> {
         self.task_budget_with(self.typical.memory)
     }
 
+    /// The memory that a task has for its buffers, which on a small worker is less than its limits are derived from.
+    pub fn buffer_memory(&self) -> ByteCount {
+        let task = self.memory_with(self.typical.memory).reserve_for_worker_code().task;
+        self.overhead.task_budget(task, self.reads_object_store).available
+    }
+
     pub fn cluster(&self, io_limits: IoLimits) -> ClusterModel {
         let working = &self.workers[usize::from(self.workers.len() >= MIN_WORKERS_FOR_DEDICATED_LEADER)..];
         let hosts =
@@ -123,6 +129,17 @@ impl<'a> Resources<'a> {
         let steps = 1..=WorkerBudget::CLIENT_FRAMES.0 / PLAN_ROOM_STEP;
         let sizes: Vec<_> = steps.map(|step| ByteCount(step * PLAN_ROOM_STEP)).collect();
         sizes[sizes.partition_point(is_tolerable).saturating_sub(1)]
+    }
+
+    /// Returns the memory that the dictionaries of all of a job's aggregations may take together. Encoded, they take
+    /// under half of that, so they never make a plan too large for the smallest worker. A column without a dictionary is
+    /// only slower.
+    pub fn dictionary_room(&self, query_bytes: usize) -> usize {
+        const MAX_DICTIONARY_BYTES: usize = 2 << 20;
+        let smallest_cap =
+            self.workers.iter().map(|worker| worker.memory).fold(self.typical.memory, Ord::min);
+        let max_plan = WorkerBudget::max_plan_size(smallest_cap).as_usize();
+        max_plan.saturating_sub(self.list_bytes.as_usize() + query_bytes).min(MAX_DICTIONARY_BYTES)
     }
 
     /// Refuses a query whose map tasks would read more columns than they have memory for.

@@ -26,6 +26,16 @@ def filtered_counts(columns):
     return f"SELECT i, {counts} FROM t GROUP BY i"
 
 
+def pivot(columns):
+    sums = listed(columns, lambda at: f"sum(CASE WHEN i % 3 = {at} THEN i ELSE 0 END) AS c{at}")
+    return f"SELECT i, {sums} FROM t GROUP BY i"
+
+
+def percentiles(count):
+    calls = listed(count, lambda at: f"quantile_disc(i, {(at + 1) / count}) AS p{at}")
+    return f"SELECT i % 100 AS k, {calls} FROM t GROUP BY k"
+
+
 def computed(columns):
     return f"SELECT i, {listed(columns, lambda at: f'count(*)+i*{at} AS c{at}')} FROM t GROUP BY i"
 
@@ -74,6 +84,8 @@ CASES = [
     *map(different_functions, [2, 10, 50, len(CALLS)]),
     succeeds("wide: 1,300 FILTER columns", numbers(20_000), filtered_counts(1300), is_compared=False),
     succeeds("wide: 1,300 FILTER columns, compared", numbers(1500), filtered_counts(1300)),
+    succeeds("wide: 1,200 sums that are mostly zero", numbers(5000), pivot(1200), is_compared=False),
+    succeeds("wide: 200 percentiles of small groups", numbers(20_000), percentiles(200)),
     succeeds("wide: 300 string keys", string_columns(300), "SELECT DISTINCT * FROM t"),
     succeeds(
         "wide: 300 string aggregates",
@@ -97,6 +109,8 @@ CASES = [
     Case("wide: 8,000 computed columns", numbers(100), computed(8000), code=2, words="--memory"),
     succeeds("long: ORDER BY repetitive strings", strings(1200, repetitive(100 << 10, "i")), SORTED),
     succeeds("long: ORDER BY random strings", strings(400, noise(100 << 10, "i")), SORTED),
+    succeeds("long: ORDER BY the largest keys", strings(12, repetitive(2600 << 10, "i")), SORTED),
+    succeeds("long: top K of the largest keys", strings(12, repetitive(2600 << 10, "i")), SORTED + " LIMIT 5"),
     succeeds("long: CUBE with min and max", strings(120, repetitive(700 << 10, "i")), CUBE),
     succeeds(
         "long: ORDER BY with many strings in a row",

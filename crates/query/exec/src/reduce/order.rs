@@ -132,7 +132,8 @@ fn send(
 
 pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let query = &reduce.attempt.aggregation.physical.query;
-    let mut sorter = sorter(reduce, reduce.budget.table);
+    let max_row_bytes = reduce.attempt.aggregation.physical.budget.max_sort_row();
+    let mut sorter = sorter(reduce, reduce.budget.table).with_room_for_rows_of(max_row_bytes);
     let spans = [reduce.input.buckets.clone()];
     reduce.read(&spans)?.read_span(&spans[0], &mut |_, rows| {
         // Strings that are all empty may arrive as a column vector of zeros.
@@ -145,7 +146,7 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let mut files = ResultSink::new(reduce);
     if let Some(ranks) = &query.ranks {
         let mut selector = RankSelector::new(ranks, query.result_schema())?;
-        drain(reduce, sorter, |keys, payloads| files.write(&selector.select(&keys, &payloads)?))?;
+        drain(reduce, sorter, |keys, payloads| selector.select(&keys, &payloads, |rows| files.write(rows)))?;
     } else {
         let mut to_skip = query.offset();
         drain(reduce, sorter, |_, payloads| {
