@@ -9,7 +9,8 @@ use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Component, Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::thread;
 
 use serde::{Deserialize, Serialize};
 use tidewater_fileio::{FileOpener, ReadAt};
@@ -28,9 +29,40 @@ pub struct AllowedPaths {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Prefix {
-    Folder(PathBuf),
+    Folder(AllowedFolder),
     /// A bucket, and perhaps the first segments of a key.
     Objects(PathBuf),
+}
+
+/// A folder that may be on a mount that hangs, or that has not arrived yet. So its real path is looked up only when it
+/// is needed. The first one that is found is kept, so that replacing the folder with a link allows nothing more.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "(PathBuf, Option<PathBuf>)", into = "(PathBuf, Option<PathBuf>)")]
+struct AllowedFolder {
+    given: PathBuf,
+    real: Arc<OnceLock<PathBuf>>,
+}
+
+impl AllowedFolder {
+    /// Blocks for as long as the folder's mount hangs.
+    fn resolve(&self) -> Option<&PathBuf> {
+        self.real.get().or_else(|| {
+            let real = self.given.canonicalize().ok()?;
+            Some(self.real.get_or_init(|| real))
+        })
+    }
+}
+
+impl From<(PathBuf, Option<PathBuf>)> for AllowedFolder {
+    fn from((given, real): (PathBuf, Option<PathBuf>)) -> Self {
+        Self { given, real: Arc::new(real.map_or_else(OnceLock::new, OnceLock::from)) }
+    }
+}
+
+impl From<AllowedFolder> for (PathBuf, Option<PathBuf>) {
+    fn from(folder: AllowedFolder) -> Self {
+        (folder.given, folder.real.get().cloned())
+    }
 }
 
 impl AllowedPaths {
@@ -47,13 +79,23 @@ impl AllowedPaths {
                 Ok(Prefix::Objects(key.into()))
             }
             None if !prefix.contains("://") && !prefix.is_empty() => {
-                Ok(Prefix::Folder(resolve(Path::new(prefix))))
+                let given = path::absolute(prefix).unwrap_or_else(|_| prefix.into());
+                Ok(Prefix::Folder(AllowedFolder { given, real: Arc::default() }))
             }
             _ => {
                 Err(Failure::invalid(format!("--allow-path {prefix}: give a folder, or s3://bucket/prefix")))
             }
         };
         Ok(Self { prefixes: Some(prefixes.iter().map(parse).collect::<Result<_, _>>()?), denied: Vec::new() })
+    }
+
+    /// Looks up the real path of each allowed folder, on a thread of its own. A server calls this when it starts, so
+    /// that its child processes are given those paths.
+    pub fn resolve_in_background(&self) {
+        for folder in self.folders().cloned() {
+            // Without the thread, each child process looks the path up for itself.
+            let _ = thread::Builder::new().name("allow-path".into()).spawn(move || _ = folder.resolve());
+        }
     }
 
     /// Denies a folder, even if it is under an allowed prefix.
@@ -73,7 +115,7 @@ impl AllowedPaths {
         let folder =
             File::options().read(true).custom_flags(libc::O_PATH | libc::O_DIRECTORY).open(path).ok()?;
         let real = fs::read_link(proc_fd_path(&folder)).ok()?;
-        self.allows_file(&real).then_some((folder, real))
+        self.allows_file(path, &real).then_some((folder, real))
     }
 
     /// Checks that the file is allowed. For a local path, returns the descriptor that was checked.
@@ -93,7 +135,7 @@ impl AllowedPaths {
             Ok((handle, real, is_file))
         });
         match resolved {
-            Ok((_, real, _)) if !self.allows_file(&real) => Err(access_denied(path)),
+            Ok((_, real, _)) if !self.allows_file(Path::new(path), &real) => Err(access_denied(path)),
             Ok((handle, _, true)) => Ok(handle),
             // Opening a pipe would block forever.
             Ok(_) => Err(TaskError::UnsuitableWorker(Failure::data(format!("{path} is not a file")))),
@@ -105,19 +147,38 @@ impl AllowedPaths {
 
     /// Whether the failed lookup stopped inside an allowed folder, or at an allowed folder that is not mounted.
     fn may_reveal_error(&self, path: &Path) -> bool {
-        let Some(prefixes) = &self.prefixes else { return true };
+        if self.prefixes.is_none() {
+            return true;
+        }
         let reached = path.ancestors().find_map(|part| Some((part, part.canonicalize().ok()?)));
         let Some((part, real)) = reached.filter(|_| has_no_parent_component(path)) else { return false };
         let next = path.ancestors().take_while(|longer| *longer != part).last();
-        let is_unmounted =
-            |prefix: &Prefix| matches!(prefix, Prefix::Folder(it) if path.starts_with(it) && !it.exists());
-        self.allows_file(&real) && !next.is_some_and(Path::is_symlink) || prefixes.iter().any(is_unmounted)
+        let is_unmounted = |folder: &AllowedFolder| path.starts_with(&folder.given) && !folder.given.exists();
+        self.folders().any(is_unmounted)
+            || self.allows_file(part, &real) && !next.is_some_and(Path::is_symlink)
     }
 
-    fn allows_file(&self, real: &Path) -> bool {
-        let contains = |prefix: &Prefix| matches!(prefix, Prefix::Folder(folder) if real.starts_with(folder));
+    /// `real` is where the path `named` leads.
+    fn allows_file(&self, named: &Path, real: &Path) -> bool {
         let is_denied = self.denied.iter().any(|folder| real.starts_with(folder));
-        !is_denied && self.prefixes.as_ref().is_none_or(|prefixes| prefixes.iter().any(contains))
+        !is_denied && self.has_folder(named, |folder| real.starts_with(folder))
+    }
+
+    /// Whether an allowed folder passes a test. Those that `named` does not go through are looked up last, so that a
+    /// mount that hangs holds up no file on another.
+    fn has_folder(&self, named: &Path, test: impl Fn(&PathBuf) -> bool) -> bool {
+        let is_named = |folder: &&AllowedFolder| named.starts_with(&folder.given);
+        let mut in_order = self.folders().filter(is_named).chain(self.folders().filter(|it| !is_named(it)));
+        self.prefixes.is_none()
+            || self.folders().any(|folder| test(&folder.given) || folder.real.get().is_some_and(&test))
+            || in_order.any(|folder| folder.resolve().is_some_and(&test))
+    }
+
+    fn folders(&self) -> impl Iterator<Item = &AllowedFolder> {
+        self.prefixes.iter().flatten().filter_map(|prefix| match prefix {
+            Prefix::Folder(folder) => Some(folder),
+            Prefix::Objects(_) => None,
+        })
     }
 
     pub fn allows_object(&self, url: &str) -> bool {

@@ -157,6 +157,7 @@ async fn serve(
     let runs = folder.runs();
     let runtime = data.clone();
     let allowed = config.allowed_paths.clone();
+    allowed.resolve_in_background();
     let executors = ExecutorPoolConfig {
         folder: runs,
         memory,

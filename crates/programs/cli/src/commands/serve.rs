@@ -31,6 +31,7 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
     let http = listen(&args, args.http).await?;
     // The gateway reads only the tables that its operator has named, so any path is allowed by default.
     let allowed = args.listener.access.allowed(true)?;
+    allowed.resolve_in_background();
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let (grpc, web) = if flight.is_encrypted() { ("grpc+tls", "https") } else { ("grpc", "http") };
