@@ -17,14 +17,16 @@ use tidewater_fileio::{FileOpener, ReadAt};
 use tidewater_types::{Failure, FileLocation, InputFile, TaskError};
 
 use crate::open::{open_unchanged, unreadable};
+use crate::secret_file::SecretFile;
 
 const S3_SCHEME: &str = "s3://";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AllowedPaths {
-    /// `None` allows every path that is not in `denied`.
+    /// `None` allows every path that is not denied.
     prefixes: Option<Vec<Prefix>>,
     denied: Vec<PathBuf>,
+    secrets: Vec<SecretFile>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,7 +69,7 @@ impl From<AllowedFolder> for (PathBuf, Option<PathBuf>) {
 
 impl AllowedPaths {
     pub fn unrestricted() -> Self {
-        Self { prefixes: None, denied: Vec::new() }
+        Self::default()
     }
 
     /// Each prefix is a folder or an `s3://` URL, and matches whole names: `/data` does not allow `/database`.
@@ -86,7 +88,7 @@ impl AllowedPaths {
                 Err(Failure::invalid(format!("--allow-path {prefix}: give a folder, or s3://bucket/prefix")))
             }
         };
-        Ok(Self { prefixes: Some(prefixes.iter().map(parse).collect::<Result<_, _>>()?), denied: Vec::new() })
+        Ok(Self { prefixes: Some(prefixes.iter().map(parse).collect::<Result<_, _>>()?), ..Self::default() })
     }
 
     /// Looks up the real path of each allowed folder, on a thread of its own. A server calls this when it starts, so
@@ -101,6 +103,18 @@ impl AllowedPaths {
     /// Denies a folder, even if it is under an allowed prefix.
     pub fn deny(mut self, folder: &Path) -> Self {
         self.denied.push(resolve(folder));
+        self
+    }
+
+    /// Denies a folder of credentials, and each of its files wherever that really is.
+    pub fn deny_secrets_in(self, folder: &Path) -> Self {
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        entries.fold(self.deny(folder), |allowed, entry| allowed.deny_secret(&entry.path()))
+    }
+
+    /// Denies one file, under any of its names.
+    pub fn deny_secret(mut self, path: &Path) -> Self {
+        self.secrets.extend(SecretFile::at(path));
         self
     }
 
@@ -131,12 +145,15 @@ impl AllowedPaths {
     fn resolve_and_check(&self, path: &str) -> Result<File, TaskError> {
         let resolved = File::options().read(true).custom_flags(libc::O_PATH).open(path).and_then(|handle| {
             let real = fs::read_link(proc_fd_path(&handle))?;
-            let is_file = handle.metadata()?.is_file();
-            Ok((handle, real, is_file))
+            let metadata = handle.metadata()?;
+            Ok((handle, real, metadata))
         });
         match resolved {
             Ok((_, real, _)) if !self.allows_file(Path::new(path), &real) => Err(access_denied(path)),
-            Ok((handle, _, true)) => Ok(handle),
+            Ok((_, real, metadata)) if self.secrets.iter().any(|it| it.is(&real, &metadata)) => {
+                Err(access_denied(path))
+            }
+            Ok((handle, _, metadata)) if metadata.is_file() => Ok(handle),
             // Opening a pipe would block forever.
             Ok(_) => Err(TaskError::UnsuitableWorker(Failure::data(format!("{path} is not a file")))),
             // An error must not reveal whether a path outside the allowed prefixes exists.

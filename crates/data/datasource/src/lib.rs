@@ -26,6 +26,7 @@ mod resolve;
 mod sample;
 mod scan;
 mod schema;
+mod secret_file;
 mod spec;
 mod staging;
 mod stored_list;

@@ -69,7 +69,7 @@ impl AccessArgs {
         let is_free = by_default && self.allow_paths.is_empty();
         let allowed =
             if is_free { AllowedPaths::unrestricted() } else { AllowedPaths::only(&self.allow_paths)? };
-        Ok(self.keys.credentials.iter().fold(allowed, |allowed, folder| allowed.deny(folder)))
+        Ok(self.keys.credentials.iter().fold(allowed, |allowed, folder| allowed.deny_secrets_in(folder)))
     }
 }
 

@@ -31,6 +31,7 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
     let http = listen(&args, args.http).await?;
     // The gateway reads only the tables that its operator has named, so any path is allowed by default.
     let allowed = args.listener.access.allowed(true)?;
+    let allowed = args.token_file.iter().fold(allowed, |allowed, path| allowed.deny_secret(path));
     allowed.resolve_in_background();
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
