@@ -323,6 +323,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 91 | [The plug-in let two keys of a CUBE become one](bug-spark-equal-keys.md) |
 | 92 | [The plug-in's values differed from Spark's where a given schema contradicted a file](bug-spark-contradicting-schema.md) |
 | 96 | [A job could read a worker's key through its real path](bug-keys-behind-links.md) |
+| 98 | [The gateway read a table's metadata outside its allowed paths](bug-metadata-outside-allowed-paths.md) |
 | 100 | [A change of one worker's release or memory voided the restart markers](bug-new-details-voided-restart-markers.md) |
 | 102 | [Workers could not start while an allowed mount hung, and never saw one that came late](bug-allowed-paths-were-resolved-at-start.md) |
 | 104 | [A query from Python hung if standard input was closed](bug-python-closed-standard-input.md) |

@@ -5,7 +5,9 @@
 //! descriptor really points, and finally reads through the same descriptor. A symbolic link or `..` therefore cannot
 //! escape, even if it is changed between the check and the read.
 
-use std::fs::{self, File};
+use std::fmt::Display;
+use std::fs::{self, File, Metadata};
+use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Component, Path, PathBuf};
@@ -124,6 +126,47 @@ impl AllowedPaths {
         Arc::new(RestrictedOpener { allowed: self, inner })
     }
 
+    pub fn is_unrestricted(&self) -> bool {
+        self.prefixes.is_none() && self.denied.is_empty() && self.secrets.is_empty()
+    }
+
+    /// Calls `read` with a path that leads to the very file or folder that was checked. This is for what describes a
+    /// table, such as its log. The inner error is that of the file system.
+    pub fn with_path<T>(
+        &self,
+        path: &Path,
+        read: impl FnOnce(&Path) -> io::Result<T>,
+    ) -> Result<io::Result<T>, Failure> {
+        if self.is_unrestricted() {
+            return Ok(read(path));
+        }
+        match self.look_up(path).transpose() {
+            Some(found) => Ok(found.and_then(|(handle, _)| read(&proc_fd_path(&handle)))),
+            None => Err(refusal(path.display())),
+        }
+    }
+
+    /// Refuses a local path or an `s3://` location that is not allowed. It need not exist.
+    pub fn check(&self, location: impl AsRef<Path>) -> Result<(), Failure> {
+        match location.as_ref().to_str().filter(|text| text.starts_with(S3_SCHEME)) {
+            Some(url) if self.allows_object(url) => Ok(()),
+            Some(url) => Err(refusal(url)),
+            None => self.with_path(location.as_ref(), |_| Ok(())).map(drop),
+        }
+    }
+
+    /// Refuses a folder that a glob may not search. One that is above an allowed folder may be searched for it.
+    pub(crate) fn check_searchable(&self, folder: &Path) -> Result<(), Failure> {
+        self.check(folder).or_else(|refusal| {
+            let is_above = |real: PathBuf| self.has_folder(folder, |allowed| allowed.starts_with(&real));
+            if self.prefixes.is_some() && folder.canonicalize().is_ok_and(is_above) {
+                Ok(())
+            } else {
+                Err(refusal)
+            }
+        })
+    }
+
     /// Opens a folder to write in, if it is allowed, and returns its real path too.
     pub fn open_folder(&self, path: &Path) -> Option<(File, PathBuf)> {
         let folder =
@@ -143,22 +186,30 @@ impl AllowedPaths {
     }
 
     fn resolve_and_check(&self, path: &str) -> Result<File, TaskError> {
+        match self.look_up(Path::new(path)) {
+            Ok(Some((handle, metadata))) if metadata.is_file() => Ok(handle),
+            // Opening a pipe would block forever.
+            Ok(Some(_)) => Err(TaskError::UnsuitableWorker(Failure::data(format!("{path} is not a file")))),
+            Ok(None) => Err(access_denied(path)),
+            Err(error) => Err(unreadable(path, &error)),
+        }
+    }
+
+    /// Opens a path with `O_PATH`. Returns `None` if it is not allowed.
+    fn look_up(&self, path: &Path) -> io::Result<Option<(File, Metadata)>> {
         let resolved = File::options().read(true).custom_flags(libc::O_PATH).open(path).and_then(|handle| {
             let real = fs::read_link(proc_fd_path(&handle))?;
             let metadata = handle.metadata()?;
             Ok((handle, real, metadata))
         });
         match resolved {
-            Ok((_, real, _)) if !self.allows_file(Path::new(path), &real) => Err(access_denied(path)),
-            Ok((_, real, metadata)) if self.secrets.iter().any(|it| it.is(&real, &metadata)) => {
-                Err(access_denied(path))
+            Ok((handle, real, metadata)) => {
+                let is_secret = self.secrets.iter().any(|secret| secret.is(&real, &metadata));
+                Ok((!is_secret && self.allows_file(path, &real)).then_some((handle, metadata)))
             }
-            Ok((handle, _, metadata)) if metadata.is_file() => Ok(handle),
-            // Opening a pipe would block forever.
-            Ok(_) => Err(TaskError::UnsuitableWorker(Failure::data(format!("{path} is not a file")))),
             // An error must not reveal whether a path outside the allowed prefixes exists.
-            Err(error) if self.may_reveal_error(Path::new(path)) => Err(unreadable(path, &error)),
-            Err(_) => Err(access_denied(path)),
+            Err(error) if self.may_reveal_error(&path::absolute(path)?) => Err(error),
+            Err(_) => Ok(None),
         }
     }
 
@@ -238,6 +289,9 @@ fn has_no_parent_component(path: &Path) -> bool {
 }
 
 fn access_denied(path: &str) -> TaskError {
-    let message = format!("{path} may not be read: it is not under a path given to --allow-path");
-    TaskError::UnsuitableWorker(Failure::data(message))
+    TaskError::UnsuitableWorker(refusal(path))
+}
+
+fn refusal(path: impl Display) -> Failure {
+    Failure::data(format!("{path} may not be read: it is not under a path given to --allow-path"))
 }

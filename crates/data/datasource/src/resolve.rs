@@ -12,6 +12,7 @@ use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_parquet::Footer;
 use tidewater_types::{ColumnMapping, Failure, FailureKind, InputFile, InputFormat, ReadOptions};
 
+use crate::AllowedPaths;
 use crate::listing::{self, Listing};
 use crate::merge::{ColumnType, MergedColumn, SchemaMerger};
 use crate::open::PathOpener;
@@ -30,13 +31,17 @@ const MAX_SEARCHED_BYTES: u64 = 64 << 20;
 
 /// Opens a file, a folder with everything below it, a glob, or `@` and a list of files, with any options.
 pub fn resolve_table(path: &str) -> Result<InputTable, Failure> {
-    open_files(TableSpec::parse(path)?, &PathOpener)
+    open_files(TableSpec::parse(path)?, &AllowedPaths::unrestricted(), &PathOpener)
 }
 
-/// Like [`resolve_table`], but reads through `open`.
-pub fn open_files(mut spec: TableSpec, open: &dyn FileOpener) -> Result<InputTable, Failure> {
+/// Like [`resolve_table`], but lists only what is `allowed`, and reads through `open`.
+pub fn open_files(
+    mut spec: TableSpec,
+    allowed: &AllowedPaths,
+    open: &dyn FileOpener,
+) -> Result<InputTable, Failure> {
     let Listing { format, files, mut partition_fields, are_values_listed, declared } =
-        listing::list(&mut spec)?;
+        listing::list(&mut spec, allowed)?;
     let sampled = sample_files(&files, &mut spec)?;
     let mut stated = stated_types(&mut spec)?;
     stated.extend(declared.iter().flatten().cloned());

@@ -11,20 +11,26 @@ mod storage;
 
 use std::sync::Arc;
 
-use tidewater_datasource::{FileOpener, InputTable, TableSpec, open_files};
+use tidewater_datasource::{AllowedPaths, FileOpener, InputTable, TableSpec, open_files};
 use tidewater_types::Failure;
 
 /// Opens a table of any kind by its path and options. Whatever is not a lake table is left to [`open_files`].
-pub fn open_table(path: &str, open: &Arc<dyn FileOpener>) -> Result<InputTable, Failure> {
+///
+/// Metadata is read only where it is `allowed`, and data files only through `open`.
+pub fn open_table(
+    path: &str,
+    allowed: &AllowedPaths,
+    open: &Arc<dyn FileOpener>,
+) -> Result<InputTable, Failure> {
     let mut spec = TableSpec::parse(path)?;
-    match detect_format(&spec)? {
-        None => open_files(spec, &**open),
+    match detect_format(&spec, allowed)? {
+        None => open_files(spec, allowed, &**open),
         Some(format) => {
             spec.take("format");
             match format {
-                TableFormat::Delta => delta::open_table(spec, false),
-                TableFormat::Both => delta::open_table(spec, true),
-                TableFormat::Iceberg => iceberg::open_table(spec, open),
+                TableFormat::Delta => delta::open_table(spec, allowed, false),
+                TableFormat::Both => delta::open_table(spec, allowed, true),
+                TableFormat::Iceberg => iceberg::open_table(spec, allowed, open),
             }
         }
     }
@@ -37,7 +43,7 @@ enum TableFormat {
     Both,
 }
 
-fn detect_format(spec: &TableSpec) -> Result<Option<TableFormat>, Failure> {
+fn detect_format(spec: &TableSpec, allowed: &AllowedPaths) -> Result<Option<TableFormat>, Failure> {
     let path = &spec.path;
     Ok(match spec.get("format") {
         Some("delta") => Some(TableFormat::Delta),
@@ -47,11 +53,11 @@ fn detect_format(spec: &TableSpec) -> Result<Option<TableFormat>, Failure> {
             Some(TableFormat::Iceberg)
         }
         None if path.starts_with('@') => None,
-        None if !storage::first_names(path, delta::LOG_FOLDER)?.is_empty() => {
+        None if !storage::first_names(allowed, path, delta::LOG_FOLDER)?.is_empty() => {
             // Only a Delta table has the option `version`.
-            let is_ambiguous = spec.get("version").is_none() && iceberg::has_metadata(path)?;
+            let is_ambiguous = spec.get("version").is_none() && iceberg::has_metadata(allowed, path)?;
             Some(if is_ambiguous { TableFormat::Both } else { TableFormat::Delta })
         }
-        None => iceberg::has_metadata(path)?.then_some(TableFormat::Iceberg),
+        None => iceberg::has_metadata(allowed, path)?.then_some(TableFormat::Iceberg),
     })
 }

@@ -3,8 +3,9 @@
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path;
+use std::path::{self, Path};
 
+use tidewater_datasource::AllowedPaths;
 use tidewater_s3::{S3Error, S3ErrorKind, S3Url};
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile};
 
@@ -32,26 +33,39 @@ pub(crate) fn data_file(location: &str, size: u64) -> Result<InputFile, Failure>
 }
 
 /// Reads a range of a file, or all of it.
-pub(crate) fn read(location: &str, range: Option<Range<u64>>) -> Result<Vec<u8>, Failure> {
+pub(crate) fn read(
+    allowed: &AllowedPaths,
+    location: &str,
+    range: Option<Range<u64>>,
+) -> Result<Vec<u8>, Failure> {
     let path = normalize(location)?;
     let buffer_for = |size: u64| match range.unwrap_or(0..size) {
         Range { start, end } if start <= end && end <= size => Ok((start, vec![0; (end - start) as usize])),
         _ => Err(Failure::data(format!("{path} is shorter than its table's metadata says"))),
     };
     if let Some(url) = S3Url::parse(&path)? {
+        allowed.check(url.to_string())?;
         let object = url.head().map_err(S3Error::into_client_failure)?;
         let (offset, mut bytes) = buffer_for(object.size)?;
         return object.read(offset, &mut bytes).map(|()| bytes).map_err(S3Error::into_client_failure);
     }
     let failed = |error| unreadable(&path, &error);
-    let file = File::open(&path).map_err(failed)?;
+    let file = allowed.with_path(Path::new(&path), |path| File::open(path))?.map_err(failed)?;
     let (offset, mut bytes) = buffer_for(file.metadata().map_err(failed)?.len())?;
     file.read_exact_at(&mut bytes, offset).map(|()| bytes).map_err(failed)
 }
 
 /// Returns some of the names in a subfolder of `root`, or none if it does not exist or may not be listed.
-pub(crate) fn first_names(root: &str, folder: &str) -> Result<Vec<String>, Failure> {
-    let Some(url) = S3Url::parse(root)? else { return Ok(all_names(root, folder).unwrap_or_default()) };
+///
+/// A link that leads out of the allowed paths is an error, because the table's format then stays unknown.
+pub(crate) fn first_names(allowed: &AllowedPaths, root: &str, folder: &str) -> Result<Vec<String>, Failure> {
+    let Some(url) = S3Url::parse(root)? else {
+        let path = Path::new(root).join(folder);
+        if path.is_symlink() {
+            allowed.check(path)?;
+        }
+        return Ok(all_names(allowed, root, folder).unwrap_or_default());
+    };
     match url.list_children(&format!("{}/", url.join(folder).key())) {
         Ok(listing) => Ok(listing.names),
         Err(error) if error.kind == S3ErrorKind::Unavailable => Err(error.into_client_failure()),
@@ -60,15 +74,17 @@ pub(crate) fn first_names(root: &str, folder: &str) -> Result<Vec<String>, Failu
 }
 
 /// Returns the names of the files in a subfolder of `root`.
-pub(crate) fn all_names(root: &str, folder: &str) -> Result<Vec<String>, Failure> {
+pub(crate) fn all_names(allowed: &AllowedPaths, root: &str, folder: &str) -> Result<Vec<String>, Failure> {
     if let Some(url) = S3Url::parse(root)? {
+        allowed.check(url.join(folder).to_string())?;
         let listed = url.join(folder).list().map_err(S3Error::into_client_failure)?;
         return Ok(listed.iter().map(|object| object.url.name().into()).collect());
     }
     let path = format!("{root}/{folder}");
     let names =
         |entries: fs::ReadDir| entries.map(|it| Ok(it?.file_name().to_string_lossy().into())).collect();
-    fs::read_dir(&path).and_then(names).map_err(|error| unreadable(&path, &error))
+    let listed = allowed.with_path(Path::new(&path), |path| fs::read_dir(path).and_then(names))?;
+    listed.map_err(|error| unreadable(&path, &error))
 }
 
 fn unreadable(path: &str, error: &std::io::Error) -> Failure {

@@ -18,7 +18,7 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_control::protocol::WorkerLiveness;
 use tidewater_datasource::{
-    FileOpener, PathOpener, ResultWriter, build_input, encode_schema, scan, without_null_types,
+    AllowedPaths, FileOpener, PathOpener, ResultWriter, build_input, encode_schema, scan, without_null_types,
 };
 use tidewater_sys::{CancellationToken, ScratchFile};
 use tidewater_types::{
@@ -95,7 +95,8 @@ pub async fn upload_files(
     let OutputDestination { table, replicas, mode } = destination;
     let path = path.to_owned();
     let (input, schema, copies_files) = run_blocking(move || {
-        let table = tidewater_lake::open_table(&path, &(Arc::new(PathOpener) as _))?;
+        let table =
+            tidewater_lake::open_table(&path, &AllowedPaths::unrestricted(), &(Arc::new(PathOpener) as _))?;
         // A struct is stored as its fields, which the schema lists after it.
         let fields = table.schema.fields().iter().filter(|it| !matches!(it.data_type(), DataType::Struct(_)));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields.cloned())));

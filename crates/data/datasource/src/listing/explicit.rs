@@ -15,6 +15,7 @@ use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
 use super::folder::unreadable;
 use super::{local, names};
+use crate::AllowedPaths;
 use crate::parallel::parallel_map_with;
 use crate::partition_columns::encode_partition_values;
 use crate::spec::parse_type;
@@ -53,9 +54,10 @@ struct FileEntry {
     partition_values: BTreeMap<String, Value>,
 }
 
-pub(super) fn read(path: &str) -> Result<ExplicitList, Failure> {
+pub(super) fn read(path: &str, allowed: &AllowedPaths) -> Result<ExplicitList, Failure> {
     let invalid = |message: String| Failure::invalid(format!("the list of files {path}: {message}"));
-    let file = File::open(path).map_err(|error| unreadable(Path::new(path), &error))?;
+    let file = allowed.with_path(Path::new(path), |path| File::open(path))?;
+    let file = file.map_err(|error| unreadable(Path::new(path), &error))?;
     let document: Document =
         serde_json::from_reader(BufReader::new(file)).map_err(|error| invalid(error.to_string()))?;
     let format = document.format.as_deref().map_or(Some(InputFormat::Parquet), names::parse_format);
@@ -70,6 +72,7 @@ pub(super) fn read(path: &str) -> Result<ExplicitList, Failure> {
         return Err(invalid(format!("it has {} twice, whose rows would count twice", repeated.path)));
     }
     let file = |entry: &FileEntry, (): &mut ()| {
+        allowed.check(&entry.path)?;
         let partition_values = entry.partition_values(&partition_columns).map_err(invalid)?;
         Ok::<_, Failure>(InputFile { partition_values, ..entry.locate(format)? })
     };

@@ -12,11 +12,20 @@ use super::folder::{check_depth, unreadable};
 use super::names::{ListedFile, WILDCARDS, check_skippable, format_of, is_hidden};
 use super::table_format::{self, MARKERS, TableMarker};
 use super::wildcards;
+use crate::AllowedPaths;
 use crate::open::modified_ns;
 use crate::parallel::parallel_map_with;
 
-pub(super) fn list(given: &str, stated: Option<InputFormat>) -> Result<Vec<ListedFile>, Failure> {
+pub(super) fn list(
+    given: &str,
+    stated: Option<InputFormat>,
+    allowed: &AllowedPaths,
+) -> Result<Vec<ListedFile>, Failure> {
     let path = Path::new(given);
+    let is_glob = given.contains(WILDCARDS) && !path.exists();
+    if !is_glob {
+        allowed.check(path)?;
+    }
     if path.is_file() {
         let metadata = metadata(path)?;
         return Ok(vec![listed_file(
@@ -25,14 +34,15 @@ pub(super) fn list(given: &str, stated: Option<InputFormat>) -> Result<Vec<Liste
             format_of_file(path, &metadata, stated)?.or(stated).unwrap_or(InputFormat::Csv),
         )?]);
     }
-    let mut walker = Walker { stated, ..Walker::default() };
-    if path.exists() || !given.contains(WILDCARDS) {
+    let mut walker = Walker { stated, allowed: allowed.clone(), ..Walker::default() };
+    if !is_glob {
         walker.visit(path, &canonical(path)?, &metadata(path)?, 0)?;
         if walker.found.is_empty() && walker.has_skipped_files {
             return Err(Failure::invalid(format!("{given} holds no Parquet, CSV or JSON file")));
         }
     } else {
-        for entry in wildcards::expand(given)? {
+        for entry in wildcards::expand(given, allowed)? {
+            allowed.check(&entry)?;
             walker.visit(&entry, &canonical(&entry)?, &metadata(&entry)?, 0)?;
         }
         if walker.found.is_empty() {
@@ -45,6 +55,7 @@ pub(super) fn list(given: &str, stated: Option<InputFormat>) -> Result<Vec<Liste
 #[derive(Default)]
 struct Walker {
     stated: Option<InputFormat>,
+    allowed: AllowedPaths,
     found: Vec<ListedFile>,
     /// The position in `found` of each file, by its canonical path.
     positions: HashMap<PathBuf, usize>,
@@ -75,6 +86,9 @@ impl Walker {
         entries.retain(|entry| !is_hidden(&entry.file_name().to_string_lossy()));
         // Sorting makes the same folder always give the same error.
         entries.sort_by_cached_key(fs::DirEntry::file_name);
+        // A regular file is checked when it is opened. Anything else may lead out of the allowed paths.
+        let mut others = entries.iter().filter(|entry| !entry.file_type().is_ok_and(|kind| kind.is_file()));
+        others.try_for_each(|entry| self.allowed.check(entry.path()))?;
         for (entry, metadata) in entries.iter().zip(metadata_of_all(&entries)?) {
             let child = entry.path();
             let is_link = entry.file_type().map_err(|error| unreadable(&child, &error))?.is_symlink();

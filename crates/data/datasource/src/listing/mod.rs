@@ -20,8 +20,8 @@ use tidewater_types::{Failure, InputFile, InputFormat};
 
 pub use self::names::{STARTED_MARKER, SUCCESS_MARKER};
 pub use self::table_format::{is_catalog_data_file, table_format_at};
-use crate::partition_columns;
 use crate::spec::TableSpec;
+use crate::{AllowedPaths, partition_columns};
 
 pub(crate) struct Listing {
     pub format: InputFormat,
@@ -34,9 +34,10 @@ pub(crate) struct Listing {
 }
 
 /// Returns the files in the order of their names, or in the order of an explicit list.
-pub(crate) fn list(spec: &mut TableSpec) -> Result<Listing, Failure> {
+pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listing, Failure> {
     if let Some(path) = spec.path.strip_prefix('@') {
-        let explicit::ExplicitList { format, files, columns, partition_columns } = explicit::read(path)?;
+        let explicit::ExplicitList { format, files, columns, partition_columns } =
+            explicit::read(path, allowed)?;
         return Ok(Listing {
             format,
             files,
@@ -48,7 +49,7 @@ pub(crate) fn list(spec: &mut TableSpec) -> Result<Listing, Failure> {
     let stated = spec.take_parsed("format", "parquet, csv or json", names::parse_format)?;
     let mut found = match S3Url::parse(&spec.path)? {
         Some(url) => objects::list(&url, stated)?,
-        None => local::list(&spec.path, stated)?,
+        None => local::list(&spec.path, stated, allowed)?,
     };
     found.sort_by_cached_key(|found| found.file.name());
     let format = found.first().map_or(stated.unwrap_or(InputFormat::Parquet), |found| found.format);

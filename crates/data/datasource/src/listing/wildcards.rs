@@ -12,9 +12,10 @@ use tidewater_types::Failure;
 
 use super::folder::{check_depth, unreadable};
 use super::names::{SHELL_MATCH_OPTIONS, WILDCARDS, is_hidden_by_wildcard};
+use crate::AllowedPaths;
 
 /// The paths that match, except hidden ones that the pattern does not spell out. A path may repeat.
-pub(super) fn expand(pattern: &str) -> Result<Vec<PathBuf>, Failure> {
+pub(super) fn expand(pattern: &str, allowed: &AllowedPaths) -> Result<Vec<PathBuf>, Failure> {
     let mut paths = vec![PathBuf::from(if pattern.starts_with('/') { "/" } else { "" })];
     for part in pattern.split('/').filter(|part| !part.is_empty()) {
         let matcher = Pattern::new(part).map_err(|error| Failure::invalid(format!("{pattern}: {error}")))?;
@@ -24,9 +25,9 @@ pub(super) fn expand(pattern: &str) -> Result<Vec<PathBuf>, Failure> {
                 continue;
             }
             if part == "**" {
-                add_folders(folder, pattern, 0, &mut matches)?;
+                add_folders(folder, pattern, allowed, 0, &mut matches)?;
             } else if part.contains(WILDCARDS) {
-                matches.extend(children(&folder, pattern, |name| {
+                matches.extend(children(&folder, pattern, allowed, |name| {
                     matcher.matches_with(name, SHELL_MATCH_OPTIONS)
                 })?);
             } else if exists(&folder.join(part))? {
@@ -45,20 +46,27 @@ pub(super) fn expand(pattern: &str) -> Result<Vec<PathBuf>, Failure> {
 fn add_folders(
     folder: PathBuf,
     pattern: &str,
+    allowed: &AllowedPaths,
     depth: u32,
     folders: &mut Vec<PathBuf>,
 ) -> Result<(), Failure> {
     check_depth(&folder, depth)?;
-    for child in children(&folder, pattern, |_| true)? {
+    for child in children(&folder, pattern, allowed, |_| true)? {
         if is_folder(&child)? {
-            add_folders(child, pattern, depth + 1, folders)?;
+            add_folders(child, pattern, allowed, depth + 1, folders)?;
         }
     }
     folders.push(or_current(&folder).into());
     Ok(())
 }
 
-fn children(folder: &Path, pattern: &str, matches: impl Fn(&str) -> bool) -> Result<Vec<PathBuf>, Failure> {
+fn children(
+    folder: &Path,
+    pattern: &str,
+    allowed: &AllowedPaths,
+    matches: impl Fn(&str) -> bool,
+) -> Result<Vec<PathBuf>, Failure> {
+    allowed.check_searchable(or_current(folder))?;
     let mut children = Vec::new();
     for entry in super::folder::entries(or_current(folder))? {
         let name = entry.file_name();

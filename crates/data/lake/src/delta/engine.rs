@@ -9,10 +9,12 @@ use delta_kernel_default_engine::DefaultEngineBuilder;
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
 use percent_encoding::percent_decode_str;
+use tidewater_datasource::AllowedPaths;
 use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::{Failure, FailureKind};
 use url::Url;
 
+use super::restricted_store::RestrictedStore;
 use crate::storage;
 
 #[derive(Clone)]
@@ -21,11 +23,12 @@ pub(crate) struct DeltaEngine {
     pub name: String,
     pub url: Url,
     pub engine: Arc<dyn Engine>,
+    pub allowed: AllowedPaths,
     s3: Option<S3Url>,
 }
 
 impl DeltaEngine {
-    pub fn open(name: &str) -> Result<Self, Failure> {
+    pub fn open(name: &str, allowed: &AllowedPaths) -> Result<Self, Failure> {
         let invalid = || Failure::invalid(format!("{name} is not a valid path for a Delta table"));
         let s3 = S3Url::parse(name)?;
         let (url, store): (_, Arc<dyn ObjectStore>) = match &s3 {
@@ -48,7 +51,9 @@ impl DeltaEngine {
                 (url, Arc::new(LocalFileSystem::new().with_fsync(true)))
             }
         };
-        Ok(Self { name: name.into(), url, engine: Arc::new(DefaultEngineBuilder::new(store).build()), s3 })
+        let store = RestrictedStore::wrap(store, s3.as_ref(), allowed);
+        let engine = Arc::new(DefaultEngineBuilder::new(store).build());
+        Ok(Self { name: name.into(), url, engine, allowed: allowed.clone(), s3 })
     }
 
     /// Returns the latest version, or `None` if the table has none.
@@ -112,6 +117,11 @@ impl DeltaEngine {
     /// Converts an error of the kernel. A storage error gets the kind [`FailureKind::Faults`].
     pub fn failure(&self, error: KernelError) -> Failure {
         let (kind, detail) = match (cause(&error), &self.s3) {
+            (KernelError::ObjectStore(object_store::Error::Generic { source, .. }), _)
+                if source.is::<Failure>() =>
+            {
+                (FailureKind::Data, source.to_string())
+            }
             // S3's own message may quote the session token.
             (KernelError::ObjectStore(error), Some(s3)) => {
                 (FailureKind::Faults, S3Error::from_store(error, s3).to_string())

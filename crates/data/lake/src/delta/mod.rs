@@ -3,6 +3,7 @@
 mod committer;
 mod engine;
 mod read;
+mod restricted_store;
 mod statistics;
 mod write;
 

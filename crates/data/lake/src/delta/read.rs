@@ -17,7 +17,8 @@ use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
 use serde_json::Value;
 use tidewater_datasource::{
-    DeferredChecks, InputTable, RowDeletes, TableSpec, encode_partition_values, parallel_map_with,
+    AllowedPaths, DeferredChecks, InputTable, RowDeletes, TableSpec, encode_partition_values,
+    parallel_map_with,
 };
 use tidewater_types::{ColumnMapping, Failure, InputFile, InputFormat};
 
@@ -34,10 +35,14 @@ struct DeltaColumn {
 }
 
 /// If the table `must_be_uniform`, its folder has Iceberg metadata too, and the user has not chosen between them.
-pub(crate) fn open_table(mut spec: TableSpec, must_be_uniform: bool) -> Result<InputTable, Failure> {
+pub(crate) fn open_table(
+    mut spec: TableSpec,
+    allowed: &AllowedPaths,
+    must_be_uniform: bool,
+) -> Result<InputTable, Failure> {
     let version = spec.take_parsed("version", "a number", |value| value.parse().ok())?;
     spec.finish("a Delta table")?;
-    let table = DeltaEngine::open(&spec.path)?;
+    let table = DeltaEngine::open(&spec.path, allowed)?;
     let snapshot = match version {
         Some(version) => table.snapshot_at(version)?,
         None => table.latest_snapshot()?.ok_or_else(|| spec.invalid("it has no Delta log"))?,
@@ -206,7 +211,8 @@ fn has_padded_microseconds(timestamp: &str) -> bool {
 fn is_from_delta_rs(table: &DeltaEngine, snapshot: &SnapshotRef) -> bool {
     [snapshot.version(), 0].into_iter().any(|version| {
         let location = table.locate(&format!("{}/{version:020}.json", super::LOG_FOLDER));
-        let commit = location.and_then(|location| storage::read(&location, None)).unwrap_or_default();
+        let commit =
+            location.and_then(|location| storage::read(&table.allowed, &location, None)).unwrap_or_default();
         let mut actions =
             serde_json::Deserializer::from_slice(&commit).into_iter::<Value>().map_while(Result::ok);
         actions

@@ -26,6 +26,7 @@ use delta_kernel::transaction::data_layout::DataLayout;
 use delta_kernel::transaction::{CommitResult, Transaction, UpdateTableOperation};
 use delta_kernel::{KernelError, KernelResult};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use tidewater_datasource::AllowedPaths;
 use tidewater_types::{Failure, FailureKind};
 
 use super::committer::CountingCommitter;
@@ -104,7 +105,7 @@ pub struct DeltaWriter {
 impl DeltaWriter {
     /// Fails if the table has a feature that this writer would not honor.
     pub fn open(path: &str, replaces_partitions: bool) -> Result<Self, Failure> {
-        Self::load(DeltaEngine::open(path)?, replaces_partitions)
+        Self::load(DeltaEngine::open(path, &AllowedPaths::unrestricted())?, replaces_partitions)
     }
 
     fn load(table: DeltaEngine, replaces_partitions: bool) -> Result<Self, Failure> {

@@ -11,6 +11,7 @@ use iceberg::spec::TableMetadataRef;
 use iceberg::{Catalog, CatalogBuilder, ErrorKind, TableIdent};
 use iceberg_catalog_rest::RestCatalogBuilder;
 use rusqlite::{Connection, OpenFlags};
+use tidewater_datasource::AllowedPaths;
 use tidewater_types::{Failure, FailureKind};
 
 use super::metadata_file;
@@ -26,6 +27,7 @@ const ENVIRONMENT: [(&str, &str); 4] = [
 
 /// `name` is like `namespace.table`.
 pub(super) fn load_table(
+    allowed: &AllowedPaths,
     uri: &str,
     warehouse: Option<String>,
     name: &str,
@@ -48,9 +50,10 @@ pub(super) fn load_table(
             "a {scheme} catalog is not supported: give a REST catalog's URL, or sqlite:FILE"
         ))
     })?;
+    allowed.check(database)?;
     let failed = |error| Failure::invalid(format!("the catalog {database}: {error}"));
     match &find_in_sqlite(database, warehouse, namespace, table).map_err(failed)?[..] {
-        [location] => Ok(metadata_file::read(location, reference)?.into()),
+        [location] => Ok(metadata_file::read(allowed, location, reference)?.into()),
         [] => Err(Failure::invalid(format!("the catalog {database} has no table {name}"))),
         _ => Err(Failure::invalid(format!(
             "{database} has {name} in several catalogs: choose one with warehouse=NAME"

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use iceberg::spec::{DataContentType, DataFileFormat, ManifestContentType, PrimitiveLiteral};
 use roaring::RoaringTreemap;
 use tidewater_datasource::{
-    EqualityDeletes, FileOpener, InputTable, RowDeletes, cast_to_schema, encode_schema, parallel_map_with,
-    scan_file,
+    AllowedPaths, EqualityDeletes, FileOpener, InputTable, RowDeletes, cast_to_schema, encode_schema,
+    parallel_map_with, scan_file,
 };
 use tidewater_types::{Failure, InputFile, InputFormat, TaskError};
 
@@ -63,7 +63,9 @@ impl DeleteIndex {
             &by_position,
             || (),
             |(file, ..), ()| match file.format {
-                DataFileFormat::Puffin => read_deletion_vector(file).map(|vector| HashMap::from([vector])),
+                DataFileFormat::Puffin => {
+                    read_deletion_vector(&manifests.allowed, file).map(|vector| HashMap::from([vector]))
+                }
                 _ => read_position_deletes(parquet_file(file)?, open),
             },
         );
@@ -154,10 +156,13 @@ fn read_position_deletes(
 }
 
 /// Reads a `deletion-vector-v1` blob of a Puffin file: a length, a magic number, a Roaring bitmap and a CRC-32.
-fn read_deletion_vector(file: &ContentFile) -> Result<(String, RoaringTreemap), Failure> {
+fn read_deletion_vector(
+    allowed: &AllowedPaths,
+    file: &ContentFile,
+) -> Result<(String, RoaringTreemap), Failure> {
     let invalid = || Failure::data(format!("{} has an invalid deletion vector", file.path));
     let (offset, size) = file.content_offset.zip(file.content_size).ok_or_else(invalid)?;
-    let blob = storage::read(&file.path, Some(offset as u64..offset.saturating_add(size) as u64))?;
+    let blob = storage::read(allowed, &file.path, Some(offset as u64..offset.saturating_add(size) as u64))?;
     let decode = || {
         let (length, rest) = blob.split_first_chunk()?;
         let (body, checksum) = rest.split_last_chunk()?;

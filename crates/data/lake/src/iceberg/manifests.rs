@@ -9,7 +9,7 @@ use iceberg::spec::{
     DataFileFormat, FormatVersion, ManifestContentType, ManifestFile, ManifestList, PartitionSpec,
     PartitionSpecRef, Snapshot, SnapshotRef, TableMetadata,
 };
-use tidewater_datasource::{FileStatistics, parallel_map_with};
+use tidewater_datasource::{AllowedPaths, FileStatistics, parallel_map_with};
 use tidewater_types::{Failure, InputFile};
 
 use super::manifest_file::{ContentFile, live_entries};
@@ -24,6 +24,7 @@ pub(super) struct Manifests {
     files: Vec<ManifestFile>,
     specs: HashMap<i32, PartitionSpecRef>,
     pub columns: IcebergColumns,
+    pub allowed: AllowedPaths,
 }
 
 /// A data file or a delete file that is part of the snapshot.
@@ -36,15 +37,18 @@ pub(super) struct LiveFile<'a> {
 
 impl Manifests {
     pub fn of(
+        allowed: &AllowedPaths,
         snapshot: Option<&SnapshotRef>,
         metadata: &TableMetadata,
         columns: IcebergColumns,
     ) -> Result<Self, Failure> {
         let specs = metadata.partition_specs_iter().map(|spec| (spec.spec_id(), spec.clone())).collect();
-        let Some(snapshot) = snapshot else { return Ok(Self { files: Vec::new(), specs, columns }) };
-        let files = read_list(snapshot, metadata)?;
-        check_complete(snapshot, &files, metadata)?;
-        Ok(Self { files, specs, columns })
+        let Some(snapshot) = snapshot else {
+            return Ok(Self { files: Vec::new(), specs, columns, allowed: allowed.clone() });
+        };
+        let files = read_list(allowed, snapshot, metadata)?;
+        check_complete(allowed, snapshot, &files, metadata)?;
+        Ok(Self { files, specs, columns, allowed: allowed.clone() })
     }
 
     /// Calls `map` concurrently for the entries of the manifests of one kind, and passes its results to `consume`.
@@ -79,7 +83,7 @@ impl Manifests {
         }
         let spec = self.specs.get(&listed.partition_spec_id);
         let spec = spec.ok_or_else(|| unreadable(location, "the table does not have its partition spec"))?;
-        let entries = live_entries(&storage::read(location, None)?, spec)
+        let entries = live_entries(&storage::read(&self.allowed, location, None)?, spec)
             .map_err(|error| unreadable(location, error))?;
         // An Avro file that is cut after a block is still valid. Its listed length is stale if its paths were rewritten.
         let counts = [listed.added_files_count, listed.existing_files_count];
@@ -100,12 +104,16 @@ impl Manifests {
     }
 }
 
-fn read_list(snapshot: &Snapshot, metadata: &TableMetadata) -> Result<Vec<ManifestFile>, Failure> {
+fn read_list(
+    allowed: &AllowedPaths,
+    snapshot: &Snapshot,
+    metadata: &TableMetadata,
+) -> Result<Vec<ManifestFile>, Failure> {
     let location = snapshot.manifest_list();
     if snapshot.encryption_key_id().is_some() {
         return Err(encrypted(location));
     }
-    let list = parse_list(&storage::read(location, None)?, metadata.format_version());
+    let list = parse_list(&storage::read(allowed, location, None)?, metadata.format_version());
     Ok(list.map_err(|error| unreadable(location, error))?.consume_entries().into_iter().collect())
 }
 
@@ -113,6 +121,7 @@ fn read_list(snapshot: &Snapshot, metadata: &TableMetadata) -> Result<Vec<Manife
 ///
 /// A writer computes the summary from the parent's, so one that was miscounted once stays wrong by the same number.
 fn check_complete(
+    allowed: &AllowedPaths,
     snapshot: &Snapshot,
     list: &[ManifestFile],
     metadata: &TableMetadata,
@@ -123,7 +132,7 @@ fn check_complete(
         };
         let parent = snapshot.parent_snapshot_id().and_then(|id| metadata.snapshot_by_id(id));
         let inherited = match parent {
-            Some(parent) => missing_files(parent, &read_list(parent, metadata)?, content),
+            Some(parent) => missing_files(parent, &read_list(allowed, parent, metadata)?, content),
             None => None,
         };
         if inherited.is_none_or(|inherited| inherited < missing) {

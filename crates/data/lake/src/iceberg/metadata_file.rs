@@ -7,7 +7,7 @@ use std::io::Read;
 use iceberg::spec::{MAIN_BRANCH, TableMetadata};
 use serde_json::Value;
 use serde_json::value::RawValue;
-use tidewater_datasource::parallel_map_with;
+use tidewater_datasource::{AllowedPaths, parallel_map_with};
 use tidewater_types::{Failure, FailureKind};
 
 use crate::storage;
@@ -19,22 +19,22 @@ pub(crate) fn is_metadata_file(name: &str) -> bool {
     name.ends_with(".metadata.json") || name.ends_with(".metadata.json.gz")
 }
 
-pub(crate) fn has_metadata(root: &str) -> Result<bool, Failure> {
+pub(crate) fn has_metadata(allowed: &AllowedPaths, root: &str) -> Result<bool, Failure> {
     // In S3 only the start of the listing is read, and it may hold nothing but manifests, so those count too.
     let is_iceberg = |name: &String| is_metadata_file(name) || name.ends_with("-m0.avro");
-    Ok(storage::first_names(root, FOLDER)?.iter().any(is_iceberg))
+    Ok(storage::first_names(allowed, root, FOLDER)?.iter().any(is_iceberg))
 }
 
 /// Returns `path` if it is a metadata file, and otherwise the one with the highest version in that table's folder.
 ///
 /// Only a catalog knows which file was committed. Two files of one version mean that a commit has lost a race, or
 /// that the table was dropped and created again, so the choice would be a guess.
-pub(super) fn find(path: &str) -> Result<String, Failure> {
+pub(super) fn find(allowed: &AllowedPaths, path: &str) -> Result<String, Failure> {
     if is_metadata_file(path) {
         return Ok(path.into());
     }
     let root = path.trim_end_matches('/');
-    let names = storage::all_names(root, FOLDER)?;
+    let names = storage::all_names(allowed, root, FOLDER)?;
     let mut versions = Vec::from_iter(names.iter().filter_map(|name| Some((version_of(name)?, name))));
     versions.sort();
     let Some(&(_, latest)) = versions.last() else {
@@ -44,7 +44,7 @@ pub(super) fn find(path: &str) -> Result<String, Failure> {
         [(first, one), (second, other), ..] | [.., (first, one), (second, other)] if first == second => {
             Some((one, other))
         }
-        _ => find_other_history(root, &versions)?.map(|other| (other, latest)),
+        _ => find_other_history(allowed, root, &versions)?.map(|other| (other, latest)),
     };
     match rivals {
         Some((one, other)) => Err(Failure::invalid(format!(
@@ -60,7 +60,11 @@ pub(super) fn find(path: &str) -> Result<String, Failure> {
 ///
 /// A table may have thousands of files. A second history either holds the first of them, or has one that shares its
 /// number, has no successor or is followed by another kind of name, so only those are read.
-fn find_other_history<'a>(root: &str, versions: &[(u64, &'a String)]) -> Result<Option<&'a String>, Failure> {
+fn find_other_history<'a>(
+    allowed: &AllowedPaths,
+    root: &str,
+    versions: &[(u64, &'a String)],
+) -> Result<Option<&'a String>, Failure> {
     let [(_, first), .., (_, latest)] = *versions else { return Ok(None) };
     let is_break = |pair: &&[(u64, &String)]| {
         pair[1].0 - pair[0].0 != 1 || pair[0].1.starts_with('v') != pair[1].1.starts_with('v')
@@ -70,7 +74,7 @@ fn find_other_history<'a>(root: &str, versions: &[(u64, &'a String)]) -> Result<
         suspects.extend([pair[0].1, pair[1].1]);
     }
     suspects.dedup();
-    let stamp_of = |name: &String| Stamp::read(&format!("{root}/{FOLDER}/{name}"));
+    let stamp_of = |name: &String| Stamp::read(allowed, &format!("{root}/{FOLDER}/{name}"));
     let current = stamp_of(latest)?;
     // An old file may be deleted by a commit meanwhile, or be what is left of a failed one.
     let stamps = parallel_map_with(
@@ -106,8 +110,8 @@ struct Stamp {
 }
 
 impl Stamp {
-    fn read(location: &str) -> Result<Self, Failure> {
-        let json = read_json(location)?;
+    fn read(allowed: &AllowedPaths, location: &str) -> Result<Self, Failure> {
+        let json = read_json(allowed, location)?;
         let fields: HashMap<String, &RawValue> =
             serde_json::from_slice(&json).map_err(|error| invalid(location, error))?;
         let log =
@@ -131,8 +135,12 @@ fn version_of(name: &str) -> Option<u64> {
 }
 
 /// `reference` is the tag or the branch that will be looked up, if any.
-pub(super) fn read(location: &str, reference: Option<&str>) -> Result<TableMetadata, Failure> {
-    let json = read_json(location)?;
+pub(super) fn read(
+    allowed: &AllowedPaths,
+    location: &str,
+    reference: Option<&str>,
+) -> Result<TableMetadata, Failure> {
+    let json = read_json(allowed, location)?;
     let json = reference.and_then(|reference| upgrade_for_reference(&json, reference)).unwrap_or(json);
     let parsed = serde_json::from_slice(&json).or_else(|_| parse_leniently(&json));
     parsed.map_err(|error| invalid(location, unsupported_in(&json).unwrap_or(error.to_string())))
@@ -149,8 +157,8 @@ fn upgrade_for_reference(json: &[u8], reference: &str) -> Option<Vec<u8>> {
     serde_json::to_vec(&metadata).ok()
 }
 
-fn read_json(location: &str) -> Result<Vec<u8>, Failure> {
-    let mut json = storage::read(location, None)?;
+fn read_json(allowed: &AllowedPaths, location: &str) -> Result<Vec<u8>, Failure> {
+    let mut json = storage::read(allowed, location, None)?;
     if json.starts_with(GZIP_MAGIC) {
         let compressed = std::mem::take(&mut json);
         let decompressed = flate2::read::GzDecoder::new(&compressed[..]).read_to_end(&mut json);

@@ -16,7 +16,9 @@ use std::sync::Arc;
 use iceberg::spec::{
     DataContentType, MAIN_BRANCH, ManifestContentType, SnapshotRef, TableMetadata, Transform,
 };
-use tidewater_datasource::{DeferredChecks, FileOpener, InputTable, TableSpec, encode_partition_values};
+use tidewater_datasource::{
+    AllowedPaths, DeferredChecks, FileOpener, InputTable, TableSpec, encode_partition_values,
+};
 use tidewater_types::{Failure, InputFile, InputFormat};
 
 use self::deletes::DeleteIndex;
@@ -24,14 +26,21 @@ use self::manifests::{Manifests, parquet_file};
 pub(crate) use self::metadata_file::{has_metadata, is_metadata_file};
 use self::schema::IcebergColumns;
 
-pub(crate) fn open_table(mut spec: TableSpec, open: &Arc<dyn FileOpener>) -> Result<InputTable, Failure> {
+pub(crate) fn open_table(
+    mut spec: TableSpec,
+    allowed: &AllowedPaths,
+    open: &Arc<dyn FileOpener>,
+) -> Result<InputTable, Failure> {
     let reference = spec.take("snapshot");
     let catalog = spec.take("catalog");
     let warehouse = catalog.as_ref().and_then(|_| spec.take("warehouse"));
     spec.finish("an Iceberg table")?;
     let metadata = match catalog {
-        Some(uri) => catalog::load_table(&uri, warehouse, &spec.path, reference.as_deref())?,
-        None => metadata_file::read(&metadata_file::find(&spec.path)?, reference.as_deref())?.into(),
+        Some(uri) => catalog::load_table(allowed, &uri, warehouse, &spec.path, reference.as_deref())?,
+        None => {
+            let location = metadata_file::find(allowed, &spec.path)?;
+            metadata_file::read(allowed, &location, reference.as_deref())?.into()
+        }
     };
     let invalid = |error: iceberg::Error| spec.invalid(error.to_string());
     let (snapshot, schema) = match reference {
@@ -48,7 +57,7 @@ pub(crate) fn open_table(mut spec: TableSpec, open: &Arc<dyn FileOpener>) -> Res
         }
     };
     let columns = IcebergColumns::new(&schema, &metadata).map_err(invalid)?;
-    let manifests = Manifests::of(snapshot, &metadata, columns)?;
+    let manifests = Manifests::of(allowed, snapshot, &metadata, columns)?;
     let files = list_files(&manifests, open)?;
 
     let columns = &manifests.columns;

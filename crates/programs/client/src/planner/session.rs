@@ -306,8 +306,8 @@ pub fn describe_path(path: &str, allowed: AllowedPaths) -> Result<Bytes, Failure
 }
 
 fn open_path(path: &str, allowed: AllowedPaths) -> Result<BoundTable, Failure> {
-    let opener = allowed.wrap(Arc::new(PathOpener));
-    let table = open_table(path, &opener)?;
+    let opener = allowed.clone().wrap(Arc::new(PathOpener));
+    let table = open_table(path, &allowed, &opener)?;
     Ok(BoundTable { table, opener })
 }
 
