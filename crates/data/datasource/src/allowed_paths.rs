@@ -87,6 +87,7 @@ impl AllowedPaths {
                 Ok(Prefix::Folder(AllowedFolder { given, real: Arc::default() }))
             }
             _ => {
+                let prefix = tidewater_s3::without_passwords(prefix);
                 Err(Failure::invalid(format!("--allow-path {prefix}: give a folder, or s3://bucket/prefix")))
             }
         };

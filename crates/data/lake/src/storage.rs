@@ -17,6 +17,7 @@ pub(crate) fn normalize(location: &str) -> Result<String, Failure> {
             Ok(format!("/{}", rest.trim_start_matches('/')))
         }
         Some(_) => {
+            let location = tidewater_s3::without_passwords(location);
             Err(Failure::invalid(format!("{location} is not supported: a table must be on a disk or in S3")))
         }
         // Workers do not share the client's working folder.

@@ -2,6 +2,7 @@
 
 use tidewater_types::{Failure, FailureKind, TaskError};
 
+use crate::redact::without_secrets;
 use crate::url::S3Url;
 
 pub type Result<T, E = S3Error> = std::result::Result<T, E>;
@@ -25,11 +26,16 @@ pub enum S3ErrorKind {
     Unavailable,
 }
 
+const SECRET_VARIABLES: [&str; 3] = ["AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_TOKEN"];
+/// The text of every error of a request has one of these.
+const REQUEST_ERROR_MARKERS: [&str; 3] = ["Generic S3 error", "Error performing ", "<Error>"];
+
 const CREDENTIALS_HINT: &str = ". Check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT_URL: \
                            the client and every worker each use their own";
 
 impl S3Error {
     pub(crate) fn new(kind: S3ErrorKind, url: &S3Url, detail: &str) -> Self {
+        let detail = without_secrets(detail, &SECRET_VARIABLES);
         let message = match kind {
             S3ErrorKind::NotFound => format!("{url} does not exist ({detail})"),
             S3ErrorKind::Rejected => format!("{url} was refused ({detail}){CREDENTIALS_HINT}"),
@@ -71,7 +77,20 @@ impl S3Error {
                 .last()
                 .map_or(text.clone(), ToString::to_string),
         };
-        Self::new(kind, url, &detail)
+        Self::new(kind, url, detail.split("<Error>").next().unwrap_or_default())
+    }
+
+    /// Recovers the store's error from that of a library, which may have kept only its text.
+    pub fn find_in(error: &(dyn std::error::Error + 'static), url: &S3Url) -> Option<Self> {
+        let mut chain = std::iter::successors(Some(error), |it| it.source());
+        if let Some(error) = chain.find_map(|it| it.downcast_ref()) {
+            return Some(Self::from_store(error, url));
+        }
+        let text = error.to_string();
+        let is_from_store = REQUEST_ERROR_MARKERS.iter().any(|marker| text.contains(marker));
+        is_from_store.then(|| {
+            Self::from_store(&object_store::Error::Generic { store: "S3", source: text.into() }, url)
+        })
     }
 
     /// Converts an error that the client meets before a job has been submitted.

@@ -13,10 +13,12 @@ mod bucket;
 mod error;
 mod listing_check;
 mod read;
+mod redact;
 mod url;
 mod write;
 
 pub use error::{Result, S3Error, S3ErrorKind};
 pub use read::{FolderListing, ListedObject, S3Object};
+pub use redact::{without_passwords, without_secrets};
 pub use url::S3Url;
 pub use write::MultipartWriter;

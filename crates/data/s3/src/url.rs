@@ -5,6 +5,8 @@ use std::fmt;
 use object_store::path::Path;
 use tidewater_types::Failure;
 
+use crate::redact::without_passwords;
+
 const SCHEME: &str = "s3://";
 
 /// The location of an object or a folder. The key is used as written, with no unescaping.
@@ -18,7 +20,9 @@ pub struct S3Url {
 impl S3Url {
     /// Returns `None` for text that is not a URL, such as a local path.
     pub fn parse(text: &str) -> Result<Option<Self>, Failure> {
-        let refuse = |why: String| Failure::invalid(format!("{text} is not like s3://bucket/key: {why}"));
+        let refuse = |why: String| {
+            Failure::invalid(format!("{} is not like s3://bucket/key: {why}", without_passwords(text)))
+        };
         let Some(rest) = text.strip_prefix(SCHEME) else {
             let is_url = text.split_once("://").is_some_and(|(scheme, _)| !scheme.contains('/'));
             return if is_url { Err(refuse("no other scheme is supported".into())) } else { Ok(None) };
@@ -82,6 +86,8 @@ mod tests {
         for bad in ["s3://", "s3://../a", "s3://a?b/c", "s3://a/b/../c", "s3://a/b//c", "s3a://a/b"] {
             assert!(S3Url::parse(bad).is_err(), "{bad}");
         }
-        assert!(!S3Url::parse("s3://key:hush@lake/a").unwrap_err().message.contains("hush"));
+        for secret in ["s3://key:hush@lake/a", "s3a://key:hush@lake/a", "s3://key:hush/hush@lake/a"] {
+            assert!(!S3Url::parse(secret).unwrap_err().message.contains("hush"));
+        }
     }
 }

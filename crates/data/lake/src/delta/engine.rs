@@ -126,6 +126,10 @@ impl DeltaEngine {
             (KernelError::ObjectStore(error), Some(s3)) => {
                 (FailureKind::Faults, S3Error::from_store(error, s3).to_string())
             }
+            // The readers of Parquet and JSON wrap the store's error.
+            (error, Some(s3)) if let Some(error) = S3Error::find_in(error, s3) => {
+                (FailureKind::Faults, error.to_string())
+            }
             (error @ (KernelError::ObjectStore(_) | KernelError::IOError(_)), _) => {
                 (FailureKind::Faults, error.to_string())
             }
