@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
 use percent_encoding::percent_decode_str;
+use tidewater_s3::without_passwords;
 use tidewater_types::Failure;
 
 /// A `#` starts the options only if one of these follows it, so a file's name may contain the character.
@@ -106,7 +107,7 @@ impl TableSpec {
     }
 
     pub fn invalid(&self, message: impl AsRef<str>) -> Failure {
-        Failure::invalid(format!("{}: {}", self.path, message.as_ref()))
+        Failure::invalid(without_passwords(&format!("{}: {}", self.path, message.as_ref())))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Resolves table names in SQL.
 
+use tidewater_s3::without_passwords;
 use tidewater_types::Failure;
 
 /// Refuses external tables whose names differ at most in case, because a query would read only one of them.
@@ -7,6 +8,7 @@ pub fn check_table_names(paths: &[(String, String)]) -> Result<(), Failure> {
     for (index, (name, path)) in paths.iter().enumerate() {
         let earlier = paths[..index].iter().find(|(other, _)| is_same_in_any_case(name, other));
         if let Some((other_name, other_path)) = earlier {
+            let [path, other_path] = [path, other_path].map(|path| without_passwords(path));
             return Err(Failure::invalid(format!(
                 "the table \"{name}\" is given twice, as {other_name}={other_path} and {name}={path}. \
                  To read several paths as one table, give their parent folder or a glob"

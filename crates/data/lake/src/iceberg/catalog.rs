@@ -3,6 +3,7 @@
 //! Credentials come only from the environment, so that a table's path never holds a secret.
 
 use std::collections::HashMap;
+use std::error::Error as _;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,16 +12,20 @@ use iceberg::spec::TableMetadataRef;
 use iceberg::{Catalog, CatalogBuilder, ErrorKind, TableIdent};
 use iceberg_catalog_rest::RestCatalogBuilder;
 use rusqlite::{Connection, OpenFlags};
+use serde_json::Value;
 use tidewater_datasource::AllowedPaths;
+use tidewater_s3::without_secrets;
 use tidewater_types::{Failure, FailureKind};
 
 use super::metadata_file;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const TOKEN_VARIABLE: &str = "TIDEWATER_ICEBERG_TOKEN";
+const CREDENTIAL_VARIABLE: &str = "TIDEWATER_ICEBERG_CREDENTIAL";
 /// The REST client's properties, and the variables that they come from.
 const ENVIRONMENT: [(&str, &str); 4] = [
-    ("token", "TIDEWATER_ICEBERG_TOKEN"),
-    ("credential", "TIDEWATER_ICEBERG_CREDENTIAL"),
+    ("token", TOKEN_VARIABLE),
+    ("credential", CREDENTIAL_VARIABLE),
     ("scope", "TIDEWATER_ICEBERG_SCOPE"),
     ("oauth2-server-uri", "TIDEWATER_ICEBERG_OAUTH2_SERVER_URI"),
 ];
@@ -85,7 +90,8 @@ fn load_from_rest(uri: &str, warehouse: Option<String>, name: &str) -> Result<Ta
     // This fails only if a provider has been installed already.
     let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
     let failure = |kind, error: &dyn ToString| {
-        Failure::new(kind, format!("the catalog {uri} cannot load {name}: {}", error.to_string()))
+        let message = format!("the catalog {uri} cannot load {name}: {}", error.to_string());
+        Failure::new(kind, without_secrets(&message, &[TOKEN_VARIABLE, CREDENTIAL_VARIABLE]))
     };
     let unavailable = |error: &dyn ToString| failure(FailureKind::Faults, error);
     let client =
@@ -102,6 +108,37 @@ fn load_from_rest(uri: &str, warehouse: Option<String>, name: &str) -> Result<Ta
         ErrorKind::TableNotFound | ErrorKind::NamespaceNotFound => {
             failure(FailureKind::Invalid, &"it has no such table")
         }
-        _ => unavailable(&error),
+        _ => match unsupported_in_reply(&error) {
+            Some(feature) => failure(FailureKind::Invalid, &feature),
+            None => unavailable(&describe(&error)),
+        },
     })
+}
+
+/// The library's own text has the catalog's whole reply, which may hold keys for S3 or an access token. So only its
+/// message, the HTTP status and the cause of a failed connection are kept.
+fn describe(error: &iceberg::Error) -> String {
+    let mut text = error.message().to_owned();
+    let context = ["status", "code"].into_iter().find_map(|key| first_context(error, key));
+    if let Some(status) = context.as_ref().and_then(|context| context.split([',', '}']).next()) {
+        text += &format!(" ({})", status.trim());
+    }
+    let sources = std::iter::successors(error.source(), |source| (*source).source());
+    // A parser's error quotes the value that it could not parse.
+    if let Some(cause) = sources.last().filter(|cause| !cause.is::<serde_json::Error>()) {
+        text += &format!(": {cause}");
+    }
+    text
+}
+
+/// Names the feature for which the library could not parse a table's description.
+fn unsupported_in_reply(error: &iceberg::Error) -> Option<String> {
+    let context = first_context(error, "json")?;
+    let reply = serde_json::Deserializer::from_str(&context).into_iter::<Value>().next()?.ok()?;
+    metadata_file::unsupported_in(reply["metadata"].to_string().as_bytes())
+}
+
+/// If the error's context starts with this key, returns all of the text after it. The library has no other access.
+fn first_context(error: &iceberg::Error, key: &str) -> Option<String> {
+    error.to_string().strip_prefix(&format!("{}, context: {{ {key}: ", error.kind())).map(String::from)
 }

@@ -196,7 +196,7 @@ fn replace_void_sources(metadata: &mut Value) {
 }
 
 /// The library's error does not say what it could not parse, so this looks for what it is known to lack.
-fn unsupported_in(json: &[u8]) -> Option<String> {
+pub(super) fn unsupported_in(json: &[u8]) -> Option<String> {
     const MAX_FORMAT_VERSION: u64 = 3;
     let metadata: Value = serde_json::from_slice(json).ok()?;
     let version = metadata["format-version"].as_u64()?;
