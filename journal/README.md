@@ -326,6 +326,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 95 | [An S3 session token appeared in errors and reports](bug-session-token-in-errors.md) |
 | 96 | [A job could read a worker's key through its real path](bug-keys-behind-links.md) |
 | 98 | [The gateway read a table's metadata outside its allowed paths](bug-metadata-outside-allowed-paths.md) |
+| 99 | [Private rows were left open to other users of the client's machine](bug-rows-open-to-other-users.md) |
 | 100 | [A change of one worker's release or memory voided the restart markers](bug-new-details-voided-restart-markers.md) |
 | 102 | [Workers could not start while an allowed mount hung, and never saw one that came late](bug-allowed-paths-were-resolved-at-start.md) |
 | 104 | [A query from Python hung if standard input was closed](bug-python-closed-standard-input.md) |

@@ -7,9 +7,9 @@
 
 use std::collections::BTreeSet;
 use std::env::temp_dir;
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -149,7 +149,8 @@ pub(crate) async fn upload_rows(
     schema: SchemaRef,
     batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
-    let folder = tempfile::tempdir().map_err(|error| Error::local(&temp_dir(), error))?;
+    let folder = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
+    let folder = folder.map_err(|error| Error::local(&temp_dir(), error))?;
     let path = folder.path().join("rows.parquet");
     let text = path.to_string_lossy().into_owned();
     run_blocking(move || {

@@ -3,6 +3,7 @@
 //! The kernel kills its workers when this process exits. A small *cleaner* process removes its folder. The
 //! cleaner reads a pipe from this process, and that pipe closes however this process exits.
 
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -31,6 +32,7 @@ impl TemporaryCluster {
         let parent_folder = parent_folder();
         let folder = tempfile::Builder::new()
             .prefix(PREFIX)
+            .permissions(fs::Permissions::from_mode(0o700))
             .tempdir_in(&parent_folder)
             .map_err(invalid_path(&parent_folder))?;
         fs::File::create(folder.path().join(OWNERSHIP_MARKER)).map_err(invalid_path(&parent_folder))?;

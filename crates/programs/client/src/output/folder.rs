@@ -21,8 +21,8 @@ use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
 use super::owner::{OutputRequest, Owner};
-use super::partitions;
 use super::receipts::{self, Receipts};
+use super::{access, partitions};
 use crate::{Error, Result};
 
 const OUTPUT: &str = "output";
@@ -112,6 +112,7 @@ impl LocalFolder {
                 .suffix(CHECKSUMMED_SUFFIX)
                 .permissions(permissions)
                 .tempdir_in(&parent)?;
+            access::copy_rights(&self.path, folder.path())?;
             let lock = File::open(folder.path())?;
             // If the file system does not support locks, no other client can lock the folder to remove it either.
             let _ = lock.try_lock();
@@ -187,6 +188,7 @@ impl StagingFolder {
         if *replaces_partitions || owner.digests().is_some() {
             receipts::create_finished(&output, owner)?;
         }
+        access::copy_rights_and_owner(&self.target.path, &output)?;
         folders.iter().try_for_each(|folder| sync_folder(folder))?;
         Ok(output)
     }

@@ -4,6 +4,7 @@
 //! (`dispatch`), and publishes their files in the way that the storage allows (`folder`, `partitions` and `s3`).
 //! For a Delta table, a commit follows (`delta`).
 
+mod access;
 mod checksums;
 mod delta;
 mod dispatch;

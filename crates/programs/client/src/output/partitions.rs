@@ -232,6 +232,9 @@ fn swap_all(table: &Path, swaps: &[Swap]) -> Result<()> {
         swaps.iter().flat_map(|swap| swap.to.ancestors().skip(1).take_while(|it| it.starts_with(table)));
     let parents: BTreeSet<&Path> = ancestors.collect();
     parents.iter().try_for_each(fs::create_dir_all).map_err(failed)?;
+    for swap in swaps {
+        super::access::copy_rights_and_owner(&swap.to, &swap.from).map_err(failed)?;
+    }
     for (done, swap) in swaps.iter().enumerate() {
         if let Err(error) = rename(&swap.from, &swap.to, swap.flags) {
             let undo = |swap: &Swap| rename(&swap.to, &swap.from, swap.flags);

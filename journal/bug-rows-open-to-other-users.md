@@ -1,0 +1,16 @@
+# Private rows were left open to other users of the client's machine
+
+Bug 99 of the audit of `bdc434ae`.
+
+**How it showed.** A statement that ended in the client and saved a table wrote its rows to the temporary folder with mode 644. An output
+folder with mode 700 was staged in, and replaced by, folders with mode 755.
+
+**Cause.** Those folders were created with the usual mode, and a rename keeps nothing of the folder that it replaces.
+
+**Fix.** The folder for the rows and that of a temporary cluster have mode 700. A staging folder, the new output and each replaced partition
+get the mode, the group and the ACLs of the folder that they stand for. The last two also get its owner, if the client may give them away.
+
+**Test.** `private_rows_are_not_left_open_to_other_users` and `a_replaced_folder_keeps_its_rights` in `tools/reproductions/security.py`.
+
+**Cost.** Workers of another user, who may not write in an existing output folder, can no longer stage its files, so the client writes them.
+Replacing a partition takes a few more system calls.
