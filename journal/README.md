@@ -322,6 +322,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 90 | [`inputFiles()` was empty after an aggregation that was pushed down](bug-spark-input-files.md) |
 | 91 | [The plug-in let two keys of a CUBE become one](bug-spark-equal-keys.md) |
 | 92 | [The plug-in's values differed from Spark's where a given schema contradicted a file](bug-spark-contradicting-schema.md) |
+| 93 | [One statement or parameter could end the gateway](bug-parameters-ended-the-gateway.md) |
 | 94 | [An Iceberg catalog's secrets appeared in errors](bug-catalog-secrets-in-errors.md) |
 | 95 | [An S3 session token appeared in errors and reports](bug-session-token-in-errors.md) |
 | 96 | [A job could read a worker's key through its real path](bug-keys-behind-links.md) |

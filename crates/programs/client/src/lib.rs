@@ -37,7 +37,9 @@ pub use environment::QueryEnvironment;
 pub use error::{Error, Result, run_blocking};
 pub use options::JobOptions;
 pub use output::{ExportSummary, OutputLocation, OutputOptions, OutputRequest};
-pub use planner::{Explanation, PLANNER_ARGUMENT, Planner, PlannerLimits, planner_main};
+pub use planner::{
+    Explanation, PLANNER_ARGUMENT, ParameterMessage, Planner, PlannerLimits, bind_parameters, planner_main,
+};
 pub use publication::{PendingPublication, PublicationRecord, PublicationState};
 pub use query::{JobIdentity, PreparedJob, unix_ms};
 pub use snapshot::TableSnapshot;

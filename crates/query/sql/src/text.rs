@@ -15,6 +15,7 @@ use crate::parse::MAX_SQL_BYTES;
 
 /// PostgreSQL has the same limit.
 const MAX_PARAMETERS: usize = 65_535;
+const UTC: &str = "+00:00";
 
 /// Splits a script at its semicolons. A text with one statement, or with none, is returned whole.
 pub fn split_script(sql: &str) -> Result<Vec<&str>, Failure> {
@@ -58,6 +59,9 @@ pub struct Placeholders<'a> {
 
 impl<'a> Placeholders<'a> {
     pub fn find(sql: &'a str) -> Result<Self, Failure> {
+        if sql.len() > MAX_SQL_BYTES {
+            return Err(Failure::invalid(format!("the query is longer than {MAX_SQL_BYTES} bytes")));
+        }
         let mut positions = Vec::new();
         for (token, start) in tokenize(sql)? {
             let Token::Placeholder(text) = token else { continue };
@@ -65,7 +69,13 @@ impl<'a> Placeholders<'a> {
             let Some(number @ 1..=MAX_PARAMETERS) = number else {
                 return Err(Failure::invalid(format!("{text} is not a parameter: write ? or $1")));
             };
-            positions.push((start..start + text.len(), number - 1));
+            let span = start..start + text.len();
+            if sql.get(span.clone()) != Some(&text) {
+                return Err(Failure::invalid(format!(
+                    "the parameter {text} cannot be found in the query's text"
+                )));
+            }
+            positions.push((span, number - 1));
         }
         Ok(Self { sql, positions })
     }
@@ -126,6 +136,11 @@ fn literal(value: &dyn Array) -> Result<String, Failure> {
         Date32 => cast("DATE"),
         Time64(_) if has_nanoseconds(value) => Err(unusable("has a fraction of a microsecond".into())),
         Time32(_) | Time64(_) => cast("TIME"),
+        // A local time may be out of range, or have an offset with seconds, which the text would lose.
+        Timestamp(unit, Some(zone)) if **zone != *UTC => {
+            let instant = arrow::compute::cast(value, &Timestamp(*unit, Some(UTC.into())));
+            literal(&instant.map_err(|error| unusable(format!("is not valid: {error}")))?)
+        }
         Timestamp(_, None) if has_nanoseconds(value) => cast("TIMESTAMP(9)"),
         Timestamp(_, Some(_)) if has_nanoseconds(value) => cast("TIMESTAMPTZ(9)"),
         Timestamp(_, None) => cast("TIMESTAMP"),
@@ -147,6 +162,7 @@ mod tests {
 
     use arrow::array::{
         Decimal128Array, Int64Array, StringArray, Time64NanosecondArray, TimestampNanosecondArray,
+        TimestampSecondArray,
     };
 
     use super::*;
@@ -178,10 +194,21 @@ mod tests {
         assert_eq!(literal(&at(-1)).unwrap(), "CAST('1969-12-31T23:59:59.999999999' AS TIMESTAMP(9))");
         assert_eq!(
             literal(&at(1).with_timezone("+01:00")).unwrap(),
-            "CAST('1970-01-01T01:00:00.000000001+01:00' AS TIMESTAMPTZ(9))"
+            "CAST('1970-01-01T00:00:00.000000001Z' AS TIMESTAMPTZ(9))"
         );
         assert!(literal(&Time64NanosecondArray::from(vec![1000])).is_ok());
         assert!(literal(&Time64NanosecondArray::from(vec![1001])).is_err());
+    }
+
+    #[test]
+    fn an_instant_is_written_in_utc() {
+        let at = |seconds: i64, zone| literal(&TimestampSecondArray::from(vec![seconds]).with_timezone(zone));
+        assert_eq!(
+            at(-3_000_000_000, "America/New_York").unwrap(),
+            "CAST('1874-12-07T18:40:00Z' AS TIMESTAMPTZ)"
+        );
+        assert!(at(8_210_266_876_799, "+14:00").is_ok());
+        assert!(at(i64::MAX, "+14:00").is_err());
     }
 
     #[test]

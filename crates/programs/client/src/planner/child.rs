@@ -13,10 +13,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_datasource::{FileOpener, ReadAt};
-use tidewater_sql::PLANNING_STACK_BYTES;
+use tidewater_sql::{PLANNING_STACK_BYTES, Placeholders};
 use tidewater_sys::{DirectFile, child, process};
 use tidewater_types::{ByteCount, Failure, InputFile, TaskError};
 
+use super::bind_parameters;
 use super::protocol::{PlannerStep, ToChild, ToParent};
 use super::session::{PlannerSession, describe_path, out_of_order};
 
@@ -67,6 +68,8 @@ fn run_step(
     let bound = session.as_mut().ok_or_else(out_of_order);
     match step {
         PlannerStep::Summarize { sql } => reply(tidewater_sql::summarize(&sql)),
+        PlannerStep::CountParameters { sql } => reply(Placeholders::find(&sql).map(|found| found.values())),
+        PlannerStep::BindParameters { sql, messages } => reply(bind_parameters(&sql, &messages)),
         PlannerStep::DescribePath { path, allowed } => reply(describe_path(&path, allowed)),
         PlannerStep::Bind(request) => {
             reply(PlannerSession::bind(request, Arc::new(ParentFileOpener(parent.clone()))).map(

@@ -10,6 +10,7 @@
 //! the bytes of cluster tables. The module `child` is its side, `session` holds its statement, and `process` is the parent's.
 
 mod child;
+mod parameters;
 mod process;
 mod protocol;
 mod session;
@@ -28,6 +29,7 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 pub use self::child::main as planner_main;
+pub use self::parameters::{ParameterMessage, bind_parameters};
 use self::process::PlannerProcess;
 pub use self::protocol::Explanation;
 pub(crate) use self::protocol::{
@@ -75,6 +77,16 @@ impl Planner {
 
     pub(crate) async fn summarize(&self, sql: &str) -> Result<StatementSummary> {
         self.run(PlannerStep::Summarize { sql: sql.into() }).await
+    }
+
+    /// Returns how many values a statement with placeholders takes.
+    pub async fn count_parameters(&self, sql: String) -> Result<usize> {
+        self.run(PlannerStep::CountParameters { sql }).await
+    }
+
+    /// Calls [`bind_parameters`] in the child.
+    pub async fn bind_parameters(&self, sql: String, messages: Vec<ParameterMessage>) -> Result<String> {
+        self.run(PlannerStep::BindParameters { sql, messages }).await
     }
 
     /// Returns the columns of the table at a path.

@@ -12,6 +12,7 @@ use tidewater_datasource::AllowedPaths;
 use tidewater_planner::{CostEstimate, PlanOverrides, PlannedJob};
 use tidewater_types::{ByteCount, Failure, InputFile, IoLimits, Member, OutputDestination, TaskError};
 
+use super::ParameterMessage;
 use crate::InputFingerprint;
 
 #[derive(Serialize, Deserialize)]
@@ -39,6 +40,8 @@ pub enum ToParent {
 #[derive(Serialize, Deserialize)]
 pub enum PlannerStep {
     Summarize { sql: String },
+    CountParameters { sql: String },
+    BindParameters { sql: String, messages: Vec<ParameterMessage> },
     DescribePath { path: String, allowed: AllowedPaths },
     Bind(BindRequest),
     Explain(Box<JobRequest>),

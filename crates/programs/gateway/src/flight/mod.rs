@@ -93,7 +93,7 @@ impl FlightService for FlightSql {
     async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
         let descriptor = request.into_inner();
         let command = decode_command(&descriptor.cmd)?;
-        let (schema, ticket, rows) = match sql_in(&command)? {
+        let (schema, ticket, rows) = match sql_in(&self.queries, &command).await? {
             Some(sql) => {
                 let offer = self.queries.run(sql).await?;
                 let ticket = TicketStatementQuery { statement_handle: offer.ticket };
@@ -110,7 +110,7 @@ impl FlightService for FlightSql {
 
     async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {
         let command = decode_command(&request.get_ref().cmd)?;
-        let schema = match sql_in(&command)? {
+        let schema = match sql_in(&self.queries, &command).await? {
             Some(sql) => self.queries.describe(sql).await?,
             None => catalog::schema(command)?,
         };
@@ -132,7 +132,8 @@ impl FlightService for FlightSql {
     }
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
-        let metadata = match prepared::bind(request.into_inner()).await? {
+        let bind_values = |sql, messages| self.queries.bind_parameters(sql, messages);
+        let metadata = match prepared::bind(request.into_inner(), bind_values).await? {
             PutRequest::Bound(handle) => handle.encode_to_vec(),
             PutRequest::Update(sql) => {
                 let record_count = self.queries.update(sql).await?.map_or(-1, |rows| rows as i64);
@@ -178,10 +179,12 @@ fn decode_command(bytes: &[u8]) -> Result<Command, Status> {
     Command::try_from(Any::decode(bytes).map_err(malformed)?).map_err(malformed)
 }
 
-fn sql_in(command: &Command) -> Result<Option<String>, Status> {
+async fn sql_in(queries: &QueryRegistry, command: &Command) -> Result<Option<String>, Status> {
     match command {
         Command::CommandStatementQuery(statement) => Ok(Some(statement.query.clone())),
-        Command::CommandPreparedStatementQuery(statement) => prepared::sql_of(statement).map(Some),
+        Command::CommandPreparedStatementQuery(statement) => {
+            prepared::sql_of(queries, statement).await.map(Some)
+        }
         _ => Ok(None),
     }
 }

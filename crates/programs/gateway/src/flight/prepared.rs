@@ -1,23 +1,24 @@
 //! Stateless prepared statements. A handle contains the SQL text, and binding parameters returns a new
 //! handle. So the gateway has none to leak or expire, and they survive its restart. A forged handle is only
 //! SQL that its sender could have sent anyway.
+//!
+//! The gateway itself looks into neither the text nor the values. A planner process does.
 
 use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow_flight::FlightData;
-use arrow_flight::decode::FlightRecordBatchStream;
 use arrow_flight::sql::{
     ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult, Any, Command,
     CommandPreparedStatementQuery, DoPutPreparedStatementResult,
 };
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt};
 use prost::Message;
-use tidewater_sql::Placeholders;
+use tidewater_client::ParameterMessage;
 use tokio::time::timeout;
 use tonic::Status;
 
-use super::status::{malformed, status, unsupported};
+use super::status::{malformed, unsupported};
 use super::{QueryRegistry, decode_command, encoded};
 
 /// One row of parameters comes as a schema and a batch. The rest are read only to refuse more rows.
@@ -41,7 +42,7 @@ pub async fn create(
     let request = Any::decode(request).map_err(malformed)?.unpack().map_err(malformed)?;
     let ActionCreatePreparedStatementRequest { query: sql, .. } =
         request.ok_or_else(|| malformed("it names no statement to prepare"))?;
-    let values = Placeholders::find(&sql).map_err(status)?.values();
+    let values = queries.count_parameters(&sql).await?;
     let parameter = |number| Field::new(format!("${number}"), DataType::Null, true);
     Ok(ActionCreatePreparedStatementResult {
         dataset_schema: match values {
@@ -61,7 +62,11 @@ pub enum PutRequest {
     Update(String),
 }
 
-pub async fn bind(messages: impl Stream<Item = Result<FlightData, Status>>) -> Result<PutRequest, Status> {
+/// `bind_values` returns a statement with the values that it is given in place of its placeholders.
+pub async fn bind<F: Future<Output = Result<String, Status>>>(
+    messages: impl Stream<Item = Result<FlightData, Status>>,
+    bind_values: impl FnOnce(String, Vec<ParameterMessage>) -> F,
+) -> Result<PutRequest, Status> {
     let messages: Vec<_> = timeout(BIND_TIMEOUT, messages.take(MAX_MESSAGES).try_collect())
         .await
         .map_err(|_| Status::deadline_exceeded("the parameters did not arrive"))??;
@@ -73,17 +78,9 @@ pub async fn bind(messages: impl Stream<Item = Result<FlightData, Status>>) -> R
         Command::CommandPreparedStatementUpdate(it) => (decode_handle(&it.prepared_statement_handle)?, true),
         _ => return Err(unsupported("bulk ingestion. To store files as a table, use `tidewater table put`")),
     };
-    let data = messages.into_iter().filter(|message| !message.data_header.is_empty()).map(Ok);
-    let batches: Vec<_> = FlightRecordBatchStream::new_from_flight_data(stream::iter(data))
-        .try_collect()
-        .await
-        .map_err(malformed)?;
-    let values = match batches.as_slice() {
-        [] => &[],
-        [row] => row.columns(),
-        _ => return Err(Status::invalid_argument("a query takes one row of parameters")),
-    };
-    let sql = Placeholders::find(&handle.written).and_then(|it| it.bind(values)).map_err(status)?;
+    let data = messages.into_iter().filter(|message| !message.data_header.is_empty());
+    let data = data.map(|message| ParameterMessage { header: message.data_header, body: message.data_body });
+    let sql = bind_values(handle.written.clone(), data.collect()).await?;
     if is_update {
         return Ok(PutRequest::Update(sql));
     }
@@ -93,12 +90,13 @@ pub async fn bind(messages: impl Stream<Item = Result<FlightData, Status>>) -> R
     }))
 }
 
-pub fn sql_of(statement: &CommandPreparedStatementQuery) -> Result<String, Status> {
+pub async fn sql_of(
+    queries: &QueryRegistry,
+    statement: &CommandPreparedStatementQuery,
+) -> Result<String, Status> {
     match decode_handle(&statement.prepared_statement_handle)? {
         Handle { bound: Some(sql), .. } => Ok(sql),
-        Handle { written, .. } => {
-            Placeholders::find(&written).and_then(|placeholders| placeholders.bind(&[])).map_err(status)
-        }
+        Handle { written, .. } => queries.bind_parameters(written, Vec::new()).await,
     }
 }
 
@@ -113,10 +111,14 @@ mod tests {
     use arrow::array::{ArrayRef, Decimal128Array, RecordBatch, StringArray, TimestampMicrosecondArray};
     use arrow_flight::FlightDescriptor;
     use arrow_flight::utils::batches_to_flight_data;
+    use futures::stream;
 
     use super::*;
 
-    /// A panic would end the gateway for all of its clients.
+    async fn bind_here(sql: String, messages: Vec<ParameterMessage>) -> Result<String, Status> {
+        tidewater_client::bind_parameters(&sql, &messages).map_err(crate::flight::status::status)
+    }
+
     #[tokio::test]
     async fn no_damage_to_one_byte_of_the_parameters_causes_a_panic() {
         let values: [ArrayRef; 4] = [
@@ -130,7 +132,7 @@ mod tests {
         let handle = Handle { written: "SELECT ?, ?, ?, ?".into(), bound: None }.encode_to_vec();
         let command = CommandPreparedStatementQuery { prepared_statement_handle: handle.into() };
         valid[0].flight_descriptor = Some(FlightDescriptor::new_cmd(crate::flight::packed(&command)));
-        assert!(bind(stream::iter(valid.clone()).map(Ok)).await.is_ok());
+        assert!(bind(stream::iter(valid.clone()).map(Ok), bind_here).await.is_ok());
         for (message, in_header) in [(0, true), (1, true), (1, false)] {
             let part = |data: &FlightData| {
                 if in_header { data.data_header.to_vec() } else { data.data_body.to_vec() }
@@ -142,7 +144,7 @@ mod tests {
                     bytes[at] = byte;
                     let FlightData { data_header, data_body, .. } = &mut damaged[message];
                     *(if in_header { data_header } else { data_body }) = bytes.into();
-                    let _ = bind(stream::iter(damaged).map(Ok)).await;
+                    let _ = bind(stream::iter(damaged).map(Ok), bind_here).await;
                 }
             }
         }

@@ -15,7 +15,7 @@ use arrow::datatypes::SchemaRef;
 use futures::{Stream, TryStreamExt, stream};
 use parking_lot::Mutex;
 use prost::bytes::Bytes;
-use tidewater_client::{Result, run_blocking};
+use tidewater_client::{ParameterMessage, Planner, Result, run_blocking};
 use tidewater_types::{Failure, FailureKind};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::error::SendTimeoutError;
@@ -81,6 +81,26 @@ impl QueryRegistry {
                 self.gateway.max_queries
             ))
         })
+    }
+
+    pub async fn count_parameters(&self, sql: &str) -> Result<usize, Status> {
+        if !may_have_placeholders(sql) {
+            return Ok(0);
+        }
+        let _permit = self.admit().await?;
+        Planner::new(self.gateway.planner_limits).count_parameters(sql.into()).await.map_err(status)
+    }
+
+    pub async fn bind_parameters(
+        &self,
+        sql: String,
+        messages: Vec<ParameterMessage>,
+    ) -> Result<String, Status> {
+        if messages.is_empty() && !may_have_placeholders(&sql) {
+            return Ok(sql);
+        }
+        let _permit = self.admit().await?;
+        Planner::new(self.gateway.planner_limits).bind_parameters(sql, messages).await.map_err(status)
     }
 
     pub async fn describe(&self, sql: String) -> Result<SchemaRef, Status> {
@@ -187,6 +207,11 @@ impl QueryRegistry {
         answer.close().await;
         sent
     }
+}
+
+/// Most statements have none, and this saves them a planner process.
+fn may_have_placeholders(sql: &str) -> bool {
+    sql.contains(['?', '$'])
 }
 
 /// Blocks until the client can accept the batch.
