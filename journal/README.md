@@ -326,6 +326,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 94 | [An Iceberg catalog's secrets appeared in errors](bug-catalog-secrets-in-errors.md) |
 | 95 | [An S3 session token appeared in errors and reports](bug-session-token-in-errors.md) |
 | 96 | [A job could read a worker's key through its real path](bug-keys-behind-links.md) |
+| 97 | [Small requests could take the gateway to gigabytes](bug-requests-inflated-the-gateway.md) |
 | 98 | [The gateway read a table's metadata outside its allowed paths](bug-metadata-outside-allowed-paths.md) |
 | 99 | [Private rows were left open to other users of the client's machine](bug-rows-open-to-other-users.md) |
 | 100 | [A change of one worker's release or memory voided the restart markers](bug-new-details-voided-restart-markers.md) |

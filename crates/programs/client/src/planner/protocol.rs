@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
@@ -113,6 +114,19 @@ pub enum PlannerProgress {
     Job { planned: Box<PlannedJob>, tables: Vec<usize>, is_final: bool },
     /// The statement's rows can now be read.
     Rows { schema: Bytes },
+}
+
+/// Whether a batch has so much text that it should be sent in parts, because the parent has no limit on its memory.
+pub fn should_be_split(batch: &RecordBatch) -> bool {
+    const MAX_TEXT_BYTES: usize = 2 << 20;
+    let texts = batch.columns().iter().filter(|column| {
+        matches!(
+            column.data_type(),
+            DataType::Utf8 | DataType::LargeUtf8 | DataType::Binary | DataType::LargeBinary
+        )
+    });
+    let sizes = texts.flat_map(|column| column.to_data().get_slice_memory_size());
+    batch.num_rows() > 1 && sizes.sum::<usize>() > MAX_TEXT_BYTES
 }
 
 pub fn encode_batch(batch: &RecordBatch) -> Result<Bytes, Failure> {

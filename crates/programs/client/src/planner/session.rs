@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use tidewater_datasource::{
@@ -20,7 +21,7 @@ use tidewater_types::{
 
 use super::protocol::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
-    encode_batch,
+    encode_batch, should_be_split,
 };
 use crate::InputFingerprint;
 use crate::fingerprint::digest_files;
@@ -55,6 +56,8 @@ pub struct PlannerSession {
     /// The number of jobs in the phases that are over.
     earlier_results: usize,
     rows: Option<LocalRows>,
+    /// What is left of the latest batch of `rows`, in reverse order.
+    unsent_rows: Vec<RecordBatch>,
 }
 
 impl PlannerSession {
@@ -83,8 +86,16 @@ impl PlannerSession {
         }
         let plan = QueryPlan::new(&sql, catalog)?;
         let inputs = PhaseInputs { tables: inputs.into(), results: Vec::new() };
-        let session =
-            Self { sql, plan, inputs, stored_files, planned: HashMap::new(), earlier_results: 0, rows: None };
+        let session = Self {
+            sql,
+            plan,
+            inputs,
+            stored_files,
+            planned: HashMap::new(),
+            earlier_results: 0,
+            rows: None,
+            unsent_rows: Vec::new(),
+        };
         let bound = session.describe()?;
         Ok((session, bound))
     }
@@ -208,8 +219,18 @@ impl PlannerSession {
 
     pub fn next_rows(&mut self) -> Result<Option<Bytes>, Failure> {
         let rows = self.rows.as_mut().ok_or_else(out_of_order)?;
-        let batch = rows.find(|batch| !batch.as_ref().is_ok_and(|batch| batch.num_rows() == 0));
-        batch.map(|batch| encode_batch(&batch?)).transpose()
+        if self.unsent_rows.is_empty() {
+            let batch = rows.find(|batch| !batch.as_ref().is_ok_and(|batch| batch.num_rows() == 0));
+            self.unsent_rows.extend(batch.transpose()?);
+        }
+        while let Some(batch) = self.unsent_rows.pop() {
+            if !should_be_split(&batch) {
+                return encode_batch(&batch).map(Some);
+            }
+            let half = batch.num_rows() / 2;
+            self.unsent_rows.extend([batch.slice(half, batch.num_rows() - half), batch.slice(0, half)]);
+        }
+        Ok(None)
     }
 
     fn plan_job(

@@ -10,6 +10,7 @@
 //!
 //! Left out: bulk ingestion, transactions, sessions and Substrait.
 
+mod budget;
 mod catalog;
 mod execution;
 mod prepared;
@@ -29,8 +30,8 @@ use arrow_flight::{
     Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo,
     HandshakeRequest, HandshakeResponse, IpcMessage, PollInfo, PutResult, SchemaAsIpc, SchemaResult, Ticket,
 };
-use axum::Router;
 use axum::http::header::AUTHORIZATION;
+use axum::{Router, middleware};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use prost::Message;
@@ -39,6 +40,7 @@ use tonic::service::Routes;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming};
 
+use self::budget::{RequestBudget, Reservation};
 use self::prepared::PutRequest;
 pub use self::queries::QueryRegistry;
 use self::status::{internal, malformed, unsupported};
@@ -46,6 +48,8 @@ use crate::Gateway;
 
 /// A prepared statement's handle may hold the longest SQL text twice.
 const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// Its patterns are compiled to regular expressions, which are hundreds of times as large.
+const MAX_METADATA_REQUEST_BYTES: usize = 4 << 10;
 /// Half of the largest message that a gRPC client accepts by default.
 const MAX_SLICE_BYTES: usize = 2 << 20;
 const PREPARE: &str = "CreatePreparedStatement";
@@ -68,9 +72,11 @@ pub fn router(gateway: Arc<Gateway>, queries: Arc<QueryRegistry>) -> Router {
             "give the gateway's token, as the header `authorization: Bearer TOKEN` or as the password",
         )),
     };
+    let budget = RequestBudget::new(gateway.max_queries);
     let server = FlightServiceServer::new(FlightSql { gateway, queries });
     Routes::new(InterceptedService::new(server.max_decoding_message_size(MAX_REQUEST_BYTES), guard))
         .into_axum_router()
+        .layer(middleware::from_fn_with_state(budget, budget::reserve))
 }
 
 #[tonic::async_trait]
@@ -132,6 +138,7 @@ impl FlightService for FlightSql {
     }
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
+        let reservation = reservation_of(&request)?;
         let bind_values = |sql, messages| self.queries.bind_parameters(sql, messages);
         let metadata = match prepared::bind(request.into_inner(), bind_values).await? {
             PutRequest::Bound(handle) => handle.encode_to_vec(),
@@ -140,14 +147,16 @@ impl FlightService for FlightSql {
                 DoPutUpdateResult { record_count }.encode_to_vec()
             }
         };
+        reservation.grow(metadata.len())?;
         Ok(replies([PutResult { app_metadata: metadata.into() }]))
     }
 
     async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
+        let reservation = reservation_of(&request)?;
         let Action { r#type: action, body } = request.into_inner();
         match action.as_str() {
             PREPARE => {
-                let statement = prepared::create(&self.queries, &body).await?;
+                let statement = prepared::create(&self.queries, &body, &reservation).await?;
                 Ok(replies([arrow_flight::Result::new(packed(&statement))]))
             }
             CLOSE_PREPARED => Ok(replies([])),
@@ -175,8 +184,16 @@ impl FlightService for FlightSql {
     }
 }
 
+fn reservation_of<T>(request: &Request<T>) -> Result<Reservation, Status> {
+    request.extensions().get().cloned().ok_or_else(|| internal("the call has no reservation"))
+}
+
 fn decode_command(bytes: &[u8]) -> Result<Command, Status> {
-    Command::try_from(Any::decode(bytes).map_err(malformed)?).map_err(malformed)
+    let command = Any::decode(bytes).map_err(malformed)?;
+    if command.type_url.contains(".CommandGet") && command.value.len() > MAX_METADATA_REQUEST_BYTES {
+        return Err(malformed(format!("it asks for metadata in over {MAX_METADATA_REQUEST_BYTES} bytes")));
+    }
+    Command::try_from(command).map_err(malformed)
 }
 
 async fn sql_in(queries: &QueryRegistry, command: &Command) -> Result<Option<String>, Status> {

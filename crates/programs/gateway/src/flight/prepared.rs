@@ -18,11 +18,14 @@ use tidewater_client::ParameterMessage;
 use tokio::time::timeout;
 use tonic::Status;
 
+use super::budget::Reservation;
 use super::status::{malformed, unsupported};
 use super::{QueryRegistry, decode_command, encoded};
 
 /// One row of parameters comes as a schema and a batch. The rest are read only to refuse more rows.
 const MAX_MESSAGES: usize = 8;
+/// `$65535` asks for a reply of megabytes.
+const SCHEMA_BYTES_PER_PARAMETER: usize = 128;
 const BIND_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Message)]
@@ -38,11 +41,13 @@ struct Handle {
 pub async fn create(
     queries: &QueryRegistry,
     request: &[u8],
+    reservation: &Reservation,
 ) -> Result<ActionCreatePreparedStatementResult, Status> {
     let request = Any::decode(request).map_err(malformed)?.unpack().map_err(malformed)?;
     let ActionCreatePreparedStatementRequest { query: sql, .. } =
         request.ok_or_else(|| malformed("it names no statement to prepare"))?;
     let values = queries.count_parameters(&sql).await?;
+    reservation.grow(values * SCHEMA_BYTES_PER_PARAMETER)?;
     let parameter = |number| Field::new(format!("${number}"), DataType::Null, true);
     Ok(ActionCreatePreparedStatementResult {
         dataset_schema: match values {
