@@ -15,6 +15,7 @@ use futures::FutureExt;
 use tidewater_client::{Client, PlannerLimits, QueryEnvironment};
 use tidewater_types::JobReport;
 
+use listen::ConnectionLimits;
 pub use listen::GatewayListener;
 pub use token::BearerToken;
 
@@ -41,8 +42,13 @@ impl Gateway {
         let stop = stop.shared();
         let queries = flight::QueryRegistry::new(gateway.clone());
         tokio::join!(
-            flight.serve(flight::router(gateway.clone(), queries.clone()), &gateway.token, stop.clone()),
-            http.serve(web::router(gateway.clone()), &gateway.token, stop)
+            flight.serve(
+                flight::router(gateway.clone(), queries.clone()),
+                ConnectionLimits::FLIGHT,
+                &gateway.token,
+                stop.clone()
+            ),
+            http.serve(web::router(gateway.clone()), ConnectionLimits::WEB, &gateway.token, stop)
         );
         queries.stop().await;
     }

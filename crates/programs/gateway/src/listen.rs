@@ -31,8 +31,6 @@ use crate::BearerToken;
 /// The limit for each port. If all connections are authenticated, further ones wait to be accepted. Both
 /// ports together stay within 1,024 open files.
 const MAX_CONNECTIONS: usize = 256;
-const MAX_REQUESTS_PER_CONNECTION: u32 = 64;
-const MAX_HEADER_BYTES: usize = 32 << 10;
 /// How long a peer has to begin, to finish a request's headers, or to answer a ping.
 const PEER_TIMEOUT: Duration = Duration::from_secs(20);
 /// A client whose machine has vanished never closes its connection, so HTTP/2 pings detect it.
@@ -41,6 +39,20 @@ const PING_INTERVAL: Duration = Duration::from_secs(10);
 const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// `accept` fails when file descriptors run out, and an immediate retry would fail too.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Anyone can make each connection hold this many requests with headers of this size, so their product must be small.
+#[derive(Clone, Copy)]
+pub(crate) struct ConnectionLimits {
+    requests: u32,
+    header_bytes: u32,
+}
+
+impl ConnectionLimits {
+    /// A driver runs many queries on one connection. The size is the usual limit of gRPC.
+    pub const FLIGHT: Self = Self { requests: 64, header_bytes: 8 << 10 };
+    /// A browser sends the cookies of every port of the host, and queues any further requests.
+    pub const WEB: Self = Self { requests: 4, header_bytes: 32 << 10 };
+}
 
 pub struct GatewayListener {
     socket: TcpListener,
@@ -51,6 +63,7 @@ pub struct GatewayListener {
 /// The state that is needed to serve one connection.
 struct ConnectionState {
     router: Router,
+    limits: ConnectionLimits,
     token: BearerToken,
     is_authenticated: Arc<AtomicBool>,
     /// When the sender is dropped, the connection accepts no new requests.
@@ -77,7 +90,13 @@ impl GatewayListener {
         self.address
     }
 
-    pub(crate) async fn serve(self, router: Router, token: &BearerToken, stop: impl Future<Output = ()>) {
+    pub(crate) async fn serve(
+        self,
+        router: Router,
+        limits: ConnectionLimits,
+        token: &BearerToken,
+        stop: impl Future<Output = ()>,
+    ) {
         let mut stop = pin!(stop);
         let mut connections = JoinSet::new();
         let stopping = watch::Sender::new(());
@@ -98,6 +117,7 @@ impl GatewayListener {
                         let is_authenticated = Arc::<AtomicBool>::default();
                         let state = ConnectionState {
                             router: router.clone(),
+                            limits,
                             token: token.clone(),
                             is_authenticated: is_authenticated.clone(),
                             stopping: stopping.subscribe(),
@@ -133,21 +153,25 @@ async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     state: ConnectionState,
 ) {
-    let ConnectionState { router, token, is_authenticated, mut stopping } = state;
+    let ConnectionState { router, limits, token, is_authenticated, mut stopping } = state;
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |request: hyper::Request<Incoming>| {
         is_authenticated.fetch_or(token.authenticates(request.headers()), Relaxed);
         router.call(request)
     });
     let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().timer(TokioTimer::new()).header_read_timeout(PEER_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(PEER_TIMEOUT)
+        .max_buf_size(limits.header_bytes as usize);
     builder
         .http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(PEER_TIMEOUT)
-        .max_concurrent_streams(MAX_REQUESTS_PER_CONNECTION)
-        .max_header_list_size(MAX_HEADER_BYTES as u32);
+        .max_concurrent_streams(limits.requests)
+        .max_header_list_size(limits.header_bytes);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     let outcome = tokio::select! {
         outcome = &mut connection => outcome,
