@@ -362,3 +362,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [`unix_timestamp(t, pattern)` moved an instant by the zone's offset](bug-instants-converted-again.md) |
 |  | [`unix_timestamp` read a timestamp without a zone in the session's zone](bug-seconds-of-a-local-time.md) |
 |  | [Requests without a token took the gateway to 380 MiB](bug-requests-without-a-token.md) |
+|  | [A job could read the runs of another worker on its machine](bug-neighbours-runs-were-readable.md) |

@@ -20,7 +20,10 @@ use std::path::{Path, PathBuf};
 use crate::format::other_version;
 use tidewater_types::ClusterId;
 
-const OWNERSHIP_MARKER: &str = "tidewater-data";
+/// The file that every data folder has.
+pub const OWNERSHIP_MARKER: &str = "tidewater-data";
+/// The subfolder for shuffle data and spills.
+pub const RUNS_FOLDER: &str = "runs";
 const CLUSTER_MARKER_PREFIX: &str = "cluster-";
 pub(crate) const QUARANTINED_LOG_PREFIX: &str = "log-";
 
@@ -167,7 +170,7 @@ impl DataFolder {
     }
 
     pub fn runs(&self) -> PathBuf {
-        self.layout.root.join("runs")
+        self.layout.root.join(RUNS_FOLDER)
     }
 
     pub fn unusable(&self, source: io::Error) -> DataFolderError {

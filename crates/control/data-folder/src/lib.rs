@@ -11,7 +11,10 @@ mod restart_marker;
 mod salvage;
 mod startup;
 
-pub use folder::{DataFolder, DataFolderError, DataFolderLayout, departure_marker, mark_departure};
+pub use folder::{
+    DataFolder, DataFolderError, DataFolderLayout, OWNERSHIP_MARKER, RUNS_FOLDER, departure_marker,
+    mark_departure,
+};
 pub use log_file::LogContents;
 pub use restart_marker::{DEFAULT_RUNTIME_DIR, remove_restart_markers};
 pub use salvage::LogImage;

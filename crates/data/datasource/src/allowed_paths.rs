@@ -9,7 +9,7 @@ use std::fmt::Display;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{self, Component, Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::thread;
@@ -29,6 +29,8 @@ pub struct AllowedPaths {
     prefixes: Option<Vec<Prefix>>,
     denied: Vec<PathBuf>,
     secrets: Vec<SecretFile>,
+    /// The names of folders that are denied wherever they are, each with a file that must lie beside it.
+    denied_beside_marker: Vec<(PathBuf, PathBuf)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,6 +111,12 @@ impl AllowedPaths {
         self
     }
 
+    /// Denies every folder of this name that has a file named `marker` beside it.
+    pub fn deny_beside_marker(mut self, name: &str, marker: &str) -> Self {
+        self.denied_beside_marker.push((name.into(), marker.into()));
+        self
+    }
+
     /// Denies a folder of credentials, and each of its files wherever that really is.
     pub fn deny_secrets_in(self, folder: &Path) -> Self {
         let entries = fs::read_dir(folder).into_iter().flatten().flatten();
@@ -128,7 +136,10 @@ impl AllowedPaths {
     }
 
     pub fn is_unrestricted(&self) -> bool {
-        self.prefixes.is_none() && self.denied.is_empty() && self.secrets.is_empty()
+        self.prefixes.is_none()
+            && self.denied.is_empty()
+            && self.secrets.is_empty()
+            && self.denied_beside_marker.is_empty()
     }
 
     /// Calls `read` with a path that leads to the very file or folder that was checked. This is for what describes a
@@ -205,7 +216,8 @@ impl AllowedPaths {
         });
         match resolved {
             Ok((handle, real, metadata)) => {
-                let is_secret = self.secrets.iter().any(|secret| secret.is(&real, &metadata));
+                let is_secret = self.secrets.iter().any(|secret| secret.is(&real, &metadata))
+                    || (!self.is_unrestricted() && belongs_to_a_process(path, &real, &metadata));
                 Ok((!is_secret && self.allows_file(path, &real)).then_some((handle, metadata)))
             }
             // An error must not reveal whether a path outside the allowed prefixes exists.
@@ -230,7 +242,12 @@ impl AllowedPaths {
     /// `real` is where the path `named` leads.
     fn allows_file(&self, named: &Path, real: &Path) -> bool {
         let is_denied = self.denied.iter().any(|folder| real.starts_with(folder));
-        !is_denied && self.has_folder(named, |folder| real.starts_with(folder))
+        let is_marked = |(name, marker): &(PathBuf, PathBuf)| {
+            real.ancestors().any(|folder| folder.ends_with(name) && folder.with_file_name(marker).exists())
+        };
+        !is_denied
+            && !self.denied_beside_marker.iter().any(is_marked)
+            && self.has_folder(named, |folder| real.starts_with(folder))
     }
 
     /// Whether an allowed folder passes a test. Those that `named` does not go through are looked up last, so that a
@@ -273,6 +290,15 @@ impl FileOpener for RestrictedOpener {
             None => self.inner.open(file),
         }
     }
+}
+
+/// Whether a file is one of `/proc`, or has no name and was reached through a process's descriptor there. Those hold
+/// environments, shared memory and spilled rows.
+fn belongs_to_a_process(named: &Path, real: &Path, metadata: &Metadata) -> bool {
+    let has_no_name = metadata.nlink() == 0 && real.as_os_str().as_encoded_bytes().ends_with(b" (deleted)");
+    // An input file that was deleted just after it was opened is no longer at the path that named it.
+    real.starts_with("/proc")
+        || (has_no_name && named.metadata().is_ok_and(|now| now.ino() == metadata.ino()))
 }
 
 /// Returns a path that reopens exactly the file that `handle` refers to.
