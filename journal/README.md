@@ -363,3 +363,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [`unix_timestamp` read a timestamp without a zone in the session's zone](bug-seconds-of-a-local-time.md) |
 |  | [Requests without a token took the gateway to 380 MiB](bug-requests-without-a-token.md) |
 |  | [A job could read the runs of another worker on its machine](bug-neighbours-runs-were-readable.md) |
+|  | [Python called a script retryable after it had changed a table](bug-python-script-after-a-write.md) |

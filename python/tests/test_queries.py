@@ -124,6 +124,17 @@ def test_a_query_ends_in_a_process_whose_standard_streams_are_closed(closed):
     subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
 
 
+def test_a_script_that_fails_after_a_write_says_so_and_is_not_retryable(cluster, trips):
+    connection = tw.connect(cluster.folder)
+    tables = {**trips, "unreachable": "n.t#catalog=http://127.0.0.1:1"}
+    insert = "INSERT INTO halfway SELECT city, rider, max(fare) FROM trips GROUP BY 1, 2"
+    for first in ["SELECT 1", "CREATE TABLE halfway AS SELECT * FROM trips", insert, "DROP TABLE halfway"]:
+        with pytest.raises(tw.FaultError) as raised:
+            connection.sql(f"{first}; SELECT count(*) FROM unreachable", tables)
+        assert ("have changed a table" in str(raised.value)) == (first != "SELECT 1")
+        assert raised.value.retryable == (first == "SELECT 1")
+
+
 def test_an_unreachable_cluster_is_retryable():
     with socket.socket() as closed, pytest.raises(tw.OutcomeUnknownError, match="no majority") as raised:
         closed.bind(("127.0.0.1", 0))

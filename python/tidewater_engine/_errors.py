@@ -10,7 +10,7 @@ class Error(Exception):
 
 
 class InvalidQueryError(Error):
-    """The SQL or an option is invalid. Nothing ran."""
+    """The SQL or an option is invalid. The statement did not run."""
 
 
 class IncompatibleClusterError(InvalidQueryError):
@@ -61,6 +61,13 @@ def from_event(kind: str | None, message: str) -> Error:
     if kind == "invalid" and message.startswith("cannot talk to") and "speaks version" in message:
         return IncompatibleClusterError(f"{message}. Install the version of tidewater-engine that the cluster runs.")
     return _BY_KIND.get(kind, InternalError)(message)
+
+
+def after_change(error: Error) -> Error:
+    """Amends the error of a script whose earlier statements have changed a table, which a retry would do again."""
+    amended = type(error)(f"{error}\nEarlier statements of the script have changed a table, and those changes remain.")
+    amended.retryable = False
+    return amended
 
 
 def from_exit(code: int, stderr: str) -> Error:

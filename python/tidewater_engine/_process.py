@@ -54,7 +54,8 @@ def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], 
             display.clear()
         # The code is always 0 if SIGCHLD is ignored, or if something else in this process has reaped the child.
         if code != 0 or not events.has_succeeded:
-            raise events.error or _errors.from_exit(code, "".join(events.other_lines).strip())
+            error = events.error or _errors.from_exit(code, "".join(events.other_lines).strip())
+            raise _errors.after_change(error) if events.has_changed_a_table else error
         return read_result(stdout, json.load(report))
 
 
@@ -95,6 +96,7 @@ class _Events:
     on_progress: Callable[[Progress], object]
     error: _errors.Error | None = None
     has_succeeded: bool = False
+    has_changed_a_table: bool = False
     other_lines: list[str] = dataclasses.field(default_factory=list)
 
     def follow(self, stderr: IO[bytes]) -> None:
@@ -111,6 +113,8 @@ class _Events:
                 self.error = _errors.from_event(event["kind"], event["message"])
             elif kind == "succeeded":
                 self.has_succeeded = True
+            elif kind == "changed":
+                self.has_changed_a_table = True
             elif kind == "message":
                 self.display.clear()
                 _log.log(logging.WARNING if event["message"].startswith("warning:") else logging.INFO, event["message"])

@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, InputFingerprint, JobIdentity, JobOptions, LocalResult,
-    OutputRequest, PlanOverrides, Planner, PlanningTarget, PreparedJob, QueryEnvironment, QueryStep,
-    StatementKind, check_table_names, split_script,
+    OutputRequest, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState, QueryEnvironment,
+    QueryStep, StatementKind, check_table_names, split_script,
 };
 use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, OutputDestination, TableManifest};
 
@@ -94,6 +94,9 @@ impl QueryRun<'_> {
             let outcome = run.run(statement.to_string(), interrupts).await;
             self.time_zone = run.time_zone;
             run.monitor.finish(outcome)?;
+            if self.args.events && PUBLICATION.state() == PublicationState::Published {
+                events::Event::Changed.emit();
+            }
             PUBLICATION.start_statement();
         }
         self.run(last.to_string(), interrupts).await

@@ -24,6 +24,8 @@ pub enum Event<'a> {
     Message {
         message: &'a str,
     },
+    /// A statement of a script has changed a table, and more statements follow.
+    Changed,
     /// The command fails. There is no kind if the outcome is unknown.
     Error {
         kind: Option<FailureKind>,
