@@ -58,3 +58,10 @@ def test_a_bucket_that_spark_finds_at_another_endpoint_stays_in_spark(start, tmp
 def test_an_application_that_encrypts_its_temporary_files_stays_in_spark(start, tmp_path):
     spark = start({"spark.io.encryption.enabled": "true"})
     check(spark, COUNT.format(tmp_path / "input"), declined="spark.io.encryption.enabled")
+
+
+def test_a_staging_folder_that_cannot_be_reached_falls_back(start, tmp_path):
+    spark = start({"spark.tidewater.fallback": "true", "spark.hadoop.fs.absent.impl": "no.such.FileSystem"})
+    for folder in ["absent://lake/staging", "staging:", "/proc/staging"]:
+        with configured(spark, {"spark.tidewater.stagingDir": folder}):
+            check(spark, COUNT.format(tmp_path / "input"))

@@ -6,10 +6,13 @@ import java.util.UUID
 
 import scala.collection.concurrent.TrieMap
 import scala.util.Try
+import scala.util.control.NonFatal
 
 import org.apache.hadoop.fs.Path
 import org.apache.spark.{SparkContext, TidewaterInternals}
 import org.apache.spark.scheduler.{SparkListener, SparkListenerApplicationEnd}
+
+import tidewater.spark.TidewaterException
 
 /**
  * Where a job's files are kept until Spark has read its result.
@@ -37,7 +40,7 @@ private object JobFolder {
    * Gives `use` a new folder. It is deleted when what `use` returns is garbage or the application ends, and at once
    * if `use` fails.
    */
-  def using[T <: AnyRef](context: SparkContext, stagingDir: Option[String])(use: JobFolder => T): T = {
+  def using[T <: AnyRef](context: SparkContext, stagingDir: Option[Path])(use: JobFolder => T): T = {
     val application = synchronized(applications.getOrElseUpdate(context, new Application(context)))
     val folder = application.create(stagingDir)
     val delete: Runnable = () => application.delete(folder)
@@ -52,19 +55,29 @@ private object JobFolder {
     }
   }
 
+  /** Hadoop reports an invalid path, an unknown host and a missing connector with unchecked exceptions. */
+  def reaching[T](stagingDir: String)(access: => T): T =
+    try access
+    catch {
+      case NonFatal(error) => throw new TidewaterException(s"The staging folder $stagingDir cannot be used: $error", error)
+    }
+
+  private def createShared(context: SparkContext, folder: Path): Path = {
+    val fileSystem = folder.getFileSystem(context.hadoopConfiguration)
+    fileSystem.mkdirs(folder)
+    fileSystem.makeQualified(folder)
+  }
+
   private final class Application(context: SparkContext) extends SparkListener {
     private val root = TidewaterInternals.createPrivateFolder(context.getConf)
     private val url = TidewaterInternals.serve(root)
     private val folders = TrieMap.empty[JobFolder, Unit]
     context.addSparkListener(this)
 
-    def create(stagingDir: Option[String]): JobFolder = {
+    def create(stagingDir: Option[Path]): JobFolder = {
       val name = s"tidewater-${UUID.randomUUID}"
       val shared = stagingDir.map { parent =>
-        val folder = new Path(parent, s"_$name")
-        val fileSystem = folder.getFileSystem(context.hadoopConfiguration)
-        fileSystem.mkdirs(folder)
-        fileSystem.makeQualified(folder)
+        reaching(parent.toString)(createShared(context, new Path(parent, s"_$name")))
       }
       val folder = new JobFolder(context, Files.createDirectory(root.resolve(name)), s"$url/$name", shared)
       folders(folder) = ()

@@ -44,8 +44,8 @@ final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: 
   private def run(): RDD[InternalRow] =
     try {
       job.scan.findTypeConflict().foreach(conflict => throw Unsupported(conflict))
-      val stagingDir = Settings(session).stagingDir
-      Buckets.requireSameStore(stagingDir.map(new Path(_)).toSeq, sparkContext.getConf, session.sessionState.newHadoopConf())
+      val stagingDir = Settings(session).stagingDir.map(it => JobFolder.reaching(it)(new Path(it)))
+      Buckets.requireSameStore(stagingDir.toSeq, sparkContext.getConf, session.sessionState.newHadoopConf())
       JobFolder.using(sparkContext, stagingDir) { folder =>
         val (result, report) = new JobRunner(session, job, folder).run()
         post(ReportedMetrics.map(metric => metric.key -> metric.read(report)))
