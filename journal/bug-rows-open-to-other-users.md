@@ -9,8 +9,10 @@ folder with mode 700 was staged in, and replaced by, folders with mode 755.
 
 **Fix.** The folder for the rows and that of a temporary cluster have mode 700. A staging folder, the new output and each replaced partition
 get the mode, the group and the ACLs of the folder that they stand for. The last two also get its owner, if the client may give them away.
+In local mode, the Spark plug-in's folder under `stagingDir` has mode 700. In a cluster it cannot, since executors may run as another user.
 
-**Test.** `private_rows_are_not_left_open_to_other_users` and `a_replaced_folder_keeps_its_rights` in `tools/reproductions/security.py`.
+**Test.** `private_rows_are_not_left_open_to_other_users` and `a_replaced_folder_keeps_its_rights` in `tools/reproductions/security.py`,
+and `test_a_local_application_keeps_its_staged_result_private` in `spark/tests/test_storage_settings.py`.
 
 **Cost.** Workers of another user, who may not write in an existing output folder, can no longer stage its files, so the client writes them.
 Replacing a partition takes a few more system calls.

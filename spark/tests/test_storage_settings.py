@@ -65,3 +65,10 @@ def test_a_staging_folder_that_cannot_be_reached_falls_back(start, tmp_path):
     for folder in ["absent://lake/staging", "staging:", "/proc/staging"]:
         with configured(spark, {"spark.tidewater.stagingDir": folder}):
             check(spark, COUNT.format(tmp_path / "input"))
+
+
+def test_a_local_application_keeps_its_staged_result_private(start, tmp_path):
+    spark = start({"spark.tidewater.stagingDir": str(tmp_path / "staging")})
+    frame = spark.sql(COUNT.format(tmp_path / "input"))
+    frame.collect()
+    assert [folder.stat().st_mode & 0o777 for folder in (tmp_path / "staging").iterdir()] == [0o700]

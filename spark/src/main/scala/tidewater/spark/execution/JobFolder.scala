@@ -2,6 +2,7 @@ package tidewater.spark.execution
 
 import java.lang.ref.Cleaner
 import java.nio.file.{Files, Path => LocalPath}
+import java.nio.file.attribute.PosixFilePermissions
 import java.util.UUID
 
 import scala.collection.concurrent.TrieMap
@@ -65,7 +66,12 @@ private object JobFolder {
   private def createShared(context: SparkContext, folder: Path): Path = {
     val fileSystem = folder.getFileSystem(context.hadoopConfiguration)
     fileSystem.mkdirs(folder)
-    fileSystem.makeQualified(folder)
+    val created = fileSystem.makeQualified(folder)
+    // In a cluster, executors may run as another user, so there the rights of the staging folder decide.
+    if (context.isLocal && created.toUri.getScheme == "file") {
+      Try(Files.setPosixFilePermissions(LocalPath.of(created.toUri), PosixFilePermissions.fromString("rwx------")))
+    }
+    created
   }
 
   private final class Application(context: SparkContext) extends SparkListener {
