@@ -1,8 +1,11 @@
 """Spark's settings for where and how it keeps data must hold with the plug-in, and must not change a result."""
 
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from threading import Thread
+
 import pytest
 
-from harness import check, configured, plan_of, rows_of
+from harness import StandingCluster, check, configured, plan_of, rows_of
 
 COUNT = "SELECT id % 3, count(*) FROM parquet.`{}` GROUP BY 1"
 
@@ -72,3 +75,52 @@ def test_a_local_application_keeps_its_staged_result_private(start, tmp_path):
     frame = spark.sql(COUNT.format(tmp_path / "input"))
     frame.collect()
     assert [folder.stat().st_mode & 0o777 for folder in (tmp_path / "staging").iterdir()] == [0o700]
+
+
+@pytest.fixture
+def store(tmp_path):
+    """Serves ranges of the test's files as s3://lake/data, and gives its endpoint."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            content = (tmp_path / self.path.removeprefix("/lake/data/")).read_bytes()
+            first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
+            self.send_response(206)
+            self.send_header("Content-Range", f"bytes {first}-{last}/{len(content)}")
+            self.send_header("Content-Length", str(last + 1 - first))
+            self.send_header("Last-Modified", self.date_time_string(0))
+            self.send_header("ETag", "1")
+            self.end_headers()
+            self.wfile.write(content[first : last + 1])
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        Thread(target=server.serve_forever).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def test_input_in_s3_is_read_from_sparks_endpoint(start, cluster, store, tmp_path, monkeypatch):
+    for name, value in {"ENDPOINT_URL": store, "ACCESS_KEY_ID": "key", "SECRET_ACCESS_KEY": "secret"}.items():
+        monkeypatch.setenv(f"AWS_{name}", value)
+    (tmp_path / "workers").mkdir()
+    workers = StandingCluster(cluster.binary, tmp_path / "workers")
+    # The driver's environment names another store, in the variable that Tidewater prefers.
+    binary = tmp_path / "tidewater"
+    binary.write_text(
+        f"#!/bin/sh\nexport AWS_ENDPOINT_URL_S3=${{AWS_ENDPOINT_URL_S3:-elsewhere}}\nexec '{cluster.binary}' \"$@\"\n"
+    )
+    binary.chmod(0o755)
+    hadoop = {
+        "fs.s3a.impl": "org.apache.hadoop.fs.viewfs.ViewFileSystemOverloadScheme",
+        "fs.s3a.impl.disable.cache": "true",
+        "fs.viewfs.mounttable.lake.link./data": tmp_path.as_uri(),
+        "fs.s3a.endpoint": store,
+        "fs.s3a.access.key": "key",
+        "fs.s3a.secret.key": "secret",
+    }
+    try:
+        settings = {f"spark.hadoop.{name}": value for name, value in hadoop.items()}
+        spark = start(settings | workers.settings | {"spark.tidewater.binary": str(binary)})
+        check(spark, COUNT.format("s3a://lake/data/input"))
+    finally:
+        workers.run("cluster", "down")

@@ -46,7 +46,9 @@ object Binary {
         variable -> (if (setting == "endpoint" && !value.contains("://")) s"https://$value" else value)
       }
     }
-    new Binary(Settings(conf).binary.getOrElse(extract(conf)), variables)
+    // An inherited value of this variable would take precedence over Spark's endpoint.
+    val preferred = variables.get("AWS_ENDPOINT_URL").map("AWS_ENDPOINT_URL_S3" -> _)
+    new Binary(Settings(conf).binary.getOrElse(extract(conf)), variables ++ preferred)
   }
 
   /** Copies the binary out of the jar, once for each JVM. */

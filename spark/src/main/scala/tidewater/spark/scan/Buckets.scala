@@ -9,13 +9,17 @@ import tidewater.spark.Unsupported
 /** Tidewater has one endpoint for all of S3. Spark may have others, at which the same name is another bucket. */
 object Buckets {
 
+  /** In the order in which Tidewater prefers them. */
+  private val EndpointVariables = Seq("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT")
+
   /** @param catalogEndpoint the endpoint of a table whose catalog has an S3 client of its own */
   def requireSameStore(
       paths: Seq[Path],
       application: SparkConf,
       hadoop: Configuration,
       catalogEndpoint: Option[String] = None): Unit = {
-    val tidewaterEndpoint = application.getOption("spark.hadoop.fs.s3a.endpoint").orElse(sys.env.get("AWS_ENDPOINT_URL"))
+    val tidewaterEndpoint =
+      application.getOption("spark.hadoop.fs.s3a.endpoint").orElse(EndpointVariables.flatMap(sys.env.get).headOption)
     val buckets = paths.map(_.toUri).filter(uri => Set("s3", "s3a")(uri.getScheme)).map(_.getAuthority).distinct
     buckets.foreach { bucket =>
       def setting(name: String) =
