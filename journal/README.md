@@ -366,3 +366,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [Python called a script retryable after it had changed a table](bug-python-script-after-a-write.md) |
 |  | [A staging folder that could not be reached failed a Spark query](bug-spark-unreachable-staging.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |
+|  | [A Delta table with an escape in its path was read from another folder's log](bug-delta-path-with-an-escape.md) |

@@ -51,6 +51,12 @@ impl DeltaEngine {
                 (url, Arc::new(LocalFileSystem::new().with_fsync(true)))
             }
         };
+        if !survives_listing(&url) {
+            return Err(Failure::invalid(format!(
+                "the Delta table {name} has a backslash or an escape such as %20 in its path, which is not supported: \
+                 rename that folder"
+            )));
+        }
         let store = RestrictedStore::wrap(store, s3.as_ref(), allowed);
         let engine = Arc::new(DefaultEngineBuilder::new(store).build());
         Ok(Self { name: name.into(), url, engine, allowed: allowed.clone(), s3 })
@@ -137,6 +143,14 @@ impl DeltaEngine {
         };
         Failure::new(kind, format!("the Delta table {}: {detail}", self.name))
     }
+}
+
+/// The kernel takes the literal path of a listed file for that of a URL. If that changes it, another file is read.
+fn survives_listing(url: &Url) -> bool {
+    let literal = percent_decode_str(url.path()).decode_utf8_lossy();
+    let mut listed = url.clone();
+    listed.set_path(&literal);
+    percent_decode_str(listed.path()).decode_utf8_lossy() == literal
 }
 
 fn cause(error: &KernelError) -> &KernelError {
