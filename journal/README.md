@@ -322,7 +322,15 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 90 | [`inputFiles()` was empty after an aggregation that was pushed down](bug-spark-input-files.md) |
 | 91 | [The plug-in let two keys of a CUBE become one](bug-spark-equal-keys.md) |
 | 92 | [The plug-in's values differed from Spark's where a given schema contradicted a file](bug-spark-contradicting-schema.md) |
+| 93 | [One statement or parameter could end the gateway](bug-parameters-ended-the-gateway.md) |
+| 94 | [An Iceberg catalog's secrets appeared in errors](bug-catalog-secrets-in-errors.md) |
+| 95 | [An S3 session token appeared in errors and reports](bug-session-token-in-errors.md) |
+| 96 | [A job could read a worker's key through its real path](bug-keys-behind-links.md) |
+| 97 | [Small requests could take the gateway to gigabytes](bug-requests-inflated-the-gateway.md) |
+| 98 | [The gateway read a table's metadata outside its allowed paths](bug-metadata-outside-allowed-paths.md) |
+| 99 | [Private rows were left open to other users of the client's machine](bug-rows-open-to-other-users.md) |
 | 100 | [A change of one worker's release or memory voided the restart markers](bug-new-details-voided-restart-markers.md) |
+| 102 | [Workers could not start while an allowed mount hung, and never saw one that came late](bug-allowed-paths-were-resolved-at-start.md) |
 | 104 | [A query from Python hung if standard input was closed](bug-python-closed-standard-input.md) |
 | 107 | [Many lasting broken links were found one timeout at a time](bug-many-broken-links.md) |
 | 106 | [A worker whose disk hung ignored SIGTERM](bug-hung-disk-ignored-sigterm.md) |
@@ -377,3 +385,9 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [Jobs failed while live workers kept losing their runs](bug-workers-that-keep-losing-runs.md) |
 |  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |
 |  | [A small job waited for a whole task when long jobs had every slot](bug-small-job-behind-long-tasks.md) |
+|  | [Requests without a token took the gateway to 380 MiB](bug-requests-without-a-token.md) |
+|  | [A job could read the runs of another worker on its machine](bug-neighbours-runs-were-readable.md) |
+|  | [Python called a script retryable after it had changed a table](bug-python-script-after-a-write.md) |
+|  | [A staging folder that could not be reached failed a Spark query](bug-spark-unreachable-staging.md) |
+|  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |
+|  | [A Delta table with an escape in its path was read from another folder's log](bug-delta-path-with-an-escape.md) |

@@ -5,37 +5,75 @@
 //! descriptor really points, and finally reads through the same descriptor. A symbolic link or `..` therefore cannot
 //! escape, even if it is changed between the check and the read.
 
-use std::fs::{self, File};
+use std::fmt::Display;
+use std::fs::{self, File, Metadata};
+use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{self, Component, Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::thread;
 
 use serde::{Deserialize, Serialize};
 use tidewater_fileio::{FileOpener, ReadAt};
 use tidewater_types::{Failure, FileLocation, InputFile, TaskError};
 
 use crate::open::{open_unchanged, unreadable};
+use crate::secret_file::SecretFile;
 
 const S3_SCHEME: &str = "s3://";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AllowedPaths {
-    /// `None` allows every path that is not in `denied`.
+    /// `None` allows every path that is not denied.
     prefixes: Option<Vec<Prefix>>,
     denied: Vec<PathBuf>,
+    secrets: Vec<SecretFile>,
+    /// The names of folders that are denied wherever they are, each with a file that must lie beside it.
+    denied_beside_marker: Vec<(PathBuf, PathBuf)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Prefix {
-    Folder(PathBuf),
+    Folder(AllowedFolder),
     /// A bucket, and perhaps the first segments of a key.
     Objects(PathBuf),
 }
 
+/// A folder that may be on a mount that hangs, or that has not arrived yet. So its real path is looked up only when it
+/// is needed. The first one that is found is kept, so that replacing the folder with a link allows nothing more.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "(PathBuf, Option<PathBuf>)", into = "(PathBuf, Option<PathBuf>)")]
+struct AllowedFolder {
+    given: PathBuf,
+    real: Arc<OnceLock<PathBuf>>,
+}
+
+impl AllowedFolder {
+    /// Blocks for as long as the folder's mount hangs.
+    fn resolve(&self) -> Option<&PathBuf> {
+        self.real.get().or_else(|| {
+            let real = self.given.canonicalize().ok()?;
+            Some(self.real.get_or_init(|| real))
+        })
+    }
+}
+
+impl From<(PathBuf, Option<PathBuf>)> for AllowedFolder {
+    fn from((given, real): (PathBuf, Option<PathBuf>)) -> Self {
+        Self { given, real: Arc::new(real.map_or_else(OnceLock::new, OnceLock::from)) }
+    }
+}
+
+impl From<AllowedFolder> for (PathBuf, Option<PathBuf>) {
+    fn from(folder: AllowedFolder) -> Self {
+        (folder.given, folder.real.get().cloned())
+    }
+}
+
 impl AllowedPaths {
     pub fn unrestricted() -> Self {
-        Self { prefixes: None, denied: Vec::new() }
+        Self::default()
     }
 
     /// Each prefix is a folder or an `s3://` URL, and matches whole names: `/data` does not allow `/database`.
@@ -47,18 +85,47 @@ impl AllowedPaths {
                 Ok(Prefix::Objects(key.into()))
             }
             None if !prefix.contains("://") && !prefix.is_empty() => {
-                Ok(Prefix::Folder(resolve(Path::new(prefix))))
+                let given = path::absolute(prefix).unwrap_or_else(|_| prefix.into());
+                Ok(Prefix::Folder(AllowedFolder { given, real: Arc::default() }))
             }
             _ => {
+                let prefix = tidewater_s3::without_passwords(prefix);
                 Err(Failure::invalid(format!("--allow-path {prefix}: give a folder, or s3://bucket/prefix")))
             }
         };
-        Ok(Self { prefixes: Some(prefixes.iter().map(parse).collect::<Result<_, _>>()?), denied: Vec::new() })
+        Ok(Self { prefixes: Some(prefixes.iter().map(parse).collect::<Result<_, _>>()?), ..Self::default() })
+    }
+
+    /// Looks up the real path of each allowed folder, on a thread of its own. A server calls this when it starts, so
+    /// that its child processes are given those paths.
+    pub fn resolve_in_background(&self) {
+        for folder in self.folders().cloned() {
+            // Without the thread, each child process looks the path up for itself.
+            let _ = thread::Builder::new().name("allow-path".into()).spawn(move || _ = folder.resolve());
+        }
     }
 
     /// Denies a folder, even if it is under an allowed prefix.
     pub fn deny(mut self, folder: &Path) -> Self {
         self.denied.push(resolve(folder));
+        self
+    }
+
+    /// Denies every folder of this name that has a file named `marker` beside it.
+    pub fn deny_beside_marker(mut self, name: &str, marker: &str) -> Self {
+        self.denied_beside_marker.push((name.into(), marker.into()));
+        self
+    }
+
+    /// Denies a folder of credentials, and each of its files wherever that really is.
+    pub fn deny_secrets_in(self, folder: &Path) -> Self {
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        entries.fold(self.deny(folder), |allowed, entry| allowed.deny_secret(&entry.path()))
+    }
+
+    /// Denies one file, under any of its names.
+    pub fn deny_secret(mut self, path: &Path) -> Self {
+        self.secrets.extend(SecretFile::at(path));
         self
     }
 
@@ -68,12 +135,56 @@ impl AllowedPaths {
         Arc::new(RestrictedOpener { allowed: self, inner })
     }
 
+    pub fn is_unrestricted(&self) -> bool {
+        self.prefixes.is_none()
+            && self.denied.is_empty()
+            && self.secrets.is_empty()
+            && self.denied_beside_marker.is_empty()
+    }
+
+    /// Calls `read` with a path that leads to the very file or folder that was checked. This is for what describes a
+    /// table, such as its log. The inner error is that of the file system.
+    pub fn with_path<T>(
+        &self,
+        path: &Path,
+        read: impl FnOnce(&Path) -> io::Result<T>,
+    ) -> Result<io::Result<T>, Failure> {
+        if self.is_unrestricted() {
+            return Ok(read(path));
+        }
+        match self.look_up(path).transpose() {
+            Some(found) => Ok(found.and_then(|(handle, _)| read(&proc_fd_path(&handle)))),
+            None => Err(refusal(path.display())),
+        }
+    }
+
+    /// Refuses a local path or an `s3://` location that is not allowed. It need not exist.
+    pub fn check(&self, location: impl AsRef<Path>) -> Result<(), Failure> {
+        match location.as_ref().to_str().filter(|text| text.starts_with(S3_SCHEME)) {
+            Some(url) if self.allows_object(url) => Ok(()),
+            Some(url) => Err(refusal(url)),
+            None => self.with_path(location.as_ref(), |_| Ok(())).map(drop),
+        }
+    }
+
+    /// Refuses a folder that a glob may not search. One that is above an allowed folder may be searched for it.
+    pub(crate) fn check_searchable(&self, folder: &Path) -> Result<(), Failure> {
+        self.check(folder).or_else(|refusal| {
+            let is_above = |real: PathBuf| self.has_folder(folder, |allowed| allowed.starts_with(&real));
+            if self.prefixes.is_some() && folder.canonicalize().is_ok_and(is_above) {
+                Ok(())
+            } else {
+                Err(refusal)
+            }
+        })
+    }
+
     /// Opens a folder to write in, if it is allowed, and returns its real path too.
     pub fn open_folder(&self, path: &Path) -> Option<(File, PathBuf)> {
         let folder =
             File::options().read(true).custom_flags(libc::O_PATH | libc::O_DIRECTORY).open(path).ok()?;
         let real = fs::read_link(proc_fd_path(&folder)).ok()?;
-        self.allows_file(&real).then_some((folder, real))
+        self.allows_file(path, &real).then_some((folder, real))
     }
 
     /// Checks that the file is allowed. For a local path, returns the descriptor that was checked.
@@ -87,37 +198,73 @@ impl AllowedPaths {
     }
 
     fn resolve_and_check(&self, path: &str) -> Result<File, TaskError> {
+        match self.look_up(Path::new(path)) {
+            Ok(Some((handle, metadata))) if metadata.is_file() => Ok(handle),
+            // Opening a pipe would block forever.
+            Ok(Some(_)) => Err(TaskError::UnsuitableWorker(Failure::data(format!("{path} is not a file")))),
+            Ok(None) => Err(access_denied(path)),
+            Err(error) => Err(unreadable(path, &error)),
+        }
+    }
+
+    /// Opens a path with `O_PATH`. Returns `None` if it is not allowed.
+    fn look_up(&self, path: &Path) -> io::Result<Option<(File, Metadata)>> {
         let resolved = File::options().read(true).custom_flags(libc::O_PATH).open(path).and_then(|handle| {
             let real = fs::read_link(proc_fd_path(&handle))?;
-            let is_file = handle.metadata()?.is_file();
-            Ok((handle, real, is_file))
+            let metadata = handle.metadata()?;
+            Ok((handle, real, metadata))
         });
         match resolved {
-            Ok((_, real, _)) if !self.allows_file(&real) => Err(access_denied(path)),
-            Ok((handle, _, true)) => Ok(handle),
-            // Opening a pipe would block forever.
-            Ok(_) => Err(TaskError::UnsuitableWorker(Failure::data(format!("{path} is not a file")))),
+            Ok((handle, real, metadata)) => {
+                let is_secret = self.secrets.iter().any(|secret| secret.is(&real, &metadata))
+                    || (!self.is_unrestricted() && belongs_to_a_process(path, &real, &metadata));
+                Ok((!is_secret && self.allows_file(path, &real)).then_some((handle, metadata)))
+            }
             // An error must not reveal whether a path outside the allowed prefixes exists.
-            Err(error) if self.may_reveal_error(Path::new(path)) => Err(unreadable(path, &error)),
-            Err(_) => Err(access_denied(path)),
+            Err(error) if self.may_reveal_error(&path::absolute(path)?) => Err(error),
+            Err(_) => Ok(None),
         }
     }
 
     /// Whether the failed lookup stopped inside an allowed folder, or at an allowed folder that is not mounted.
     fn may_reveal_error(&self, path: &Path) -> bool {
-        let Some(prefixes) = &self.prefixes else { return true };
+        if self.prefixes.is_none() {
+            return true;
+        }
         let reached = path.ancestors().find_map(|part| Some((part, part.canonicalize().ok()?)));
         let Some((part, real)) = reached.filter(|_| has_no_parent_component(path)) else { return false };
         let next = path.ancestors().take_while(|longer| *longer != part).last();
-        let is_unmounted =
-            |prefix: &Prefix| matches!(prefix, Prefix::Folder(it) if path.starts_with(it) && !it.exists());
-        self.allows_file(&real) && !next.is_some_and(Path::is_symlink) || prefixes.iter().any(is_unmounted)
+        let is_unmounted = |folder: &AllowedFolder| path.starts_with(&folder.given) && !folder.given.exists();
+        self.folders().any(is_unmounted)
+            || self.allows_file(part, &real) && !next.is_some_and(Path::is_symlink)
     }
 
-    fn allows_file(&self, real: &Path) -> bool {
-        let contains = |prefix: &Prefix| matches!(prefix, Prefix::Folder(folder) if real.starts_with(folder));
+    /// `real` is where the path `named` leads.
+    fn allows_file(&self, named: &Path, real: &Path) -> bool {
         let is_denied = self.denied.iter().any(|folder| real.starts_with(folder));
-        !is_denied && self.prefixes.as_ref().is_none_or(|prefixes| prefixes.iter().any(contains))
+        let is_marked = |(name, marker): &(PathBuf, PathBuf)| {
+            real.ancestors().any(|folder| folder.ends_with(name) && folder.with_file_name(marker).exists())
+        };
+        !is_denied
+            && !self.denied_beside_marker.iter().any(is_marked)
+            && self.has_folder(named, |folder| real.starts_with(folder))
+    }
+
+    /// Whether an allowed folder passes a test. Those that `named` does not go through are looked up last, so that a
+    /// mount that hangs holds up no file on another.
+    fn has_folder(&self, named: &Path, test: impl Fn(&PathBuf) -> bool) -> bool {
+        let is_named = |folder: &&AllowedFolder| named.starts_with(&folder.given);
+        let mut in_order = self.folders().filter(is_named).chain(self.folders().filter(|it| !is_named(it)));
+        self.prefixes.is_none()
+            || self.folders().any(|folder| test(&folder.given) || folder.real.get().is_some_and(&test))
+            || in_order.any(|folder| folder.resolve().is_some_and(&test))
+    }
+
+    fn folders(&self) -> impl Iterator<Item = &AllowedFolder> {
+        self.prefixes.iter().flatten().filter_map(|prefix| match prefix {
+            Prefix::Folder(folder) => Some(folder),
+            Prefix::Objects(_) => None,
+        })
     }
 
     pub fn allows_object(&self, url: &str) -> bool {
@@ -145,6 +292,15 @@ impl FileOpener for RestrictedOpener {
     }
 }
 
+/// Whether a file is one of `/proc`, or has no name and was reached through a process's descriptor there. Those hold
+/// environments, shared memory and spilled rows.
+fn belongs_to_a_process(named: &Path, real: &Path, metadata: &Metadata) -> bool {
+    let has_no_name = metadata.nlink() == 0 && real.as_os_str().as_encoded_bytes().ends_with(b" (deleted)");
+    // An input file that was deleted just after it was opened is no longer at the path that named it.
+    real.starts_with("/proc")
+        || (has_no_name && named.metadata().is_ok_and(|now| now.ino() == metadata.ino()))
+}
+
 /// Returns a path that reopens exactly the file that `handle` refers to.
 fn proc_fd_path(handle: &File) -> PathBuf {
     format!("/proc/self/fd/{}", handle.as_raw_fd()).into()
@@ -160,6 +316,9 @@ fn has_no_parent_component(path: &Path) -> bool {
 }
 
 fn access_denied(path: &str) -> TaskError {
-    let message = format!("{path} may not be read: it is not under a path given to --allow-path");
-    TaskError::UnsuitableWorker(Failure::data(message))
+    TaskError::UnsuitableWorker(refusal(path))
+}
+
+fn refusal(path: impl Display) -> Failure {
+    Failure::data(format!("{path} may not be read: it is not under a path given to --allow-path"))
 }

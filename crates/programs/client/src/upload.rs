@@ -7,9 +7,9 @@
 
 use std::collections::BTreeSet;
 use std::env::temp_dir;
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_control::protocol::WorkerLiveness;
 use tidewater_datasource::{
-    FileOpener, PathOpener, ResultWriter, build_input, encode_schema, scan, without_null_types,
+    AllowedPaths, FileOpener, PathOpener, ResultWriter, build_input, encode_schema, scan, without_null_types,
 };
 use tidewater_sql::DeclaredTimestamp;
 use tidewater_sys::{CancellationToken, ScratchFile};
@@ -108,7 +108,8 @@ async fn upload_declared(
     let OutputDestination { table, replicas, mode } = destination;
     let path = path.to_owned();
     let (input, schema, copies_files) = run_blocking(move || {
-        let table = tidewater_lake::open_table(&path, &(Arc::new(PathOpener) as _))?;
+        let table =
+            tidewater_lake::open_table(&path, &AllowedPaths::unrestricted(), &(Arc::new(PathOpener) as _))?;
         // A struct is stored as its fields, which the schema lists after it.
         let fields = table.schema.fields().iter().filter(|it| !matches!(it.data_type(), DataType::Struct(_)));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields.cloned())));
@@ -173,7 +174,8 @@ pub(crate) async fn upload_rows(
     declared: &[Option<DeclaredTimestamp>],
     batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
-    let folder = tempfile::tempdir().map_err(|error| Error::local(&temp_dir(), error))?;
+    let folder = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
+    let folder = folder.map_err(|error| Error::local(&temp_dir(), error))?;
     let path = folder.path().join("rows.parquet");
     let text = path.to_string_lossy().into_owned();
     run_blocking(move || {

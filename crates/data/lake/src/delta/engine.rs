@@ -9,10 +9,12 @@ use delta_kernel_default_engine::DefaultEngineBuilder;
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
 use percent_encoding::percent_decode_str;
+use tidewater_datasource::AllowedPaths;
 use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::{Failure, FailureKind};
 use url::Url;
 
+use super::restricted_store::RestrictedStore;
 use crate::storage;
 
 #[derive(Clone)]
@@ -21,11 +23,12 @@ pub(crate) struct DeltaEngine {
     pub name: String,
     pub url: Url,
     pub engine: Arc<dyn Engine>,
+    pub allowed: AllowedPaths,
     s3: Option<S3Url>,
 }
 
 impl DeltaEngine {
-    pub fn open(name: &str) -> Result<Self, Failure> {
+    pub fn open(name: &str, allowed: &AllowedPaths) -> Result<Self, Failure> {
         let invalid = || Failure::invalid(format!("{name} is not a valid path for a Delta table"));
         let s3 = S3Url::parse(name)?;
         let (url, store): (_, Arc<dyn ObjectStore>) = match &s3 {
@@ -48,7 +51,15 @@ impl DeltaEngine {
                 (url, Arc::new(LocalFileSystem::new().with_fsync(true)))
             }
         };
-        Ok(Self { name: name.into(), url, engine: Arc::new(DefaultEngineBuilder::new(store).build()), s3 })
+        if !survives_listing(&url) {
+            return Err(Failure::invalid(format!(
+                "the Delta table {name} has a backslash or an escape such as %20 in its path, which is not supported: \
+                 rename that folder"
+            )));
+        }
+        let store = RestrictedStore::wrap(store, s3.as_ref(), allowed);
+        let engine = Arc::new(DefaultEngineBuilder::new(store).build());
+        Ok(Self { name: name.into(), url, engine, allowed: allowed.clone(), s3 })
     }
 
     /// Returns the latest version, or `None` if the table has none.
@@ -112,9 +123,18 @@ impl DeltaEngine {
     /// Converts an error of the kernel. A storage error gets the kind [`FailureKind::Faults`].
     pub fn failure(&self, error: KernelError) -> Failure {
         let (kind, detail) = match (cause(&error), &self.s3) {
+            (KernelError::ObjectStore(object_store::Error::Generic { source, .. }), _)
+                if source.is::<Failure>() =>
+            {
+                (FailureKind::Data, source.to_string())
+            }
             // S3's own message may quote the session token.
             (KernelError::ObjectStore(error), Some(s3)) => {
                 (FailureKind::Faults, S3Error::from_store(error, s3).to_string())
+            }
+            // The readers of Parquet and JSON wrap the store's error.
+            (error, Some(s3)) if let Some(error) = S3Error::find_in(error, s3) => {
+                (FailureKind::Faults, error.to_string())
             }
             (error @ (KernelError::ObjectStore(_) | KernelError::IOError(_)), _) => {
                 (FailureKind::Faults, error.to_string())
@@ -123,6 +143,14 @@ impl DeltaEngine {
         };
         Failure::new(kind, format!("the Delta table {}: {detail}", self.name))
     }
+}
+
+/// The kernel takes the literal path of a listed file for that of a URL. If that changes it, another file is read.
+fn survives_listing(url: &Url) -> bool {
+    let literal = percent_decode_str(url.path()).decode_utf8_lossy();
+    let mut listed = url.clone();
+    listed.set_path(&literal);
+    percent_decode_str(listed.path()).decode_utf8_lossy() == literal
 }
 
 fn cause(error: &KernelError) -> &KernelError {
