@@ -33,7 +33,11 @@ partitions, but is refused if one exists. Reruns among themselves take effect in
 **A plain export into the emptied folder removed the markers too.** Its new folder now brings one for each earlier job. The test is
 `a_late_retry_leaves_a_plain_export_into_an_emptied_folder_alone`.
 
-**What is left.** Receipts do not record their order. So if the folder is emptied and the later of two requests is rerun, a late retry of the earlier one
-still replaces its rows. The expected failure is `reruns_into_an_emptied_folder_keep_their_first_order` in `tools/reproductions/output.py`.
-A plain export also removes the emptied folder's receipts just before its rename, so they are lost if it fails there. That expected failure is
-`a_failed_export_into_an_emptied_folder_keeps_its_receipts`.
+**The markers had no order, and a failed export lost them.** After the later of two requests was rerun, a late retry of the earlier one still replaced its
+rows. A plain export also removed the receipts just before its rename. One rule has replaced the markers: a job gets a number at its first write, and
+keeps it. A rerun puts that number in each partition that it writes, so the number is swapped with the rows. It replaces a partition with a lower number,
+skips one with a higher number, and is refused if one has none. A plain export copies the receipts to its new folder, and exchanges the two under the lock.
+The cost is one empty hidden folder and one fsync for each partition of a rerun.
+
+The tests are `reruns_into_an_emptied_folder_keep_the_order_of_their_first_runs`, and `a_failed_export_into_an_emptied_folder_keeps_its_receipts` in
+`tools/reproductions/output.py`. Finding a partition's writer by the names of its files was rejected, because two jobs with equal rows can use the same name.

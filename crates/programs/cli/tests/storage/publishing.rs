@@ -454,6 +454,29 @@ fn a_retry_from_before_a_folder_was_emptied_leaves_newer_partitions_alone() {
 }
 
 #[test]
+fn reruns_into_an_emptied_folder_keep_the_order_of_their_first_runs() {
+    let writer = Writer::new();
+    let requests = [("1", 5, "--partition-by day"), ("1", 8, REPLACE_DAYS), ("2", 9, REPLACE_DAYS)];
+    let output = writer.server.path("out");
+    for order in [[0, 1, 2], [0, 2, 1], [1, 2, 0], [0, 1, 2], [2, 1, 0]] {
+        for number in order {
+            let (day, n, flags) = requests[number];
+            let flags = if number == order[0] { flags } else { REPLACE_DAYS };
+            let sql = format!("SELECT {day} AS day, {n} AS n FROM t");
+            writer.write(&sql, &output, &format!("{flags} --request-id {number}")).succeeded();
+        }
+        assert_eq!(
+            duckdb(&format!("SELECT day, n FROM read_parquet('{output}/**') ORDER BY day")),
+            ["1,8", "2,9"]
+        );
+        assert_eq!(writer.totals(&output), ["1,8", "2,9"]);
+        for day in 1..=2 {
+            fs::remove_dir_all(format!("{output}/day={day}")).unwrap();
+        }
+    }
+}
+
+#[test]
 fn a_late_retry_leaves_a_plain_export_into_an_emptied_folder_alone() {
     let writer = Writer::new();
     for (number, request_id) in ["", "--request-id corrected"].into_iter().enumerate() {

@@ -14,6 +14,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, SystemTime};
 
 use arrow::datatypes::Field;
+use rustix::fs::RenameFlags;
+use rustix::io::Errno;
 use tempfile::TempDir;
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_export::{ATTEMPT_PREFIX, CHECKSUMMED_SUFFIX, STAGING_PREFIX, StagedData, StagedFile};
@@ -133,12 +135,13 @@ impl StagingFolder {
         let LocalFolder { path: target, owner, replaces_partitions, .. } = &self.target;
         let failed = |error| Error::local(target, error);
         let output = self.gather(files).map_err(failed)?;
-        if !replaces_partitions {
-            Receipts::list(target)
-                .and_then(|receipts| receipts.remove_if_alone(owner, &output))
-                .map_err(failed)?;
-        }
-        match fs::rename(&output, target) {
+        let renamed = match fs::rename(&output, target) {
+            Err(error) if !replaces_partitions && error.kind() == ErrorKind::DirectoryNotEmpty => {
+                self.replace_emptied(&output, files)?
+            }
+            renamed => renamed,
+        };
+        match renamed {
             Ok(()) => {
                 target.parent().map_or(Ok(()), sync_folder).map_err(|error| Error::unknown(target, error))
             }
@@ -155,6 +158,41 @@ impl StagingFolder {
                 _ => Err(failed(error)),
             },
         }
+    }
+
+    /// Puts `output` in the place of a folder that has nothing but receipts, which it takes over in the same step. The
+    /// inner result is that of the rename.
+    fn replace_emptied(&self, output: &Path, files: &[StagedFile]) -> Result<io::Result<()>> {
+        let LocalFolder { path: target, owner, .. } = &self.target;
+        let failed = |error| Error::local(target, error);
+        let not_empty = || Ok(Err(Errno::NOTEMPTY.into()));
+        let lock = receipts::lock(target);
+        let receipts = Receipts::list(target).map_err(failed)?;
+        if receipts.has_contents {
+            return not_empty();
+        }
+        match partitions::probe_exchange(self.path()) {
+            // No partition is ever replaced on such a file system, so the order of the jobs is not needed.
+            Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => {
+                receipts.remove().map_err(failed)?;
+                return Ok(fs::rename(output, target));
+            }
+            probed => probed.map_err(failed)?,
+        }
+        let _lock = lock.map_err(failed)?;
+        let partitioned = files.iter().filter(|file| !file.partition.is_empty());
+        let folders = partitioned.filter_map(|file| Some(output.join(Path::new(&file.path).parent()?)));
+        receipts.copy_to(output, owner, &folders.collect()).map_err(failed)?;
+        // The new folder is locked too, until the exchange can no longer be undone.
+        let _new_lock = receipts::lock(output).map_err(failed)?;
+        let exchange = || partitions::rename(output, target, RenameFlags::EXCHANGE);
+        exchange().map_err(failed)?;
+        // Other programs take no lock, and what one of them has just written must not be deleted.
+        if Receipts::list(output).is_ok_and(|old| !old.has_contents) {
+            return Ok(Ok(()));
+        }
+        exchange().map_err(|error| Error::unknown(target, error))?;
+        not_empty()
     }
 
     /// Moves the accepted files to their paths under a new folder, and returns that folder once it is durable.
@@ -185,7 +223,7 @@ impl StagingFolder {
         }
         let LocalFolder { owner, replaces_partitions, .. } = &self.target;
         if *replaces_partitions || owner.digests().is_some() {
-            receipts::create_finished(&output, owner)?;
+            receipts::create_first(&output, owner)?;
         }
         folders.iter().try_for_each(|folder| sync_folder(folder))?;
         Ok(output)

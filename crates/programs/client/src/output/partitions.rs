@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -20,7 +20,7 @@ use tidewater_types::Failure;
 
 use super::owner::Owner;
 use super::partition_key::PartitionKey;
-use super::receipts::{Receipts, SwapProgress};
+use super::receipts::{self, PartitionAge, Receipts, SwapProgress};
 use crate::{Error, Result};
 
 /// The old files are deleted this long after the swap. A reader that had just opened an old folder would otherwise
@@ -156,34 +156,44 @@ pub(super) fn replace(
     let one_of_each: BTreeMap<_, _> = files.iter().map(|file| (&file.partition, file)).collect();
 
     // Two clients must not interleave their swaps.
-    let lock = File::open(table).map_err(failed)?;
-    lock.lock().map_err(failed)?;
+    let lock = receipts::lock(table).map_err(failed)?;
     let mut receipts = Receipts::list(table).map_err(failed)?;
-    receipts.discard_if_emptied(owner, staged).map_err(failed)?;
+    receipts.record_if_emptied(staged).map_err(failed)?;
     receipts.check_request(owner)?;
     if receipts.has_finished(owner) {
         return Ok(());
     }
     receipts.settle(staged)?;
+    // A job that had swapped nothing has lost its receipt, and so gets a new number.
+    let receipts = Receipts::list(table).map_err(failed)?;
     let pending = receipts.pending_path(owner);
     let mut progress = SwapProgress::read(&pending).map_err(failed)?;
     let existing = list(table, columns)?;
-    let is_overtaken = receipts.is_overtaken(owner).map_err(failed)?;
+    let rerun = receipts.rerun(owner);
     let mut swaps = Vec::new();
     for file in one_of_each.into_values() {
         let swap = Swap::plan(table, staged, file, columns, &existing)?;
         let partition = swap.to.strip_prefix(table).expect("it is in the table");
-        if is_overtaken && swap.flags == RenameFlags::EXCHANGE && !progress.has_published(partition) {
-            return Err(may_be_newer(&swap.to).into());
+        if progress.is_superseded(table, partition).map_err(failed)? {
+            continue;
         }
-        if !progress.is_superseded(table, partition).map_err(failed)? {
-            progress.intend(partition, Path::new(file.path.rsplit('/').next().unwrap_or_default()));
-            swaps.push(swap);
+        if let Some(rerun) = &rerun {
+            if swap.flags == RenameFlags::EXCHANGE {
+                match rerun.age_of(&swap.to).map_err(failed)? {
+                    PartitionAge::NotNewer => {}
+                    PartitionAge::Unknown if !progress.has_published(partition) => {
+                        return Err(may_be_newer(&swap.to).into());
+                    }
+                    PartitionAge::Unknown | PartitionAge::Superseded => continue,
+                }
+            }
+            rerun.label(&swap.from).map_err(failed)?;
         }
+        progress.intend(partition, Path::new(file.path.rsplit('/').next().unwrap_or_default()));
+        swaps.push(swap);
     }
     check_not_table_format(swaps.iter().map(|swap| swap.to.as_path()))?;
     swaps.iter().try_for_each(|swap| check_replaceable(&swap.to))?;
-    receipts.overtake_emptied(owner).map_err(failed)?;
     progress.write(&pending, staged).map_err(failed)?;
     swap_all(table, &swaps)?;
     receipts.finish(owner, staged).map_err(|error| Error::unknown(table, error))?;

@@ -1,12 +1,12 @@
 //! Hidden folders in the root of an output folder, which say what each job has published there.
 //!
 //! ```text
-//! .tidewater-written-by-job-ID[.DIGEST-DIGEST]/           empty: the job's export has finished
-//! .tidewater-written-by-job-ID[.DIGEST-DIGEST].pending/   the job's [`SwapProgress`], until then
+//! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER/           empty: the job's export has finished
+//! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.pending/   the job's [`SwapProgress`], until then
 //!     intended/PARTITION/FILE/
 //!     finished/PARTITION/FILE/
-//! .tidewater-emptied-since-job-ID/                        the job's rows were deleted with all others
-//!     overtaken/                                          a new job has written here since
+//! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.emptied/   the job's rows were deleted with all others
+//! PARTITION/.tidewater-rerun-NUMBER/                             such a job has written this partition again
 //! ```
 //!
 //! They hold no files, because Polars and DuckDB's globs take even a hidden file for Parquet.
@@ -14,10 +14,16 @@
 //! A client records the swaps that it intends before it makes any. If it is killed, the next client to lock the folder
 //! finds out which of them were made, before it can replace their files. So a partition counts as finished exactly if
 //! its swap has happened.
+//!
+//! Jobs are numbered in the order of their first writes, and **a job keeps its number for as long as the folder exists**.
+//! A job that writes again after the folder was emptied is a *rerun*. It replaces a partition only if the partition
+//! itself says that a rerun with no higher number wrote it. Any other partition is newer than the emptying, and so than
+//! the job.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, DirEntry};
+use std::fs::{self, DirEntry, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::RenameFlags;
@@ -29,17 +35,42 @@ use crate::{Error, Result};
 
 const PREFIX: &str = ".tidewater-written-by-";
 const PENDING_SUFFIX: &str = ".pending";
-const EMPTIED_PREFIX: &str = ".tidewater-emptied-since-";
-const OVERTAKEN: &str = "overtaken";
+const EMPTIED_SUFFIX: &str = ".emptied";
+const RERUN_PREFIX: &str = ".tidewater-rerun-";
 const INTENDED: &str = "intended";
 const FINISHED: &str = "finished";
+const FIRST_NUMBER: u64 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    Pending,
+    Finished,
+    Emptied,
+}
 
 #[derive(Clone, Debug)]
 struct Receipt {
-    path: PathBuf,
     owner: String,
     digests: Option<Digests>,
-    is_finished: bool,
+    number: u64,
+    state: State,
+}
+
+/// A job that wrote to the folder before it was emptied, and has not finished writing there again.
+pub(super) struct Rerun {
+    number: u64,
+    /// It is false if another request has reused the job's id.
+    is_same_request: bool,
+}
+
+/// How an existing partition compares with a rerun.
+pub(super) enum PartitionAge {
+    /// The job itself or an earlier one wrote it.
+    NotNewer,
+    /// A later job has written it again, so the rerun has nothing left to do there.
+    Superseded,
+    /// It may be newer.
+    Unknown,
 }
 
 /// The receipts that a folder had when it was listed.
@@ -47,9 +78,7 @@ struct Receipt {
 pub(super) struct Receipts {
     folder: PathBuf,
     receipts: Vec<Receipt>,
-    /// The markers of the jobs that have not written again since the folder was emptied.
-    emptied: Vec<PathBuf>,
-    /// Whether it had anything but finished receipts and those markers.
+    /// Whether it had a pending receipt, or anything but receipts.
     pub has_contents: bool,
     /// Whether it had anything that readers do not skip. Otherwise the rows that its receipts describe are gone.
     pub has_data: bool,
@@ -63,25 +92,73 @@ pub(super) struct SwapProgress {
 }
 
 impl Receipt {
-    fn parse(path: PathBuf) -> Option<Self> {
-        let name = path.file_name()?.to_str()?.strip_prefix(PREFIX)?;
-        let stem = name.strip_suffix(PENDING_SUFFIX).unwrap_or(name);
-        let (owner, digests) = match stem.split_once('.') {
-            Some((owner, digests)) => (owner, Some(parse_digests(digests, '-')?)),
-            None => (stem, None),
+    fn new(owner: &Owner, number: u64, state: State) -> Self {
+        Self { owner: owner.name.clone(), digests: owner.digests(), number, state }
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let name = name.strip_prefix(PREFIX)?;
+        let (stem, state) = match (name.strip_suffix(PENDING_SUFFIX), name.strip_suffix(EMPTIED_SUFFIX)) {
+            (Some(stem), _) => (stem, State::Pending),
+            (_, Some(stem)) => (stem, State::Emptied),
+            _ => (name, State::Finished),
         };
-        Some(Self { owner: owner.replace('-', " "), digests, is_finished: stem == name, path })
+        let (job, number) = stem.rsplit_once('.')?;
+        let (owner, digests) = match job.split_once('.') {
+            Some((owner, digests)) => (owner, Some(parse_digests(digests, '-')?)),
+            None => (job, None),
+        };
+        Some(Self { owner: owner.replace('-', " "), digests, number: number.parse().ok()?, state })
+    }
+
+    fn name(&self) -> String {
+        let owner = self.owner.replace(' ', "-");
+        let digests = self.digests.map(|digests| format!(".{}", format_digests(digests, '-')));
+        let suffix = match self.state {
+            State::Pending => PENDING_SUFFIX,
+            State::Finished => "",
+            State::Emptied => EMPTIED_SUFFIX,
+        };
+        format!("{PREFIX}{owner}{}.{}{suffix}", digests.unwrap_or_default(), self.number)
+    }
+
+    fn emptied(&self) -> Self {
+        Self { state: State::Emptied, ..self.clone() }
     }
 }
 
-fn finished_name(owner: &Owner) -> String {
-    let digests = owner.digests().map(|digests| format!(".{}", format_digests(digests, '-')));
-    format!("{PREFIX}{}{}", owner.name.replace(' ', "-"), digests.unwrap_or_default())
+/// Creates the receipt of a finished export in a new folder. The caller syncs the folder.
+pub(super) fn create_first(folder: &Path, owner: &Owner) -> io::Result<()> {
+    fs::create_dir(folder.join(Receipt::new(owner, FIRST_NUMBER, State::Finished).name()))
 }
 
-/// Creates the receipt of a finished export. The caller syncs the folder.
-pub(super) fn create_finished(folder: &Path, owner: &Owner) -> io::Result<()> {
-    fs::create_dir(folder.join(finished_name(owner)))
+/// Locks the folder that has this path. Only the holder of the lock changes its receipts, or puts another in its place.
+pub(super) fn lock(folder: &Path) -> io::Result<File> {
+    loop {
+        let lock = File::open(folder)?;
+        lock.lock()?;
+        if lock.metadata()?.ino() == folder.metadata()?.ino() {
+            return Ok(lock);
+        }
+    }
+}
+
+impl Rerun {
+    /// Durably records the job's number in a staged partition, with which the record is then swapped.
+    pub fn label(&self, partition: &Path) -> io::Result<()> {
+        fs::create_dir(partition.join(format!("{RERUN_PREFIX}{}", self.number)))?;
+        sync_folder(partition)
+    }
+
+    pub fn age_of(&self, partition: &Path) -> io::Result<PartitionAge> {
+        let number =
+            |entry: &DirEntry| entry.file_name().to_str()?.strip_prefix(RERUN_PREFIX)?.parse::<u64>().ok();
+        Ok(match entries_of(partition)?.iter().find_map(number) {
+            Some(number) if number <= self.number => PartitionAge::NotNewer,
+            Some(_) if self.is_same_request => PartitionAge::Superseded,
+            _ => PartitionAge::Unknown,
+        })
+    }
 }
 
 impl Receipts {
@@ -89,24 +166,31 @@ impl Receipts {
     pub fn list(folder: &Path) -> io::Result<Self> {
         let mut found = Self { folder: folder.into(), ..Self::default() };
         for entry in entries_of(folder)? {
-            if entry.file_name().to_string_lossy().starts_with(EMPTIED_PREFIX) {
-                found.emptied.push(entry.path());
-                continue;
-            }
-            let receipt = Receipt::parse(entry.path());
-            found.has_contents |= !receipt.as_ref().is_some_and(|it| it.is_finished);
-            found.has_data |= !entry.file_name().to_string_lossy().starts_with(['.', '_']);
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let receipt = Receipt::parse(&name);
+            found.has_contents |= receipt.as_ref().is_none_or(|it| it.state == State::Pending);
+            found.has_data |= !name.starts_with(['.', '_']);
             found.receipts.extend(receipt);
         }
         Ok(found)
+    }
+
+    fn path(&self, receipt: &Receipt) -> PathBuf {
+        self.folder.join(receipt.name())
     }
 
     fn of<'a>(&'a self, owner: &'a Owner) -> impl Iterator<Item = &'a Receipt> {
         self.receipts.iter().filter(|receipt| receipt.owner == owner.name)
     }
 
+    /// The owner's number, which is the next one if it has not written here.
+    fn number(&self, owner: &Owner) -> u64 {
+        let next = || self.receipts.iter().map(|it| it.number + 1).max().unwrap_or(FIRST_NUMBER);
+        self.of(owner).next().map_or_else(next, |receipt| receipt.number)
+    }
+
     pub fn has_finished(&self, owner: &Owner) -> bool {
-        self.of(owner).any(|receipt| receipt.is_finished)
+        self.of(owner).any(|receipt| receipt.state == State::Finished)
     }
 
     /// Like [`Self::has_finished`], but a folder whose files have all been deleted is written again.
@@ -120,71 +204,61 @@ impl Receipts {
         if self.has_lasting_digest(owner) {
             return Ok(());
         }
-        self.of(owner).try_for_each(|receipt| owner.check(&place, receipt.digests))
+        let mut current = self.of(owner).filter(|receipt| receipt.state != State::Emptied);
+        current.try_for_each(|receipt| owner.check(&place, receipt.digests))
     }
 
     /// See [`Owner::has_lasting_digest`].
     pub fn has_lasting_digest(&self, owner: &Owner) -> bool {
-        self.of(owner)
-            .any(|receipt| receipt.is_finished && owner.has_lasting_digest(receipt.digests, u64::MAX))
+        self.of(owner).any(|receipt| {
+            receipt.state == State::Finished && owner.has_lasting_digest(receipt.digests, u64::MAX)
+        })
     }
 
-    /// Removes the receipts of a folder whose files have been deleted, so that the owner's new folder, `successor`, can
-    /// take its place. That folder records that it has overtaken the other jobs.
-    pub fn remove_if_alone(&self, owner: &Owner, successor: &Path) -> io::Result<()> {
-        if self.has_contents {
-            return Ok(());
-        }
-        let own = self.emptied_path(&owner.name);
-        let markers = self.receipts.iter().map(|receipt| self.emptied_path(&receipt.owner));
-        for marker in markers.chain(self.emptied.iter().cloned()).filter(|marker| *marker != own) {
-            let marker = successor.join(marker.file_name().expect("a marker has a name"));
-            fs::create_dir_all(marker.join(OVERTAKEN))?;
-            sync_folder(&marker)?;
-            sync_folder(successor)?;
-        }
-        self.emptied.iter().try_for_each(|marker| ignore_missing(fs::remove_dir_all(marker)))?;
-        self.receipts.iter().try_for_each(|receipt| ignore_missing(fs::remove_dir(&receipt.path)))
+    pub fn rerun(&self, owner: &Owner) -> Option<Rerun> {
+        let receipt = self.of(owner).find(|receipt| receipt.state == State::Emptied)?;
+        let is_same_request = owner.check(&self.folder.display(), receipt.digests).is_ok();
+        Some(Rerun { number: receipt.number, is_same_request })
     }
 
-    /// Removes the receipts of a folder whose partitions have all been deleted, so that each job can write its own
-    /// again. The caller holds the folder's lock.
-    pub fn discard_if_emptied(&mut self, owner: &Owner, scratch: &Path) -> io::Result<()> {
+    /// If the folder's partitions have all been deleted, lets each job write its own again. The caller holds the
+    /// folder's lock.
+    pub fn record_if_emptied(&mut self, scratch: &Path) -> io::Result<()> {
         if self.has_data {
             return Ok(());
         }
-        let stale = std::mem::take(&mut self.receipts);
-        for receipt in stale.iter().filter(|it| it.is_finished || it.owner != owner.name) {
-            let marker = self.emptied_path(&receipt.owner);
-            fs::create_dir_all(&marker)?;
-            self.emptied.push(marker);
-        }
-        // If the folder became empty, another client could rename a new one over it, and so get past the lock.
-        let pending = self.pending_path(owner);
-        SwapProgress::default().write(&pending, scratch)?;
-        stale.iter().filter(|it| it.path != pending).try_for_each(|it| discard(&it.path, scratch))
-    }
-
-    fn emptied_path(&self, owner_name: &str) -> PathBuf {
-        self.folder.join(format!("{EMPTIED_PREFIX}{}", owner_name.replace(' ', "-")))
-    }
-
-    /// Returns whether the owner wrote before the folder was emptied, and a new job has written since.
-    pub fn is_overtaken(&self, owner: &Owner) -> io::Result<bool> {
-        self.emptied_path(&owner.name).join(OVERTAKEN).try_exists()
-    }
-
-    /// If the owner is new here, records that it follows the jobs from before the folder was emptied. The caller holds
-    /// the folder's lock.
-    pub fn overtake_emptied(&self, owner: &Owner) -> io::Result<()> {
-        if self.emptied.contains(&self.emptied_path(&owner.name)) {
-            return Ok(());
-        }
-        for marker in &self.emptied {
-            fs::create_dir_all(marker.join(OVERTAKEN))?;
-            sync_folder(marker)?;
-        }
+        let stale = Vec::from_iter(self.receipts.iter().filter(|it| it.state != State::Emptied));
+        // The folder must never be empty, or another client could rename a new one over it, and get past the lock.
+        stale.iter().try_for_each(|it| fs::create_dir_all(self.path(&it.emptied())))?;
+        sync_folder(&self.folder)?;
+        stale.iter().try_for_each(|it| discard(&self.path(it), scratch))?;
+        *self = Self::list(&self.folder)?;
         Ok(())
+    }
+
+    /// Durably copies the receipts of an emptied folder to the owner's new folder, which has these partitions and is to
+    /// take its place. The caller holds the old folder's lock.
+    pub fn copy_to(&self, successor: &Path, owner: &Owner, partitions: &BTreeSet<PathBuf>) -> io::Result<()> {
+        let number = self.number(owner);
+        let staged = Self::list(successor)?;
+        for own in &staged.receipts {
+            fs::remove_dir(staged.path(own))?;
+            fs::create_dir(staged.path(&Receipt { number, ..own.clone() }))?;
+        }
+        for receipt in self.receipts.iter().filter(|it| it.owner != owner.name || staged.receipts.is_empty())
+        {
+            fs::create_dir_all(staged.path(&receipt.emptied()))?;
+        }
+        if self.of(owner).next().is_some() {
+            let rerun = Rerun { number, is_same_request: true };
+            partitions.iter().try_for_each(|partition| rerun.label(partition))?;
+        }
+        sync_folder(successor)
+    }
+
+    /// Removes the receipts of a folder that has no contents.
+    pub fn remove(&self) -> io::Result<()> {
+        self.receipts.iter().try_for_each(|receipt| ignore_missing(fs::remove_dir(self.path(receipt))))
     }
 
     /// Records which of the intended swaps of any job have happened. The caller holds the folder's lock, so their
@@ -203,25 +277,25 @@ impl Receipts {
             }
             if progress.finished.is_empty() { discard(path, scratch) } else { progress.write(path, scratch) }
         };
-        let mut pending = self.receipts.iter().filter(|receipt| !receipt.is_finished);
-        pending
-            .try_for_each(|receipt| settle(&receipt.path).map_err(|error| Error::local(&receipt.path, error)))
+        let pending = self.receipts.iter().filter(|receipt| receipt.state == State::Pending);
+        let mut paths = pending.map(|receipt| self.path(receipt));
+        paths.try_for_each(|path| settle(&path).map_err(|error| Error::local(&path, error)))
     }
 
     /// The folder that has the owner's [`SwapProgress`]. It need not exist.
     pub fn pending_path(&self, owner: &Owner) -> PathBuf {
-        match self.of(owner).find(|receipt| !receipt.is_finished) {
-            Some(receipt) => receipt.path.clone(),
-            None => self.folder.join(finished_name(owner) + PENDING_SUFFIX),
+        match self.of(owner).find(|receipt| receipt.state == State::Pending) {
+            Some(receipt) => self.path(receipt),
+            None => self.path(&Receipt::new(owner, self.number(owner), State::Pending)),
         }
     }
 
     /// Records that all of the owner's swaps are durable.
     pub fn finish(&self, owner: &Owner, scratch: &Path) -> io::Result<()> {
-        create_finished(&self.folder, owner)?;
+        fs::create_dir(self.path(&Receipt::new(owner, self.number(owner), State::Finished)))?;
         sync_folder(&self.folder)?;
-        discard(&self.emptied_path(&owner.name), scratch)?;
-        discard(&self.pending_path(owner), scratch)
+        discard(&self.pending_path(owner), scratch)?;
+        self.of(owner).try_for_each(|receipt| discard(&self.path(receipt), scratch))
     }
 }
 
