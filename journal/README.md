@@ -334,6 +334,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 134 | [`recover` exited with 1 long after a damaged log had healed](bug-recover-after-a-healed-log.md) |
 | 135 | [A death took over 5 s to be declared across a change of leader](bug-silence-forgotten-with-the-leader.md) |
 | 137 | [A bare majority stops after one machine reboots](bug-bare-majority-reboot.md) |
+| 139 | [A timestamp in the name of an exported partition had no offset](bug-partition-time-without-offset.md) |
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |
 |  | [A command exited with 1 or 2 after it had published](bug-exit-code-after-publishing.md) |
 |  | [A leader that had just been upgraded could declare itself dead](bug-upgraded-leader-declares-itself-dead.md) |

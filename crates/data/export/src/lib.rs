@@ -28,7 +28,7 @@ use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::format;
 use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError, ensure_valid};
 
-pub use crate::partition::{PartitionValues, check_partition_columns};
+pub use crate::partition::{PartitionValues, check_partition_columns, with_offset_in_names};
 use crate::staging::Stager;
 pub use crate::staging::{ATTEMPT_PREFIX, CHECKSUMMED_SUFFIX, STAGING_PREFIX, StagedData, StagingArea};
 

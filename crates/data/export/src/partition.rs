@@ -6,7 +6,7 @@ use std::fmt::Write;
 
 use arrow::array::{Array, ArrayRef};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use tidewater_datasource::HIVE_NULL;
@@ -15,6 +15,8 @@ use tidewater_types::Failure;
 const ESCAPED: &str = "\"#%'*/:=?\\{[]^";
 /// The longest name that Linux's file systems allow.
 const MAX_FOLDER_NAME_BYTES: usize = 255;
+/// A key in a column's metadata. A client of release 0.2.0 never sets it, and expects names without an offset.
+const OFFSET_IN_NAMES: &str = "tidewater.offset_in_names";
 
 /// The value of each partition column as text, or `None` for NULL.
 pub type PartitionValues = Vec<Option<String>>;
@@ -65,12 +67,19 @@ pub(crate) fn format_value(column: &ArrayRef, row: usize) -> Result<Option<Strin
     ArrayFormatter::try_new(&value, &options)?.value(0).try_to_string().map(Some)
 }
 
-pub(crate) fn folder_name(column: &str, value: Option<&str>) -> Result<String, Failure> {
+/// Makes the folders of a timestamp column end in `Z`. Readers take a time without an offset for their own local time.
+pub fn with_offset_in_names(column: Field) -> Field {
+    column.with_metadata([(OFFSET_IN_NAMES, "true")])
+}
+
+pub(crate) fn folder_name(column: &Field, value: Option<&str>) -> Result<String, Failure> {
+    let offset = if column.metadata().contains_key(OFFSET_IN_NAMES) { "Z" } else { "" };
+    let column = column.name();
     let value = match value {
         None => HIVE_NULL.into(),
         // This string is Hive's name for NULL, so one of its characters is escaped to tell them apart.
         Some(HIVE_NULL) => HIVE_NULL.replacen('_', "%5F", 1),
-        Some(text) => escape(text),
+        Some(text) => escape(text) + offset,
     };
     match format!("{}={value}", escape(column)) {
         name if name.len() <= MAX_FOLDER_NAME_BYTES => Ok(name),
@@ -100,13 +109,13 @@ mod tests {
     fn every_value_comes_back_from_its_folders_name() {
         for value in [None, Some(HIVE_NULL), Some(""), Some("a/b=c%2F"), Some(".."), Some("Tromsø \n06:00")]
         {
-            let name = folder_name("a=b", value).unwrap();
+            let name = folder_name(&Field::new("a=b", DataType::Utf8, true), value).unwrap();
             assert!(!name.contains(['/', '\n']), "{name}");
             assert_eq!(
                 tidewater_datasource::parse_partition_folder(&name),
                 Some(("a=b".into(), value.map(String::from)))
             );
         }
-        assert!(folder_name("k", Some(&"x".repeat(254))).is_err());
+        assert!(folder_name(&Field::new("k", DataType::Utf8, true), Some(&"x".repeat(254))).is_err());
     }
 }

@@ -157,7 +157,7 @@ impl PartitionedWriter<'_> {
             self.close()?;
             let mut path = String::new();
             for (&key, value) in self.keys.iter().zip(&partition) {
-                path += &folder_name(batch.schema_ref().field(key).name(), value.as_deref())?;
+                path += &folder_name(batch.schema_ref().field(key), value.as_deref())?;
                 path.push('/');
             }
             let file = self.stager.create(path + &self.task.file_name())?;

@@ -535,3 +535,24 @@ fn clients_that_fill_an_emptied_folder_take_turns() {
         fs::remove_dir_all(format!("{output}/day=1")).unwrap();
     }
 }
+
+#[test]
+fn the_name_of_an_instant_has_an_offset_unless_the_folder_has_none() {
+    let writer = Writer::new();
+    let write = |output: &str, hour: u32, n: u32| {
+        let sql = format!("SELECT TIMESTAMPTZ '2027-01-15 {hour}:00:00+00:00' AS day, {n} AS n");
+        writer.write(&sql, output, &format!("{REPLACE_DAYS} --time-zone Asia/Tokyo")).succeeded();
+    };
+    for (name, offset) in [("new", "Z"), ("old", "")] {
+        let output = writer.server.path(name);
+        let folder = |hour, offset| format!("day=2027-01-15 {hour}%3A00%3A00{offset}");
+        write(&output, 21, 1);
+        fs::rename(format!("{output}/{}", folder(21, "Z")), format!("{output}/{}", folder(21, offset)))
+            .unwrap();
+        write(&output, 21, 2);
+        write(&output, 22, 3);
+        let names = Vec::from_iter(names_in(&output).into_iter().filter(|name| !name.starts_with('.')));
+        assert_eq!(names, [folder(21, offset), folder(22, offset)]);
+        assert_eq!(duckdb(&format!("SELECT sum(n) FROM '{output}/*/*.parquet'")), ["5"]);
+    }
+}

@@ -97,9 +97,13 @@ impl LocalFolder {
         self.is_complete() && self.receipts.has_lasting_digest(&self.owner)
     }
 
-    /// Checks that any files which the folder has are partitioned by these columns.
-    pub fn check_partitioning(&self, columns: &[Field]) -> Result<(), Failure> {
-        if self.replaces_partitions { partitions::list(&self.path, columns).map(drop) } else { Ok(()) }
+    /// Checks that any files which the folder has are partitioned by these columns. Returns the positions of those whose
+    /// folders name times without an offset.
+    pub fn check_partitioning(&self, columns: &[Field]) -> Result<BTreeSet<usize>, Failure> {
+        if !self.replaces_partitions {
+            return Ok(BTreeSet::new());
+        }
+        Ok(partitions::levels_without_offsets(&partitions::list(&self.path, columns)?))
     }
 
     pub fn stage(self) -> Result<StagingFolder> {

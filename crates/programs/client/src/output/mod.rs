@@ -21,10 +21,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::PathOpener;
-use tidewater_export::check_partition_columns;
+use tidewater_export::{check_partition_columns, with_offset_in_names};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 
 use self::delta::DeltaTable;
@@ -146,6 +146,9 @@ impl OutputLocation {
             return Ok(());
         }
         let layout = self.layout(&result.schema)?;
+        if layout.has_column_options() {
+            dispatcher.exclude_old_workers();
+        }
         let record = self.record.clone();
         match self.storage.clone() {
             Storage::Files(output) => {
@@ -176,10 +179,22 @@ impl OutputLocation {
         }
         let partition_columns = check_partition_columns(schema, &self.partition_by)?;
         let layout = OutputLayout { schema: schema.clone(), partition_columns };
-        if let Storage::Files(FileOutput::Folder(folder)) = &self.storage {
-            folder.check_partitioning(&layout.partition_fields())?;
+        // A folder keeps the spelling that it has, so that its readers treat all of its partitions alike.
+        let without_offsets = match &self.storage {
+            Storage::Files(FileOutput::Folder(folder)) => {
+                folder.check_partitioning(&layout.partition_fields())?
+            }
+            _ => Default::default(),
+        };
+        let mut fields = Vec::from_iter(schema.fields().iter().map(|field| field.as_ref().clone()));
+        for (level, &column) in layout.partition_columns.iter().enumerate() {
+            if matches!(fields[column].data_type(), DataType::Timestamp(_, Some(_)))
+                && !without_offsets.contains(&level)
+            {
+                fields[column] = with_offset_in_names(fields[column].clone());
+            }
         }
-        Ok(layout)
+        Ok(OutputLayout { schema: Schema::new_with_metadata(fields, schema.metadata().clone()), ..layout })
     }
 }
 

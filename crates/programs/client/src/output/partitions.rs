@@ -87,6 +87,19 @@ pub(super) fn list(table: &Path, columns: &[Field]) -> Result<Folders, Failure> 
     Ok(outer_levels)
 }
 
+/// Returns the levels at which folders name times, and none of them has an offset.
+pub(super) fn levels_without_offsets(folders: &Folders) -> BTreeSet<usize> {
+    let mut has_offset = BTreeMap::new();
+    for (keys, path) in folders.iter().filter(|(keys, _)| matches!(keys.last(), Some(PartitionKey::Time(_))))
+    {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let value = parse_partition_folder(&name).and_then(|(_, value)| value).unwrap_or_default();
+        let time_of_day = value.split_once([' ', 'T']).map_or("", |(_, time)| time);
+        *has_offset.entry(keys.len() - 1).or_insert(false) |= time_of_day.contains(['Z', 'z', '+', '-']);
+    }
+    has_offset.into_iter().filter(|(_, has_offset)| !has_offset).map(|(level, _)| level).collect()
+}
+
 /// Refuses folders that are, or lie below, the root of a table format such as Delta Lake. They need not exist.
 pub(super) fn check_not_table_format<'a>(folders: impl IntoIterator<Item = &'a Path>) -> Result<(), Failure> {
     let mut checked = BTreeSet::new();

@@ -27,6 +27,14 @@ pub(super) struct OutputLayout {
 }
 
 impl OutputLayout {
+    /// Whether a column's metadata asks something of the writer. Release 0.2.0 would ignore that.
+    pub fn has_column_options(&self) -> bool {
+        self.schema
+            .fields()
+            .iter()
+            .any(|field| field.metadata().keys().any(|key| key.starts_with("tidewater.")))
+    }
+
     pub fn partition_fields(&self) -> Vec<Field> {
         self.partition_columns.iter().map(|&column| self.schema.field(column).clone()).collect()
     }
