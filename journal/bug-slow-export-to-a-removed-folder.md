@@ -7,9 +7,14 @@ went on, it exited with 0 on seeing the other's `_SUCCESS`. If the other had not
 
 **Cause.** `_STARTED` was compared with the owner only before the tasks ran.
 
-**Fix.** It is compared again after every listing, and before a `_SUCCESS` that is already there counts as success. A client that stalls between
-that check and its next request can still add a file to the other job's folder. It then fails, unless that file is `_SUCCESS`.
+**Fix.** It is compared again after every listing, and before a `_SUCCESS` that is already there counts as success.
 
 **Test.** `a_slow_export_leaves_a_folder_in_s3_alone_once_another_job_has_it` in `crates/programs/cli/tests/storage/publishing.rs`.
 
 **Cost.** Two more requests for each export to S3, or three with `--request-id`.
+
+**A request that had been sent could still add a file** (bug 140). No check in the sender can prevent that, so the next owner does. Every file, now also
+`_SUCCESS`, is a multipart upload that starts before a check of `_STARTED`. An export to a folder without `_STARTED` first lists the open uploads and
+aborts those with Tidewater's names. That costs up to five more requests, and needs the permissions `ListBucketMultipartUploads` and
+`AbortMultipartUpload`. Without them the export goes on unprotected, as it did before. The test is
+`an_upload_of_a_removed_folder_cannot_be_completed_in_the_next_one`.

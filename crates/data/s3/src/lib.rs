@@ -13,6 +13,7 @@ mod bucket;
 mod error;
 mod listing_check;
 mod read;
+mod uploads;
 mod url;
 mod write;
 

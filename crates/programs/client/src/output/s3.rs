@@ -3,7 +3,7 @@
 //! Readers follow Hadoop's convention: **a folder is complete once it has `_SUCCESS`**. An export has four steps:
 //!
 //! 1. Create `_STARTED` unless it exists. It names the folder's only owner. For a job with a request id, a second line
-//!    identifies the request, because a request id can be reused.
+//!    identifies the request, because a request id can be reused. Before that, abort the uploads of any earlier owner.
 //! 2. Run the tasks, which upload their files without completing the uploads.
 //! 3. Delete any files that this owner left of another result, and complete the uploads of the files that are missing.
 //! 4. Check that the folder holds exactly the result's files, and create `_SUCCESS`, which lists them.
@@ -66,7 +66,9 @@ impl S3Folder {
     /// Makes the owner the folder's only writer.
     pub fn claim(&self) -> Result<()> {
         // The first check was before the job ran, and another program may have written here since.
-        Self::check(self.folder.clone(), self.owner.clone())?;
+        if self.check_again()?.started.is_none() {
+            self.end_orphaned_uploads()?;
+        }
         let marker = self.folder.join(STARTED_MARKER);
         let started = marker.create(&self.started_header())?;
         self.check_owner(&started)?;
@@ -78,6 +80,26 @@ impl S3Folder {
             );
         }
         Ok(())
+    }
+
+    fn check_again(&self) -> Result<Self> {
+        Self::check(self.folder.clone(), self.owner.clone())
+    }
+
+    /// Ends the uploads of an export whose folder was removed. Its client may have stalled while it completed one.
+    fn end_orphaned_uploads(&self) -> Result<()> {
+        let mut uploads = self.folder.list_uploads()?;
+        uploads.retain(|(url, _)| is_exported_file_name(url.name()) || url.name() == SUCCESS_MARKER);
+        // An upload starts only after `_STARTED` exists, so if that is missing now, none of these has an owner.
+        if uploads.is_empty() || self.check_again()?.started.is_some() {
+            return Ok(());
+        }
+        for_each_concurrently(&uploads, |(url, id)| match url.end_upload(id) {
+            // Without the permission to abort, leftover uploads would block the folder for good.
+            Err(error) if error.kind == S3ErrorKind::Rejected => Ok(()),
+            ended => Ok(ended?),
+        })?;
+        self.check_again().map(drop)
     }
 
     fn started_header(&self) -> String {
@@ -143,14 +165,16 @@ impl S3Folder {
     fn create_success_marker(&self, paths: &str, fence: Option<&Fence>) -> Result<()> {
         let marker = self.folder.join(SUCCESS_MARKER);
         let unknown = |error: S3Error| Error::OutputUnknown(error.to_string());
-        let Some(fence) = fence else {
-            return if marker.create(paths).map_err(unknown)? == paths { Ok(()) } else { self.check_claim() };
-        };
-        let mut upload = marker.start_upload()?;
-        upload.append(paths.as_bytes())?;
-        let (id, parts) = upload.finish()?;
-        fence.add((id.clone(), SUCCESS_MARKER.into())).inspect_err(|_| marker.abort_upload(&id))?;
-        marker.complete_upload(&id, &parts).map_err(unknown)
+        // A plain put could not be stopped once the folder is another job's.
+        let mut upload = marker.start_upload().map_err(unknown)?;
+        upload.append(paths.as_bytes()).map_err(unknown)?;
+        let (id, parts) = upload.finish().map_err(unknown)?;
+        fence
+            .map_or_else(|| self.check_claim(), |fence| fence.add((id.clone(), SUCCESS_MARKER.into())))
+            .inspect_err(|_| marker.abort_upload(&id))?;
+        marker.complete_upload(&id, &parts).map_err(unknown)?;
+        // An upload that the next owner has aborted seems complete once that owner has finished.
+        self.check_claim().map_err(|error| Error::OutputUnknown(error.to_string()))
     }
 
     /// Returns the files of the owner's other results. If the folder has anything that the owner cannot have written,

@@ -1,0 +1,102 @@
+//! Lists the multipart uploads that have not ended. `object_store` has no call for that, but can sign one.
+
+use std::time::Duration;
+
+use object_store::ClientOptions;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::{HttpConnector, HttpRequest, HttpRequestBody, ReqwestConnector};
+use object_store::path::Path;
+use object_store::signer::{Method, SignedUrlOptions, Signer};
+
+use crate::bucket::TransferDirection;
+use crate::error::{Result, S3Error, S3ErrorKind};
+use crate::read::retry_unavailable;
+use crate::url::S3Url;
+
+const SIGNATURE_LIFETIME: Duration = Duration::from_secs(900);
+const ATTEMPTS: usize = 10;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A page has up to 1,000 uploads.
+const MAX_PAGES: usize = 1000;
+
+impl S3Url {
+    /// Returns the object and the id of each open upload below this folder. A store that does not allow the listing
+    /// gives none.
+    pub fn list_uploads(&self) -> Result<Vec<(S3Url, String)>> {
+        let prefix = if self.key().is_empty() { String::new() } else { format!("{}/", self.key()) };
+        let mut uploads = Vec::new();
+        let mut markers = Vec::new();
+        for _ in 0..MAX_PAGES {
+            let query = [("uploads", String::new()), ("prefix", prefix.clone())].into_iter().chain(markers);
+            let options = SignedUrlOptions::new().with_query(query);
+            let page = retry_unavailable(ATTEMPTS, || {
+                self.uploads_page(&options).inspect_err(|_| std::thread::sleep(RETRY_DELAY))
+            })?;
+            for upload in page.split("<Upload>").skip(1) {
+                let key = text_of(upload, "Key").filter(|key| key.starts_with(&prefix));
+                let url = key.and_then(|key| Path::parse(key).ok()).map(|key| self.at(key));
+                uploads.extend(url.zip(text_of(upload, "UploadId")));
+            }
+            if text_of(&page, "IsTruncated").as_deref() != Some("true") {
+                return Ok(uploads);
+            }
+            let next = |name| text_of(&page, name).unwrap_or_default();
+            markers =
+                vec![("key-marker", next("NextKeyMarker")), ("upload-id-marker", next("NextUploadIdMarker"))];
+        }
+        Err(S3Error::new(S3ErrorKind::Rejected, self, "the list of its uploads does not end"))
+    }
+
+    fn uploads_page(&self, options: &SignedUrlOptions) -> Result<String> {
+        let get = async |store: AmazonS3| {
+            let url =
+                store.signed_url_opts(Method::GET, &Path::default(), SIGNATURE_LIFETIME, options).await?;
+            let client = ReqwestConnector::default().connect(&client_options(url.scheme() == "http"))?;
+            let mut request = HttpRequest::new(HttpRequestBody::empty());
+            // The URL has the session token, so no error that may quote it is kept.
+            let answer = async {
+                *request.uri_mut() = url.as_str().parse().ok()?;
+                let (head, body) = client.execute(request).await.ok()?.into_parts();
+                Some((head.status.as_u16(), body.bytes().await.ok()?))
+            };
+            Ok(answer.await)
+        };
+        match self.call(TransferDirection::Download, get)? {
+            Some((200, page)) => Ok(String::from_utf8_lossy(&page).into()),
+            Some((408 | 429 | 500 | 502.., _)) | None => {
+                Err(S3Error::new(S3ErrorKind::Unavailable, self, "its uploads cannot be listed"))
+            }
+            Some(_) => Ok(String::new()),
+        }
+    }
+}
+
+/// The environment's settings for proxies and certificates, as the store's own client has them.
+fn client_options(allows_http: bool) -> ClientOptions {
+    let builder = AmazonS3Builder::from_env();
+    let mut options = ClientOptions::new();
+    for (name, _) in std::env::vars_os() {
+        if let Ok(key @ AmazonS3ConfigKey::Client(setting)) = name.to_string_lossy().to_lowercase().parse()
+            && let Some(value) = builder.get_config_value(&key)
+        {
+            options = options.with_config(setting, value);
+        }
+    }
+    options.with_allow_http(allows_http).with_timeout(REQUEST_TIMEOUT)
+}
+
+/// Returns the text of the first element of this name.
+fn text_of(xml: &str, name: &str) -> Option<String> {
+    let escaped = xml.split_once(&format!("<{name}>"))?.1.split('<').next()?;
+    let entities = [
+        ("&lt;", "<"),
+        ("&gt;", ">"),
+        ("&quot;", "\""),
+        ("&#34;", "\""),
+        ("&apos;", "'"),
+        ("&#39;", "'"),
+        ("&amp;", "&"),
+    ];
+    Some(entities.iter().fold(escaped.into(), |text, (entity, letter)| text.replace(entity, letter)))
+}
