@@ -26,7 +26,7 @@ pub enum Error {
     )]
     SaveUnconfirmed { leader_timeout: Duration },
     /// The storage failed after a commit to a Delta table was sent.
-    #[error("the commit may or may not have been made: {0}. Repeating it is safe")]
+    #[error("the commit may or may not have been made: {0}")]
     CommitUnknown(String),
     /// The storage failed in the step that makes a folder's files visible.
     #[error("the output may or may not have been published: {0}")]

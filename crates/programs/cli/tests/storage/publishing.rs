@@ -577,3 +577,15 @@ fn an_upload_of_a_removed_folder_cannot_be_completed_in_the_next_one() {
         assert_eq!(writer.server.names(&name), before);
     }
 }
+
+#[test]
+fn a_commit_in_doubt_is_called_safe_to_repeat_only_with_a_request_id() {
+    let writer = Writer::new();
+    writer.server.proxy.set(|head| match is_delta_commit(head) {
+        true => Fault::error("400 Bad Request", "Odd"),
+        false => Fault::None,
+    });
+    let write = |flags| writer.write("SELECT * FROM t", "s3://lake/t", flags);
+    assert!(!write("--output-format delta").ended_with(4, "rows twice").stderr.contains("is safe"));
+    write("--output-format delta --request-id night").ended_with(4, "Repeating it is safe");
+}

@@ -137,8 +137,21 @@ impl DeltaTable {
             Ok(CommitOutcome::Committed) => Ok(()),
             Ok(CommitOutcome::Skipped { transaction_version }) => self.check_request(transaction_version),
             Err(CommitError::Failed(failure)) => Err(failure.into()),
-            Err(CommitError::Unknown(failure)) => Err(Error::CommitUnknown(failure.message)),
+            Err(CommitError::Unknown(failure)) => {
+                Err(Error::CommitUnknown(format!("{failure}. {}", self.how_to_repeat())))
+            }
         }
+    }
+
+    fn how_to_repeat(&self) -> String {
+        if self.owner.digests().is_some() {
+            return "Repeating it is safe".into();
+        }
+        format!(
+            "Without --request-id, running the statement again could add its rows twice. The commit was made if the \
+             table's log has the transaction \"{}\", which `job wait --output` checks",
+            self.transaction_id
+        )
     }
 }
 
