@@ -1,9 +1,7 @@
 //! `tidewater table`.
 
 use serde_json::json;
-use tidewater_client::{
-    OutputLocation, OutputOptions, ReadTarget, TableSnapshot, TableSummary, upload_files,
-};
+use tidewater_client::{OutputLocation, ReadTarget, TableSnapshot, TableSummary, upload_files};
 use tidewater_types::{ByteCount, OutputDestination, TableManifest};
 
 use super::{connect, export, print_rows, warn_of_quorum_risk, warn_of_single_replica};
@@ -38,11 +36,11 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             // The last file's id identifies this version among all versions of all tables, in any cluster.
             let version = manifest.files.last().map_or("no rows".into(), |file| format!("file {}", file.id));
             let owner = format!("table {name}, with {version}");
-            let options = OutputOptions { path: dir.clone(), ..OutputOptions::default() };
             let exported = interrupts
                 .guard(async {
-                    export(&snapshot, &OutputLocation::check(options, owner, PUBLICATION.clone()).await?)
-                        .await
+                    let output =
+                        OutputLocation::check_new_folder(dir.clone(), owner, PUBLICATION.clone()).await?;
+                    export(&snapshot, &output).await
                 })
                 .await;
             snapshot.close().await;

@@ -589,3 +589,15 @@ fn a_commit_in_doubt_is_called_safe_to_repeat_only_with_a_request_id() {
     assert!(!write("--output-format delta").ended_with(4, "rows twice").stderr.contains("is safe"));
     write("--output-format delta --request-id night").ended_with(4, "Repeating it is safe");
 }
+
+#[test]
+fn table_get_does_not_append_to_a_delta_table() {
+    let writer = Writer::new();
+    let cluster = writer.server.cluster(1);
+    cluster.run(&["table", "put", "t", &writer.server.path("t.csv")]).succeeded();
+    for output in [&*writer.server.path("delta"), "s3://lake/delta"] {
+        writer.write("SELECT * FROM t", output, "--output-format delta").succeeded();
+        cluster.run(&["table", "get", "t", output]).ended_with(2, "is not empty");
+        assert_eq!(writer.totals(output), ["1,10"]);
+    }
+}

@@ -90,6 +90,12 @@ impl OutputLocation {
         .await
     }
 
+    /// Like [`Self::check`], for a new folder. It refuses a Delta table, as it does any folder that is not empty.
+    pub async fn check_new_folder(path: PathBuf, owner: String, record: PublicationRecord) -> Result<Self> {
+        let files = run_blocking(move || FileOutput::check(&path, Owner::new(owner), false)).await?;
+        Ok(Self { storage: Storage::Files(files), partition_by: Vec::new(), record })
+    }
+
     /// Checks that a result with these columns can be written here.
     pub fn check_schema(&self, schema: &Schema) -> Result<()> {
         if self.is_complete() { Ok(()) } else { Ok(self.layout(schema).map(drop)?) }
