@@ -13,6 +13,7 @@ use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::{Failure, FailureKind};
 use url::Url;
 
+use super::escaped_listing::EscapingEngine;
 use crate::storage;
 
 #[derive(Clone)]
@@ -48,7 +49,11 @@ impl DeltaEngine {
                 (url, Arc::new(LocalFileSystem::new().with_fsync(true)))
             }
         };
-        Ok(Self { name: name.into(), url, engine: Arc::new(DefaultEngineBuilder::new(store).build()), s3 })
+        let mut engine: Arc<dyn Engine> = Arc::new(DefaultEngineBuilder::new(store).build());
+        if url.path().contains("%25") {
+            engine = Arc::new(EscapingEngine(engine));
+        }
+        Ok(Self { name: name.into(), url, engine, s3 })
     }
 
     /// Returns the latest version, or `None` if the table has none.

@@ -2,6 +2,7 @@
 
 mod committer;
 mod engine;
+mod escaped_listing;
 mod read;
 mod statistics;
 mod write;

@@ -601,3 +601,19 @@ fn table_get_does_not_append_to_a_delta_table() {
         assert_eq!(writer.totals(output), ["1,10"]);
     }
 }
+
+#[test]
+fn a_delta_table_may_have_a_percent_escape_in_its_path() {
+    let writer = Writer::new();
+    for root in [&*writer.server.path("lake"), "s3://lake"] {
+        for (name, n) in [("a b", 1), ("a%20b", 2), ("a%2Fb", 3)] {
+            let output = format!("{root}/{name}/t");
+            for _ in 0..2 {
+                writer
+                    .write(&format!("SELECT 1 AS day, {n} AS n"), &output, "--output-format delta")
+                    .succeeded();
+            }
+            assert_eq!(writer.totals(&output), [format!("1,{}", 2 * n)]);
+        }
+    }
+}

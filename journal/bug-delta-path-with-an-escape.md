@@ -1,0 +1,13 @@
+# A Delta table whose path had a percent escape could not be read
+
+Found while checking the fixes for 0.2.1.
+
+**How it showed.** After a table was created in `a%20b`, every command failed on a missing file in `a b`.
+
+**Cause.** The kernel's default engine puts listed paths into URLs without escaping them, and decodes those URLs to read.
+
+**Fix.** For a path with `%`, each listed URL takes its folders from the URL that was listed.
+
+**Test.** `a_delta_table_may_have_a_percent_escape_in_its_path` in `crates/programs/cli/tests/storage/publishing.rs`.
+
+**Cost.** None.
