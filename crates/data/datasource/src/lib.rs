@@ -29,6 +29,7 @@ mod schema;
 mod spec;
 mod staging;
 mod stored_list;
+mod string_length;
 mod table;
 mod text;
 
@@ -45,6 +46,7 @@ pub use scan::{SplitScan, scan, scan_file};
 pub use schema::{decode_schema, encode_schema, without_null_types};
 pub use spec::TableSpec;
 pub use stored_list::encode_list;
+pub use string_length::StringLength;
 pub use table::{DeferredChecks, FileStatistics, InputTable, build_input};
 pub use text::parse_value;
 pub use tidewater_fileio::{FileOpener, PruningFn, ReadAt, RowFilter, ScanOutput};

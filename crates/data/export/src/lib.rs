@@ -14,6 +14,7 @@
 //! Every attempt puts the same rows in the file of a given name. Attempts differ at most in how they encode
 //! those rows.
 
+mod length;
 mod partition;
 mod rewrite;
 mod staging;

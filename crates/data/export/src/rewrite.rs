@@ -11,6 +11,7 @@ use tidewater_datasource::{InputTable, ResultWriter, cast_to_schema, decode_sche
 use tidewater_sort::ExternalSorter;
 use tidewater_types::{Failure, InputFile, InputFormat, TaskError, ensure_valid};
 
+use crate::length::fit_to_length;
 use crate::partition::{PartitionValues, folder_name, format_value};
 use crate::staging::{StagedWriter, Stager};
 use crate::{ExportContext, ExportOutcome, ExportTask, Rewrite, StagedFile};
@@ -87,7 +88,7 @@ fn sort_keys(batch: &RecordBatch, keys: &[usize], first_row: u64) -> Result<Bina
 
 fn cast_exactly(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, Failure> {
     let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
-        cast_column(column, field).map_err(|why| {
+        cast_column(column, field).and_then(|column| fit_to_length(column, field)).map_err(|why| {
             Failure::data(format!(
                 "column \"{}\" cannot be written as {}: {why}",
                 field.name(),

@@ -26,6 +26,7 @@ use delta_kernel::transaction::data_layout::DataLayout;
 use delta_kernel::transaction::{CommitResult, Transaction, UpdateTableOperation};
 use delta_kernel::{KernelError, KernelResult};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use tidewater_datasource::StringLength;
 use tidewater_types::{Failure, FailureKind};
 
 use super::committer::CountingCommitter;
@@ -48,6 +49,8 @@ const COMMIT_SETTINGS: [&str; 6] = [
 ];
 /// The settings that forbid replacing partitions.
 const REMOVAL_SETTINGS: [&str; 2] = ["delta.appendOnly", "delta.enableChangeDataFeed"];
+/// The key in a column's metadata under which Spark keeps a type that has `CHAR(n)` or `VARCHAR(n)` in it.
+const DECLARED_TYPE: &str = "__CHAR_VARCHAR_TYPE_STRING";
 /// A path in the log is a URI reference.
 const ESCAPED_IN_PATH: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'=').remove(b'-').remove(b'_').remove(b'.');
@@ -160,7 +163,18 @@ impl DeltaWriter {
                     self.refuse(&format!("has \"{name}\" as {wanted}, and the result has {found}. Cast it"))
                 );
             }
-            fields.push(Field::new(column.name(), column.data_type().clone(), column.is_nullable()));
+            let field = Field::new(column.name(), column.data_type().clone(), column.is_nullable());
+            fields.push(match column.metadata().get(DECLARED_TYPE) {
+                None => field,
+                Some(declared) => {
+                    StringLength::parse(declared).map(|length| length.apply_to(field)).ok_or_else(|| {
+                        self.refuse(&format!(
+                            "has \"{}\" as {declared}, which Tidewater cannot enforce",
+                            column.name()
+                        ))
+                    })?
+                }
+            });
         }
         let count = |column: &&FieldRef| fields.iter().filter(|field| field.name() == column.name()).count();
         if let Some(column) = table.fields().iter().find(|column| count(column) != 1) {
@@ -438,7 +452,15 @@ fn partition_key<'a>(
         let primitive = column.data_type().as_primitive_opt();
         let primitive =
             primitive.ok_or_else(|| KernelError::generic("a partition column has a nested type"))?;
-        primitive.parse_scalar(value.map_or("", String::as_str))
+        let text = value.map_or("", String::as_str);
+        // Not every writer pads the values of a `CHAR`.
+        match column.metadata().get(DECLARED_TYPE).and_then(|it| StringLength::parse(&it.to_string())) {
+            Some(StringLength { characters, is_padded: true }) if !text.is_empty() => {
+                let padding = characters.saturating_sub(text.chars().count());
+                primitive.parse_scalar(&(text.to_owned() + &" ".repeat(padding)))
+            }
+            _ => primitive.parse_scalar(text),
+        }
     };
     Ok(format!("{:?}", columns.iter().zip(values).map(parse).collect::<KernelResult<Vec<_>>>()?))
 }

@@ -617,3 +617,27 @@ fn a_delta_table_may_have_a_percent_escape_in_its_path() {
         }
     }
 }
+
+#[test]
+fn the_lengths_of_a_delta_tables_strings_are_enforced() {
+    let writer = Writer::new();
+    let output = writer.server.path("delta");
+    let write = |code: &str, name: &str, flags| {
+        writer.write(&format!("SELECT '{code}' AS code, '{name}' AS name"), &output, flags)
+    };
+    write("a", "old", "--output-format delta --partition-by code").succeeded();
+    let commit = format!("{output}/_delta_log/{:020}.json", 0);
+    let mut log = fs::read_to_string(&commit).unwrap();
+    for declared in ["char(2)", "varchar(3)"] {
+        let metadata = format!(r#"\"metadata\":{{\"__CHAR_VARCHAR_TYPE_STRING\":\"{declared}\"}}"#);
+        log = log.replacen(r#"\"metadata\":{}"#, &metadata, 1);
+    }
+    fs::write(commit, log).unwrap();
+
+    write("abc", "new", "").ended_with(1, "too long for the table's CHAR(2)");
+    write("a", "four", "").ended_with(1, "too long for the table's VARCHAR(3)");
+    write("a", "øøø  ", "--replace-partitions").succeeded();
+    let sql = "SELECT code || name || '.' AS text FROM t";
+    let read = writer.start_over(&format!("t={output}"), sql, &["--format", "csv"]).wait();
+    assert_eq!(read.succeeded().stdout, "text\na øøø.\n");
+}

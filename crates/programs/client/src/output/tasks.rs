@@ -93,7 +93,10 @@ impl ExportSources {
         };
         let has_same_columns = self.schema.fields().iter().zip(layout.schema.fields()).all(is_unchanged);
         // Only a rewrite can make the one empty file of a result that has none.
-        let is_copy = layout.partition_columns.is_empty() && has_same_columns && !self.files.is_empty();
+        let is_copy = layout.partition_columns.is_empty()
+            && has_same_columns
+            && !layout.has_column_options()
+            && !self.files.is_empty();
         let rewrite = (!is_copy).then(|| Rewrite {
             result_schema: encode_schema(&self.schema),
             output_schema: encode_schema(&layout.schema),
