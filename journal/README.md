@@ -339,6 +339,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [A command exited with 1 or 2 after it had published](bug-exit-code-after-publishing.md) |
 |  | [A leader that had just been upgraded could declare itself dead](bug-upgraded-leader-declares-itself-dead.md) |
 |  | [A slow export to S3 took another job's folder for its own](bug-slow-export-to-a-removed-folder.md) |
+|  | [The workers' umask made an export unreadable](bug-export-hidden-by-umask.md) |
 |  | [The lengths of a Delta table's strings were not enforced](bug-delta-string-lengths.md) |
 |  | [A Delta table whose path had a percent escape could not be read](bug-delta-path-with-an-escape.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |

@@ -4,8 +4,9 @@
 //! and only into a staging area that the client has already created with its own permissions. That also proves that
 //! both see the same storage. It never overwrites a file, and never makes one visible.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -98,9 +99,12 @@ impl Stager {
         let sink = match self {
             Self::Folder { folder, max_dirty_bytes, has_checksums } => {
                 let attempt = rand::random();
+                let file = create_new(folder, &StagedData::file_name(attempt)).map_err(write_error)?;
+                // Not every file system has owners and modes.
+                let _ = share_like(&file, folder);
                 Sink::File(StagingFile {
                     folder: folder.clone(),
-                    file: create_new(folder, &StagedData::file_name(attempt)).map_err(write_error)?,
+                    file,
                     attempt,
                     hasher: has_checksums.then(Box::default),
                     dirty_bytes: 0,
@@ -191,6 +195,14 @@ impl Write for StagedWriter {
 fn create_new(folder: &File, name: &str) -> io::Result<File> {
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
     Ok(rustix::fs::openat(folder, name, flags, Mode::from(0o666))?.into())
+}
+
+/// Lets those read a file who may read its staging folder. The client's umask shaped that, and the worker's may be narrower.
+fn share_like(file: &File, folder: &File) -> io::Result<()> {
+    const READ_BITS: u32 = 0o444;
+    let folder = folder.metadata()?;
+    let _ = fchown(file, None, Some(folder.gid()));
+    file.set_permissions(Permissions::from_mode(file.metadata()?.mode() | folder.mode() & READ_BITS))
 }
 
 fn write_error(error: io::Error) -> TaskError {

@@ -1,6 +1,7 @@
 //! An output is published once, replaces only what it should, and has an exit code that says what happened.
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Barrier, OnceLock};
@@ -640,4 +641,25 @@ fn the_lengths_of_a_delta_tables_strings_are_enforced() {
     let sql = "SELECT code || name || '.' AS text FROM t";
     let read = writer.start_over(&format!("t={output}"), sql, &["--format", "csv"]).wait();
     assert_eq!(read.succeeded().stdout, "text\na øøø.\n");
+}
+
+#[test]
+fn the_umask_of_the_workers_does_not_hide_an_export() {
+    let root = scratch();
+    let path = |name: &str| root.path().join(name).to_str().unwrap().to_owned();
+    let run = |umask: &str, arguments: &[&str]| {
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", &format!("umask {umask} && exec \"$@\""), "-", env!("CARGO_BIN_EXE_tidewater")]);
+        Running::start(shell.args(arguments)).wait()
+    };
+    let cluster = Cluster::start(1);
+    cluster.run(&["cluster", "down"]).succeeded();
+    run("077", &["cluster", "up", "--cluster", &cluster.folder()]).succeeded();
+    let table = crate::export::write_input(&path("in.parquet"), 600_000);
+    let sql = "SELECT DISTINCT n, word, day, city FROM t";
+    let export = ["run", sql, "--table", &table, "--output", &path("out"), "--cluster", &cluster.folder()];
+    run("022", &export).succeeded();
+    for file in fs::read_dir(path("out")).unwrap() {
+        assert_eq!(file.unwrap().metadata().unwrap().mode() & 0o777, 0o644);
+    }
 }
