@@ -15,4 +15,7 @@ files out, and a retry that finds it on a finished write runs nothing. The secon
 `crates/programs/cli/tests/storage/publishing.rs`.
 
 **Cost.** Such a retry has a report without figures. If the first write was made by 0.2.0 or by `job wait`, its retry is still refused.
-So is the retry of a query that reads a folder above its output, because the digest can leave out only a whole table.
+Neither records a digest that outlasts the write, and `job wait --request-id` finishes both.
+
+**A query that read a folder above its output was missed at first,** because the digest could leave out only a whole table. The planner process now
+leaves out each file below the output, also for a folder in S3. The test is `the_retry_of_a_write_below_the_folder_that_the_query_reads_succeeds`.

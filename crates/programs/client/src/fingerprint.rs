@@ -3,6 +3,7 @@
 //! A fingerprint covers what the job computes and saves. It leaves out how the client delivers the result
 //! (`--output`, `--format`), because each attempt delivers the job's result itself.
 
+use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::path::{self, Path, PathBuf};
 
@@ -121,7 +122,7 @@ pub(crate) fn request_digests(fingerprint: RequestFingerprint) -> [u64; 2] {
 }
 
 /// Hashes each file's name, size, and modification time or ETag.
-pub(crate) fn digest_files(files: &[InputFile]) -> u64 {
+pub(crate) fn digest_files<'a>(files: impl IntoIterator<Item = &'a InputFile>) -> u64 {
     let mut hasher = Xxh3::new();
     for file in files {
         hasher.update(&encode_oldest(file));
@@ -135,14 +136,35 @@ fn normalized(path: &str) -> PathBuf {
     absolute.unwrap_or_else(|| path.into()).components().collect()
 }
 
-/// Returns whether a table's path names an output, or a part of it.
-pub(crate) fn is_within(table: &str, output: &Path) -> bool {
-    let real = |path: &str| {
-        let path = normalized(path);
-        let resolve = |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));
-        path.ancestors().find_map(resolve).unwrap_or(path.clone())
+/// Resolves the links in a path, which need not exist. This blocks.
+fn resolved(path: &str) -> PathBuf {
+    let path = normalized(path);
+    let resolve = |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));
+    path.ancestors().find_map(resolve).unwrap_or(path.clone())
+}
+
+/// If the table at a path reads an output, or will once that is written, fingerprints its other files. This blocks.
+pub(crate) fn fingerprint_outside(
+    table: &str,
+    files: &[InputFile],
+    output: &str,
+) -> Option<InputFingerprint> {
+    let output = resolved(output);
+    let table = resolved(&TableSpec::parse(table).ok()?.path);
+    if table.starts_with(&output) {
+        return Some(InputFingerprint::Files { listed: 0, read: 0 });
+    }
+    let mut is_in_output = HashMap::new();
+    let is_outside = |file: &&InputFile| {
+        let name = file.name();
+        let folder = name.rsplit_once('/').map_or(".", |(folder, _)| folder);
+        !*is_in_output.entry(folder.to_owned()).or_insert_with(|| resolved(folder).starts_with(&output))
     };
-    TableSpec::parse(table).is_ok_and(|spec| real(&spec.path).starts_with(real(&output.to_string_lossy())))
+    let listed = digest_files(files.iter().filter(is_outside));
+    let is_visible = |below: &Path| below.iter().all(|name| !name.to_string_lossy().starts_with(['.', '_']));
+    let reads_output =
+        is_in_output.values().any(|&it| it) || output.strip_prefix(&table).is_ok_and(is_visible);
+    reads_output.then_some(InputFingerprint::Files { listed, read: listed })
 }
 
 /// Returns whether a path certainly has no files. For a glob, the folder before its first wildcard must be

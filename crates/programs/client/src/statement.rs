@@ -24,7 +24,7 @@ use tidewater_types::{
 };
 use tokio::runtime::Handle;
 
-use crate::fingerprint::{FoundInput, fingerprint, fingerprint_statement, is_known_empty, is_within};
+use crate::fingerprint::{FoundInput, fingerprint, fingerprint_statement, is_known_empty};
 use crate::options::JobOptions;
 use crate::planner::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
@@ -297,16 +297,23 @@ impl CheckedQuery {
     }
 
     /// If the statement reads `output`, returns a fingerprint that does not depend on the files there.
-    pub fn fingerprint_without(&self, output: &Path, options: &JobOptions) -> Option<RequestFingerprint> {
+    pub async fn fingerprint_without(
+        &self,
+        output: &Path,
+        options: &JobOptions,
+    ) -> Result<Option<RequestFingerprint>> {
+        let output = output.to_string_lossy();
         let mut inputs = self.found_inputs();
         let mut reads_output = false;
-        for (input, (_, path)) in inputs.iter_mut().zip(self.sources()) {
-            if path.is_some_and(|path| is_within(path, output)) {
-                *input = FoundInput::Other(InputFingerprint::Files { listed: 0, read: 0 });
+        for (table, (_, path)) in self.sources().enumerate() {
+            if let Some(path) = path
+                && let Some(others) = self.planner.fingerprint_outside(table, path, &output).await?
+            {
+                inputs[table] = FoundInput::Other(others);
                 reads_output = true;
             }
         }
-        reads_output.then(|| self.fingerprint_with(&inputs, options))
+        Ok(reads_output.then(|| self.fingerprint_with(&inputs, options)))
     }
 
     fn found_inputs(&self) -> Vec<FoundInput> {

@@ -93,11 +93,18 @@ impl JobMonitor {
 
     /// Returns whether the query reads the output, and an earlier attempt at its request has written there. The cluster
     /// cannot recognize such a retry, because the write has changed its input.
-    pub fn has_written_own_input(&mut self, query: &CheckedQuery, options: &JobOptions) -> bool {
+    pub async fn has_written_own_input(
+        &mut self,
+        query: &CheckedQuery,
+        options: &JobOptions,
+    ) -> Result<bool> {
         let (Some(output), Some(given)) = (&mut self.output, self.delivery.output_options()) else {
-            return false;
+            return Ok(false);
         };
-        query.fingerprint_without(&given.path, options).is_some_and(|it| output.bind_to_own_reader(it))
+        Ok(query
+            .fingerprint_without(&given.path, options)
+            .await?
+            .is_some_and(|it| output.bind_to_own_reader(it)))
     }
 
     /// Binds the output to a job that the cluster has accepted before. `retry` is the request that it has just recognized.

@@ -156,7 +156,7 @@ impl QueryRun<'_> {
         if !query.has_jobs() && query.explain_mode() == ExplainMode::No {
             self.check_delivery(&query)?;
             if self.name.repeatable {
-                if self.monitor.has_written_own_input(&query, &options) {
+                if interrupts.guard(self.monitor.has_written_own_input(&query, &options)).await? {
                     return self.skip_published_request();
                 }
                 self.monitor.bind_to_request(OutputRequest::Local(query.fingerprint(&options)))?;
@@ -210,7 +210,7 @@ impl QueryRun<'_> {
         self.check_delivery(query)?;
         self.save = query.destination(&options).table;
         if self.name.repeatable {
-            if self.monitor.has_written_own_input(query, &options) {
+            if interrupts.guard(self.monitor.has_written_own_input(query, &options)).await? {
                 return self.skip_published_request();
             }
             let fingerprint = query.fingerprint(&options);

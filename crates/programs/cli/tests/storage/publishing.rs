@@ -663,3 +663,19 @@ fn the_umask_of_the_workers_does_not_hide_an_export() {
         assert_eq!(file.unwrap().metadata().unwrap().mode() & 0o777, 0o644);
     }
 }
+
+#[test]
+fn the_retry_of_a_write_below_the_folder_that_the_query_reads_succeeds() {
+    let writer = Writer::new();
+    for lake in [&*writer.server.path("lake"), "s3://lake/all"] {
+        let add = |part: u32| writer.write("SELECT * FROM t", &format!("{lake}/part={part}"), "").succeeded();
+        let flags = ["--output", &format!("{lake}/part=2"), "--request-id", "night"];
+        let copy = || writer.start_over(&format!("t={lake}"), TOTALS, &flags).wait();
+        add(1);
+        copy().succeeded();
+        copy().ended_with(0, "nothing new runs");
+        assert_eq!(writer.totals(lake), ["1,20"]);
+        add(3);
+        copy().ended_with(2, "a different request");
+    }
+}

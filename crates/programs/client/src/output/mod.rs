@@ -116,7 +116,7 @@ impl OutputLocation {
     pub fn bind_to_own_reader(&mut self, without_output: RequestFingerprint) -> bool {
         match &mut self.storage {
             Storage::Files(FileOutput::Folder(folder)) => folder.bind_to_own_reader(without_output),
-            Storage::Files(FileOutput::S3(_)) => false,
+            Storage::Files(FileOutput::S3(folder)) => folder.bind_to_own_reader(without_output),
             Storage::Delta(table) => table.bind_to_own_reader(without_output),
         }
     }

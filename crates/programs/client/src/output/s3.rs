@@ -14,13 +14,14 @@
 use std::collections::BTreeSet;
 use std::thread;
 
+use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER};
 use tidewater_export::{StagedData, StagedFile, is_exported_file_name};
 use tidewater_s3::{ListedObject, S3Error, S3ErrorKind, S3Url};
 use tidewater_types::{Failure, FailureKind};
 
 use super::fence::Fence;
-use super::owner::{OutputRequest, Owner, format_digests, parse_digests};
+use super::owner::{Digests, OutputRequest, Owner, format_digests, parse_digests};
 use crate::{Error, Result};
 
 const MAX_CONCURRENT_REQUESTS: usize = 32;
@@ -61,6 +62,13 @@ impl S3Folder {
     pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
         self.owner.bind(request);
         self.started.as_ref().map_or(Ok(()), |started| self.check_owner(started))
+    }
+
+    /// See [`super::OutputLocation::bind_to_own_reader`].
+    pub fn bind_to_own_reader(&mut self, without_output: RequestFingerprint) -> bool {
+        self.owner.set_lasting_digest(without_output);
+        let digests = self.started.as_deref().and_then(|started| parse_started(started).1);
+        self.is_complete && self.owner.has_lasting_digest(digests, u64::MAX)
     }
 
     /// Makes the owner the folder's only writer.
@@ -229,21 +237,25 @@ impl S3Folder {
     }
 
     fn check_owner(&self, started: &str) -> Result<()> {
-        let (owner, request) = started.split_once("\nrequest ").unwrap_or((started, ""));
-        let owner = owner.trim_end();
+        let (owner, digests) = parse_started(started);
         if owner != self.owner.name {
             let state = if self.is_complete { "" } else { "unfinished " };
             return Err(self
                 .refuse(&format!("is not empty, as it holds the {state}output of {owner:.100}"))
                 .into());
         }
-        let digests = request.lines().next().and_then(|line| parse_digests(line, ' '));
         self.owner.check(&format_args!("the output folder {}", self.folder), digests)
     }
 
     fn refuse(&self, why: &str) -> Failure {
         Failure::invalid(format!("the output folder {} {why}: remove it, or choose another", self.folder))
     }
+}
+
+/// Returns the owner that `_STARTED` names, and the digests of its request.
+fn parse_started(started: &str) -> (&str, Option<Digests>) {
+    let (owner, request) = started.split_once("\nrequest ").unwrap_or((started, ""));
+    (owner.trim_end(), request.lines().next().and_then(|line| parse_digests(line, ' ')))
 }
 
 /// Returns the id and the parts of a file's upload.

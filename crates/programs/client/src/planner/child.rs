@@ -76,6 +76,9 @@ fn run_step(
                 },
             ))
         }
+        PlannerStep::FingerprintOutside { table, path, output } => {
+            reply(bound.map(|session| session.fingerprint_outside(table, &path, &output)))
+        }
         PlannerStep::Explain(request) => reply(bound.and_then(|session| session.explain(&request))),
         PlannerStep::Advance(request) => reply(bound.and_then(|session| session.advance(&request, memory))),
         PlannerStep::AddResult(result) => reply(bound.and_then(|session| session.add_result(&result))),

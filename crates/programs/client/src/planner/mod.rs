@@ -34,7 +34,7 @@ pub(crate) use self::protocol::{
     BindRequest, BoundStatement, JobRequest, PlannerProgress, StoredTable, TableSource,
 };
 use self::protocol::{PlannerStep, decode_batch};
-use crate::Result;
+use crate::{InputFingerprint, Result};
 
 /// When this is the program's only argument, the program must call [`planner_main`].
 pub const PLANNER_ARGUMENT: &str = "planner";
@@ -94,6 +94,16 @@ impl Planner {
         self.extend_timeout_for(bound.csv_size, CSV_BYTES_PER_SECOND).await;
         self.extend_timeout_for(bound.local_scan_size, LOCAL_BYTES_PER_SECOND).await;
         Ok(bound)
+    }
+
+    /// If the table at this position and path reads `output`, fingerprints its other files.
+    pub(crate) async fn fingerprint_outside(
+        &self,
+        table: usize,
+        path: &str,
+        output: &str,
+    ) -> Result<Option<InputFingerprint>> {
+        self.run(PlannerStep::FingerprintOutside { table, path: path.into(), output: output.into() }).await
     }
 
     pub(crate) async fn explain(&self, request: JobRequest) -> Result<Explanation> {

@@ -41,6 +41,7 @@ pub enum PlannerStep {
     Summarize { sql: String },
     DescribePath { path: String, allowed: AllowedPaths },
     Bind(BindRequest),
+    FingerprintOutside { table: usize, path: String, output: String },
     Explain(Box<JobRequest>),
     Advance(Box<JobRequest>),
     AddResult(StoredTable),

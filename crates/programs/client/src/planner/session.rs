@@ -23,7 +23,7 @@ use super::protocol::{
     encode_batch,
 };
 use crate::InputFingerprint;
-use crate::fingerprint::digest_files;
+use crate::fingerprint::{digest_files, fingerprint_outside};
 use crate::snapshot;
 
 /// DataFusion's operators may reserve this share of the process's memory. The rest is for the scans, and for what
@@ -126,6 +126,10 @@ impl PlannerSession {
             prune(&mut table, read);
         }
         InputFingerprint::Files { listed, read: digest_files(&table.files) }
+    }
+
+    pub fn fingerprint_outside(&self, table: usize, path: &str, output: &str) -> Option<InputFingerprint> {
+        fingerprint_outside(path, &self.inputs.tables[table].table.files, output)
     }
 
     /// Plans every job, and says what runs where.
