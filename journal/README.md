@@ -323,6 +323,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 91 | [The plug-in let two keys of a CUBE become one](bug-spark-equal-keys.md) |
 | 92 | [The plug-in's values differed from Spark's where a given schema contradicted a file](bug-spark-contradicting-schema.md) |
 | 100 | [A change of one worker's release or memory voided the restart markers](bug-new-details-voided-restart-markers.md) |
+| 101 | [With a request id, planning waited for ever on a hung mount](bug-request-id-on-a-hung-mount.md) |
 | 104 | [A query from Python hung if standard input was closed](bug-python-closed-standard-input.md) |
 | 109 | [As many table files as are allowed took a worker of 64 MiB to 78](bug-start-with-many-replicas-exceeded-the-cap.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |

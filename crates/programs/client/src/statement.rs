@@ -10,6 +10,7 @@
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -23,6 +24,7 @@ use tidewater_types::{
     SaveMode, TableManifest,
 };
 use tokio::runtime::Handle;
+use tokio::time::{Instant, timeout_at};
 
 use crate::fingerprint::{FoundInput, fingerprint, fingerprint_statement, is_known_empty};
 use crate::options::JobOptions;
@@ -34,6 +36,9 @@ use crate::table_names::{find, find_path};
 use crate::target::TargetTable;
 use crate::upload::upload_rows;
 use crate::{Client, Planner, QueryEnvironment, Result, TableSnapshot, run_blocking};
+
+/// How long the inputs of a request that could not be planned are looked at, to see whether they are gone. A mount may hang.
+const MAX_INPUT_CHECK_TIME: Duration = Duration::from_secs(30);
 
 /// A statement that has been checked as far as it can be without a cluster.
 pub struct CheckedQuery {
@@ -417,23 +422,27 @@ impl CheckedQuery {
     }
 
     /// Returns the fingerprint of a request that could not be planned. It may still be a retry: its input may
-    /// have been removed, or replaced by the job's own result.
+    /// have been removed, or replaced by the job's own result. `cause` is why it could not be planned.
     pub async fn fingerprint_unplanned(
         client: &Client,
         sql: &str,
         environment: QueryEnvironment,
         options: &JobOptions,
         planner: Planner,
+        cause: &Failure,
     ) -> Result<RequestFingerprint> {
+        let timeout = planner.timeout().min(MAX_INPUT_CHECK_TIME);
         let text = environment.request_text(sql);
         let Ok(mut query) = Self::parse(sql.into(), environment, planner).await else {
             return Ok(fingerprint(&text, &[], InputFingerprint::Unreadable, options));
         };
-        if query.bind(Some(client)).await.is_ok() {
+        // Planning that has reached its limits would only reach them again.
+        if cause.kind != FailureKind::Refused && query.bind(Some(client)).await.is_ok() {
             let fingerprint = query.fingerprint(options);
             query.close().await;
             return Ok(fingerprint);
         }
+        let deadline = Instant::now() + timeout;
         let mut inputs = Vec::new();
         for (name, path) in query.sources() {
             inputs.push(match path.map(String::from) {
@@ -441,10 +450,12 @@ impl CheckedQuery {
                     Some(table) => FoundInput::Cluster { name: table.name.clone(), state: table.state() },
                     None => FoundInput::Other(InputFingerprint::Absent),
                 },
-                Some(path) => match run_blocking(move || Ok(is_known_empty(&path))).await? {
-                    true => FoundInput::Other(InputFingerprint::Absent),
-                    false => FoundInput::Other(InputFingerprint::Unreadable),
-                },
+                Some(path) => {
+                    match timeout_at(deadline, run_blocking(move || Ok(is_known_empty(&path)))).await {
+                        Ok(Ok(true)) => FoundInput::Other(InputFingerprint::Absent),
+                        _ => FoundInput::Other(InputFingerprint::Unreadable),
+                    }
+                }
             });
         }
         Ok(query.fingerprint_with(&inputs, options))

@@ -400,14 +400,17 @@ impl QueryRun<'_> {
             self.environment(),
             &self.options(),
             self.planner(),
+            &cause,
         )
         .await?;
         let is_unreadable = fingerprint.input == InputFingerprint::Unreadable;
         match client.recognize(self.name.id, fingerprint).await {
             Ok(true) => self.is_retry = true,
             Ok(false) => return Err(cause.into()),
-            // The input's storage is down, so this may be a retry of a job that has succeeded.
-            Err(tidewater_client::Error::Failed(_)) if is_unreadable && cause.kind == FailureKind::Faults => {
+            // The input's storage is down or hangs, so this may be a retry of a job that has succeeded.
+            Err(tidewater_client::Error::Failed(_))
+                if is_unreadable && matches!(cause.kind, FailureKind::Faults | FailureKind::Refused) =>
+            {
                 return Err(Error::Unknown(format!("the input cannot be compared with the job's: {cause}")));
             }
             Err(tidewater_client::Error::Failed(refusal)) if is_unreadable => {

@@ -73,6 +73,10 @@ impl Planner {
         Self { limits, state: Arc::new(Mutex::new(state)) }
     }
 
+    pub(crate) fn timeout(&self) -> Duration {
+        self.limits.timeout
+    }
+
     pub(crate) async fn summarize(&self, sql: &str) -> Result<StatementSummary> {
         self.run(PlannerStep::Summarize { sql: sql.into() }).await
     }
