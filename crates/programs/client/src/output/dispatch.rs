@@ -3,11 +3,16 @@
 //! A task goes to a worker that stores its first file, if one is free. If that attempt fails, other workers are tried,
 //! and finally the client runs the task itself. So an export succeeds whenever the client could have written it alone,
 //! and only the client's error is ever reported.
+//!
+//! A worker whose mount or disk hangs still answers pings. So an attempt that takes far longer than the others gets a
+//! speculative attempt beside it, in the same order, and the first to succeed is accepted.
 
 use std::collections::BTreeMap;
 use std::env::temp_dir;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_control::protocol::WorkerLiveness;
@@ -18,6 +23,7 @@ use tidewater_sys::CancellationToken;
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, FileLocation, TaskError, WorkerId};
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
 
 use crate::upload::{CancelOnDrop, READER_MEMORY_PER_COLUMN};
 use crate::{Result, TableSnapshot, run_blocking};
@@ -25,6 +31,12 @@ use crate::{Result, TableSnapshot, run_blocking};
 /// The client writes a result of up to this size itself, which is faster than waiting for the workers' slots.
 const MAX_LOCAL_RESULT: ByteCount = ByteCount::mib(4);
 const MAX_WORKER_ATTEMPTS: usize = 3;
+/// An attempt is a straggler after this long, which is twice the time for which it may wait for a worker's slot.
+const MIN_STRAGGLER_TIME: Duration = Duration::from_secs(20);
+/// It must also have taken this many times as long as the slowest attempt that has succeeded on a worker.
+const STRAGGLER_FACTOR: u32 = 4;
+/// Storage that is slow for everyone makes all tasks look like stragglers, and must not get twice the load.
+const MAX_SPECULATIVE_TASKS: usize = 8;
 /// How often the client tries a task whose file no holder returns. The holders may only be restarting.
 const MAX_LOCAL_ATTEMPTS: usize = 3;
 /// This keeps the client's connections well within the usual limit on open files.
@@ -51,6 +63,7 @@ pub(super) struct ExportDispatcher<'a> {
     workers: Mutex<ExportWorkers>,
     /// One permit for each attempt that may be running on the workers.
     worker_slots: Semaphore,
+    speculative_tasks: Semaphore,
     local_memory: Semaphore,
     summary: Mutex<ExportSummary>,
 }
@@ -64,6 +77,7 @@ struct ExportWorkers {
     old: Vec<WorkerId>,
     failures: usize,
     has_succeeded: bool,
+    slowest_success: Duration,
 }
 
 impl ExportWorkers {
@@ -79,11 +93,23 @@ impl ExportWorkers {
         Some(*worker)
     }
 
+    fn release(&mut self, worker: WorkerId) {
+        self.free_slots.entry(worker).and_modify(|free| *free += 1);
+    }
+
+    /// Ends the attempts that are still `running` when a task succeeds. They are in the order in which they began, and
+    /// one that a later attempt has overtaken counts as failed. The `winner` is `None` for the client.
+    fn end_losers(&mut self, running: &[WorkerId], winner: Option<WorkerId>) {
+        let mut running = running.iter().copied();
+        running.by_ref().take_while(|&it| Some(it) != winner).for_each(|it| self.record(it, false));
+        running.for_each(|it| self.release(it));
+    }
+
     /// A worker that has failed gets no more tasks.
     fn record(&mut self, worker: WorkerId, has_succeeded: bool) {
         self.has_succeeded |= has_succeeded;
         if has_succeeded {
-            self.free_slots.entry(worker).and_modify(|free| *free += 1);
+            self.release(worker);
         } else {
             self.free_slots.remove(&worker);
             self.failures += 1;
@@ -98,6 +124,7 @@ impl<'a> ExportDispatcher<'a> {
             opener,
             workers: Mutex::default(),
             worker_slots: Semaphore::new(1),
+            speculative_tasks: Semaphore::new(MAX_SPECULATIVE_TASKS),
             local_memory: Semaphore::new(LOCAL_MEMORY_MIB as usize),
             summary: Mutex::default(),
         }
@@ -136,10 +163,9 @@ impl<'a> ExportDispatcher<'a> {
         tasks: Vec<ExportTask>,
         progress: &dyn Fn(ByteCount),
     ) -> (Vec<StagedFile>, Result<()>) {
-        let cancel = CancelOnDrop(CancellationToken::default());
         let mut staged = Vec::new();
         let running = async {
-            let attempts = stream::iter(tasks).map(|task| self.run_task(task, &cancel.0, progress));
+            let attempts = stream::iter(tasks).map(|task| self.run_task(task, progress));
             let mut attempts = attempts.buffer_unordered(MAX_CONCURRENT_TASKS);
             while let Some(files) = attempts.next().await {
                 staged.extend(files?);
@@ -154,39 +180,97 @@ impl<'a> ExportDispatcher<'a> {
         (staged, outcome)
     }
 
-    async fn run_task(
-        &self,
-        task: ExportTask,
-        cancel: &CancellationToken,
-        progress: &dyn Fn(ByteCount),
-    ) -> Result<Vec<StagedFile>> {
-        let size = task.size();
-        let files = if let Some(files) = self.run_on_workers(&task).await {
-            files
-        } else {
-            self.summary.lock().bytes_by_client += size;
-            self.run_locally(&task, cancel).await?
+    async fn run_task(&self, task: ExportTask, progress: &dyn Fn(ByteCount)) -> Result<Vec<StagedFile>> {
+        let holders = match (self.snapshot, task.files.first().map(|file| &file.location)) {
+            (Some(_), Some(FileLocation::Stored { holders, .. })) => Some(holders),
+            _ => None,
         };
-        progress(size);
-        Ok(files)
+        let mut slot = Some(self.worker_slots.acquire().await);
+        let mut speculation = None;
+        let mut attempts = FuturesUnordered::new();
+        let mut tried = Vec::new();
+        let mut running = Vec::new();
+        let mut local_error = None;
+        loop {
+            // The client's own attempt is the last, and needs no slot.
+            if slot.is_some() {
+                let worker = holders.and_then(|holders| self.workers.lock().choose(holders, &tried));
+                slot = slot.filter(|_| worker.is_some());
+                tried.extend(worker);
+                running.extend(worker);
+                attempts.push(self.attempt(worker, &task));
+            }
+            let straggling = async {
+                self.wait_until_straggling().await;
+                if speculation.is_none() {
+                    speculation = Some(self.speculative_tasks.acquire().await);
+                }
+            };
+            let ended = tokio::select! {
+                ended = attempts.next() => ended,
+                () = straggling, if slot.is_some() => continue,
+            };
+            match ended {
+                Some((winner, Ok(files))) => {
+                    self.workers.lock().end_losers(&running, winner);
+                    if winner.is_none() {
+                        self.summary.lock().bytes_by_client += task.size();
+                    }
+                    progress(task.size());
+                    return Ok(files);
+                }
+                Some((Some(worker), Err(_))) => running.retain(|&it| it != worker),
+                Some((None, Err(error))) => local_error = Some(error),
+                None => return Err(local_error.expect("the client has made an attempt")),
+            }
+        }
     }
 
-    async fn run_on_workers(&self, task: &ExportTask) -> Option<Vec<StagedFile>> {
-        let dialer = &self.snapshot?.client.leader.dialer;
-        let FileLocation::Stored { holders, .. } = &task.files.first()?.location else { return None };
-        let _slot = self.worker_slots.acquire().await;
-        let mut tried = Vec::new();
+    async fn wait_until_straggling(&self) {
+        let started = Instant::now();
         loop {
-            let worker = self.workers.lock().choose(holders, &tried)?;
-            let outcome = call(dialer, worker, task).await;
-            let outcome = outcome.unwrap_or_else(|error| Err(TaskError::Local(error.kind.to_string())));
-            self.workers.lock().record(worker, outcome.is_ok());
-            match outcome {
-                Ok(files) => return Some(files),
-                Err(error) => self.summary.lock().worker_error = Some(format!("{worker}: {error}")),
+            let allowed = MIN_STRAGGLER_TIME.max(STRAGGLER_FACTOR * self.workers.lock().slowest_success);
+            if started.elapsed() >= allowed {
+                return;
             }
-            tried.push(worker);
+            sleep_until(started + allowed).await;
         }
+    }
+
+    /// Runs a task on a worker, or else on the client. Dropping the future cancels the attempt.
+    async fn attempt(
+        &self,
+        worker: Option<WorkerId>,
+        task: &ExportTask,
+    ) -> (Option<WorkerId>, Result<Vec<StagedFile>>) {
+        let outcome = match worker.zip(self.snapshot) {
+            Some((worker, snapshot)) => {
+                self.run_on_worker(&snapshot.client.leader.dialer, worker, task).await
+            }
+            None => {
+                let cancel = CancelOnDrop(CancellationToken::default());
+                self.run_locally(task, &cancel.0).await
+            }
+        };
+        (worker, outcome)
+    }
+
+    async fn run_on_worker(
+        &self,
+        dialer: &Dialer,
+        worker: WorkerId,
+        task: &ExportTask,
+    ) -> Result<Vec<StagedFile>> {
+        let started = Instant::now();
+        let outcome = call(dialer, worker, task).await;
+        let outcome = outcome.unwrap_or_else(|error| Err(TaskError::Local(error.kind.to_string())));
+        let mut workers = self.workers.lock();
+        workers.record(worker, outcome.is_ok());
+        match &outcome {
+            Ok(_) => workers.slowest_success = workers.slowest_success.max(started.elapsed()),
+            Err(error) => self.summary.lock().worker_error = Some(format!("{worker}: {error}")),
+        }
+        Ok(outcome?)
     }
 
     /// After an attempt that could reach no replica, this waits until a majority has answered again.
