@@ -328,6 +328,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 105 | [One worker whose mount hung held up each export for 300 s](bug-hung-worker-holds-up-an-export.md) |
 | 109 | [As many table files as are allowed took a worker of 64 MiB to 78](bug-start-with-many-replicas-exceeded-the-cap.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
+| 119 | [A percentile failed if the holders of its first job's result were lost](bug-lost-intermediate-result.md) |
 | 120 | [A reader with a lease failed when the replicas moved](bug-reader-fails-when-replicas-move.md) |
 | 121 | [Valid Iceberg tables were refused](bug-valid-iceberg-tables-refused.md) |
 | 125 | [Each result that Python kept held a file descriptor](bug-python-result-descriptors.md) |

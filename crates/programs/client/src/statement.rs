@@ -20,8 +20,8 @@ use tidewater_control::protocol::{
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, IoLimits, JobId, JobInput, Member, OutputDestination, QuorumRisk,
-    SaveMode, TableManifest,
+    ByteCount, Failure, FailureKind, FileId, IoLimits, JobId, JobInput, Member, OutputDestination,
+    QuorumRisk, SaveMode, TableManifest, TaskError,
 };
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
@@ -39,6 +39,8 @@ use crate::{Client, Planner, QueryEnvironment, Result, TableSnapshot, run_blocki
 
 /// How long the inputs of a request that could not be planned are looked at, to see whether they are gone. A mount may hang.
 const MAX_INPUT_CHECK_TIME: Duration = Duration::from_secs(30);
+/// How often a statement starts again because the holders of an intermediate result were lost.
+const MAX_RESTARTS: u32 = 2;
 
 /// A statement that has been checked as far as it can be without a cluster.
 pub struct CheckedQuery {
@@ -51,6 +53,9 @@ pub struct CheckedQuery {
     target: Option<TargetTable>,
     /// The results of the jobs that have run.
     results: Vec<TableSnapshot>,
+    /// The files of those results, which stay listed here once the final job has taken them.
+    result_files: Vec<FileId>,
+    restarts: u32,
     planner: Planner,
 }
 
@@ -166,6 +171,8 @@ impl CheckedQuery {
             bound: None,
             target: None,
             results: Vec::new(),
+            result_files: Vec::new(),
+            restarts: 0,
             planner,
         })
     }
@@ -413,12 +420,30 @@ impl CheckedQuery {
     /// Gives a statement the result of its intermediate job, which has succeeded.
     pub async fn add_result(&mut self, client: &Client, job: JobId) -> Result<()> {
         let result = TableSnapshot::open(client, ReadTarget::Result(job)).await?;
+        self.result_files.extend(result.manifest().files.iter().map(|file| file.id));
         // From here on the lease keeps the files, so they go soon even if this client dies.
         client.release(job).await;
         self.planner.read_stored_files_with(client.file_opener()).await;
         self.planner.add_result((&result).into()).await?;
         self.results.push(result);
         Ok(())
+    }
+
+    /// Whether the failure is the loss of an intermediate result, which [`Self::restart`] can compute again. A failure
+    /// has no field for its file, but names it.
+    pub fn can_restart_after(&self, failure: &Failure) -> bool {
+        let unreadable = |&file| TaskError::FileUnreadable { file, detail: String::new() }.to_string();
+        self.restarts < MAX_RESTARTS
+            && self.result_files.iter().map(unreadable).any(|text| failure.message.contains(&text))
+    }
+
+    /// Binds the statement anew, and keeps nothing of its earlier steps, since its input may have changed. The caller
+    /// must know that the statement has published nothing, and never will.
+    pub async fn restart(&mut self, client: &Client) -> Result<()> {
+        let parsed = Self::parse(self.sql.clone(), self.environment.clone(), self.planner.renewed()).await?;
+        let restarts = self.restarts + 1;
+        std::mem::replace(self, Self { restarts, ..parsed }).close().await;
+        self.bind(Some(client)).await
     }
 
     /// Returns the fingerprint of a request that could not be planned. It may still be a retry: its input may

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::{COLD_TABLES, HOT_TABLES, Workload, table_name};
-use crate::history::{Interface, ObservedState, Operation, QueryForm, RecordedCall, RollupRequest};
+use crate::history::{Interface, ObservedState, Operation, RecordedCall, RollupRequest};
 
 /// The number of a client's requests that may be resubmitted later. The cluster remembers far more.
 const REQUESTS_KEPT: usize = 16;
@@ -170,8 +170,7 @@ impl<'a> Client<'a> {
         if repeatable {
             flags.extend(["--request-id".into(), format!("{}-{}", self.workload.name, write_id.request)]);
         }
-        // The second job of a percentile reads the first one's result, whose replicas can be lost.
-        let reads_shared = !input.flags.is_empty() && form != QueryForm::Aggregates;
+        let reads_shared = !input.flags.is_empty();
         let expected = input.expected.clone();
         let run =
             RollupRequest { write_id, reads_shared, save, detach: false, form, is_partitioned, expected };

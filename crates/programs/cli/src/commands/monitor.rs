@@ -69,6 +69,12 @@ impl JobMonitor {
         Ok(monitor)
     }
 
+    /// Follows another job in the place of one that has failed.
+    pub async fn restart(&mut self, id: JobId) -> Result<()> {
+        *self = Self::new(id, std::mem::take(&mut self.delivery)).await?;
+        Ok(())
+    }
+
     pub fn report(&self) -> &JobReport {
         &self.report
     }

@@ -4,10 +4,12 @@ use std::time::Instant;
 
 use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, InputFingerprint, JobIdentity, JobOptions, LocalResult,
-    OutputRequest, PlanOverrides, Planner, PlanningTarget, PreparedJob, QueryEnvironment, QueryStep,
-    StatementKind, check_table_names, split_script,
+    OutputRequest, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState, QueryEnvironment,
+    QueryStep, StatementKind, check_table_names, split_script,
 };
-use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, OutputDestination, TableManifest};
+use tidewater_types::{
+    ByteCount, Failure, FailureKind, IoLimits, JobState, OutputDestination, TableManifest,
+};
 
 use super::monitor::JobMonitor;
 use super::{ClusterLocation, warn_of_quorum_risk, warn_of_single_replica};
@@ -38,7 +40,16 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
     let monitor = interrupts.guard(JobMonitor::new(name.id, std::mem::take(&mut args.delivery))).await?;
     let save = args.save.take();
     let time_zone = args.planning.time_zone.take();
-    let mut last = QueryRun { args: &args, name, monitor, save, time_zone, temporary: None, is_retry: false };
+    let mut last = QueryRun {
+        args: &args,
+        name,
+        monitor,
+        save,
+        time_zone,
+        temporary: None,
+        is_retry: false,
+        has_begun_rows: false,
+    };
     let outcome = last.run_script(&interrupts).await;
     last.monitor.finish(outcome)?;
     if args.events {
@@ -58,6 +69,8 @@ struct QueryRun<'a> {
     temporary: Option<TemporaryCluster>,
     /// Whether the cluster had accepted this request before.
     is_retry: bool,
+    /// Whether rows that are computed in the client may have been delivered.
+    has_begun_rows: bool,
 }
 
 impl QueryRun<'_> {
@@ -90,6 +103,7 @@ impl QueryRun<'_> {
                 time_zone: self.time_zone.take(),
                 temporary: None,
                 is_retry: false,
+                has_begun_rows: false,
             };
             let outcome = run.run(statement.to_string(), interrupts).await;
             self.time_zone = run.time_zone;
@@ -175,7 +189,7 @@ impl QueryRun<'_> {
         mut query: CheckedQuery,
         interrupts: &Interrupts,
     ) -> Result<()> {
-        let outcome = match self.run_steps(client, &mut query, interrupts).await {
+        let outcome = match self.run_with_restarts(client, &mut query, interrupts).await {
             Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => {
                 note("Another client has just created the table, so nothing was saved.");
                 self.monitor.succeed_locally(None);
@@ -185,6 +199,38 @@ impl QueryRun<'_> {
         };
         query.close().await;
         outcome
+    }
+
+    /// Runs the statement again if it loses an intermediate result before it has published or printed anything.
+    async fn run_with_restarts(
+        &mut self,
+        client: &Client,
+        query: &mut CheckedQuery,
+        interrupts: &Interrupts,
+    ) -> Result<()> {
+        let save = self.save.clone();
+        loop {
+            let failure = match self.run_steps(client, query, interrupts).await {
+                Err(Error::Failed(failure)) if query.can_restart_after(&failure) => failure,
+                outcome => return outcome,
+            };
+            let has_failed_job = self.monitor.report().state == JobState::Failed;
+            let is_printing = self.has_begun_rows && self.monitor.format().is_some();
+            // A request id keeps the outcome of its job.
+            if is_printing
+                || has_failed_job && self.name.repeatable
+                || PUBLICATION.state() != PublicationState::NothingSent
+            {
+                return Err(failure.into());
+            }
+            note(format!("The result of an earlier job was lost, so the statement starts again: {failure}"));
+            if has_failed_job {
+                self.name = JobIdentity::new(None);
+                interrupts.guard(self.monitor.restart(self.name.id)).await?;
+            }
+            self.save = save.clone();
+            interrupts.guard(with_spinner(PLANNING, query.restart(client))).await?;
+        }
     }
 
     async fn run_steps(
@@ -330,6 +376,7 @@ impl QueryRun<'_> {
     }
 
     async fn deliver_rows(&mut self, rows: LocalResult) -> Result<()> {
+        self.has_begun_rows = true;
         self.monitor.print_unless_exported(Format::Table);
         self.monitor.deliver_rows(rows.schema.clone(), rows.batches()).await
     }

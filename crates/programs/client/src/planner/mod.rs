@@ -73,6 +73,11 @@ impl Planner {
         Self { limits, state: Arc::new(Mutex::new(state)) }
     }
 
+    /// Returns a planner with the same limits, and with no statement.
+    pub(crate) fn renewed(&self) -> Self {
+        Self::new(self.limits)
+    }
+
     pub(crate) fn timeout(&self) -> Duration {
         self.limits.timeout
     }

@@ -90,6 +90,10 @@ pub async fn execute(
     let written_rows = loop {
         let step = match cancellable(&mut abandoned, query.advance(client, &options)).await {
             Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => break 0,
+            Err(Error::Failed(failure)) if query.can_restart_after(&failure) => {
+                cancellable(&mut abandoned, query.restart(client)).await?;
+                continue;
+            }
             step => step?,
         };
         let (prepared, is_final) = match step {
@@ -107,6 +111,11 @@ pub async fn execute(
         };
         let report = match job.run(client, prepared, &mut abandoned).await {
             Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => break 0,
+            Err(Error::Failed(failure)) if query.can_restart_after(&failure) => {
+                *job = JobGuard::new();
+                cancellable(&mut abandoned, query.restart(client)).await?;
+                continue;
+            }
             report => report?,
         };
         if explain != ExplainMode::No {

@@ -1,0 +1,19 @@
+# A percentile failed if the holders of its first job's result were lost
+
+Bug 119 of the audit of `bdc434ae`.
+
+**How it showed.** Three workers of seven were killed between the two jobs of a percentile, and the statement failed although its input was left.
+
+**Cause.** An intermediate result is a stored file with three replicas, and has no lineage.
+
+**Fix.** If a failure says that no replica of such a result could be read, the command or the gateway binds the statement anew and runs it again, at most twice. That happens only
+if its final job was never submitted or has failed, and nothing has been printed. The audit no longer excuses such failures.
+
+**Test.** `a_percentile_survives_the_loss_of_a_minority_between_its_two_jobs` in `tools/reproductions/known.py`.
+
+**Cost.** A statement that starts again repeats all of its work, and its final job may get another id.
+
+**What is left** (bug 157). A request id keeps the outcome of its job, so a final job that has failed under one is not run again, and the audit reports
+that. A second job under a derived id was considered, but every retry, `job wait` and each output's record would have to follow the chain, and a client of
+0.2.0 would not. The leader could recompute the result if it kept the earlier job's plan, which changes the log's format. The expected failure is
+`a_percentile_with_a_request_id_survives_the_loss_of_a_minority_in_its_second_job`.
