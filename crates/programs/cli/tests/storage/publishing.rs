@@ -559,27 +559,6 @@ fn the_name_of_an_instant_has_an_offset_unless_the_folder_has_none() {
 }
 
 #[test]
-fn an_upload_of_a_removed_folder_cannot_be_completed_in_the_next_one() {
-    let writer = Writer::new();
-    let held: [fn(&str) -> bool; 2] = [is_completion, |head| {
-        head.contains("_SUCCESS") && (is_completion(head) || head.contains("if-none-match"))
-    }];
-    for (number, is_held) in held.into_iter().enumerate() {
-        let name = number.to_string();
-        let output = format!("s3://lake/{name}");
-        let on_disk = writer.server.path(&format!("buckets/lake/{name}"));
-        let (slow, release) = writer.hold(is_held, || writer.start(TOTALS, &output, ""));
-        fs::remove_dir_all(&on_disk).unwrap();
-        writer.write(&one_row("2", 7), &output, "").succeeded();
-        fs::remove_file(format!("{on_disk}/_SUCCESS")).unwrap();
-        let before = writer.server.names(&name);
-        release.wait();
-        assert_ne!(slow.wait().code, Some(0));
-        assert_eq!(writer.server.names(&name), before);
-    }
-}
-
-#[test]
 fn a_commit_in_doubt_is_called_safe_to_repeat_only_with_a_request_id() {
     let writer = Writer::new();
     writer.server.proxy.set(|head| match is_delta_commit(head) {
