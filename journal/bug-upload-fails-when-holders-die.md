@@ -13,3 +13,6 @@ id, up to three times in all. An outcome that is in doubt is never repeated, bec
 
 **Cost.** Such an upload waits 10 s for the refusal, and then sends all its files again. If the leader dies as the commit is sent to it, the upload
 can still end with an unknown outcome.
+
+**Holders that were up again kept the client from retrying.** A leader also gives an upload up if only its own links to the holders are broken. The client
+now starts again after any such refusal. The test is `an_upload_outlasts_holders_that_are_back_when_its_client_hears_the_refusal`.

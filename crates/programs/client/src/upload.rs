@@ -5,7 +5,6 @@
 //! stored byte for byte. Any other split (CSV, part of a huge file, many tiny files) is rewritten. So is a
 //! file whose columns are not exactly the table's, and a file in S3, to download it only once.
 
-use std::collections::BTreeSet;
 use std::env::temp_dir;
 use std::fs::File;
 use std::io;
@@ -16,14 +15,13 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use tidewater_control::protocol::WorkerLiveness;
 use tidewater_datasource::{
     FileOpener, PathOpener, ResultWriter, build_input, encode_schema, scan, without_null_types,
 };
 use tidewater_sys::{CancellationToken, ScratchFile};
 use tidewater_types::{
-    ByteCount, InputFile, InputSplits, JobInput, OutputDestination, QuorumRisk, Split, StoredFile,
-    TableManifest, TaskError,
+    ByteCount, Failure, FailureKind, InputFile, InputSplits, JobInput, OutputDestination, QuorumRisk, Split,
+    StoredFile, TableManifest, TaskError,
 };
 
 use crate::open_upload::OpenUpload;
@@ -120,25 +118,15 @@ pub async fn upload_files(
         match uploader.upload.publish(table.clone(), mode, storing).await {
             Ok(manifest) => return Ok((manifest, client.confirm_save().await?)),
             // Only this error says that nothing has been published, nor can be.
-            Err(Error::Failed(_)) if attempts < MAX_ATTEMPTS && has_lost_holders(client, &stored).await => {
+            // The holders may be up by now: the leader that gave the upload up may only have lost its links to them.
+            Err(Error::Failed(Failure { kind: FailureKind::Faults, .. }))
+                if attempts < MAX_ATTEMPTS && !stored.is_empty() =>
+            {
                 attempts += 1
             }
             Err(error) => return Err(error),
         }
     }
-}
-
-/// Whether too few holders of some file are left for the leader to publish it.
-async fn has_lost_holders(client: &Client, files: &[StoredFile]) -> bool {
-    if files.is_empty() {
-        return false;
-    }
-    let Ok(cluster) = client.cluster().await else { return false };
-    let up = cluster.workers.iter().filter(|worker| worker.state == WorkerLiveness::Up);
-    let up = BTreeSet::from_iter(up.map(|worker| worker.member.id));
-    files
-        .iter()
-        .any(|file| file.holders.iter().filter(|it| up.contains(it)).count() < file.holders.len().min(2))
 }
 
 /// Stores rows as a table, as [`upload_files`] stores files. They pass through the temporary folder.

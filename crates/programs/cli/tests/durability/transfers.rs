@@ -1,14 +1,16 @@
 //! Reads and uploads whose replicas move or die while they are in progress.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::sync::Once;
 use std::time::Duration;
 
 use tidewater_client::{Client, ReadTarget, TableSnapshot, upload_files};
+use tidewater_control::protocol::REQUEST_TIMEOUT;
 use tidewater_types::OutputDestination;
 use tokio::runtime::Runtime;
+use tokio::time::timeout;
 
-use crate::common::{Machines, eventually, names_in};
+use crate::common::{Machines, Signal, eventually, names_in};
 
 fn connect(machines: &Machines, runtime: &Runtime) -> Client {
     let _inside = runtime.enter();
@@ -59,4 +61,37 @@ fn an_upload_outlasts_two_holders_that_die_before_its_commit() {
     let destination = OutputDestination::new(Some("t".into()), 3);
     runtime.block_on(upload_files(&client, destination, &path, kill_two_holders)).unwrap();
     machines.borrow().check_rows("t", 1000);
+}
+
+#[test]
+fn an_upload_outlasts_holders_that_are_back_when_its_client_hears_the_refusal() {
+    let machines = Machines::start(&["a", "b", "c", "d", "e"]);
+    let path = machines.numbers(1000);
+    let runtime = Runtime::new().unwrap();
+    let client = connect(&machines, &runtime);
+    let status = runtime.block_on(client.cluster()).unwrap();
+    let leader = &status.workers.iter().find(|worker| worker.member.id == status.leader).unwrap().member;
+    let paused = OnceCell::new();
+    let pause_two_holders = |_, _| {
+        paused.get_or_init(|| {
+            let holds = |&worker: &usize| !names_in(machines.data(worker).join("files")).is_empty();
+            let followers = (0..5).filter(|&worker| machines.addresses[worker] != leader.address);
+            let holders = Vec::from_iter(followers.filter(holds).take(2));
+            holders.iter().for_each(|&worker| machines.signal(worker, Signal::STOP));
+            holders
+        });
+    };
+    let destination = OutputDestination::new(Some("t".into()), 3);
+    let mut upload = std::pin::pin!(upload_files(&client, destination, &path, pause_two_holders));
+    let mut run_for = |time| assert!(runtime.block_on(async { timeout(time, &mut upload).await }).is_err());
+    while paused.get().is_none() {
+        run_for(Duration::from_millis(100));
+    }
+    // The commit is sent, and the client then stands still until the leader has given up and the holders are back.
+    run_for(Duration::from_secs(1));
+    std::thread::sleep(REQUEST_TIMEOUT);
+    paused.get().unwrap().iter().for_each(|&worker| machines.signal(worker, Signal::CONT));
+    machines.await_all_up();
+    runtime.block_on(upload).unwrap();
+    machines.check_rows("t", 1000);
 }
