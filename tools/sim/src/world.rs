@@ -43,8 +43,6 @@ pub struct World {
     pub machines: Machines,
     /// The machine of every worker id that was ever assigned.
     pub machine_of: BTreeMap<WorkerId, usize>,
-    /// When each leader was elected, and its machine.
-    pub elections: Vec<(Duration, usize)>,
     pub network: Network,
     pub faults: FaultState,
     pub history: History,
@@ -69,7 +67,6 @@ impl World {
             random: SmallRng::seed_from_u64(!scenario.seed),
             machines: Machines::default(),
             machine_of: BTreeMap::new(),
-            elections: Vec::new(),
             network: Network::default(),
             faults: FaultState::default(),
             history: History::default(),
@@ -406,7 +403,6 @@ impl World {
         }
         self.check_voting_eligibility(at);
         if after != before && after.1.is_some() && after.1 == id {
-            self.elections.push((now, at));
             self.recorder.count("elections", format_args!("machine {at} leads term {}", after.0));
         }
     }
@@ -492,16 +488,13 @@ impl World {
         self.scenario.profile == FaultProfile::MajorityFaults && !self.faults.are_over
     }
 
-    /// Whether a fault may have kept this worker from answering any of the leaders since `time`.
+    /// Whether a fault may have kept this worker from answering the leader since `time`.
     pub fn was_silenced_since(&self, worker: WorkerId, time: Duration) -> bool {
         let (at, leader) = (self.machine_of[&worker], self.machines.leader().map(|(at, _)| at));
-        // A leader can decide something that only its successor commits.
-        let replaced_since = self.elections.windows(2).filter(|pair| pair[1].0 > time).map(|pair| pair[0].1);
         self.scenario.poison.is_some()
             || self.faults.silences.iter().any(|Silence { silenced, towards, ended }| {
-                let is_felt = towards.as_ref().zip(leader).is_none_or(|(deaf, leader)| {
-                    replaced_since.clone().chain([leader]).any(|it| deaf.contains(&it))
-                });
+                let is_felt =
+                    towards.as_ref().zip(leader).is_none_or(|(deaf, leader)| deaf.contains(&leader));
                 is_felt && silenced.contains(&at) && ended.is_none_or(|ended| ended > time)
             })
     }
