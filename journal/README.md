@@ -331,9 +331,11 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 99 | [Private rows were left open to other users of the client's machine](bug-rows-open-to-other-users.md) |
 | 100 | [A change of one worker's release or memory voided the restart markers](bug-new-details-voided-restart-markers.md) |
 | 102 | [Workers could not start while an allowed mount hung, and never saw one that came late](bug-allowed-paths-were-resolved-at-start.md) |
+| 101 | [With a request id, planning waited for ever on a hung mount](bug-request-id-on-a-hung-mount.md) |
 | 104 | [A query from Python hung if standard input was closed](bug-python-closed-standard-input.md) |
 | 107 | [Many lasting broken links were found one timeout at a time](bug-many-broken-links.md) |
 | 106 | [A worker whose disk hung ignored SIGTERM](bug-hung-disk-ignored-sigterm.md) |
+| 105 | [One worker whose mount hung held up each export for 300 s](bug-hung-worker-holds-up-an-export.md) |
 | 109 | [As many table files as are allowed took a worker of 64 MiB to 78](bug-start-with-many-replicas-exceeded-the-cap.md) |
 | 110 | [A job of very many tasks took a worker over its cap](bug-many-finished-tasks.md) |
 | 112 | [Jobs were refused for a full queue](bug-full-queue.md) |
@@ -342,6 +344,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 111 | [The code that only the worker runs was not counted, and took it over its cap](bug-unshared-code-exceeded-the-cap.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
 | 118 | [A job that succeeded alone failed beside large plans](bug-job-fails-beside-large-plans.md) |
+| 119 | [A percentile failed if the holders of its first job's result were lost](bug-lost-intermediate-result.md) |
 | 120 | [A reader with a lease failed when the replicas moved](bug-reader-fails-when-replicas-move.md) |
 | 121 | [Valid Iceberg tables were refused](bug-valid-iceberg-tables-refused.md) |
 | 125 | [Each result that Python kept held a file descriptor](bug-python-result-descriptors.md) |
@@ -356,10 +359,16 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 137 | [A bare majority stops after one machine reboots](bug-bare-majority-reboot.md) |
 | 169 | [A worker died of SIGXFSZ at its limit on the size of a file](bug-file-size-limit.md) |
 | 170 | [A worker panicked at its limit on processes](bug-process-limit.md) |
+| 139 | [A timestamp in the name of an exported partition had no offset](bug-partition-time-without-offset.md) |
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |
 |  | [A command exited with 1 or 2 after it had published](bug-exit-code-after-publishing.md) |
 |  | [A leader that had just been upgraded could declare itself dead](bug-upgraded-leader-declares-itself-dead.md) |
 |  | [A slow export to S3 took another job's folder for its own](bug-slow-export-to-a-removed-folder.md) |
+|  | [The workers' umask made an export unreadable](bug-export-hidden-by-umask.md) |
+|  | [The lengths of a Delta table's strings were not enforced](bug-delta-string-lengths.md) |
+|  | [A Delta table whose path had a percent escape could not be read](bug-delta-path-with-an-escape.md) |
+|  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
+|  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |
 |  | [An upload failed if two holders of one file died before its commit](bug-upload-fails-when-holders-die.md) |
 |  | [Jobs that each fitted in the leader together took it over its cap](bug-running-jobs-add-up.md) |
@@ -390,4 +399,3 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [Python called a script retryable after it had changed a table](bug-python-script-after-a-write.md) |
 |  | [A staging folder that could not be reached failed a Spark query](bug-spark-unreachable-staging.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |
-|  | [A Delta table with an escape in its path was read from another folder's log](bug-delta-path-with-an-escape.md) |

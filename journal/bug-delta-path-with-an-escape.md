@@ -1,14 +1,14 @@
-# A Delta table with an escape in its path was read from another folder's log
+# A Delta table whose path had a percent escape could not be read
 
 Found while checking the fixes for 0.2.1.
 
-**How it showed.** A table in a folder `x%41` failed with "File not found". If there was a table `xA` beside it, that one's commits were
-replayed instead, and the answer was wrong.
+**How it showed.** After a table was created in `a%20b`, every command failed on a missing file in `a b`. If that folder held a table, its log was read instead.
 
-**Cause.** The kernel makes the URL of a listed file from its literal path without escaping it, and later unescapes it.
+**Cause.** The kernel's default engine puts listed paths into URLs without escaping them, and decodes those URLs to read.
 
-**Fix.** A table whose path would be changed by that is refused, for reading and for writing. No such table could be read before.
+**Fix.** For a path with `%`, each listed URL takes its folders from the URL that was listed. A backslash in the path is refused.
 
-**Test.** `a_delta_table_is_not_read_from_another_folders_log` in `tools/reproductions/security.py`.
+**Test.** `a_delta_table_may_have_a_percent_escape_in_its_path` in `crates/programs/cli/tests/storage/publishing.rs`, and
+`a_delta_table_is_not_read_from_another_folders_log` in `tools/reproductions/security.py`.
 
-**Cost.** A Delta table can no longer be created at such a path. Escapes in the folders of partitions are not affected.
+**Cost.** None.

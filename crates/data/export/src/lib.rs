@@ -14,6 +14,7 @@
 //! Every attempt puts the same rows in the file of a given name. Attempts differ at most in how they encode
 //! those rows.
 
+mod length;
 mod partition;
 mod rewrite;
 mod staging;
@@ -28,7 +29,7 @@ use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::format;
 use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError, ensure_valid};
 
-pub use crate::partition::{PartitionValues, check_partition_columns};
+pub use crate::partition::{PartitionValues, check_partition_columns, with_offset_in_names};
 use crate::staging::Stager;
 pub use crate::staging::{ATTEMPT_PREFIX, CHECKSUMMED_SUFFIX, STAGING_PREFIX, StagedData, StagingArea};
 

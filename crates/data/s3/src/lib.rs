@@ -14,6 +14,7 @@ mod error;
 mod listing_check;
 mod read;
 mod redact;
+mod uploads;
 mod url;
 mod write;
 

@@ -10,6 +10,7 @@
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -19,12 +20,13 @@ use tidewater_control::protocol::{
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, IoLimits, JobId, JobInput, Member, OutputDestination, QuorumRisk,
-    SaveMode, TableManifest,
+    ByteCount, Failure, FailureKind, FileId, IoLimits, JobId, JobInput, Member, OutputDestination,
+    QuorumRisk, SaveMode, TableManifest, TaskError,
 };
 use tokio::runtime::Handle;
+use tokio::time::{Instant, timeout_at};
 
-use crate::fingerprint::{FoundInput, fingerprint, fingerprint_statement, is_known_empty, is_within};
+use crate::fingerprint::{FoundInput, fingerprint, fingerprint_statement, is_known_empty};
 use crate::options::JobOptions;
 use crate::planner::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
@@ -34,6 +36,11 @@ use crate::table_names::{find, find_path};
 use crate::target::TargetTable;
 use crate::upload::upload_rows;
 use crate::{Client, Planner, QueryEnvironment, Result, TableSnapshot, run_blocking};
+
+/// How long the inputs of a request that could not be planned are looked at, to see whether they are gone. A mount may hang.
+const MAX_INPUT_CHECK_TIME: Duration = Duration::from_secs(30);
+/// How often a statement starts again because the holders of an intermediate result were lost.
+const MAX_RESTARTS: u32 = 2;
 
 /// A statement that has been checked as far as it can be without a cluster.
 pub struct CheckedQuery {
@@ -46,6 +53,9 @@ pub struct CheckedQuery {
     target: Option<TargetTable>,
     /// The results of the jobs that have run.
     results: Vec<TableSnapshot>,
+    /// The files of those results, which stay listed here once the final job has taken them.
+    result_files: Vec<FileId>,
+    restarts: u32,
     planner: Planner,
 }
 
@@ -161,6 +171,8 @@ impl CheckedQuery {
             bound: None,
             target: None,
             results: Vec::new(),
+            result_files: Vec::new(),
+            restarts: 0,
             planner,
         })
     }
@@ -297,16 +309,23 @@ impl CheckedQuery {
     }
 
     /// If the statement reads `output`, returns a fingerprint that does not depend on the files there.
-    pub fn fingerprint_without(&self, output: &Path, options: &JobOptions) -> Option<RequestFingerprint> {
+    pub async fn fingerprint_without(
+        &self,
+        output: &Path,
+        options: &JobOptions,
+    ) -> Result<Option<RequestFingerprint>> {
+        let output = output.to_string_lossy();
         let mut inputs = self.found_inputs();
         let mut reads_output = false;
-        for (input, (_, path)) in inputs.iter_mut().zip(self.sources()) {
-            if path.is_some_and(|path| is_within(path, output)) {
-                *input = FoundInput::Other(InputFingerprint::Files { listed: 0, read: 0 });
+        for (table, (_, path)) in self.sources().enumerate() {
+            if let Some(path) = path
+                && let Some(others) = self.planner.fingerprint_outside(table, path, &output).await?
+            {
+                inputs[table] = FoundInput::Other(others);
                 reads_output = true;
             }
         }
-        reads_output.then(|| self.fingerprint_with(&inputs, options))
+        Ok(reads_output.then(|| self.fingerprint_with(&inputs, options)))
     }
 
     fn found_inputs(&self) -> Vec<FoundInput> {
@@ -404,6 +423,7 @@ impl CheckedQuery {
     /// Gives a statement the result of its intermediate job, which has succeeded.
     pub async fn add_result(&mut self, client: &Client, job: JobId) -> Result<()> {
         let result = TableSnapshot::open(client, ReadTarget::Result(job)).await?;
+        self.result_files.extend(result.manifest().files.iter().map(|file| file.id));
         // From here on the lease keeps the files, so they go soon even if this client dies.
         client.release(job).await;
         self.planner.read_stored_files_with(client.file_opener()).await;
@@ -412,24 +432,45 @@ impl CheckedQuery {
         Ok(())
     }
 
+    /// Whether the failure is the loss of an intermediate result, which [`Self::restart`] can compute again. A failure
+    /// has no field for its file, but names it.
+    pub fn can_restart_after(&self, failure: &Failure) -> bool {
+        let unreadable = |&file| TaskError::FileUnreadable { file, detail: String::new() }.to_string();
+        self.restarts < MAX_RESTARTS
+            && self.result_files.iter().map(unreadable).any(|text| failure.message.contains(&text))
+    }
+
+    /// Binds the statement anew, and keeps nothing of its earlier steps, since its input may have changed. The caller
+    /// must know that the statement has published nothing, and never will.
+    pub async fn restart(&mut self, client: &Client) -> Result<()> {
+        let parsed = Self::parse(self.sql.clone(), self.environment.clone(), self.planner.renewed()).await?;
+        let restarts = self.restarts + 1;
+        std::mem::replace(self, Self { restarts, ..parsed }).close().await;
+        self.bind(Some(client)).await
+    }
+
     /// Returns the fingerprint of a request that could not be planned. It may still be a retry: its input may
-    /// have been removed, or replaced by the job's own result.
+    /// have been removed, or replaced by the job's own result. `cause` is why it could not be planned.
     pub async fn fingerprint_unplanned(
         client: &Client,
         sql: &str,
         environment: QueryEnvironment,
         options: &JobOptions,
         planner: Planner,
+        cause: &Failure,
     ) -> Result<RequestFingerprint> {
+        let timeout = planner.timeout().min(MAX_INPUT_CHECK_TIME);
         let text = environment.request_text(sql);
         let Ok(mut query) = Self::parse(sql.into(), environment, planner).await else {
             return Ok(fingerprint(&text, &[], InputFingerprint::Unreadable, options));
         };
-        if query.bind(Some(client)).await.is_ok() {
+        // Planning that has reached its limits would only reach them again.
+        if cause.kind != FailureKind::Refused && query.bind(Some(client)).await.is_ok() {
             let fingerprint = query.fingerprint(options);
             query.close().await;
             return Ok(fingerprint);
         }
+        let deadline = Instant::now() + timeout;
         let mut inputs = Vec::new();
         for (name, path) in query.sources() {
             inputs.push(match path.map(String::from) {
@@ -437,10 +478,12 @@ impl CheckedQuery {
                     Some(table) => FoundInput::Cluster { name: table.name.clone(), state: table.state() },
                     None => FoundInput::Other(InputFingerprint::Absent),
                 },
-                Some(path) => match run_blocking(move || Ok(is_known_empty(&path))).await? {
-                    true => FoundInput::Other(InputFingerprint::Absent),
-                    false => FoundInput::Other(InputFingerprint::Unreadable),
-                },
+                Some(path) => {
+                    match timeout_at(deadline, run_blocking(move || Ok(is_known_empty(&path)))).await {
+                        Ok(Ok(true)) => FoundInput::Other(InputFingerprint::Absent),
+                        _ => FoundInput::Other(InputFingerprint::Unreadable),
+                    }
+                }
             });
         }
         Ok(query.fingerprint_with(&inputs, options))

@@ -1,6 +1,7 @@
 //! An output is published once, replaces only what it should, and has an exit code that says what happened.
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Barrier, OnceLock};
@@ -454,6 +455,29 @@ fn a_retry_from_before_a_folder_was_emptied_leaves_newer_partitions_alone() {
 }
 
 #[test]
+fn reruns_into_an_emptied_folder_keep_the_order_of_their_first_runs() {
+    let writer = Writer::new();
+    let requests = [("1", 5, "--partition-by day"), ("1", 8, REPLACE_DAYS), ("2", 9, REPLACE_DAYS)];
+    let output = writer.server.path("out");
+    for order in [[0, 1, 2], [0, 2, 1], [1, 2, 0], [0, 1, 2], [2, 1, 0]] {
+        for number in order {
+            let (day, n, flags) = requests[number];
+            let flags = if number == order[0] { flags } else { REPLACE_DAYS };
+            let sql = format!("SELECT {day} AS day, {n} AS n FROM t");
+            writer.write(&sql, &output, &format!("{flags} --request-id {number}")).succeeded();
+        }
+        assert_eq!(
+            duckdb(&format!("SELECT day, n FROM read_parquet('{output}/**') ORDER BY day")),
+            ["1,8", "2,9"]
+        );
+        assert_eq!(writer.totals(&output), ["1,8", "2,9"]);
+        for day in 1..=2 {
+            fs::remove_dir_all(format!("{output}/day={day}")).unwrap();
+        }
+    }
+}
+
+#[test]
 fn a_late_retry_leaves_a_plain_export_into_an_emptied_folder_alone() {
     let writer = Writer::new();
     for (number, request_id) in ["", "--request-id corrected"].into_iter().enumerate() {
@@ -510,5 +534,127 @@ fn clients_that_fill_an_emptied_folder_take_turns() {
         }
         assert_eq!(names_in(&output).len(), 4, "three receipts and the partition, in round {round}");
         fs::remove_dir_all(format!("{output}/day=1")).unwrap();
+    }
+}
+
+#[test]
+fn the_name_of_an_instant_has_an_offset_unless_the_folder_has_none() {
+    let writer = Writer::new();
+    let write = |output: &str, hour: u32, n: u32| {
+        let sql = format!("SELECT TIMESTAMPTZ '2027-01-15 {hour}:00:00+00:00' AS day, {n} AS n");
+        writer.write(&sql, output, &format!("{REPLACE_DAYS} --time-zone Asia/Tokyo")).succeeded();
+    };
+    for (name, offset) in [("new", "Z"), ("old", "")] {
+        let output = writer.server.path(name);
+        let folder = |hour, offset| format!("day=2027-01-15 {hour}%3A00%3A00{offset}");
+        write(&output, 21, 1);
+        fs::rename(format!("{output}/{}", folder(21, "Z")), format!("{output}/{}", folder(21, offset)))
+            .unwrap();
+        write(&output, 21, 2);
+        write(&output, 22, 3);
+        let names = Vec::from_iter(names_in(&output).into_iter().filter(|name| !name.starts_with('.')));
+        assert_eq!(names, [folder(21, offset), folder(22, offset)]);
+        assert_eq!(duckdb(&format!("SELECT sum(n) FROM '{output}/*/*.parquet'")), ["5"]);
+    }
+}
+
+#[test]
+fn a_commit_in_doubt_is_called_safe_to_repeat_only_with_a_request_id() {
+    let writer = Writer::new();
+    writer.server.proxy.set(|head| match is_delta_commit(head) {
+        true => Fault::error("400 Bad Request", "Odd"),
+        false => Fault::None,
+    });
+    let write = |flags| writer.write("SELECT * FROM t", "s3://lake/t", flags);
+    assert!(!write("--output-format delta").ended_with(4, "rows twice").stderr.contains("is safe"));
+    write("--output-format delta --request-id night").ended_with(4, "Repeating it is safe");
+}
+
+#[test]
+fn table_get_does_not_append_to_a_delta_table() {
+    let writer = Writer::new();
+    let cluster = writer.server.cluster(1);
+    cluster.run(&["table", "put", "t", &writer.server.path("t.csv")]).succeeded();
+    for output in [&*writer.server.path("delta"), "s3://lake/delta"] {
+        writer.write("SELECT * FROM t", output, "--output-format delta").succeeded();
+        cluster.run(&["table", "get", "t", output]).ended_with(2, "is not empty");
+        assert_eq!(writer.totals(output), ["1,10"]);
+    }
+}
+
+#[test]
+fn a_delta_table_may_have_a_percent_escape_in_its_path() {
+    let writer = Writer::new();
+    for root in [&*writer.server.path("lake"), "s3://lake"] {
+        for (name, n) in [("a b", 1), ("a%20b", 2), ("a%2Fb", 3)] {
+            let output = format!("{root}/{name}/t");
+            for _ in 0..2 {
+                writer
+                    .write(&format!("SELECT 1 AS day, {n} AS n"), &output, "--output-format delta")
+                    .succeeded();
+            }
+            assert_eq!(writer.totals(&output), [format!("1,{}", 2 * n)]);
+        }
+    }
+}
+
+#[test]
+fn the_lengths_of_a_delta_tables_strings_are_enforced() {
+    let writer = Writer::new();
+    let output = writer.server.path("delta");
+    let write = |code: &str, name: &str, flags| {
+        writer.write(&format!("SELECT '{code}' AS code, '{name}' AS name"), &output, flags)
+    };
+    write("a", "old", "--output-format delta --partition-by code").succeeded();
+    let commit = format!("{output}/_delta_log/{:020}.json", 0);
+    let mut log = fs::read_to_string(&commit).unwrap();
+    for declared in ["char(2)", "varchar(3)"] {
+        let metadata = format!(r#"\"metadata\":{{\"__CHAR_VARCHAR_TYPE_STRING\":\"{declared}\"}}"#);
+        log = log.replacen(r#"\"metadata\":{}"#, &metadata, 1);
+    }
+    fs::write(commit, log).unwrap();
+
+    write("abc", "new", "").ended_with(1, "too long for the table's CHAR(2)");
+    write("a", "four", "").ended_with(1, "too long for the table's VARCHAR(3)");
+    write("a", "øøø  ", "--replace-partitions").succeeded();
+    let sql = "SELECT code || name || '.' AS text FROM t";
+    let read = writer.start_over(&format!("t={output}"), sql, &["--format", "csv"]).wait();
+    assert_eq!(read.succeeded().stdout, "text\na øøø.\n");
+}
+
+#[test]
+fn the_umask_of_the_workers_does_not_hide_an_export() {
+    let root = scratch();
+    let path = |name: &str| root.path().join(name).to_str().unwrap().to_owned();
+    let run = |umask: &str, arguments: &[&str]| {
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", &format!("umask {umask} && exec \"$@\""), "-", env!("CARGO_BIN_EXE_tidewater")]);
+        Running::start(shell.args(arguments)).wait()
+    };
+    let cluster = Cluster::start(1);
+    cluster.run(&["cluster", "down"]).succeeded();
+    run("077", &["cluster", "up", "--cluster", &cluster.folder()]).succeeded();
+    let table = crate::export::write_input(&path("in.parquet"), 600_000);
+    let sql = "SELECT DISTINCT n, word, day, city FROM t";
+    let export = ["run", sql, "--table", &table, "--output", &path("out"), "--cluster", &cluster.folder()];
+    run("022", &export).succeeded();
+    for file in fs::read_dir(path("out")).unwrap() {
+        assert_eq!(file.unwrap().metadata().unwrap().mode() & 0o777, 0o644);
+    }
+}
+
+#[test]
+fn the_retry_of_a_write_below_the_folder_that_the_query_reads_succeeds() {
+    let writer = Writer::new();
+    for lake in [&*writer.server.path("lake"), "s3://lake/all"] {
+        let add = |part: u32| writer.write("SELECT * FROM t", &format!("{lake}/part={part}"), "").succeeded();
+        let flags = ["--output", &format!("{lake}/part=2"), "--request-id", "night"];
+        let copy = || writer.start_over(&format!("t={lake}"), TOTALS, &flags).wait();
+        add(1);
+        copy().succeeded();
+        copy().ended_with(0, "nothing new runs");
+        assert_eq!(writer.totals(lake), ["1,20"]);
+        add(3);
+        copy().ended_with(2, "a different request");
     }
 }

@@ -27,6 +27,14 @@ pub(super) struct OutputLayout {
 }
 
 impl OutputLayout {
+    /// Whether a column's metadata asks something of the writer. Release 0.2.0 would ignore that.
+    pub fn has_column_options(&self) -> bool {
+        self.schema
+            .fields()
+            .iter()
+            .any(|field| field.metadata().keys().any(|key| key.starts_with("tidewater.")))
+    }
+
     pub fn partition_fields(&self) -> Vec<Field> {
         self.partition_columns.iter().map(|&column| self.schema.field(column).clone()).collect()
     }
@@ -85,7 +93,10 @@ impl ExportSources {
         };
         let has_same_columns = self.schema.fields().iter().zip(layout.schema.fields()).all(is_unchanged);
         // Only a rewrite can make the one empty file of a result that has none.
-        let is_copy = layout.partition_columns.is_empty() && has_same_columns && !self.files.is_empty();
+        let is_copy = layout.partition_columns.is_empty()
+            && has_same_columns
+            && !layout.has_column_options()
+            && !self.files.is_empty();
         let rewrite = (!is_copy).then(|| Rewrite {
             result_schema: encode_schema(&self.schema),
             output_schema: encode_schema(&layout.schema),

@@ -45,6 +45,7 @@ pub enum PlannerStep {
     BindParameters { sql: String, messages: Vec<ParameterMessage> },
     DescribePath { path: String, allowed: AllowedPaths },
     Bind(BindRequest),
+    FingerprintOutside { table: usize, path: String, output: String },
     Explain(Box<JobRequest>),
     Advance(Box<JobRequest>),
     AddResult(StoredTable),
