@@ -1,7 +1,8 @@
 //! An explicit list of files with their partition values, as a JSON document. Another engine, such as Spark, writes
 //! one to pass on the files that it has selected. `docs/input.md` describes the format.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::BufReader;
 use std::path::Path;
@@ -65,10 +66,17 @@ pub(super) fn read(path: &str) -> Result<ExplicitList, Failure> {
         columns.iter().map(field).collect::<Result<Vec<_>, _>>().map_err(invalid)
     };
     let partition_columns = fields(&document.partition_columns)?;
-    let mut paths = HashSet::new();
-    if let Some(repeated) = document.files.iter().find(|entry| !paths.insert(&entry.path)) {
-        return Err(invalid(format!("it has {} twice, whose rows would count twice", repeated.path)));
+    let identities = parallel_map_with(&document.files, || (), |entry, ()| entry.canonical_path())?;
+    let mut paths = HashMap::new();
+    for (identity, entry) in identities.into_iter().zip(&document.files) {
+        if let Some(earlier) = paths.insert(identity, &entry.path) {
+            let path = &entry.path;
+            return Err(invalid(format!(
+                "{earlier} and {path} are the same file, whose rows would count twice"
+            )));
+        }
     }
+    drop(paths);
     let file = |entry: &FileEntry, (): &mut ()| {
         let partition_values = entry.partition_values(&partition_columns).map_err(invalid)?;
         Ok::<_, Failure>(InputFile { partition_values, ..entry.locate(format)? })
@@ -79,6 +87,14 @@ pub(super) fn read(path: &str) -> Result<ExplicitList, Failure> {
 }
 
 impl FileEntry {
+    /// Returns a name that is the same for every path that reaches the file.
+    fn canonical_path(&self) -> Result<OsString, Failure> {
+        Ok(match S3Url::parse(&self.path)? {
+            Some(url) => url.to_string().into(),
+            None => local::canonical(Path::new(&self.path))?.into(),
+        })
+    }
+
     fn partition_values(&self, columns: &[Field]) -> Result<Bytes, String> {
         let value = |column: &Field| {
             let text = match self.partition_values.get(column.name()) {

@@ -167,6 +167,22 @@ fn an_explicit_list_gives_the_files_and_their_partition_values() {
 }
 
 #[test]
+fn an_explicit_list_may_not_reach_a_file_by_two_paths() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    write(&at("day/a.parquet"), &[("n", numbers(1..2))]);
+    std::os::unix::fs::symlink("day", at("latest")).unwrap();
+    let check = |paths: [String; 2]| {
+        let list = json!({"files": paths.map(|path| json!({"path": path}))});
+        fs::write(at("list.json"), list.to_string()).unwrap();
+        check_invalid(Path::new(&format!("@{}", at("list.json").display())), &["a.parquet", "count twice"]);
+    };
+    for other in ["day/./a.parquet", "day//a.parquet", "day/../day/a.parquet", "latest/a.parquet"] {
+        check(["day/a.parquet", other].map(|name| at(name).display().to_string()));
+    }
+}
+
+#[test]
 fn a_folder_gives_its_value_to_a_file_that_lacks_the_column() {
     let folder = tempfile::tempdir().unwrap();
     let at = |name: &str| folder.path().join(name);

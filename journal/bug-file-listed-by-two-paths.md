@@ -1,0 +1,13 @@
+# An explicit list counted a file twice if it spelled its path in two ways
+
+Found while checking the fixes for 0.2.1.
+
+**How it showed.** A list with `a.parquet` and `./a.parquet`, or with a symbolic link to a listed file, gave every row of that file twice.
+
+**Cause.** The list compared the text of its paths, while folders and globs compare canonical paths.
+
+**Fix.** The list compares canonical paths too, and is refused if two are equal.
+
+**Test.** `an_explicit_list_may_not_reach_a_file_by_two_paths` in `crates/data/datasource/tests/formats/schemas.rs`.
+
+**Cost.** The client resolves the links in each listed local path.
