@@ -82,6 +82,26 @@ fn a_file_with_no_header_is_refused() {
 }
 
 #[test]
+fn a_first_row_that_is_unlike_the_others_is_not_taken_for_a_header() {
+    for text in [
+        "N/A,5.5\n3,4.5\n",
+        "007,1\n10,2\n",
+        "007,x\n008,y\n",
+        "+47,x\n+46,y\n",
+        "007,x\n10,y\n",
+        "1,x\nA2,y\n",
+        "x,\ny,1\n",
+        "Oslo,red\nBergen,blue\nOslo,green\n",
+    ] {
+        check_not_csv(text.as_bytes(), "no header");
+    }
+    check("id,1,2\n7,5,6\n", &["id Int64: 7", "1 Int64: 5", "2 Int64: 6"]);
+    check("id,type\n7,type\n", &["id Int64: 7", "type Utf8: type"]);
+    check("id,2027-01-01\nx,5\n", &["id Utf8: x", "2027-01-01 Int64: 5"]);
+    check(",name\n0,x\n", &["column0 Int64: 0", "name Utf8: x"]);
+}
+
+#[test]
 fn csv_that_resembles_something_else_is_read() {
     check("path\na;b\nc|d\te\n", &["path Utf8: a;b|c|d\te"]);
     check("\"a;b\"\n1;2\n", &["a;b Utf8: 1;2"]);

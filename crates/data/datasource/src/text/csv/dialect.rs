@@ -55,37 +55,65 @@ fn is_delimited_by(delimiter: u8, header: &[u8], rows: &[Vec<u8>]) -> bool {
 
 /// Refuses a file whose first line looks like a row, which would otherwise be lost as the header.
 ///
-/// A first field that has its column's type suggests a row. Text above typed values proves a header. Columns of text
-/// show nothing, so a file that has only those is always taken to have a header.
+/// A first field that could be a value of its column suggests a row. Text above typed values suggests a header, but may
+/// also be a stray value, so it outweighs only weak signs: an empty field, or one that `is_repeated` further down.
 pub(super) fn check_header(
     first_line: &[Vec<u8>],
     second_line: &[Vec<u8>],
     rows: &[TypeEvidence],
+    is_repeated: bool,
     null_value: &str,
 ) -> Result<()> {
     assert_eq!(first_line.len(), rows.len(), "both describe the same columns");
     let mut like_values = Vec::new();
+    let mut has_label = false;
+    let mut has_weak_sign = is_repeated;
     for (column, (name, rest)) in first_line.iter().zip(rows).enumerate() {
         let mut first = TypeEvidence::default();
         first.observe(if name == null_value.as_bytes() { b"" } else { name });
         let mut whole_column = *rest;
         whole_column.add(&first);
-        if rest.is_typed() && !whole_column.is_typed() {
-            return Ok(());
+        if is_code(name) || (first.is_typed() && (whole_column.is_typed() || !rest.is_typed())) {
+            like_values.push(column);
+        } else if first.is_empty() {
+            // Pandas and R leave their first column, the index, without a name.
+            has_weak_sign |= column > 0 && !rest.is_empty();
+        } else {
+            has_label |= rest.is_typed();
         }
-        like_values.extend((first.is_typed() && whole_column.is_typed()).then_some(column));
     }
-    if like_values.is_empty()
-        || is_pandas_header(first_line)
-        || names_years(&like_values, first_line, second_line)
-    {
+    let is_header = match like_values.is_empty() {
+        true => has_label || !has_weak_sign,
+        false => {
+            is_pandas_header(first_line)
+                || names_years(&like_values, first_line, second_line, has_label)
+                || (has_label && are_numbered(&like_values, first_line))
+        }
+    };
+    if is_header {
         return Ok(());
     }
     Err(ScanError::WrongFormat(
-        "it seems to have no header, because its first line has the same types as the rows. Say whether it has one \
-         after the path, as in PATH#header=false or PATH#header=true"
+        "it seems to have no header, because its first line looks like a row. Say whether it has one after the path, \
+         as in PATH#header=false or PATH#header=true"
             .into(),
     ))
+}
+
+/// Whether a field is a number such as `007` or `+47`, which is read as text.
+fn is_code(field: &[u8]) -> bool {
+    matches!(field.trim_ascii(), [b'0' | b'+', digits @ ..] if !digits.is_empty() && digits.iter().all(u8::is_ascii_digit))
+}
+
+fn number_in(field: &[u8]) -> Option<u32> {
+    str::from_utf8(field.trim_ascii()).ok()?.parse().ok()
+}
+
+/// Whether these columns are named by consecutive numbers, as in `depot,1,2,3`.
+fn are_numbered(columns: &[usize], line: &[Vec<u8>]) -> bool {
+    let numbers = columns.iter().map(|&column| number_in(&line[column]));
+    let counts_from = |first: u32| numbers.clone().zip(first..).all(|(number, next)| number == Some(next));
+    columns.len() > 1 && (counts_from(0) || counts_from(1))
 }
 
 /// Whether the line is `,0,1`, which pandas writes for an index and columns that have no names.
@@ -96,11 +124,16 @@ fn is_pandas_header(line: &[Vec<u8>]) -> bool {
 }
 
 /// Whether these columns are named by ascending years, as in `depot,2026,2027`, above values that are not all years.
-fn names_years(columns: &[usize], first_line: &[Vec<u8>], second_line: &[Vec<u8>]) -> bool {
+/// One year is enough if the line `has_label` too.
+fn names_years(columns: &[usize], first_line: &[Vec<u8>], second_line: &[Vec<u8>], has_label: bool) -> bool {
     let years = |line: &[Vec<u8>]| -> Option<Vec<u32>> {
-        let year = |name: &Vec<u8>| str::from_utf8(name.trim_ascii()).ok()?.parse().ok();
-        columns.iter().map(|&column| year(line.get(column)?).filter(|year| YEARS.contains(year))).collect()
+        columns
+            .iter()
+            .map(|&column| number_in(line.get(column)?).filter(|year| YEARS.contains(year)))
+            .collect()
     };
-    let is_series = |years: Vec<u32>| years.len() > 1 && years.is_sorted_by(|earlier, later| earlier < later);
+    let is_series = |years: Vec<u32>| {
+        (has_label || years.len() > 1) && years.is_sorted_by(|earlier, later| earlier < later)
+    };
     years(first_line).is_some_and(is_series) && years(second_line).is_none()
 }

@@ -112,6 +112,7 @@ pub(super) fn infer_columns(
     let mut reader = CsvRows::new(records, names.len(), (0..names.len()).map(Some).collect(), options);
     let mut evidence = vec![TypeEvidence::default(); names.len()];
     let mut second_line = Vec::new();
+    let mut is_repeated = false;
     for row in 0..rows {
         if !unless_too_large(reader.advance())? {
             break;
@@ -120,9 +121,12 @@ pub(super) fn infer_columns(
             second_line = reader.records.to_fields();
         }
         evidence.iter_mut().enumerate().for_each(|(column, evidence)| reader.observe(column, evidence));
+        let repeats =
+            |(column, name): (usize, &Vec<u8>)| !name.is_empty() && reader.field(column) == Some(name);
+        is_repeated |= options.has_header && first_line.iter().enumerate().any(repeats);
     }
     if options.has_header && !stated.header {
-        dialect::check_header(&first_line, &second_line, &evidence, &options.null_value)?;
+        dialect::check_header(&first_line, &second_line, &evidence, is_repeated, &options.null_value)?;
     }
     Ok(names.into_iter().zip(evidence).collect())
 }
