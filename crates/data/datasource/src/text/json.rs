@@ -20,8 +20,8 @@ use super::sniff;
 use super::stream::{SMALL_READ_BYTES, TextStream};
 use super::types::TypeEvidence;
 
-/// Objects that are nested more deeply are only text.
-const MAX_DEPTH: usize = 8;
+/// Objects are visited by recursion, so those that are nested more deeply are only text.
+const MAX_DEPTH: usize = 64;
 /// An object that is used as a map has no end of keys, so only this many nested ones in a file become columns.
 const MAX_NESTED_COLUMNS: usize = 256;
 
@@ -50,7 +50,7 @@ pub(super) fn infer_columns(
             if let Some(text) = text_of(value)? {
                 observe(text.as_bytes(), is_string(value), &mut columns[position].1);
             }
-            Ok(true)
+            Ok(depth < MAX_DEPTH)
         })?;
     }
     Ok(columns)
@@ -137,7 +137,8 @@ impl TextRows for JsonRows {
         self.bytes.clear();
         self.values.fill(None);
         self.has_key.fill(false);
-        self.lines.visit(&mut |name, _, value| {
+        let mut problem = None;
+        self.lines.visit(&mut |name, depth, value| {
             let Some(key) = self.keys.get(&*fold_case(name)) else { return Ok(false) };
             for wanted in &key.columns {
                 let column = wanted.position;
@@ -151,8 +152,15 @@ impl TextRows for JsonRows {
                     (self.bytes.len() - text.len()..self.bytes.len(), is_string(value))
                 });
             }
-            Ok(key.has_wanted_fields)
+            if key.has_wanted_fields && depth == MAX_DEPTH {
+                problem =
+                    Some(format!("a key that is nested more than {MAX_DEPTH} levels deep cannot be read"));
+            }
+            Ok(key.has_wanted_fields && depth < MAX_DEPTH)
         })?;
+        if let Some(message) = problem {
+            return Err(self.lines.invalid(message));
+        }
         Ok(true)
     }
 
@@ -162,6 +170,10 @@ impl TextRows for JsonRows {
 
     fn has_column(&self, column: usize) -> bool {
         self.has_key[column]
+    }
+
+    fn is_string(&self, column: usize) -> bool {
+        matches!(self.values[column], Some((_, true)))
     }
 
     fn observe(&self, column: usize, evidence: &mut TypeEvidence) {
@@ -264,7 +276,11 @@ impl LineReader {
             }),
             Err(_) => Err("it is not text in UTF-8".into()),
         };
-        visited.map_err(|message| self.stream.with_line_number(self.start, ScanError::InvalidData(message)))
+        visited.map_err(|message| self.invalid(message))
+    }
+
+    fn invalid(&self, message: String) -> ScanError {
+        self.stream.with_line_number(self.start, ScanError::InvalidData(message))
     }
 }
 
@@ -302,7 +318,7 @@ impl<'de> Visitor<'de> for ObjectVisitor<'_, '_> {
             self.prefix.truncate(prefix_length);
             self.prefix.push_str(&name);
             let descends = (self.visit)(self.prefix, self.depth, value).map_err(serde::de::Error::custom)?;
-            if descends && self.depth < MAX_DEPTH && value.get().starts_with('{') {
+            if descends && value.get().starts_with('{') {
                 self.prefix.push('.');
                 visit_object(value.get(), self.prefix, self.depth + 1, self.visit)
                     .map_err(serde::de::Error::custom)?;

@@ -108,6 +108,22 @@ impl TextSlice {
         }
     }
 
+    /// Refuses a string in a column whose sampled values were numbers or booleans. In the sample, it would have made
+    /// the column text.
+    fn check_string(&self, column: usize) -> Result<()> {
+        let field = self.wanted.field(column);
+        let data_type = field.data_type();
+        if self.is_stated[column] || !(data_type.is_numeric() || *data_type == DataType::Boolean) {
+            return Ok(());
+        }
+        let error = ScanError::InvalidData(format!(
+            "its value is a string, but the first rows gave the column the type {data_type}. Correct it, or state \
+             the column's type, as in PATH#types={}:VARCHAR",
+            field.name()
+        ));
+        Err(self.rows.stream().with_line_number(self.rows.row_start(), error.in_column(field.name())))
+    }
+
     fn parse(&self, column: usize, text: BinaryArray, row_starts: &[u64]) -> Result<ArrayRef> {
         const MAX_QUOTED_BYTES: usize = 80;
         let field = self.wanted.field(column);
@@ -147,6 +163,9 @@ impl SliceReader for TextSlice {
             for (column, text) in texts.iter_mut().enumerate() {
                 let field =
                     self.rows.field(column).filter(|it| !(it.is_empty() && self.is_empty_null[column]));
+                if self.rows.is_string(column) {
+                    self.check_string(column)?;
+                }
                 text.append_option(field);
                 bytes += field.map_or(0, <[u8]>::len) + size_of::<i64>();
                 if let Some(default) = &self.defaults[column] {

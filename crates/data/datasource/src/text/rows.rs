@@ -16,6 +16,9 @@ pub(super) trait TextRows: Send {
     /// Whether the current row has a column at all, if only as NULL.
     fn has_column(&self, column: usize) -> bool;
 
+    /// Whether the format marks the current row's value in a column as a string, which is no number or boolean.
+    fn is_string(&self, column: usize) -> bool;
+
     /// Adds the current row's value in a column to what is known of its type.
     fn observe(&self, column: usize, evidence: &mut TypeEvidence);
 

@@ -48,3 +48,35 @@ fn every_line_is_read_once_and_a_bad_one_is_named() {
     }
     check_invalid(&table(&[("a.json", b"[\n{\"n\": 1}\n]")], "").1, &["a JSON array"]);
 }
+
+#[test]
+fn a_string_after_the_sample_is_no_number_and_no_boolean() {
+    let with_last = |last: &str, options: &str| {
+        let files = [("a.json", &br#"{"n": 1, "x": 0.5, "ok": true}"#[..]), ("b.json", last.as_bytes())];
+        table(&files, &format!("#schema_files=1{options}"))
+    };
+    for last in [r#"{"n": "1000"}"#, r#"{"x": "NaN"}"#, r#"{"ok": "true"}"#] {
+        check_refused(&with_last(last, "").1, &["b.json: line 1", "is a string"]);
+    }
+    check_table(
+        &with_last(r#"{"n": "1000"}"#, "&types=n:INT").1,
+        &["n Int32: 1|1000", "x Float64: 0.5|NULL", "ok Boolean: true|NULL"],
+    );
+}
+
+#[test]
+fn a_deep_key_is_read_or_refused() {
+    let nested = |depth: usize, is_stated: bool| {
+        let line = format!("{}7{}", r#"{"a":"#.repeat(depth), "}".repeat(depth));
+        let name = vec!["a"; depth].join(".");
+        let options = if is_stated { format!("#types={name}:BIGINT") } else { String::new() };
+        (table(&[("a.json", line.as_bytes())], &options), name)
+    };
+    for is_stated in [true, false] {
+        let ((_folder, path), name) = nested(12, is_stated);
+        let rows = read(&path, 1 << 20);
+        assert_eq!(rows[&*name].as_primitive::<Int64Type>().iter().next(), Some(Some(7)));
+    }
+    assert_eq!(read(&nested(100, false).0.1, 1 << 20).num_rows(), 1);
+    check_refused(&nested(100, true).0.1, &["a.json: line 1", "nested more than 64"]);
+}

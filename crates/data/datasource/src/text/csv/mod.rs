@@ -226,6 +226,10 @@ impl TextRows for CsvRows {
         self.positions[column].is_some()
     }
 
+    fn is_string(&self, _: usize) -> bool {
+        false
+    }
+
     fn observe(&self, column: usize, evidence: &mut TypeEvidence) {
         evidence.observe(self.field(column).unwrap_or_default());
     }
