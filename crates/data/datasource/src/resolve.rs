@@ -4,12 +4,12 @@
 //! table's schema comes from an even sample of its files, which includes the first and the last. Workers convert
 //! every file to that schema, or fail if they cannot do so exactly.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
-use tidewater_parquet::Footer;
+use tidewater_parquet::{Footer, ambiguous_name};
 use tidewater_types::{ColumnMapping, Failure, FailureKind, InputFile, InputFormat, ReadOptions};
 
 use crate::listing::{self, Listing};
@@ -208,13 +208,15 @@ fn merge_footers(
     let mut merger = SchemaMerger::new();
     let mut previous = None;
     let mut schema_changes = 0;
+    let mut dotted_names = DottedNames::default();
     for batch in files.chunks(FILES_PER_BATCH) {
         for (file, outcome) in batch.iter().zip(read_each(batch, open, footer_columns, defer)?) {
             match outcome {
                 Ok(columns) if previous.as_ref() == Some(&columns) => {}
                 Ok(columns) => {
-                    merger.check_related(&file.name(), &columns)?;
-                    merger.add(&file.name(), &columns);
+                    merger.check_related(&file.name(), &columns.types)?;
+                    merger.add(&file.name(), &columns.types);
+                    dotted_names.add(&file.name(), &columns);
                     schema_changes += usize::from(previous.replace(columns).is_some());
                 }
                 Err(failure) => inferred.checks.unreadable_files.push((file.clone(), failure)),
@@ -224,21 +226,56 @@ fn merge_footers(
     if let (None, Some((_, failure))) = (previous, inferred.checks.unreadable_files.first()) {
         return Err(failure.clone());
     }
-    let (columns, ignores_case) = merger.finish();
+    let (mut columns, ignores_case) = merger.finish();
+    for column in &mut columns {
+        column.conflict = dotted_names.conflict(&column.name).or(column.conflict.take());
+    }
     inferred.options = name_matching(&columns, ignores_case);
     columns.into_iter().for_each(|column| inferred.add(column));
     inferred.checks.has_identical_files = schema_changes == 0;
     Ok(inferred)
 }
 
-fn footer_columns(mut file: OpenFile, budget: &ScanMemory) -> Result<Vec<(String, DataType)>> {
+#[derive(PartialEq)]
+struct FooterColumns {
+    types: Vec<(String, DataType)>,
+    /// For each column, whether it is a field of a struct.
+    is_field: Vec<bool>,
+}
+
+/// For each name with a dot, in lower case, the first file that has it as a column and the first that has it as a field.
+#[derive(Default)]
+struct DottedNames(HashMap<String, [Option<String>; 2]>);
+
+impl DottedNames {
+    fn add(&mut self, file: &str, columns: &FooterColumns) {
+        let names = columns.types.iter().map(|(name, _)| name).zip(&columns.is_field);
+        for (name, &is_field) in names.filter(|(name, _)| name.contains('.')) {
+            let files = self.0.entry(name.to_lowercase()).or_default();
+            files[usize::from(is_field)].get_or_insert_with(|| file.into());
+        }
+    }
+
+    fn conflict(&self, name: &str) -> Option<Failure> {
+        let [Some(with_column), Some(with_field)] = self.0.get(&name.to_lowercase())? else { return None };
+        Some(Failure::data(format!(
+            "{}. The column is in {with_column}, and the field in {with_field}",
+            ambiguous_name(name)
+        )))
+    }
+}
+
+fn footer_columns(mut file: OpenFile, budget: &ScanMemory) -> Result<FooterColumns> {
     let footer = Footer::read(&mut file, budget)?;
     let mut names = HashSet::new();
-    if let Some(repeated) = footer.columns.iter().find(|column| !names.insert(&column.name)) {
+    if let Some(repeated) =
+        footer.columns.iter().find(|column| !names.insert((&column.name, column.is_field)))
+    {
         let message = format!("it has two columns named \"{}\": rename one of them", repeated.name);
         return Err(ScanError::WrongFormat(message));
     }
-    footer.into_column_types(budget)
+    let is_field = footer.columns.iter().map(|column| column.is_field).collect();
+    Ok(FooterColumns { types: footer.into_column_types(budget)?, is_field })
 }
 
 fn infer_from_text(
@@ -261,6 +298,10 @@ fn infer_from_text(
     let mut inferred = InferredSchema { options, ..InferredSchema::default() };
     if inference.format == InputFormat::Csv && inference.csv.has_header {
         inferred.options.csv.column_names = columns.iter().map(|column| column.name.clone()).collect();
+    }
+
+    for column in columns.iter_mut().filter(|column| column.column_type.has_several_depths()) {
+        column.conflict = Some(Failure::data(ambiguous_name(&column.name)));
     }
 
     let is_stated = |name: &String| stated.iter().any(|field| field.name() == name);

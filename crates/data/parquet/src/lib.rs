@@ -17,6 +17,6 @@ mod widening;
 mod writer;
 
 pub use reader::{FileColumn, Footer, MAGIC, ParquetSlice};
-pub use types::{cast_to_schema, max_value_len};
+pub use types::{ambiguous_name, cast_to_schema, max_value_len};
 pub use widening::common_type;
 pub use writer::{ResultWriter, WRITER_BYTES_PER_COLUMN};

@@ -39,3 +39,8 @@ pub(crate) fn stored_type(logical: &DataType) -> DataType {
         other => other.clone(),
     }
 }
+
+/// Returns the message for a name such as `a.b` that has two meanings in one table.
+pub fn ambiguous_name(name: &str) -> String {
+    format!("\"{name}\" is both a field of a struct and a column with a dot in its name: rename one of them")
+}

@@ -13,6 +13,7 @@ use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use tidewater_fileio::{ByteStream, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_memory::MemoryReservation;
+use tidewater_parquet::ambiguous_name;
 use tidewater_types::ReadOptions;
 
 use super::rows::{TextRows, unless_too_large};
@@ -47,6 +48,7 @@ pub(super) fn infer_columns(
                 columns.push((name.into(), TypeEvidence::default()));
             }
             let Some(&position) = positions.get(name) else { return Ok(false) };
+            columns[position].1.observe_depth(depth);
             if let Some(text) = text_of(value)? {
                 observe(text.as_bytes(), is_string(value), &mut columns[position].1);
             }
@@ -85,8 +87,8 @@ pub(super) struct JsonRows {
     bytes: Vec<u8>,
     /// For each wanted column, its value's range in `bytes`, and whether it is a string.
     values: Vec<Option<(Range<usize>, bool)>>,
-    /// For each wanted column, whether the current row has its key.
-    has_key: Vec<bool>,
+    /// For each wanted column, the depth of its key, if the current row has it.
+    key_depths: Vec<Option<usize>>,
 }
 
 #[derive(Default)]
@@ -124,7 +126,7 @@ impl JsonRows {
             keys,
             bytes: Vec::new(),
             values: vec![None; columns.len()],
-            has_key: vec![false; columns.len()],
+            key_depths: vec![None; columns.len()],
         })
     }
 }
@@ -136,17 +138,21 @@ impl TextRows for JsonRows {
         }
         self.bytes.clear();
         self.values.fill(None);
-        self.has_key.fill(false);
+        self.key_depths.fill(None);
         let mut problem = None;
         self.lines.visit(&mut |name, depth, value| {
             let Some(key) = self.keys.get(&*fold_case(name)) else { return Ok(false) };
             for wanted in &key.columns {
                 let column = wanted.position;
+                let earlier_depth = self.key_depths[column];
+                if earlier_depth.is_some_and(|earlier| earlier != depth) {
+                    problem = Some(ambiguous_name(name));
+                }
                 // If a line has several spellings, the exact one wins, and otherwise the first.
-                if wanted.name != name && (!wanted.ignores_case || self.has_key[column]) {
+                if wanted.name != name && (!wanted.ignores_case || earlier_depth.is_some()) {
                     continue;
                 }
-                self.has_key[column] = true;
+                self.key_depths[column] = Some(depth);
                 self.values[column] = text_of(value)?.map(|text| {
                     self.bytes.extend_from_slice(text.as_bytes());
                     (self.bytes.len() - text.len()..self.bytes.len(), is_string(value))
@@ -169,7 +175,7 @@ impl TextRows for JsonRows {
     }
 
     fn has_column(&self, column: usize) -> bool {
-        self.has_key[column]
+        self.key_depths[column].is_some()
     }
 
     fn is_string(&self, column: usize) -> bool {

@@ -100,6 +100,8 @@ pub(crate) struct TypeEvidence {
     max_scale: usize,
     max_significant_scale: usize,
     ruled_out: [bool; CANDIDATES.len()],
+    /// The least and the greatest depth at which JSON objects have had the column's key.
+    depths: Option<(usize, usize)>,
 }
 
 impl TypeEvidence {
@@ -130,7 +132,21 @@ impl TypeEvidence {
         }
     }
 
+    pub fn observe_depth(&mut self, depth: usize) {
+        let (least, greatest) = self.depths.unwrap_or((depth, depth));
+        self.depths = Some((least.min(depth), greatest.max(depth)));
+    }
+
+    /// Whether the column's name has stood for a key with a dot as well as for a key of a nested object.
+    pub fn has_several_depths(&self) -> bool {
+        self.depths.is_some_and(|(least, greatest)| least != greatest)
+    }
+
     pub fn add(&mut self, other: &Self) {
+        if let Some((least, greatest)) = other.depths {
+            self.observe_depth(least);
+            self.observe_depth(greatest);
+        }
         self.values += other.values;
         self.has_numerals |= other.has_numerals;
         self.max_whole_digits = self.max_whole_digits.max(other.max_whole_digits);

@@ -264,6 +264,42 @@ fn a_field_cannot_be_read_if_its_struct_is_something_else_in_another_file() {
 }
 
 #[test]
+fn a_column_with_a_dot_in_its_name_is_not_taken_for_a_field() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    let read = |path: &str, name: &str| {
+        let mut table = resolve_table(at(path).to_str().unwrap()).unwrap();
+        table.schema = Arc::new(table.schema.project(&[table.schema.index_of(name).unwrap()]).unwrap());
+        table.check_columns(&table.schema, &PathOpener).map_err(|failure| failure.message)?;
+        let scan = |file: &InputFile| scan_file(&table, file.clone(), MEMORY, Arc::new(PathOpener));
+        table.files.iter().flat_map(scan).try_for_each(|batch| batch.map(drop).map_err(|it| it.to_string()))
+    };
+    let check = |path: &str| {
+        let message = read(path, "s.x").unwrap_err();
+        assert!(message.contains("both a field") && message.contains("s.x"), "{path}: {message}");
+        assert_eq!(read(path, "s.y"), Ok(()), "{path}");
+    };
+    let fields: ArrayRef =
+        Arc::new(StructArray::try_from(vec![("x", numbers(0..1)), ("y", numbers(0..1))]).unwrap());
+    write(&at("a.parquet"), &[("s", fields.clone())]);
+    for column in ["s.x", "S.x"] {
+        write(&at("b.parquet"), &[(column, numbers(1..2)), ("s", fields.clone())]);
+        check("*.parquet");
+        check("*.parquet#schema_files=1");
+    }
+    check("b.parquet");
+    write(&at("a.parquet"), &[("n", numbers(0..1)), ("s", fields)]);
+    write(&at("b.parquet"), &[("n", numbers(0..1)), ("s.x", numbers(1..2))]);
+    check("*.parquet");
+
+    fs::write(at("a.json"), r#"{"s": {"x": 0, "y": 0}}"#).unwrap();
+    fs::write(at("b.json"), r#"{"s.x": 1}"#).unwrap();
+    check("*.json");
+    fs::write(at("b.json"), r#"{"s": {"x": 0}, "s.x": 1}"#).unwrap();
+    check("*.json#schema_files=1");
+}
+
+#[test]
 fn a_column_with_no_values_in_text_files_has_the_type_of_its_folders() {
     let folder = tempfile::tempdir().unwrap();
     let at = |name: &str| folder.path().join(name);

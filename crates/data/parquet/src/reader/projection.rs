@@ -12,7 +12,7 @@ use tidewater_types::ReadOptions;
 use super::footer::{Footer, RowGroupSelection};
 use super::schema::{FileColumn, LeafColumn};
 use super::statistics::Statistics;
-use crate::types::stored_type;
+use crate::types::{ambiguous_name, stored_type};
 use crate::widening::{common_type, convert};
 
 /// Like [`PruningFn`](tidewater_fileio::PruningFn), for the columns that are read from the file.
@@ -167,21 +167,36 @@ fn find_file_column<'a>(
     options: &ReadOptions,
 ) -> Result<Option<&'a FileColumn>> {
     let Some(mapping) = options.column_mapping.iter().find(|mapping| mapping.name == name) else {
-        let names = columns.iter().map(|column| column.name.as_str());
-        return Ok(options.find_column(names, name).map(|position| &columns[position]));
+        return find_by_name(columns, name, options);
     };
     // A file whose columns are all lists or maps has no column that could be wanted, with or without ids.
     let has_ids =
         columns.iter().any(|it| it.field_id.is_some()) || columns.iter().all(|it| it.leaf.is_none());
     match (mapping.field_id, &mapping.physical_names) {
         (Some(id), _) if has_ids => Ok(columns.iter().find(|column| column.field_id == Some(id))),
-        (_, Some(physical_names)) => {
-            let names = columns.iter().map(|column| column.name.as_str());
-            let position = physical_names.iter().find_map(|name| options.find_column(names.clone(), name));
-            Ok(position.map(|position| &columns[position]))
-        }
+        (_, Some(physical_names)) => physical_names
+            .iter()
+            .find_map(|name| find_by_name(columns, name, options).transpose())
+            .transpose(),
         (_, None) => Err(ScanError::InvalidData(
             "the file has no field ids, and its table has no name mapping to find the column by".into(),
         )),
     }
+}
+
+fn find_by_name<'a>(
+    columns: &'a [FileColumn],
+    name: &str,
+    options: &ReadOptions,
+) -> Result<Option<&'a FileColumn>> {
+    let names = columns.iter().map(|column| column.name.as_str());
+    let Some(found) = options.find_column(names, name).map(|position| &columns[position]) else {
+        return Ok(None);
+    };
+    let is_rival =
+        |other: &FileColumn| other.is_field != found.is_field && other.name.eq_ignore_ascii_case(&found.name);
+    if name.contains('.') && columns.iter().any(is_rival) {
+        return Err(ScanError::InvalidData(ambiguous_name(name)));
+    }
+    Ok(Some(found))
 }

@@ -34,6 +34,8 @@ thread_local! {
 /// A top-level column, or a field of a struct. A field's name is its path, joined by dots.
 pub struct FileColumn {
     pub name: String,
+    /// A top-level column whose name has a dot may have the same name as a field.
+    pub is_field: bool,
     pub logical: DataType,
     /// The id by which table formats identify the column. Only leaves have one here.
     pub(super) field_id: Option<i32>,
@@ -95,7 +97,7 @@ fn decode_schema(encoded: &[u8]) -> Result<DecodedSchema> {
     for (index, leaf) in schema.columns().iter().enumerate().filter(|(_, leaf)| leaf.max_rep_level() == 0) {
         flattener.leaves.entry(leaf.path().parts()).or_insert((index, leaf));
     }
-    flattener.add(&fields, &mut Vec::new(), &fields);
+    flattener.add(&fields, &mut Vec::new());
     Ok((flattener.columns.into(), schema.num_columns()))
 }
 
@@ -108,25 +110,22 @@ struct Flattener<'a> {
 }
 
 impl Flattener<'_> {
-    fn add(&mut self, fields: &Fields, path: &mut Vec<String>, top_level: &Fields) {
+    fn add(&mut self, fields: &Fields, path: &mut Vec<String>) {
         for field in fields {
             path.push(field.name().clone());
             let name = path.join(".");
             let data_type = field.data_type();
-            // A top-level column whose name has a dot hides a field with the same path.
-            if path.len() == 1 || top_level.find(&name).is_none() {
-                let leaf = self.leaves.get(&path[..]).filter(|_| !data_type.is_nested());
-                let info = leaf.map(|(_, leaf)| leaf.self_type().get_basic_info());
-                self.columns.push(FileColumn {
-                    name,
-                    field_id: info.filter(|info| info.has_id()).map(|info| info.id()),
-                    logical: leaf
-                        .map_or(data_type.clone(), |(_, leaf)| logical_type(data_type, leaf, self.root)),
-                    leaf: leaf.map(|&(index, leaf)| LeafColumn::new(index, leaf, data_type)),
-                });
-            }
+            let leaf = self.leaves.get(&path[..]).filter(|_| !data_type.is_nested());
+            let info = leaf.map(|(_, leaf)| leaf.self_type().get_basic_info());
+            self.columns.push(FileColumn {
+                name,
+                is_field: path.len() > 1,
+                field_id: info.filter(|info| info.has_id()).map(|info| info.id()),
+                logical: leaf.map_or(data_type.clone(), |(_, leaf)| logical_type(data_type, leaf, self.root)),
+                leaf: leaf.map(|&(index, leaf)| LeafColumn::new(index, leaf, data_type)),
+            });
             if let DataType::Struct(children) = data_type {
-                self.add(children, path, top_level);
+                self.add(children, path);
             }
             path.pop();
         }
