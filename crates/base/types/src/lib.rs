@@ -46,7 +46,7 @@ pub use plan::{
     Exchange, JobPlan, MergeLevel, OutputDestination, PlanEstimates, SaveMode, StageKind, TableState,
 };
 pub use quorum::QuorumRisk;
-pub use read_options::{ColumnMapping, CsvOptions, ReadOptions};
+pub use read_options::{AllowedColumns, ColumnMapping, CsvOptions, ReadOptions};
 pub use report::{
     CoverageReport, ExchangeCoverageReport, ExcludedWorkerReport, HotKey, InputReport, JobMetadata,
     JobReport, JobState, OutputReport, PrunedReport, RedoneReport, ShuffleReport, SlowWorkerReport,

@@ -1,5 +1,7 @@
 //! What a worker must know, besides the list of files, to read a table's columns from them.
 
+use std::collections::{HashMap, HashSet};
+
 use serde::{Deserialize, Serialize};
 
 /// The default suits a cluster table, whose files all have exactly the table's columns.
@@ -15,6 +17,7 @@ pub struct ReadOptions {
     pub stated_columns: Vec<String>,
     pub csv: CsvOptions,
     /// How a table's columns are found in its files. A column that is not here is found by its name.
+    /// One entry may stand for no column: see [`Self::refuse_other_columns`].
     pub column_mapping: Vec<ColumnMapping>,
     /// The version of a lake table that the files belong to, in words.
     pub snapshot: Option<String>,
@@ -60,7 +63,26 @@ impl Default for CsvOptions {
     }
 }
 
+/// The name of the mapping that lists what `*` stands for.
+const WILDCARD: &str = "\0*";
+
 impl ReadOptions {
+    /// Makes a scan fail at a file that has a column other than these. A worker of release 0.2.0 ignores this.
+    pub fn refuse_other_columns(&mut self, columns: Vec<String>) {
+        let name = WILDCARD.into();
+        self.column_mapping.push(ColumnMapping { name, field_id: None, physical_names: Some(columns) });
+    }
+
+    /// Returns the only columns that a file may have, if they are limited.
+    pub fn allowed_columns(&self) -> Option<AllowedColumns> {
+        let names = self.column_mapping.last().filter(|it| it.name == WILDCARD)?.physical_names.as_ref()?;
+        let in_any_case = names.iter().filter(|name| self.ignores_case_of(name));
+        Some(AllowedColumns {
+            exact: names.iter().cloned().collect(),
+            by_lowercase: in_any_case.map(|name| (name.to_lowercase(), name.clone())).collect(),
+        })
+    }
+
     /// Whether a file may have this column in another case. If some of a table's columns must be spelled exactly, it
     /// does not set `ignores_case`, and maps each of the others to its spellings.
     pub fn ignores_case_of(&self, column: &str) -> bool {
@@ -77,5 +99,34 @@ impl ReadOptions {
             let wanted = self.ignores_case_of(wanted).then(|| wanted.to_lowercase())?;
             names.position(|name| name.to_lowercase() == wanted)
         })
+    }
+}
+
+/// The columns of a table whose schema comes from a sample, for a statement that must see all that its files have.
+pub struct AllowedColumns {
+    exact: HashSet<String>,
+    by_lowercase: HashMap<String, String>,
+}
+
+impl AllowedColumns {
+    pub fn has_exactly(&self, name: &str) -> bool {
+        self.exact.contains(name)
+    }
+
+    /// Returns the first of a file's columns that no column of the table would be read from.
+    pub fn find_other<'a>(&self, mut names: impl Iterator<Item = &'a str> + Clone) -> Option<&'a str> {
+        let mut taken: HashSet<&str> = names.clone().filter(|name| self.has_exactly(name)).collect();
+        let mut take =
+            |name: &str| self.by_lowercase.get(&name.to_lowercase()).is_some_and(|it| taken.insert(it));
+        names.find(|name| !self.has_exactly(name) && !take(name))
+    }
+
+    /// Fails with a message if a Parquet or CSV file with these columns has another than the table's.
+    pub fn check<'a>(&self, names: impl Iterator<Item = &'a str> + Clone) -> Result<(), String> {
+        let Some(name) = self.find_other(names) else { return Ok(()) };
+        Err(format!(
+            "it has a column \"{name}\" that the files which the schema was taken from lack, so the result would \
+             leave it out. Add #schema_files=all to the path, or name the columns that you need"
+        ))
     }
 }

@@ -40,6 +40,7 @@ pub fn open_files(mut spec: TableSpec, open: &dyn FileOpener) -> Result<InputTab
     let sampled = sample_files(&files, &mut spec)?;
     let mut stated = stated_types(&mut spec)?;
     stated.extend(declared.iter().flatten().cloned());
+    let may_lack_columns = declared.is_none() && (format == InputFormat::Json || sampled.len() < files.len());
     let mut inferred = match (format, declared) {
         (InputFormat::Parquet, declared) => {
             spec.finish("Parquet files")?;
@@ -55,6 +56,7 @@ pub fn open_files(mut spec: TableSpec, open: &dyn FileOpener) -> Result<InputTab
         }
     };
     inferred.checks.has_identical_files &= sampled.len() == files.len() && stated.is_empty();
+    inferred.checks.may_lack_columns = may_lack_columns;
 
     if format == InputFormat::Parquet && !are_values_listed && sampled.len() < files.len() {
         // The workers check the other files against these names.

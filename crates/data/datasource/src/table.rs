@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use tidewater_fileio::{FileOpener, PruningFn};
 use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, JobInput, PartitionColumns, ReadOptions};
 
@@ -51,6 +51,8 @@ pub struct DeferredChecks {
     pub(crate) untyped_columns: Vec<String>,
     /// Whether every file is known to have exactly the table's columns.
     pub(crate) has_identical_files: bool,
+    /// Whether the files may have columns that the table lacks, because its schema comes from a sample.
+    pub(crate) may_lack_columns: bool,
 }
 
 impl DeferredChecks {
@@ -85,6 +87,19 @@ impl InputTable {
         if !UTC_NAMES.iter().any(|name| name.eq_ignore_ascii_case(zone)) {
             let checks = Arc::make_mut(&mut self.checks);
             checks.conflicts.append(&mut checks.utc_only_columns);
+        }
+    }
+
+    /// Prepares a scan of the columns `read`, for a statement with a wildcard that leaves out `max_excluded` of them at
+    /// most. If the scan reads all the others, it fails at any column that the table's schema lacks.
+    pub fn expect_wildcard(&mut self, read: &Schema, max_excluded: usize) {
+        if !self.checks.may_lack_columns {
+            return;
+        }
+        let fields = self.schema.fields().iter();
+        let readable = fields.clone().filter(|field| !matches!(field.data_type(), DataType::Struct(_)));
+        if readable.count().saturating_sub(read.fields().len()) <= max_excluded {
+            self.options.refuse_other_columns(fields.map(|field| field.name().clone()).collect());
         }
     }
 

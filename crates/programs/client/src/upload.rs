@@ -95,10 +95,11 @@ pub async fn upload_files(
     let OutputDestination { table, replicas, mode } = destination;
     let path = path.to_owned();
     let (input, schema, copies_files) = run_blocking(move || {
-        let table = tidewater_lake::open_table(&path, &(Arc::new(PathOpener) as _))?;
+        let mut table = tidewater_lake::open_table(&path, &(Arc::new(PathOpener) as _))?;
         // A struct is stored as its fields, which the schema lists after it.
         let fields = table.schema.fields().iter().filter(|it| !matches!(it.data_type(), DataType::Struct(_)));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields.cloned())));
+        table.expect_wildcard(&schema, 0);
         table.check_columns(&schema, &PathOpener)?;
         Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, table.has_self_contained_files()))
     })

@@ -32,6 +32,7 @@ mod text;
 mod time_zone;
 mod tokens;
 mod typed;
+mod wildcards;
 
 use std::panic::resume_unwind;
 use std::thread;
@@ -48,6 +49,7 @@ pub use self::statement::{
     ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
 };
 pub use self::text::{Placeholders, split_script};
+pub use self::wildcards::wildcard_exclusions;
 
 /// The stack is large enough to copy and drop the deepest tree that the longest query can produce.
 pub const PLANNING_STACK_BYTES: usize = 256 << 20;

@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 use tidewater_fileio::{ByteStream, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_memory::MemoryReservation;
 use tidewater_parquet::ambiguous_name;
-use tidewater_types::ReadOptions;
+use tidewater_types::{AllowedColumns, ReadOptions};
 
 use super::rows::{TextRows, unless_too_large};
 use super::sniff;
@@ -89,6 +89,7 @@ pub(super) struct JsonRows {
     values: Vec<Option<(Range<usize>, bool)>>,
     /// For each wanted column, the depth of its key, if the current row has it.
     key_depths: Vec<Option<usize>>,
+    allowed: Option<AllowedColumns>,
 }
 
 #[derive(Default)]
@@ -127,7 +128,24 @@ impl JsonRows {
             bytes: Vec::new(),
             values: vec![None; columns.len()],
             key_depths: vec![None; columns.len()],
+            allowed: options.allowed_columns(),
         })
+    }
+
+    /// Refuses a row with a value that no column holds. A nested key is part of the text of its object.
+    fn check_keys(&self, allowed: &AllowedColumns) -> Result<()> {
+        let mut names = Vec::new();
+        self.lines.visit(&mut |name, _, value| {
+            if value.get() != "null" || allowed.has_exactly(name) {
+                names.push(name.to_owned());
+            }
+            Ok(false)
+        })?;
+        let Some(name) = allowed.find_other(names.iter().map(String::as_str)) else { return Ok(()) };
+        Err(self.lines.invalid(format!(
+            "it has a column \"{name}\" that the rows which the schema was taken from lack, so the result would \
+             leave it out. State its type, as in PATH#types={name}:VARCHAR, or name the columns that you need"
+        )))
     }
 }
 
@@ -140,7 +158,9 @@ impl TextRows for JsonRows {
         self.values.fill(None);
         self.key_depths.fill(None);
         let mut problem = None;
+        let mut has_other_key = false;
         self.lines.visit(&mut |name, depth, value| {
+            has_other_key |= depth == 0 && self.allowed.as_ref().is_some_and(|it| !it.has_exactly(name));
             let Some(key) = self.keys.get(&*fold_case(name)) else { return Ok(false) };
             for wanted in &key.columns {
                 let column = wanted.position;
@@ -166,6 +186,9 @@ impl TextRows for JsonRows {
         })?;
         if let Some(message) = problem {
             return Err(self.lines.invalid(message));
+        }
+        if let Some(allowed) = self.allowed.as_ref().filter(|_| has_other_key) {
+            self.check_keys(allowed)?;
         }
         Ok(true)
     }

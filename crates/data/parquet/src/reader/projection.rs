@@ -40,6 +40,9 @@ pub(super) fn project(
     let footer = Footer::read(file, budget)?;
     check_related(&footer.columns, &options.csv.column_names)?;
     check_structs(&footer.columns, wanted, options)?;
+    if let Some(allowed) = options.allowed_columns() {
+        allowed.check(footer.columns.iter().map(|it| it.name.as_str())).map_err(ScanError::InvalidData)?;
+    }
     let find = |field: &Field| {
         ProjectedColumn::find(&footer.columns, field, options).map_err(|error| error.in_column(field.name()))
     };

@@ -111,6 +111,44 @@ for key, n in [('a[1].csv', 1), ('a1.csv', 2), ('b[1]/x.csv', 3), ('b1/x.csv', 4
 }
 
 #[test]
+fn a_wildcard_does_not_leave_out_a_column_that_the_schema_lacks() {
+    let server = Server::start();
+    let script = r#"
+pq.write_table(pa.table({'n': [1], 'm': [1]}), 'a'); pq.write_table(pa.table({'N': [1], 'm': [1], 'late': [2]}), 'b')
+put('parquet/a.parquet', open('a', 'rb').read()); put('parquet/b.parquet', open('b', 'rb').read())
+put('csv/a.csv', b'n,m\n1,1\n'); put('csv/b.csv', b'N,m,late\n1,1,2\n')
+put('json/a.json', b'{"n": 1, "m": 1}\n' * 50000 + b'{"N": 1, "m": 1, "late": 2}')
+put('same/a.json', b'{"n": 1, "m": {"x": 1}}'); put('same/b.json', b'{"N": 1, "m": {"y": 1}, "late": null}')
+"#;
+    server.python(script);
+    let cluster = server.cluster(1);
+    let distinct = "SELECT count(*) FROM (SELECT DISTINCT * FROM t)";
+    for (folder, remedy) in
+        [("parquet", "schema_files=all"), ("csv", "schema_files=all"), ("json", "types=late:INT")]
+    {
+        let path = format!("s3://lake/{folder}#schema_files=1");
+        let table = format!("t={path}");
+        for sql in [
+            distinct,
+            "SELECT DISTINCT t.* EXCEPT (m) FROM t",
+            "SELECT *, row_number() OVER () FROM t",
+            "SELECT count(*) FROM t NATURAL JOIN (SELECT 1 AS n, 3 AS late)",
+        ] {
+            cluster.run(&["run", sql, "--table", &table]).ended_with(1, "column \"late\"");
+        }
+        cluster.run(&["table", "put", "copy", &path]).ended_with(1, "column \"late\"");
+        for sql in ["SELECT max(n * m) FROM t", "SELECT max(n) FROM (SELECT * FROM t)"] {
+            assert_eq!(answer(&cluster, sql, &["--table", &table]).0, ["1"], "{folder}: {sql}");
+        }
+        assert_eq!(
+            answer(&cluster, distinct, &["--table", &format!("t=s3://lake/{folder}#{remedy}")]).0,
+            ["2"]
+        );
+    }
+    assert_eq!(answer(&cluster, distinct, &["--table", "t=s3://lake/same#schema_files=1"]).0, ["2"]);
+}
+
+#[test]
 fn a_listing_that_ends_early_is_not_taken_as_whole() {
     let server = Server::start();
     server.python(&format!(

@@ -43,6 +43,8 @@ struct PhaseInputs {
     tables: Arc<[BoundTable]>,
     /// The results of the phase's jobs so far.
     results: Vec<BoundTable>,
+    /// If the statement has a wildcard, the most columns that it may leave out.
+    wildcard_exclusions: Option<usize>,
 }
 
 pub struct PlannerSession {
@@ -82,7 +84,8 @@ impl PlannerSession {
             inputs.push(input);
         }
         let plan = QueryPlan::new(&sql, catalog)?;
-        let inputs = PhaseInputs { tables: inputs.into(), results: Vec::new() };
+        let wildcard_exclusions = tidewater_sql::wildcard_exclusions(&sql)?;
+        let inputs = PhaseInputs { tables: inputs.into(), results: Vec::new(), wildcard_exclusions };
         let session =
             Self { sql, plan, inputs, stored_files, planned: HashMap::new(), earlier_results: 0, rows: None };
         let bound = session.describe()?;
@@ -229,6 +232,7 @@ impl PlannerSession {
             let empty = || InputTable::new(InputFormat::Parquet, Vec::new(), read.columns.clone());
             let mut table = self.inputs.get(input).map_or_else(empty, |input| input.table.clone());
             prune(&mut table, read);
+            self.inputs.expect_wildcard(&mut table, &read.columns);
             table
         };
         let openers =
@@ -267,6 +271,12 @@ impl FileOpener for JobFiles {
 }
 
 impl PhaseInputs {
+    fn expect_wildcard(&self, table: &mut InputTable, read: &SchemaRef) {
+        if let Some(max_excluded) = self.wildcard_exclusions {
+            table.expect_wildcard(read, max_excluded);
+        }
+    }
+
     fn get(&self, input: InputId) -> Option<&BoundTable> {
         match input {
             InputId::Table(position) => self.tables.get(position),
@@ -291,6 +301,7 @@ impl LocalInputs for PhaseInputs {
         if let Some(pruning) = &pruning {
             table.prune(&columns, &|bounds| pruning.may_match(bounds));
         }
+        self.expect_wildcard(&mut table, &columns);
         table.check_columns(&columns, &*opener)?;
         table.schema = columns;
         match partitions {

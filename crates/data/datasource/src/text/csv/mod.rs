@@ -190,6 +190,9 @@ impl CsvRows {
         if !names.is_empty() && !csv.column_names.iter().any(|column| find(column).is_some()) {
             return Err(ScanError::InvalidData("its header has none of the table's columns".into()));
         }
+        if let Some(allowed) = options.allowed_columns() {
+            allowed.check(names.iter().map(String::as_str)).map_err(ScanError::InvalidData)?;
+        }
         Ok(Self::new(records, names.len(), columns.iter().map(find).collect(), csv))
     }
 
