@@ -6,6 +6,9 @@
 //!
 //! Timestamps before 1900 also depend on the writer's time zone, whose offset Java's two date libraries
 //! disagree on. They are rebased if that zone was UTC, and refused otherwise.
+//!
+//! Spark states its version only from 2.4.6 on. In a file that has Spark's schema and no version, the early values
+//! are refused, because the mark that tells the calendars apart is missing.
 
 use std::sync::Arc;
 
@@ -23,12 +26,18 @@ const FIRST_GREGORIAN_DAY: i64 = -141_427;
 const FIRST_UNAMBIGUOUS_DAY: i64 = -25_567;
 const SECONDS_PER_DAY: i64 = 86_400;
 
+const UNKNOWN_TIME_ZONE: &str = "it has a timestamp before 1900 in Spark's legacy calendar, whose meaning depends on the writer's time zone";
+const UNKNOWN_CALENDAR: &str = "it has a date before 1582-10-15 or a timestamp before 1900, and seems to come from \
+    Spark 2, whose calendar Spark reads only with its rebase modes set to LEGACY";
+
 /// What a file's footer says about its calendar. The default is the proleptic Gregorian one.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Calendar {
     has_legacy_dates: bool,
     has_legacy_int96: bool,
     is_utc: bool,
+    has_spark_schema: bool,
+    has_spark_version: bool,
 }
 
 impl Calendar {
@@ -55,7 +64,9 @@ impl Calendar {
             b"timeZone" => {
                 self.is_utc = matches!(value, "UTC" | "Etc/UTC" | "GMT" | "Etc/GMT" | "Z" | "+00:00")
             }
+            b"sql.parquet.row.metadata" => self.has_spark_schema = true,
             b"version" => {
+                self.has_spark_version = true;
                 let mut numbers = value.split('.').map(|number| number.parse::<u32>().ok());
                 if let Some(version) = numbers.next().flatten().zip(numbers.next().flatten()) {
                     self.has_legacy_dates |= version < (3, 0);
@@ -71,15 +82,18 @@ impl Calendar {
     pub fn rebase_for(self, physical: Type, logical: &DataType) -> Option<Rebase> {
         let is_int96 = physical == Type::INT96;
         let is_legacy = if is_int96 { self.has_legacy_int96 } else { self.has_legacy_dates };
+        let is_unknown = !is_legacy && self.has_spark_schema && !self.has_spark_version;
+        let refusal = is_unknown.then_some(UNKNOWN_CALENDAR);
         let units_per_second = match logical {
-            _ if !is_legacy => return None,
-            DataType::Date32 => return Some(Rebase { units_per_day: 1, is_possible: true }),
+            _ if !is_legacy && !is_unknown => return None,
+            DataType::Date32 => return Some(Rebase { units_per_day: 1, refusal }),
             DataType::Timestamp(_, None) if !is_int96 => return None,
             DataType::Timestamp(TimeUnit::Millisecond, _) => 1_000,
             DataType::Timestamp(TimeUnit::Microsecond, _) => 1_000_000,
             _ => return None,
         };
-        Some(Rebase { units_per_day: SECONDS_PER_DAY * units_per_second, is_possible: self.is_utc })
+        let refusal = refusal.or((!self.is_utc).then_some(UNKNOWN_TIME_ZONE));
+        Some(Rebase { units_per_day: SECONDS_PER_DAY * units_per_second, refusal })
     }
 }
 
@@ -87,14 +101,15 @@ impl Calendar {
 #[derive(Clone, Copy)]
 pub(super) struct Rebase {
     units_per_day: i64,
-    /// False for timestamps whose writer's time zone is unknown or is not UTC.
-    is_possible: bool,
+    /// Why the values cannot be converted, if they cannot.
+    refusal: Option<&'static str>,
 }
 
 impl Rebase {
     /// Whether all of these values are so recent that they need no conversion.
     pub fn keeps(self, values: &ArrayRef) -> bool {
-        let first_day = if self.is_possible { FIRST_GREGORIAN_DAY } else { FIRST_UNAMBIGUOUS_DAY };
+        let depends_on_zone = self.refusal.is_some() && self.units_per_day > 1;
+        let first_day = if depends_on_zone { FIRST_UNAMBIGUOUS_DAY } else { FIRST_GREGORIAN_DAY };
         cast(values, &DataType::Int64).is_ok_and(|numbers| {
             min(numbers.as_primitive::<Int64Type>())
                 .is_none_or(|earliest| earliest >= first_day * self.units_per_day)
@@ -105,13 +120,11 @@ impl Rebase {
         if self.keeps(&values) {
             return Ok(values);
         }
-        if !self.is_possible {
-            return Err(ScanError::InvalidData(
-                "it has a timestamp before 1900 in Spark's legacy calendar, whose meaning depends on the \
-                 writer's time zone: rewrite the file with Spark 3.1 or later, with \
+        if let Some(refusal) = self.refusal {
+            return Err(ScanError::InvalidData(format!(
+                "{refusal}: rewrite the file with Spark 3.1 or later, with \
                  spark.sql.parquet.datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED"
-                    .into(),
-            ));
+            )));
         }
         let rebase = |value: i64| {
             let shift = days_to_add(value.div_euclid(self.units_per_day)) * self.units_per_day;
@@ -163,6 +176,24 @@ mod tests {
                 assert_eq!(julian + days_to_add(julian), (date - NaiveDate::default()).num_days(), "{date}");
             }
         }
+    }
+
+    #[test]
+    fn early_days_are_refused_if_spark_has_not_stated_its_version() {
+        let read = |calendar: Calendar, day: i32| {
+            let days: ArrayRef = Arc::new(arrow::array::Date32Array::from(vec![day]));
+            calendar.rebase_for(Type::INT32, &DataType::Date32).is_none_or(|it| it.apply(days).is_ok())
+        };
+        let mut calendar = Calendar::default();
+        assert!(read(calendar, -719_164));
+        calendar.add(b"org.apache.spark.sql.parquet.row.metadata", "");
+        assert!(!read(calendar, -719_164));
+        assert!(read(calendar, FIRST_GREGORIAN_DAY as i32));
+        assert!(
+            calendar.rebase_for(Type::INT96, &DataType::Timestamp(TimeUnit::Microsecond, None)).is_some()
+        );
+        calendar.add(b"org.apache.spark.version", "3.5.0");
+        assert!(read(calendar, -719_164));
     }
 
     #[test]
