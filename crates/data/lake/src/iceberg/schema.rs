@@ -148,8 +148,7 @@ impl IcebergColumn {
 
     /// Returns whether a file lacks this partition column, whose value in it is not NULL.
     fn is_missing_from(&self, file: &ContentFile, open: &Arc<dyn FileOpener>) -> Result<bool, Failure> {
-        // Only a table with a name mapping has imported files.
-        if self.physical_names.is_none() || self.has_statistics_in(file) {
+        if self.has_statistics_in(file) {
             return Ok(false);
         }
         let schema = arrow::datatypes::Schema::new(vec![self.field.clone()]);

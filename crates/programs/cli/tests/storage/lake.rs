@@ -143,3 +143,8 @@ fn a_delta_partition_time_from_an_old_deltalake_is_in_utc() {
 fn an_iceberg_table_of_format_version_1_has_tags_and_branches() {
     check_case("an_iceberg_table_of_format_version_1_has_tags_and_branches");
 }
+
+#[test]
+fn an_iceberg_partition_of_bytes_is_not_null_in_a_file_with_field_ids() {
+    check_case("an_iceberg_partition_of_bytes_is_not_null_in_a_file_with_field_ids");
+}

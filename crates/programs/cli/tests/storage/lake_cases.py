@@ -427,3 +427,13 @@ def an_iceberg_table_of_format_version_1_has_tags_and_branches():
     for reference, price in [("main", 200), ("audit", 100), ("first", 1)]:
         check("SELECT sum(price) FROM t", f"db/t#snapshot={reference}", [(price,)])
         check("SELECT sum(price) FROM t", f"db.t#catalog=sqlite:catalog.db&snapshot={reference}", [(price,)])
+
+
+def an_iceberg_partition_of_bytes_is_not_null_in_a_file_with_field_ids():
+    for name, kind in [("bytes", pa.binary()), ("uuid", pa.uuid())]:
+        table = create(name, pa.schema({"id": pa.int64(), "p": kind}), "p")
+        field = pa.field("id", pa.int64(), metadata={"PARQUET:field_id": "1"})
+        pq.write_table(pa.table([[1]], pa.schema([field])), f"{name}.parquet")
+        with table.transaction() as change, change.update_snapshot().fast_append() as append:
+            append.append_data_file(listed_file(table, f"{name}.parquet", [b"\xff" * 16]))
+        refused("SELECT count(p) FROM t", f"db/{name}", "may be an imported file")
