@@ -6,8 +6,9 @@ Found while checking the fixes for 0.2.1.
 
 **Cause.** The `iceberg` crate ignores `refs` in metadata of version 1.
 
-**Fix.** If the table has the wanted reference, its metadata is parsed as version 2, as after an upgrade.
+**Fix.** If the table has the wanted reference, its metadata is parsed as version 2, as after an upgrade. The crate also parses a REST catalog's reply,
+so there the reference is looked up in the metadata file that the reply names.
 
-**Test.** `an_iceberg_table_of_format_version_1_has_tags_and_branches` in `crates/programs/cli/tests/storage/lake.rs`.
+**Test.** `an_iceberg_table_of_format_version_1_has_tags_and_branches` and `a_rest_catalog_serves_tables_that_began_in_format_version_1` in `crates/programs/cli/tests/storage/lake.rs`.
 
-**Cost.** None. A REST catalog's response is still parsed by the crate alone, so there such a reference is still not found.
+**Cost.** One more read, for such a reference through a REST catalog.

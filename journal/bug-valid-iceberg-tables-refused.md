@@ -10,11 +10,12 @@ and its reader of manifests rejects some partition specs and Avro names.
 
 **Fix.** A snapshot with no sequence number gets 0. The other two cases went away with that reader of manifests. A dropped partition field
 whose column was dropped too, which the crate also refuses, is given another column as its source. Two partition fields of one decimal
-type, which the Avro library could not read, now each get their own copy of that type.
+type, which the Avro library could not read, now each get their own copy of that type. A REST catalog's reply that the crate cannot parse
+is parsed in the same way as a metadata file.
 
-**Test.** `iceberg_tables_that_began_in_format_version_1_are_read` and `iceberg_partition_fields_are_found_whatever_their_names` in
+**Test.** `iceberg_tables_that_began_in_format_version_1_are_read`, `a_rest_catalog_serves_tables_that_began_in_format_version_1`
+and `iceberg_partition_fields_are_found_whatever_their_names` in
 `crates/programs/cli/tests/storage/lake.rs`, and `two_partition_fields_may_share_a_named_type` in
 `crates/data/lake/src/iceberg/manifest_file.rs`.
 
-**Cost.** None. A REST catalog's response is still parsed by the crate alone, so there a snapshot with no sequence number, or a dropped
-partition field of a dropped column, is still refused.
+**Cost.** None.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use iceberg::io::MemoryStorageFactory;
-use iceberg::spec::TableMetadataRef;
+use iceberg::spec::{FormatVersion, TableMetadataRef};
 use iceberg::{Catalog, CatalogBuilder, ErrorKind, TableIdent};
 use iceberg_catalog_rest::RestCatalogBuilder;
 use rusqlite::{Connection, OpenFlags};
@@ -37,7 +37,7 @@ pub(super) fn load_table(
         ))
     })?;
     if uri.starts_with("http://") || uri.starts_with("https://") {
-        return load_from_rest(uri, warehouse, name);
+        return load_from_rest(uri, warehouse, name, reference);
     }
     // PyIceberg writes `sqlite:///` before the path, and Spark `jdbc:sqlite:`.
     let database =
@@ -73,7 +73,12 @@ fn find_in_sqlite(
     query.query_map((catalog, namespace, table), |row| row.get(0))?.collect()
 }
 
-fn load_from_rest(uri: &str, warehouse: Option<String>, name: &str) -> Result<TableMetadataRef, Failure> {
+fn load_from_rest(
+    uri: &str,
+    warehouse: Option<String>,
+    name: &str,
+    reference: Option<&str>,
+) -> Result<TableMetadataRef, Failure> {
     let mut properties = HashMap::from([("uri".to_owned(), uri.trim_end_matches('/').to_owned())]);
     properties.extend(warehouse.map(|warehouse| ("warehouse".into(), warehouse)));
     properties.extend(
@@ -95,10 +100,30 @@ fn load_from_rest(uri: &str, warehouse: Option<String>, name: &str) -> Result<Ta
             .with_storage_factory(Arc::new(MemoryStorageFactory));
         builder.load("rest", properties).await?.load_table(&TableIdent::from_strs(name.split('.'))?).await
     });
+    if let Some(json) = loaded.as_ref().err().and_then(unparsed_metadata) {
+        let origin = format!("the catalog's description of {name}");
+        return Ok(metadata_file::parse(json, &origin, reference)?.into());
+    }
+    // The library drops the tags and branches of format version 1, so they are read from the metadata file.
+    if let Ok(table) = &loaded
+        && table.metadata().format_version() == FormatVersion::V1
+        && let Some((location, reference)) = table.metadata_location().zip(reference)
+        && super::find_snapshot(table.metadata(), reference).is_none()
+    {
+        return Ok(metadata_file::read(location, Some(reference))?.into());
+    }
     loaded.map(|table| table.metadata_ref()).map_err(|error| match error.kind() {
         ErrorKind::TableNotFound | ErrorKind::NamespaceNotFound => {
             failure(FailureKind::Invalid, &"it has no such table")
         }
         _ => unavailable(&error),
     })
+}
+
+/// Returns the table's metadata from a reply that the library could not parse. Only its error's text has that reply.
+fn unparsed_metadata(error: &iceberg::Error) -> Option<Vec<u8>> {
+    let text = error.to_string();
+    let (_, reply) = text.split_once("context: { json: ")?;
+    let reply = serde_json::Deserializer::from_str(reply).into_iter::<serde_json::Value>().next()?.ok()?;
+    serde_json::to_vec(reply.get("metadata")?).ok()
 }

@@ -132,10 +132,14 @@ fn version_of(name: &str) -> Option<u64> {
 
 /// `reference` is the tag or the branch that will be looked up, if any.
 pub(super) fn read(location: &str, reference: Option<&str>) -> Result<TableMetadata, Failure> {
-    let json = read_json(location)?;
+    parse(read_json(location)?, location, reference)
+}
+
+/// `origin` says in errors where the JSON is from.
+pub(super) fn parse(json: Vec<u8>, origin: &str, reference: Option<&str>) -> Result<TableMetadata, Failure> {
     let json = reference.and_then(|reference| upgrade_for_reference(&json, reference)).unwrap_or(json);
     let parsed = serde_json::from_slice(&json).or_else(|_| parse_leniently(&json));
-    parsed.map_err(|error| invalid(location, unsupported_in(&json).unwrap_or(error.to_string())))
+    parsed.map_err(|error| invalid(origin, unsupported_in(&json).unwrap_or(error.to_string())))
 }
 
 /// The library ignores the tags and branches of format version 1, so a table that has this one is read as version 2.

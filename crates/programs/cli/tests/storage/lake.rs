@@ -148,3 +148,8 @@ fn an_iceberg_table_of_format_version_1_has_tags_and_branches() {
 fn an_iceberg_partition_of_bytes_is_not_null_in_a_file_with_field_ids() {
     check_case("an_iceberg_partition_of_bytes_is_not_null_in_a_file_with_field_ids");
 }
+
+#[test]
+fn a_rest_catalog_serves_tables_that_began_in_format_version_1() {
+    check_case("a_rest_catalog_serves_tables_that_began_in_format_version_1");
+}

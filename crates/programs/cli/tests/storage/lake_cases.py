@@ -2,8 +2,10 @@
 
 import datetime
 import decimal
+import http.server
 import json
 import os
+import threading
 import uuid
 from pathlib import Path
 
@@ -437,3 +439,38 @@ def an_iceberg_partition_of_bytes_is_not_null_in_a_file_with_field_ids():
         with table.transaction() as change, change.update_snapshot().fast_append() as append:
             append.append_data_file(listed_file(table, f"{name}.parquet", [b"\xff" * 16]))
         refused("SELECT count(p) FROM t", f"db/{name}", "may be an imported file")
+
+
+def a_rest_catalog_serves_tables_that_began_in_format_version_1():
+    reply = {}
+
+    class Catalog(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps({"defaults": {}, "overrides": {}} if "/config" in self.path else reply).encode())
+
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Catalog)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    path = f"db.t#catalog=http://127.0.0.1:{server.server_port}"
+    rows = pa.table({"n": [1, 2], "p": [0, 1]})
+    table = create("t", rows.schema, "p", **{"format-version": "1"})
+    table.update_spec().remove_field("p").commit()
+    table.append(rows)
+    id = table.current_snapshot().snapshot_id
+    table.manage_snapshots().create_branch(id, "audit").create_tag(id, "first").commit()
+    table.append(rows)
+    reply["metadata"] = metadata = json.loads(Path(table.metadata_location.removeprefix("file://")).read_text())
+    reply["metadata-location"] = table.metadata_location
+    for reference, total in [("main", 6), ("audit", 3), ("first", 3)]:
+        check("SELECT sum(n) FROM t", f"{path}&snapshot={reference}", [(total,)])
+
+    for snapshot in metadata["snapshots"]:
+        snapshot.pop("sequence-number", None)
+    reply["metadata"] = {**metadata, "format-version": 3, "next-row-id": 0, "last-sequence-number": 0}
+    check("SELECT sum(n) FROM t", path, [(6,)])
+    reply["metadata"] = metadata
+    for schema in [metadata["schema"], *metadata["schemas"]]:
+        schema["fields"].pop()
+    check("SELECT sum(n) FROM t", path, [(6,)])
+    check("SELECT sum(n) FROM t", f"{path}&snapshot=audit", [(3,)])
