@@ -8,9 +8,8 @@ Delta table was read at an old version.
 **Cause.** `object_store` parses any XML as a listing, ignores `IsTruncated`, and stops when there is no continuation token.
 
 **Fix.** A layer in the HTTP client checks every page, for Delta's kernel too. A page that is no listing is requested again, and a truncated
-one with no token is an error.
+one with no token is an error, unless its caller reads only the first page and is told that there are more.
 
-**Test.** `a_listing_that_ends_early_is_not_taken_as_whole` in `crates/programs/cli/tests/storage/refusals.rs`.
+**Test.** `a_listing_that_ends_early_is_not_taken_as_whole` and `a_folder_above_a_table_needs_no_continuation_token` in `crates/programs/cli/tests/storage/refusals.rs`.
 
-**Cost.** A store that has only the first version of the listing call fails any query that lists more than one page, which includes the
-folders above a table.
+**Cost.** A store that has only the first version of the listing call fails any query that lists more than one page of a table.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::{BackoffConfig, ClientConfigKey, RetryConfig};
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::error::{Result, S3Error, S3ErrorKind};
 use crate::listing_check::CheckedConnector;
@@ -69,9 +69,12 @@ impl S3Url {
         response.map_err(|error| S3Error::from_store(&error, self))
     }
 
-    /// Returns a new client of this bucket, for a library that drives its requests on a runtime of its own.
+    /// Returns a new client of this bucket, for a library that has a runtime of its own. The requests still run on
+    /// ours, because a connection panics if it is dropped outside any runtime, as that library may do after an error.
     pub fn object_store(&self) -> Result<AmazonS3> {
-        let client = connect(&self.bucket, TransferDirection::Download);
+        let no_thread = |error| S3Error::new(S3ErrorKind::Unavailable, self, &format!("no thread: {error}"));
+        let runtime = RUNTIME.as_ref().map_err(no_thread)?.handle().clone();
+        let client = connect(&self.bucket, TransferDirection::Download, Some(runtime));
         client.map_err(|error| S3Error::new(S3ErrorKind::Rejected, self, &error.to_string()))
     }
 
@@ -80,7 +83,7 @@ impl S3Url {
         if let Some((.., client)) = clients.iter().find(|it| (&it.0, it.1) == (&self.bucket, direction)) {
             return Ok(client.clone());
         }
-        let client = connect(&self.bucket, direction);
+        let client = connect(&self.bucket, direction, None);
         let client = client.map_err(|error| S3Error::new(S3ErrorKind::Rejected, self, &error.to_string()))?;
         clients.truncate(MAX_CLIENTS - 1);
         clients.push_front((self.bucket.clone(), direction, client.clone()));
@@ -88,7 +91,11 @@ impl S3Url {
     }
 }
 
-fn connect(bucket: &str, direction: TransferDirection) -> object_store::Result<AmazonS3> {
+fn connect(
+    bucket: &str,
+    direction: TransferDirection,
+    runtime: Option<Handle>,
+) -> object_store::Result<AmazonS3> {
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
     let endpoints = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
     let endpoint = endpoints.iter().find_map(|key| builder.get_config_value(key));
@@ -107,7 +114,7 @@ fn connect(bucket: &str, direction: TransferDirection) -> object_store::Result<A
     let retry_timeout = direction.deadline() - direction.read_timeout() - BACKOFF.max_backoff;
     timed
         .with_allow_http(endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")))
-        .with_http_connector(CheckedConnector)
+        .with_http_connector(CheckedConnector { runtime })
         .with_retry(RetryConfig { backoff: BACKOFF, max_retries: MAX_RETRIES, retry_timeout })
         .build()
 }

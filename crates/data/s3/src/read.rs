@@ -8,11 +8,12 @@ use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 
 use crate::bucket::TransferDirection;
 use crate::error::{Result, S3Error, S3ErrorKind};
+use crate::listing_check::FirstPageOnly;
 use crate::url::S3Url;
 
 /// The limit on one listing, which bounds the client's memory.
 const MAX_LISTED_OBJECTS: usize = 2_000_000;
-/// The library retries a request, but not a listing whose body is cut short.
+/// The library retries a request, but not a listing that it cannot parse.
 const LIST_PAGE_ATTEMPTS: usize = 2;
 
 #[derive(Clone, Debug)]
@@ -75,7 +76,9 @@ impl S3Url {
     /// Lists one page of a folder of this bucket. `folder` is empty, or ends in a slash.
     pub fn list_children(&self, folder: &str) -> Result<FolderListing> {
         assert!(folder.is_empty() || folder.ends_with('/'), "{folder} is not a folder's prefix");
-        let options = PaginatedListOptions { delimiter: Some("/".into()), ..PaginatedListOptions::default() };
+        let mut options =
+            PaginatedListOptions { delimiter: Some("/".into()), ..PaginatedListOptions::default() };
+        options.extensions.insert(FirstPageOnly);
         let page = retry_unavailable(LIST_PAGE_ATTEMPTS, || {
             self.call(TransferDirection::Download, async |store| {
                 store.list_paginated(Some(folder), options.clone()).await

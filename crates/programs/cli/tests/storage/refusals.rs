@@ -149,6 +149,19 @@ put('same/a.json', b'{"n": 1, "m": {"x": 1}}'); put('same/b.json', b'{"N": 1, "m
 }
 
 #[test]
+fn a_folder_above_a_table_needs_no_continuation_token() {
+    let server = Server::start();
+    server.python(&format!("{PRELUDE}\nput('large/t/a.parquet', row)"));
+    let cluster = server.cluster(1);
+    let truncated = "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>";
+    server.proxy.set(move |head| {
+        let is_above = head.split(['?', '&', ' ']).any(|parameter| parameter == "prefix=large%2F");
+        if is_above { Fault::Respond("200 OK", truncated.into()) } else { Fault::None }
+    });
+    assert_eq!(answer(&cluster, COUNT, &["--table", "t=s3://lake/large/t"]).0, ["1"]);
+}
+
+#[test]
 fn a_listing_that_ends_early_is_not_taken_as_whole() {
     let server = Server::start();
     server.python(&format!(
