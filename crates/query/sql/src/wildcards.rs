@@ -40,9 +40,6 @@ impl Visitor for WildcardFinder {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
-        if select.projection.is_empty() {
-            self.add(0);
-        }
         for item in &select.projection {
             if let SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) = item {
                 self.add(count_exclusions(options));
