@@ -13,8 +13,9 @@ Older versions of `deltalake`, such as 0.25, write UTC with no offset, and 0.2.0
 first or last commit names that writer, and they have six decimals with a trailing zero, which Spark never writes.
 
 No more can be read. For the instant 22:00 UTC, a Spark session in UTC logs `22:00:00`. For 21:00 UTC, a session in Oslo logs the same text, and
-neither the commit nor the data file has the zone or the column. So any hour that a reader in Oslo gives is wrong for one of the two tables. A case
-that asked for UTC's reading contradicted the audit's own case, whose log differs only in the hour, and was replaced by one that asks for the refusal.
+the commit does not have the zone, as was checked with Spark 4.1. So any hour that a reader in Oslo takes from the log is wrong for one of the two tables.
+Delta 4.4 also stores the column in the data files, but it writes offsets unless it is told not to, and the protocol does not require that column. It is not
+used, because Spark reads the log, and would disagree with it whenever the two zones differ. A case that asked for UTC's reading contradicted the audit's own case, whose log differs only in the hour, and was replaced by one that asks for the refusal.
 
 **Test.** `a_delta_partition_time_with_no_offset_is_read_only_in_utc` and `a_delta_partition_time_from_an_old_deltalake_is_in_utc` in
 `crates/programs/cli/tests/storage/lake.rs`, and `a_delta_partition_time_that_two_writers_could_mean_is_refused` in `tools/reproductions/input.py`.
