@@ -61,9 +61,9 @@ impl DeferredChecks {
         Self { conflicts: columns, ..Self::default() }
     }
 
-    /// Fails the queries that use one of these columns in another time zone than UTC.
-    pub fn refusing_outside_utc(columns: Vec<(String, Failure)>) -> Self {
-        Self { utc_only_columns: columns, ..Self::default() }
+    /// Also fails the queries that use one of these columns in another time zone than UTC.
+    pub fn and_outside_utc(self, columns: Vec<(String, Failure)>) -> Self {
+        Self { utc_only_columns: columns, ..self }
     }
 }
 

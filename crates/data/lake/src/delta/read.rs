@@ -58,8 +58,8 @@ pub(crate) fn open_table(mut spec: TableSpec, must_be_uniform: bool) -> Result<I
     let partitions = Vec::from_iter(columns.iter().filter(is_partition));
 
     let schema = Schema::new(Vec::from_iter(columns.iter().map(|column| column.field.clone())));
-    let mut local_times = BTreeSet::new();
-    let files = list_files(&table, &snapshot, &partitions, &mut local_times)?;
+    let mut doubts = AmbiguousPartitions::default();
+    let files = list_files(&table, &snapshot, &partitions, &mut doubts)?;
     let mut input = InputTable::new(InputFormat::Parquet, files, schema.into());
     let refusal = |name: String| {
         let failure = spec.invalid(format!(
@@ -69,8 +69,15 @@ pub(crate) fn open_table(mut spec: TableSpec, must_be_uniform: bool) -> Result<I
         ));
         (name, failure)
     };
-    input.checks =
-        DeferredChecks::refusing_outside_utc(local_times.into_iter().map(refusal).collect()).into();
+    let escape_refusal = |name: String| {
+        let failure = spec.invalid(format!(
+            "the BINARY partition column \"{name}\" has values such as \\u0061, which may stand for that text or for \
+             the bytes that it escapes: rewrite the table without this partitioning"
+        ));
+        (name, failure)
+    };
+    let checks = DeferredChecks::refusing(doubts.escaped_bytes.into_iter().map(escape_refusal).collect());
+    input.checks = checks.and_outside_utc(doubts.local_times.into_iter().map(refusal).collect()).into();
     input.partition_columns.names = partitions.iter().map(|column| column.field.name().clone()).collect();
     input.partition_columns.are_listed = true;
     input.options.has_declared_types = true;
@@ -143,12 +150,20 @@ fn arrow_type(data_type: &schema::DataType) -> Result<DataType, KernelError> {
     })
 }
 
-/// Adds to `local_times` the partition columns of instants that have a value in an unknown time zone.
+/// The names of the partition columns whose values the log does not determine.
+#[derive(Default)]
+struct AmbiguousPartitions {
+    /// Instants that have a value in an unknown time zone.
+    local_times: BTreeSet<String>,
+    /// Bytes that delta-rs may have escaped, which Spark reads as the text of the escapes.
+    escaped_bytes: BTreeSet<String>,
+}
+
 fn list_files(
     table: &DeltaEngine,
     snapshot: &SnapshotRef,
     partitions: &[&DeltaColumn],
-    local_times: &mut BTreeSet<String>,
+    doubts: &mut AmbiguousPartitions,
 ) -> Result<Vec<InputFile>, Failure> {
     let failed = |error| table.failure(error);
     let scan = snapshot.clone().scan_builder().with_stats(StatsOptions::none()).without_row_transforms();
@@ -166,7 +181,14 @@ fn list_files(
             let is_utc =
                 |value: &str| has_offset(value) || (has_padded_microseconds(value) && *is_from_delta_rs);
             if values.any(|value| !value.is_empty() && !is_utc(value)) {
-                local_times.insert(column.field.name().clone());
+                doubts.local_times.insert(column.field.name().clone());
+            }
+        }
+        for column in partitions.iter().filter(|it| *it.field.data_type() == DataType::Binary) {
+            let mut values =
+                listed.iter().filter_map(|file| file.partition_values.get(&column.physical_path[0]));
+            if values.any(|value| is_escaped(value)) {
+                doubts.escaped_bytes.insert(column.field.name().clone());
             }
         }
         let file = |listed: &ScanFile, (): &mut ()| {
@@ -189,6 +211,12 @@ fn list_files(
         }
         None => Ok(files),
     }
+}
+
+/// Whether the text consists of escapes such as `\u00FF`.
+fn is_escaped(text: &str) -> bool {
+    let is_escape = |escape: &[u8]| matches!(escape, [b'\\', b'u', b'0', b'0', high, low] if high.is_ascii_hexdigit() && low.is_ascii_hexdigit());
+    !text.is_empty() && text.as_bytes().chunks(r"\u00FF".len()).all(is_escape)
 }
 
 fn has_offset(timestamp: &str) -> bool {

@@ -153,3 +153,8 @@ fn an_iceberg_partition_of_bytes_is_not_null_in_a_file_with_field_ids() {
 fn a_rest_catalog_serves_tables_that_began_in_format_version_1() {
     check_case("a_rest_catalog_serves_tables_that_began_in_format_version_1");
 }
+
+#[test]
+fn a_delta_partition_of_escaped_bytes_is_refused() {
+    check_case("a_delta_partition_of_escaped_bytes_is_refused");
+}

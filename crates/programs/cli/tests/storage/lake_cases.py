@@ -474,3 +474,16 @@ def a_rest_catalog_serves_tables_that_began_in_format_version_1():
         schema["fields"].pop()
     check("SELECT sum(n) FROM t", path, [(6,)])
     check("SELECT sum(n) FROM t", f"{path}&snapshot=audit", [(3,)])
+
+
+def a_delta_partition_of_escaped_bytes_is_refused():
+    os.mkdir("t")
+    pq.write_table(pa.table({"n": [1]}), "t/a.parquet")
+    fields = [("n", "long", {}), ("p", "binary", {})]
+    write_delta_log(fields, {"a.parquet": {"p": "a\x01"}}, ["p"])
+    check("SELECT max(p) FROM t", "t", [(b"a\x01",)])
+    # This is what deltalake logs for b"a\x01".
+    write_delta_log(fields, {"a.parquet": {"p": r"\u0061\u0001"}}, ["p"])
+    check(COUNT, "t", [(1,)])
+    for sql in ["SELECT max(p) FROM t", f"{COUNT} WHERE p = X'6101'"]:
+        refused(sql, "t", "the bytes that it escapes")
